@@ -145,10 +145,10 @@ impl Rig {
         let began = Instant::now();
         loop {
             let sequencers = self.sequencers(0).await;
+            assert!(began.elapsed() < TAKEOVER_TIME_MAX, "no sequencer was named in time");
             if !sequencers.is_empty() {
                 return sequencers;
             }
-            assert!(began.elapsed() < TAKEOVER_TIME_MAX, "no lane has a sequencer");
             sleep(POLL_GAP).await;
         }
     }
