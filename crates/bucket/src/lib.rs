@@ -15,6 +15,7 @@ mod s3;
 mod s3_error;
 mod spread;
 mod store;
+mod virtual_host;
 
 pub use bucket::{Bucket, BucketError, Condition, Listed, Object, Version};
 pub use host::{Host, SystemHost, Task};
@@ -23,3 +24,4 @@ pub use memory::MemoryBucket;
 pub use s3::S3Options;
 pub use spread::S3Bucket;
 pub use store::{Race, RequestCounts, Store};
+pub use virtual_host::VirtualHost;

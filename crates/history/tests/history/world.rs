@@ -4,48 +4,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use fencepost_bucket::{Host, Store};
+use fencepost_bucket::{Store, VirtualHost};
 use fencepost_core::{
-    Changes, Lsn, PAGE_BYTES, PageNo, Proposal, Resize, Shard, Tenure, Timestamp, VolumeName, Write,
+    Changes, Lsn, PAGE_BYTES, PageNo, Proposal, Resize, Shard, Tenure, VolumeName, Write,
 };
 use fencepost_history::{Edit, History, Horizon, Priority, ShardHistory, Tuning};
-use futures::{StreamExt, future::BoxFuture, stream};
-use parking_lot::Mutex;
+use futures::{StreamExt, stream};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tokio::time::Instant;
 
 use crate::{bucket::SlowBucket, model::Volume};
 
 /// The time that every request takes.
 pub const ROUND_TRIP: Duration = Duration::from_millis(50);
 pub const CACHE_BYTES: usize = 256 << 20;
-
-struct VirtualHost {
-    began: Instant,
-    random: Mutex<StdRng>,
-}
-
-impl Host for VirtualHost {
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        work();
-    }
-
-    fn uptime(&self) -> Duration {
-        self.began.elapsed()
-    }
-
-    fn now(&self) -> Timestamp {
-        Timestamp(1_800_000_000_000_000 + self.uptime().as_micros() as u64)
-    }
-
-    fn random(&self) -> u64 {
-        self.random.lock().random()
-    }
-}
 
 pub struct World {
     pub bucket: Arc<SlowBucket>,
@@ -66,9 +37,7 @@ impl World {
     pub fn new(seed: u64, volume_count: usize, tuning: Tuning) -> Self {
         let latency_ms = ROUND_TRIP.as_millis() as u64;
         let bucket = Arc::new(SlowBucket::new(latency_ms..latency_ms + 1));
-        let host =
-            VirtualHost { began: Instant::now(), random: StdRng::seed_from_u64(!seed).into() };
-        let store = Store::new(bucket.clone(), Arc::new(host));
+        let store = Store::new(bucket.clone(), Arc::new(VirtualHost::new(!seed)));
         let shard = Shard::all().next().unwrap();
         let names = (0..).map(|number| format!("store-{number}").parse::<VolumeName>().unwrap());
         let names: Vec<_> = names.filter(|name| name.shard() == shard).take(volume_count).collect();
