@@ -29,6 +29,25 @@ A delete may land long after it was sent, on a consumer that has been made again
 empty record, which stays. The record counts removals, so that a removal whose answer was lost, and
 which is therefore tried again, spares a successor.
 
+## A new cursor against a pass of retention
+
+A pass read the cursors before each of its steps. A cursor saved after the last look was acknowledged
+and then passed: the step's put and the manifest's write lie in between, and either can be late without
+bound. Two scripts in the simulator hold back one put each, and both lost the cursor's commits.
+
+| option | verdict |
+|---|---|
+| Look again just before the manifest is written | Narrows the window. Safety would rest on timing. |
+| The pass publishes its horizon and reads the cursors again; a save reads the horizon | Safe, but a pass that then gives up leaves a horizon beyond an acknowledged cursor, whose next save is refused. |
+| Each save changes an object that the pass must replace | Up to 64 writes for a consumer's first save, with or without a retention. |
+| **Announce, read the cursors, make it final by compare-and-swap; a save cancels an announcement in its way** | Built. Nobody waits for a pass that has died, and the final horizon is never beyond an acknowledged cursor. |
+
+The other three were only reasoned about. The object is per shard, since one for the store would take
+128 writes a round, a second apart. A pass costs two more writes. A save costs one more read for each
+shard in which this node has not yet saved one of its cursors, so a running consumer pays nothing.
+
+A test moves a save across a pass in steps of 7 ms. Exactly one of the two wins each time.
+
 ## What went wrong
 
 The first test of racing nodes lost acknowledged saves. The fault was in the in-memory bucket: its

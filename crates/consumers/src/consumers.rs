@@ -1,6 +1,7 @@
 //! Saving, loading and removing named consumers.
 
-use std::{collections::BTreeMap, collections::btree_map::Entry, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::sync::Arc;
 
 use fencepost_bucket::{Store, envelope::Stored};
 use fencepost_core::{Error, Lsn, Result, VolumeName, limits::REQUEST_TIME_MAX};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::cell::Cell;
+use crate::expiry::{self, Oldest};
 
 /// Volumes in one consumer, whose object is written whole. A save past this is `too_large`.
 pub const CURSORS_MAX: usize = 100_000;
@@ -52,21 +54,31 @@ struct Save {
     done: oneshot::Sender<Result<()>>,
 }
 
+/// The volumes in which every pass of retention sees a consumer's cursor, until its next removal.
+#[derive(Default)]
+struct Defended {
+    removals: u64,
+    volumes: BTreeSet<VolumeName>,
+}
+
 /// The named consumers of one store. Saves through one value and its clones share their writes.
 #[derive(Clone)]
 pub struct Consumers {
     store: Store,
     /// Saves by key. A key is here exactly while a task writes for it.
     waiting: Arc<Mutex<BTreeMap<String, Vec<Save>>>>,
+    /// By key. It spares later saves a read for each shard.
+    defended: Arc<Mutex<BTreeMap<String, Defended>>>,
 }
 
 impl Consumers {
     /// Sends no request.
     pub fn new(store: Store) -> Self {
-        Self { store, waiting: Arc::default() }
+        Self { store, waiting: Arc::default(), defended: Arc::default() }
     }
 
-    /// Moves cursors forward, never back, and returns once they are in the bucket.
+    /// Moves cursors forward, never back, and returns once they are in the bucket and retention
+    /// cannot pass them. With [`Error::Expired`] they are stored, but it has passed one already.
     pub async fn save(&self, name: &str, cursors: Cursors) -> Result<()> {
         let key = key(name)?;
         let (done, saved) = oneshot::channel();
@@ -137,9 +149,31 @@ impl Consumers {
     async fn write_batch(&self, key: &str, batch: &mut Vec<Save>) -> Result<Vec<Result<()>>> {
         let merge = |record: &mut Record| {
             batch.extend(self.take_waiting(key));
-            batch.iter().map(|save| record.advance(&save.cursors)).collect()
+            Vec::from_iter(batch.iter().map(|save| record.advance(&save.cursors)))
         };
-        Cell::read(&self.store, key.into()).await?.update(merge).await
+        let mut cell = Cell::read(&self.store, key.into()).await?;
+        let merged = cell.update(merge).await?;
+        let lost = self.defend(key, cell.value(), batch).await?;
+        let verdict = |(merged, save): (Result<()>, &Save)| {
+            let oldest = save.cursors.keys().find_map(|volume| lost.get(volume));
+            merged.and(oldest.map_or(Ok(()), |&oldest| Err(Error::Expired { oldest })))
+        };
+        Ok(merged.into_iter().zip(&*batch).map(verdict).collect())
+    }
+
+    /// Defends the batch's cursors, as `record` has them. Gives those that retention has passed.
+    async fn defend(&self, key: &str, record: &Record, batch: &[Save]) -> Result<Oldest> {
+        let known = self.defended.lock().remove(key);
+        let mut volumes =
+            known.filter(|known| known.removals == record.removals).unwrap_or_default().volumes;
+        let saved = batch.iter().flat_map(|save| save.cursors.keys());
+        let new = saved.filter(|volume| !volumes.contains(*volume));
+        let new: Cursors =
+            new.filter_map(|volume| Some((volume.clone(), *record.cursors.get(volume)?))).collect();
+        let lost = expiry::defend(&self.store, &new).await?;
+        volumes.extend(new.into_keys().filter(|volume| !lost.contains_key(volume)));
+        self.defended.lock().insert(key.into(), Defended { removals: record.removals, volumes });
+        Ok(lost)
     }
 
     fn take_waiting(&self, key: &str) -> Vec<Save> {

@@ -7,9 +7,11 @@
 
 mod cell;
 mod consumers;
+mod expiry;
 mod heads;
 mod retention;
 
 pub use consumers::{CURSORS_MAX, Consumers, Cursors};
+pub use expiry::{Oldest, check_expiry, expire};
 pub use heads::heads;
 pub use retention::{horizon, retention, set_retention};

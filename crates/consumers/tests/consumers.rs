@@ -1,15 +1,17 @@
 //! Consumers and retention on a slow bucket, in virtual time.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{mem::take, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::{
-    Bucket, BucketError, Condition, Host, Listed, MemoryBucket, Object, Store, Version,
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Store, Version, VirtualHost,
 };
-use fencepost_consumers::{CURSORS_MAX, Consumers, Cursors, horizon, retention, set_retention};
-use fencepost_core::{Lsn, Timestamp};
-use futures::future::{BoxFuture, join_all};
+use fencepost_consumers::{
+    CURSORS_MAX, Consumers, Cursors, expire, horizon, retention, set_retention,
+};
+use fencepost_core::{Error, Lsn, Result, VolumeName};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -18,54 +20,31 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 struct World {
     objects: MemoryBucket,
-    began: Instant,
-    draws: Mutex<u64>,
+    host: Arc<VirtualHost>,
     writes: Mutex<Vec<Instant>>,
     /// While set, puts are stored but seem to fail.
     loses_answers: Mutex<bool>,
+    /// How long the next listing takes to come back.
+    listing_delay: Mutex<Duration>,
 }
 
 impl World {
     fn new() -> Arc<Self> {
         Arc::new(Self {
             objects: MemoryBucket::default(),
-            began: Instant::now(),
-            draws: Mutex::new(0),
+            host: Arc::new(VirtualHost::new(0)),
             writes: Mutex::default(),
             loses_answers: Mutex::new(false),
+            listing_delay: Mutex::default(),
         })
     }
 
     fn store(self: &Arc<Self>) -> Store {
-        Store::new(self.clone(), self.clone())
+        Store::new(self.clone(), self.host.clone())
     }
 
     fn node(self: &Arc<Self>) -> Consumers {
         Consumers::new(self.store())
-    }
-}
-
-impl Host for World {
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        work();
-    }
-
-    fn uptime(&self) -> Duration {
-        self.began.elapsed()
-    }
-
-    fn now(&self) -> Timestamp {
-        Timestamp((10 * DAY + self.uptime()).as_micros() as u64)
-    }
-
-    fn random(&self) -> u64 {
-        let mut draws = self.draws.lock();
-        *draws += 1;
-        draws.wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 }
 
@@ -93,7 +72,10 @@ impl Bucket for World {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
-        self.objects.list(folder).await
+        let (listed, delay) =
+            (self.objects.list(folder).await, take(&mut *self.listing_delay.lock()));
+        sleep(delay).await;
+        listed
     }
 
     async fn delete(&self, _: &[String]) -> Result<(), BucketError> {
@@ -189,11 +171,96 @@ async fn the_horizon_stops_at_the_slowest_cursor() {
     set_retention(&store, Some(DAY)).await.unwrap();
     let found = horizon(&store).await.unwrap();
     assert_eq!(found.keep_after, cursors(&[("a", 3), ("b", 2)]));
-    assert_eq!(found.before.unwrap().0 / 10_000_000, 9 * DAY.as_secs() / 10);
+    let day_before = VirtualHost::START.0 - DAY.as_micros() as u64;
+    assert_eq!(found.before.unwrap().0 / 10_000_000, day_before / 10_000_000);
 
     store.create("consumers/broken", Bytes::from_static(b"junk")).await.unwrap();
     assert_eq!(horizon(&store).await.err().map(|error| error.code()), Some("damaged"));
 
     set_retention(&store, None).await.unwrap();
     assert_eq!(retention(&store).await, Ok(None));
+}
+
+/// A store with a retention.
+async fn retaining() -> Arc<World> {
+    let world = World::new();
+    set_retention(&world.store(), Some(DAY)).await.unwrap();
+    world
+}
+
+/// After `delay_ms`, asks leave to drop volume `a` before `oldest`.
+async fn pass(world: &Arc<World>, delay_ms: u64, oldest: u64) -> bool {
+    sleep(Duration::from_millis(delay_ms)).await;
+    let shard = "a".parse::<VolumeName>().unwrap().shard();
+    expire(&world.store(), shard, cursors(&[("a", oldest)])).await.unwrap()
+}
+
+/// After `delay_ms`, saves a cursor in volume `a` through a node that has just started.
+async fn save(world: &Arc<World>, delay_ms: u64, cursor: u64) -> Result<()> {
+    sleep(Duration::from_millis(delay_ms)).await;
+    world.node().save("audit", cursors(&[("a", cursor)])).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_a_pass_and_a_cursor_in_its_way_exactly_one_wins() {
+    let mut passes = Vec::new();
+    for save_at_ms in (0..2500).step_by(7) {
+        let world = retaining().await;
+        let (passed, saved) = tokio::join!(pass(&world, 500, 9), save(&world, save_at_ms, 4));
+        let verdict = if passed { Err(Error::Expired { oldest: Lsn(9) }) } else { Ok(()) };
+        assert_eq!(saved, verdict, "saved at {save_at_ms} ms");
+        assert_eq!(save(&world, 0, 5).await, verdict, "saved at {save_at_ms} ms, and again");
+        assert_eq!(save(&world, 0, 9).await, Ok(()));
+        passes.push(passed);
+    }
+    assert!(passes.contains(&true) && passes.contains(&false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_that_is_not_in_its_way_does_not_stop_a_pass() {
+    let world = retaining().await;
+    *world.listing_delay.lock() = Duration::from_secs(2);
+    assert_eq!(tokio::join!(pass(&world, 0, 9), save(&world, 500, 9)), (true, Ok(())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_pass_does_not_take_a_later_one_for_itself() {
+    let world = retaining().await;
+    // The first pass has missed the cursor, and wakes while the second is announced.
+    *world.listing_delay.lock() = Duration::from_millis(2500);
+    let second = async {
+        sleep(Duration::from_millis(2200)).await;
+        *world.listing_delay.lock() = Duration::from_millis(2500);
+        pass(&world, 0, 9).await
+    };
+    let outcomes = tokio::join!(pass(&world, 0, 9), save(&world, 200, 4), second);
+    assert_eq!(outcomes, (false, Ok(()), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_needs_the_retention_to_be_set_still() {
+    let world = retaining().await;
+    set_retention(&world.store(), None).await.unwrap();
+    assert!(!pass(&world, 0, 9).await);
+    assert_eq!(save(&world, 0, 4).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_is_defended_once_until_its_consumer_is_removed() {
+    let world = retaining().await;
+    let store = world.store();
+    let node = Consumers::new(store.clone());
+    node.save("audit", cursors(&[("a", 1)])).await.unwrap();
+    sleep(DAY).await;
+    let reads = store.counts().reads;
+    node.save("audit", cursors(&[("a", 2)])).await.unwrap();
+    assert_eq!(store.counts().reads, reads + 1);
+
+    world.node().remove("audit").await.unwrap();
+    assert!(pass(&world, 0, 9).await);
+    let (late, other) = tokio::join!(
+        node.save("audit", cursors(&[("a", 3)])),
+        node.save("audit", cursors(&[("b", 3)]))
+    );
+    assert_eq!((late, other), (Err(Error::Expired { oldest: Lsn(9) }), Ok(())));
 }

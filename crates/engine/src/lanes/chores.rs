@@ -87,12 +87,10 @@ impl Chores {
     /// Starts a merge, unless the shard has one that [`Chores::end_merge`] has not ended.
     pub fn merge(&mut self, Holding { shard, tenure, history }: Holding, delay: Duration) {
         self.merges.entry(shard).or_insert_with(|| {
-            let (env, retention) = (self.lane.env.clone(), self.retention.clone());
-            let report = self.report.clone();
+            let (retention, report) = (self.retention.clone(), self.report.clone());
             self.lane.env.host.start(async move {
                 sleep(delay).await;
-                let horizon = retention.horizon(&history).await;
-                let merged = env.history.merge(shard, tenure, &history, &horizon).await;
+                let merged = retention.merge(shard, tenure, &history).await;
                 drop(report.send(Done::Merge(shard, tenure, merged.map(|e| e.map(Box::new)))));
             })
         });

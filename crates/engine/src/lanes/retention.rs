@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_history::{Horizon, ShardHistory};
+use fencepost_core::{Result, Shard, Tenure};
+use fencepost_history::{Edit, Horizon, ShardHistory};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::config::Env;
@@ -17,9 +18,35 @@ impl Retention {
         Self { env, known: Mutex::default() }
     }
 
+    /// One step of the most urgent merge. `None` if none is due, or a new cursor has stopped it.
+    pub async fn merge(
+        &self,
+        shard: Shard,
+        tenure: Tenure,
+        history: &ShardHistory,
+    ) -> Result<Option<Edit>> {
+        let horizon = self.horizon(history).await;
+        let merged = self.env.history.merge(shard, tenure, history, &horizon).await?;
+        let Some(edit) = merged else { return Ok(None) };
+        match self.permits(shard, history, &edit).await {
+            Ok(true) => Ok(Some(edit)),
+            refusal => {
+                self.env.history.withdraw(edit);
+                refusal.map(|_| None)
+            }
+        }
+    }
+
+    /// Whether an edit may be applied, however much later. From then on, a cursor that it would
+    /// pass is refused.
+    async fn permits(&self, shard: Shard, history: &ShardHistory, edit: &Edit) -> Result<bool> {
+        let oldest = self.env.history.expiring(history, edit).await?;
+        Ok(oldest.is_empty() || fencepost_consumers::expire(&self.env.store, shard, oldest).await?)
+    }
+
     /// What the next merge of `history` may drop. Nothing goes by an earlier look, since a cursor
     /// may have been saved, or the setting taken back.
-    pub async fn horizon(&self, history: &ShardHistory) -> Arc<Horizon> {
+    async fn horizon(&self, history: &ShardHistory) -> Arc<Horizon> {
         let horizon = self.look(self.env.config.tuning.retention_gap).await;
         match self.env.history.would_trim(history, &horizon) {
             true => self.look(Duration::ZERO).await,

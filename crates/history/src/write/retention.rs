@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use fencepost_core::{Lsn, Result, Timestamp, VolumeName};
 
 use crate::format::{Heads, Ledger};
-use crate::state::{Segment, Trim};
-use crate::{History, ShardHistory, Tuning};
+use crate::state::{Change, Segment, Trim};
+use crate::{Edit, History, ShardHistory, Tuning};
 
 /// A pass rewrites every live page, so it waits for this share of that, or of the retention.
 const WORTHWHILE_SHARE: u64 = 4;
@@ -55,6 +55,27 @@ impl Horizon {
 }
 
 impl History {
+    /// The volumes whose oldest LSN an edit of `shard` raises, each with the new one.
+    pub async fn expiring(
+        &self,
+        shard: &ShardHistory,
+        edit: &Edit,
+    ) -> Result<BTreeMap<VolumeName, Lsn>> {
+        let Change::Replace(_, output @ Segment { trim: Some(_), .. }) = &edit.change else {
+            return Ok(BTreeMap::new());
+        };
+        let (planned, kept) = (self.ledger(output).await?, self.ledger(&shard.segments[0]).await?);
+        let oldest = planned.oldest.0.iter().map(|(volume, head)| (volume.clone(), head.lsn));
+        Ok(oldest.filter(|(volume, lsn)| *lsn > kept.oldest(volume).lsn).collect())
+    }
+
+    /// Deletes what the last step of a merge wrote, when its edit will never be applied.
+    pub fn withdraw(&self, edit: Edit) {
+        if let Change::Replace(_, output) = edit.change {
+            self.delete_later(vec![output.id()]);
+        }
+    }
+
     /// The oldest state to keep of each volume, when the first `count` segments are trimmed.
     pub(super) async fn plan_trim(
         &self,

@@ -46,7 +46,12 @@ impl Clients {
             }
         }
         let cursors = volumes.iter().map(|volume| (volume.clone(), self.archived(volume)));
-        Consumers::new(self.cluster.operator()).save("auditor", cursors.collect()).await.is_ok()
+        let saved =
+            Consumers::new(self.cluster.operator()).save("auditor", cursors.collect()).await;
+        if let Err(error @ Error::Expired { .. }) = &saved {
+            trace::violation(format_args!("a cursor that was kept all along got {error:?}"));
+        }
+        saved.is_ok()
     }
 
     /// Checks every recorded answer. No other call may be running.

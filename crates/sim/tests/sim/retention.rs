@@ -3,20 +3,23 @@
 use fencepost_consumers::{Consumers, set_retention};
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_service::Service;
-use fencepost_sim::world::ms;
-use fencepost_sim::{Setup, compact_briskly, sale, script};
+use fencepost_sim::world::{Kind, Request, ms};
+use fencepost_sim::{Clients, Setup, compact_briskly, sale, script};
 use tokio::time::sleep;
 
 use crate::stage::*;
 
+/// One brisk node that looks at the retention this often.
+fn looking_every(gap_ms: u64) -> Setup {
+    Setup::nodes(1).configured(move |_, config| {
+        compact_briskly(config);
+        config.tuning.retention_gap = ms(gap_ms);
+    })
+}
+
 #[test]
 fn a_cursor_that_is_saved_between_two_looks_at_retention_is_not_passed() {
-    let setup = || {
-        Setup::nodes(1).configured(|_, config| {
-            compact_briskly(config);
-            config.tuning.retention_gap = ms(20_000);
-        })
-    };
+    let setup = || looking_every(20_000);
     script(setup, async |clients| {
         let (cluster, ledger) = (&clients.cluster, "ledger".parse::<VolumeName>().unwrap());
         assert_ne!(ledger.shard(), shop().shard());
@@ -44,4 +47,58 @@ fn a_cursor_that_is_saved_between_two_looks_at_retention_is_not_passed() {
         assert_eq!(after(1).await, Err(Error::Expired { oldest: Lsn(2) }));
         assert_eq!(after(2).await.unwrap()[0].lsn(), Lsn(3));
     });
+}
+
+/// Lets five commits of a volume expire, and holds back the first put that `fits`. Saves a cursor
+/// at LSN 2 meanwhile. Gives the save's answer, and the oldest LSN that is readable in the end.
+async fn save_during_a_pass(
+    clients: &Clients,
+    fits: fn(Request<'_>) -> bool,
+) -> (Result<(), Error>, Lsn) {
+    let (cluster, ledger) = (&clients.cluster, "ledger".parse::<VolumeName>().unwrap());
+    cluster.start_all().await;
+    let node = cluster.node(0);
+    for base in 0..5 {
+        node.wait(node.engine.commit(sale(&ledger, Lsn(base)))).await.unwrap().unwrap();
+    }
+    // After this, only retention has anything to write.
+    sleep(ms(30_000)).await;
+    let puts = Trap::hold(cluster, move |request| request.kind == Kind::Put && fits(request));
+    set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
+    puts.sprung().await;
+
+    let cursors = [(ledger.clone(), Lsn(2))].into();
+    let saved = Consumers::new(cluster.operator()).save("late", cursors).await;
+    puts.release().await;
+    sleep(ms(30_000)).await;
+    cluster.restart_cold().await;
+    verify(cluster).await;
+    let node = cluster.node(0);
+    match node.wait(node.engine.commits(&ledger, Lsn::EMPTY, 1)).await.unwrap() {
+        Err(Error::Expired { oldest }) => (saved, oldest),
+        other => panic!("nothing has expired: {other:?}"),
+    }
+}
+
+#[test]
+fn a_cursor_that_is_saved_in_the_last_step_of_a_pass_is_not_passed() {
+    script(
+        || looking_every(1000),
+        async |clients| {
+            let is_segment = |put: Request<'_>| put.key.starts_with(SEGMENTS);
+            assert_eq!(save_during_a_pass(&clients, is_segment).await, (Ok(()), Lsn(2)));
+        },
+    );
+}
+
+#[test]
+fn a_cursor_that_is_saved_while_a_pass_is_published_is_refused() {
+    script(
+        || looking_every(1000),
+        async |clients| {
+            let is_manifest = |put: Request<'_>| put.key.ends_with("manifest");
+            let refused = Err(Error::Expired { oldest: Lsn(5) });
+            assert_eq!(save_during_a_pass(&clients, is_manifest).await, (refused, Lsn(5)));
+        },
+    );
 }

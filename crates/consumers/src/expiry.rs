@@ -1,0 +1,108 @@
+//! Decides a race between a pass of retention and a new cursor, through one object for each shard.
+//!
+//! A pass announces what it would drop, reads the cursors, and then makes its announcement final by
+//! compare-and-swap. A save writes its cursors, and then reads the announcement. So at least one
+//! sees the other: the pass gives up, the save cancels it, or the save comes too late and is refused.
+
+use std::collections::BTreeMap;
+
+use fencepost_bucket::{Store, envelope::Stored};
+use fencepost_core::{Lsn, Result, Shard, VolumeName};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cursors, cell::Cell, horizon};
+
+/// For each volume, the oldest LSN that stays readable.
+pub type Oldest = BTreeMap<VolumeName, Lsn>;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Expiry {
+    /// Only rises, and never past an acknowledged cursor. No history goes before it is in here.
+    expired: Oldest,
+    announced: Option<Pass>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Pass {
+    /// Tells a cancelled pass from an equal one that was announced since.
+    nonce: u64,
+    oldest: Oldest,
+}
+
+impl Stored for Expiry {
+    const KIND: [u8; 4] = *b"FPEX";
+}
+
+impl Expiry {
+    async fn read(store: &Store, shard: Shard) -> Result<Cell<Self>> {
+        Cell::read(store, format!("expiry/{shard}")).await
+    }
+
+    fn covers(&self, oldest: &Oldest) -> bool {
+        oldest.iter().all(|(volume, lsn)| self.expired.get(volume) >= Some(lsn))
+    }
+
+    fn threatens(&self, cursors: &Cursors) -> bool {
+        self.announced.as_ref().is_some_and(|pass| passed(&pass.oldest, cursors).next().is_some())
+    }
+}
+
+/// Asks leave to drop a shard's history before `oldest`. On `false` or an error, all of it must stay.
+pub async fn expire(store: &Store, shard: Shard, oldest: Oldest) -> Result<bool> {
+    let mut cell = Expiry::read(store, shard).await?;
+    if cell.value().covers(&oldest) {
+        return Ok(true);
+    }
+    let pass = Pass { nonce: store.host().random(), oldest };
+    cell.update(|expiry| expiry.announced = Some(pass.clone())).await?;
+    let horizon = horizon(store).await?;
+    let is_clear =
+        horizon.before.is_some() && passed(&pass.oldest, &horizon.keep_after).next().is_none();
+    let conclude = |expiry: &mut Expiry| {
+        if expiry.announced.take_if(|announced| *announced == pass).is_some() && is_clear {
+            for (volume, &lsn) in &pass.oldest {
+                let expired = expiry.expired.entry(volume.clone()).or_default();
+                *expired = lsn.max(*expired);
+            }
+        }
+        expiry.covers(&pass.oldest)
+    };
+    cell.update(conclude).await
+}
+
+/// Makes sure that no pass overtakes `cursors`, which must be in the bucket already. Gives the
+/// volumes for which it is too late.
+pub(crate) async fn defend(store: &Store, cursors: &Cursors) -> Result<Oldest> {
+    let mut by_shard = BTreeMap::<Shard, Cursors>::new();
+    for (volume, &cursor) in cursors {
+        by_shard.entry(volume.shard()).or_default().insert(volume.clone(), cursor);
+    }
+    let defences = by_shard.into_iter().map(async |(shard, cursors)| {
+        let mut cell = Expiry::read(store, shard).await?;
+        if cell.value().threatens(&cursors) {
+            let cancel = |expiry: &mut Expiry| {
+                if expiry.threatens(&cursors) {
+                    expiry.announced = None;
+                }
+            };
+            cell.update(cancel).await?;
+        }
+        let lost = passed(&cell.value().expired, &cursors);
+        Result::Ok(Vec::from_iter(lost.map(|(volume, oldest)| (volume.clone(), *oldest))))
+    });
+    Ok(try_join_all(defences).await?.into_iter().flatten().collect())
+}
+
+/// Reads every shard's object, and fails if one is damaged.
+pub async fn check_expiry(store: &Store) -> Result<()> {
+    try_join_all(Shard::all().map(|shard| Expiry::read(store, shard))).await.map(drop)
+}
+
+/// The entries of `oldest` that are beyond a cursor.
+fn passed<'a>(
+    oldest: &'a Oldest,
+    cursors: &'a Cursors,
+) -> impl Iterator<Item = (&'a VolumeName, &'a Lsn)> {
+    oldest.iter().filter(|(volume, lsn)| cursors.get(*volume).is_some_and(|cursor| cursor < *lsn))
+}
