@@ -19,6 +19,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 ## Interfaces
 
 - [The HTTP and gRPC faces](faces.md)
+- [Turns over HTTP](http-turns.md)
 - [The Rust client](client.md)
 - [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md)
 - [Metrics and the status page](status.md)

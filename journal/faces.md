@@ -34,9 +34,9 @@ TLS with tokens added 10-13% to the nodes' CPU (0.441 to 0.497, 0.383 to 0.421 a
 for 1,000 commits), and at most 1.3 ms to the commit p99. Those are three pairs of
 `fencepost bench --scale 0.04 --nodes 3 --seconds 15`, each pair at once, with and without `--tls`.
 
-HTTP needs a request for each page and has no turns. It took 0.9 s of CPU for 1,000 commits, and held
-1,800 a second on ordinary volumes with a p99 of 526 ms. A run with hot volumes collapsed, but its
-generator was starved as well, so the cause is not separated.
+HTTP, with a request for each page, took 0.9 s of CPU for 1,000 commits, and held
+1,800 a second on ordinary volumes with a p99 of 526 ms. Hot volumes collapsed until it
+[got turns](http-turns.md).
 
 ## A session runs apart from its answers
 

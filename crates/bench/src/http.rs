@@ -105,15 +105,33 @@ impl Http {
         Ok((Lsn(lsn.ok_or_else(|| malformed("a page with its Fencepost-Lsn"))?), content))
     }
 
-    /// Sends a commit once.
-    pub async fn commit(&self, node: &str, proposal: &Proposal) -> Result<Lsn> {
+    /// Waits for a turn. Gives its token, and these pages as they are in it.
+    pub async fn turn(
+        &self,
+        node: &str,
+        volume: &VolumeName,
+        pages: &[PageNo],
+    ) -> Result<(String, Vec<Page>)> {
+        let list = Vec::from_iter(pages.iter().map(PageNo::to_string)).join(",");
+        let url = format!("{node}/v1/volumes/{volume}/turns?page={list}");
+        let reply = send(self.0.post(url), unreachable).await?;
+        let token = reply.headers().get("fencepost-turn").and_then(|token| token.to_str().ok());
+        let (token, content) = (token.map(String::from), reply.bytes().await.map_err(unreachable)?);
+        let token = token.filter(|_| content.len() == pages.len() * PAGE_BYTES);
+        let pages = content.chunks(PAGE_BYTES).map(|page| content.slice_ref(page)).collect();
+        Ok((token.ok_or_else(|| malformed("pages with their Fencepost-Turn"))?, pages))
+    }
+
+    /// Sends a commit once. A turn takes the place of its base.
+    pub async fn commit(&self, node: &str, proposal: &Proposal, turn: Option<&str>) -> Result<Lsn> {
         let write = |write: &Write| {
             let data = BASE64_STANDARD.encode(&write.data);
             json!({"page": write.page, "offset": write.offset, "data": data})
         };
         let body = json!({
             "id": proposal.id,
-            "base": proposal.base.lsn,
+            "base": turn.is_none().then_some(proposal.base.lsn),
+            "turn": turn,
             "reads": proposal.reads.iter().flat_map(PageSet::iter).collect::<Vec<_>>(),
             "writes": proposal.changes.inline().iter().map(write).collect::<Vec<_>>(),
         });

@@ -169,7 +169,7 @@ impl Writers {
         Ok(result?.attempts)
     }
 
-    /// Runs a sale over HTTP. It moves to the next node whenever one fails.
+    /// Runs a sale over HTTP, after a conflict in a turn. It moves to the next node whenever one fails.
     async fn post(
         &self,
         http: &Http,
@@ -182,13 +182,15 @@ impl Writers {
         loop {
             let node = &route[failures % route.len()];
             let result = async {
-                let (proposal, seen) = match &mut unsettled {
+                let (proposal, turn, attempt) = match &mut unsettled {
                     Some(sent) => sent,
-                    none => none.insert(self.propose(http, node, ledger, sale).await?),
+                    none => {
+                        none.insert(self.propose(http, node, ledger, sale, attempts > 1).await?)
+                    }
                 };
-                let (span, result) = clock::timed(http.commit(node, proposal)).await;
-                let attempt = Attempt::of(proposal).having_read(seen.clone());
-                ledger.answered(span.start, attempt, Answer::of(&result));
+                let (span, result) =
+                    clock::timed(http.commit(node, proposal, turn.as_deref())).await;
+                ledger.answered(span.start, attempt.clone(), Answer::of(&result));
                 result
             };
             match result.await {
@@ -204,34 +206,46 @@ impl Writers {
         }
     }
 
+    /// Reads a sale's pages. Gives its commit, the turn if any, and what the audit must know.
     async fn propose(
         &self,
         http: &Http,
         node: &str,
         ledger: &Ledger,
         sale: &Sale,
-    ) -> Result<(Proposal, Pages)> {
+        in_turn: bool,
+    ) -> Result<(Proposal, Option<String>, Attempt)> {
         let get = |page, at| async move {
             let (span, answer) = clock::timed(http.page(node, &ledger.name, page, at)).await;
             let hashed = |(lsn, content)| (lsn, Pages::from_iter([(page, content)]));
             ledger.record().read(span, at, answer.clone().map(hashed));
             answer
         };
-        let (base, first) = get(sale.reads()[0], None).await?;
-        let rest =
-            try_join_all(sale.reads()[1..].iter().map(|page| get(*page, Some(base)))).await?;
-        let seen: Vec<_> =
-            [first].into_iter().chain(rest.into_iter().map(|(_, page)| page)).collect();
+        let (base, turn, seen) = if in_turn {
+            let (turn, seen) = http.turn(node, &ledger.name, sale.reads()).await?;
+            (Default::default(), Some(turn), seen)
+        } else {
+            let (base, first) = get(sale.reads()[0], None).await?;
+            let rest = sale.reads()[1..].iter().map(|page| get(*page, Some(base)));
+            let rest = try_join_all(rest).await?.into_iter().map(|(_, page)| page);
+            (base.into(), None, [first].into_iter().chain(rest).collect())
+        };
         let proposal = Proposal {
             volume: ledger.name.clone(),
             id: CommitId::from_random(rand::random()),
-            base: base.into(),
+            base,
             reads: Some(sale.reads().iter().copied().collect()),
             changes: Changes::Inline(sale.writes(&seen, self.content)),
             resize: Resize::Fit,
             note: String::new(),
         };
-        Ok((proposal, read(sale, &seen)))
+        let attempt = match turn {
+            Some(_) => {
+                Attempt::leaving(proposal.id.as_str(), left(&seen, proposal.changes.inline()))
+            }
+            None => Attempt::of(&proposal),
+        };
+        Ok((proposal, turn, attempt.having_read(read(sale, &seen))))
     }
 }
 

@@ -33,7 +33,8 @@ const READS: [&str; 15] = [
     "v/commits",
     "v/diff?from=0&to=1",
 ];
-const WRITES: [(Method, &str, &str); 5] = [
+const WRITES: [(Method, &str, &str); 6] = [
+    (Method::POST, "v/turns?page=0&hold_ms=1", ""),
     (Method::POST, "v/commits", r#"{"base": 1}"#),
     (Method::POST, "v/restore", r#"{"base": 2, "lsn": 1}"#),
     (Method::POST, "/v1/consumers/c", r#"{"cursors": {"v": 1}}"#),
@@ -108,7 +109,7 @@ async fn every_http_route_checks_its_token() {
     }
     for route in WRITES {
         send(request(&reader, route.clone())).await.refused(403, "forbidden");
-        send(request(&writer, route)).await.json();
+        send(request(&writer, route)).await.bytes();
     }
     for path in ["/peer/call", "/peer/connect"] {
         send(request(&writer, (Method::POST, path, ""))).await.refused(403, "forbidden");

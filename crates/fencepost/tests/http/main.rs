@@ -29,3 +29,4 @@ mod manual;
 mod reads;
 mod site;
 mod startup;
+mod turns;

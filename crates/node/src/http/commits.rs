@@ -1,16 +1,17 @@
 //! Requests that commit.
 
-use axum::{Extension, Json, body::Body};
+use axum::{Extension, Json, body::Body, extract::State};
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use base64::{Engine, alphabet};
 use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
-use fencepost_core::{CommitId, Lsn, VolumeName};
+use fencepost_core::{CommitId, Error, Lsn, VolumeName};
 use fencepost_proto as proto;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Answer;
 use super::request::{self, Params};
+use super::turns::{Token, Turns};
 use crate::api::{Caller, Restore, new_id};
 
 const BASE64: GeneralPurpose = GeneralPurpose::new(
@@ -23,7 +24,8 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
 #[serde(deny_unknown_fields)]
 struct CommitBody {
     id: Option<CommitId>,
-    base: u64,
+    base: Option<Lsn>,
+    turn: Option<String>,
     reads: Option<Vec<u64>>,
     writes: Option<Vec<WriteBody>>,
     page_count: Option<u64>,
@@ -55,11 +57,17 @@ pub struct Saved {
 
 pub async fn commit(
     Extension(caller): Extension<Caller>,
+    State(turns): State<Turns>,
     params: Params,
     body: Body,
 ) -> Answer<Json<Saved>> {
     let volume = writable(&caller, params)?;
     let body: CommitBody = request::json(&caller, body).await?;
+    let turn = body.turn.map(|text| request::parse::<Token>("turn", &text)).transpose()?;
+    let Some(base) = body.base.map(Into::into).xor(turn.map(|turn| turn.base)) else {
+        let message = "a commit needs either `base`, the LSN that it saw, or `turn`";
+        return Err(Error::Invalid(message.into()).into());
+    };
     // Every number past the limit means the same, and fails the same check.
     let page = |number: u64| number.min(u64::from(PAGES_MAX) + 1) as u32;
     let write = |write: WriteBody| proto::Write {
@@ -70,8 +78,8 @@ pub async fn commit(
     let request = proto::CommitRequest {
         volume: volume.to_string(),
         id: body.id.map(|id| id.to_string()).unwrap_or_default(),
-        base: body.base,
-        tip: None,
+        base: base.lsn.0,
+        tip: base.tip.map(Into::into),
         reads: body
             .reads
             .map(|pages| proto::Reads { pages: pages.into_iter().map(page).collect() }),
@@ -80,7 +88,12 @@ pub async fn commit(
         note: body.note.unwrap_or_default(),
         delete: body.delete.unwrap_or_default(),
     };
-    Ok(Json(Saved { lsn: caller.commit(request.into_proposal(new_id)?).await? }))
+    let proposal = request.into_proposal(new_id)?;
+    let lsn = match turn {
+        Some(turn) => turns.commit(&caller, turn, proposal).await?,
+        None => caller.commit(proposal).await?,
+    };
+    Ok(Json(Saved { lsn }))
 }
 
 pub async fn delete(

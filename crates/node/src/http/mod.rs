@@ -8,6 +8,7 @@ mod linger;
 mod reads;
 mod request;
 mod status;
+mod turns;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{get, post};
@@ -22,7 +23,6 @@ const LSN_HEADER: &str = "fencepost-lsn";
 
 pub fn router() -> Router {
     Router::new()
-        .merge(status::router())
         .route("/v1/consumers", get(consumers::list))
         .route(
             "/v1/consumers/{consumer}",
@@ -38,6 +38,9 @@ pub fn router() -> Router {
         .route("/v1/volumes/{volume}/commits", get(reads::log).post(commits::commit))
         .route("/v1/volumes/{volume}/restore", post(commits::restore))
         .route("/v1/volumes/{volume}/feed", get(feed::one))
+        .route("/v1/volumes/{volume}/turns", post(turns::take))
+        .with_state(turns::Turns::default())
+        .merge(status::router())
         .fallback(async |method: Method, uri: Uri| no_route(StatusCode::NOT_FOUND, &method, &uri))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
