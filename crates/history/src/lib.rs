@@ -31,6 +31,7 @@ use fencepost_bucket::Store;
 pub use fetch::{DiskCache, Priority, Relay, open_disk_cache};
 #[doc(hidden)]
 pub use format::decode_as_every_block;
+pub use read::{Warming, Warmings};
 pub use state::{Edit, ShardHistory};
 pub use tuning::Tuning;
 pub use write::Horizon;
@@ -43,6 +44,7 @@ pub use write::Horizon;
 pub struct History {
     loader: Arc<fetch::Loader>,
     scans: Arc<read::Scans>,
+    warmings: Arc<Warmings>,
     tuning: Tuning,
 }
 
@@ -57,6 +59,7 @@ impl History {
         Self {
             loader: Arc::new(fetch::Loader::new(store, cache_bytes, disk, relay)),
             scans: Arc::new(read::Scans::default()),
+            warmings: Arc::default(),
             tuning: Tuning::default(),
         }
     }
@@ -69,6 +72,21 @@ impl History {
     /// Lets the copy of young segments use this much more memory, until the next call.
     pub fn lend(&self, bytes: usize) {
         self.loader.lend(bytes);
+    }
+
+    /// Takes some of that back at once, for pages that are entering the cache.
+    pub fn reclaim(&self, bytes: usize) {
+        self.lend(self.loader.source.young.lent_bytes().saturating_sub(bytes as u64) as usize);
+    }
+
+    /// Leaves this much of what was lent unused, until the result is dropped.
+    pub fn set_aside(&self, bytes: usize) -> impl Sized + use<> {
+        self.loader.source.young.set_aside(bytes as u64)
+    }
+
+    /// The volumes that this node is reading whole.
+    pub fn warmings(&self) -> &Warmings {
+        &self.warmings
     }
 
     /// Answers a question that another node put to its [`Relay`].

@@ -1,8 +1,8 @@
-//! The sizes that shape what is written.
+//! The sizes that shape what is written, and how it is read.
 
 use std::time::Duration;
 
-/// Sizes for writing history. Bytes are counted before compression.
+/// Sizes for history. Bytes are counted before compression.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// The size of a block, and so the most patches that a read applies from one segment.
@@ -13,6 +13,9 @@ pub struct Tuning {
     pub step_bytes: usize,
     /// The size of one object of an upload.
     pub upload_part_bytes: usize,
+    /// A read of up to this many pages goes through the cache of decoded blocks. It holds little
+    /// even with a block for each page from every segment.
+    pub few_pages: usize,
     /// How long commits stay in young segments, which subscribers who are behind read together.
     pub youth: Duration,
     /// The least time between two passes of retention that would each drop little.
@@ -26,6 +29,7 @@ impl Default for Tuning {
             fanout: 8,
             step_bytes: 64 << 20,
             upload_part_bytes: 8 << 20,
+            few_pages: 16,
             youth: Duration::from_secs(90),
             trim_gap: Duration::from_secs(10),
         }
@@ -40,6 +44,7 @@ impl Tuning {
             fanout: 2,
             step_bytes: 24 << 10,
             upload_part_bytes: 16 << 10,
+            few_pages: 3,
             youth: Duration::ZERO,
             trim_gap: Duration::ZERO,
         }

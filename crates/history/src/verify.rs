@@ -190,7 +190,8 @@ impl Audit<'_> {
                 account.balance = account.balance.wrapping_sub(hash(row.lsn, &write));
             }
         }
-        account.chain = block.chain(block.rows[block.rows.len() - 1].page, Lsn(u64::MAX));
+        account.chain =
+            block.chain(block.rows[block.rows.len() - 1].page, Lsn(u64::MAX)).cloned().collect();
         let listed =
             |row: &Row| row.upload().is_none_or(|at| self.ledger.uploads.contains(&at.object));
         Ok(ordered && carried && block.carry.iter().chain(&block.rows).all(listed))

@@ -49,8 +49,23 @@ impl Edge {
         Ok(images)
     }
 
-    /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.
+    /// [`Edge::archived_log`] for a feed, when its turn comes.
     pub(super) async fn archived_commits(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        after: Lsn,
+        upto: Lsn,
+    ) -> Result<Vec<Arc<Commit>>> {
+        // A feed's start asks for one, to learn whether its cursor has expired.
+        if upto > after.next() {
+            let history = self.env.history.clone();
+            self.env.host.run(async move { history.pace(upto.since(after)).await }).await;
+        }
+        self.archived_log(volume, after, upto).await
+    }
+
+    /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.
+    pub(super) async fn archived_log(
         self: &Arc<Self>,
         volume: &VolumeName,
         after: Lsn,

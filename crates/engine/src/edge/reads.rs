@@ -3,21 +3,22 @@
 use std::sync::Arc;
 
 use fencepost_core::{
-    Commit, Error, Head, Lsn, Page, PageNo, Result, Shard, VolumeName, zero_page,
+    Commit, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, Shard, VolumeName, zero_page,
 };
-use fencepost_history::Priority;
+use fencepost_history::{Priority, Warming};
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::At;
-use futures::future::try_join_all;
+use futures::{channel::oneshot, future::try_join_all};
 
 use super::replica::{After, Replica, SMALL_PAGES};
-use super::{Edge, unexpected};
+use super::{Edge, in_time, unexpected};
 
 /// A read of this many pages is part of a scan: it waits its turn, and does not fill the cache.
 const SCAN_PAGES: usize = 256;
 /// Volumes are warmed only while the cache is below this share, so that warming evicts nothing.
 const WARM_BELOW: f64 = 0.9;
-const WARM_BATCH_PAGES: usize = 2048;
+/// Warmed pages enter the cache this many at a time, and other work goes on in between.
+const ADMIT_PAGES: usize = 128;
 /// The commits in one answer.
 const COMMITS_BYTES_MAX: usize = 4 << 20;
 
@@ -163,28 +164,74 @@ impl Edge {
             return self.archived_pages(&replica.volume, at, pages, Priority::CatchUp).await;
         }
         if self.replicas.budget.fill() < WARM_BELOW && replica.missed(at) {
-            self.env.host.detach(self.clone().warm(replica.clone()));
+            self.start_warming(replica, at);
+        }
+        if let Some(contents) = self.share_warming(replica, at, pages).await {
+            return Ok(contents);
         }
         let contents = self.archived_pages(&replica.volume, at, pages, Priority::Live).await?;
         replica.admit(at, pages, &contents);
         Ok(contents)
     }
 
-    /// Fetches the rest of a volume that clients are using.
-    async fn warm(self: Arc<Self>, replica: Arc<Replica>) {
-        let is_small = replica.head().is_none_or(|head| head.page_count <= SMALL_PAGES);
+    /// Fetches the rest of a volume that clients are using, as of `at`.
+    fn start_warming(self: &Arc<Self>, replica: &Arc<Replica>, at: Lsn) {
+        let (_, pages) = replica.uncached();
+        if pages.is_empty() {
+            return replica.warmed();
+        }
+        let (warming, done) = self.env.history.warmings().begin(&replica.volume, at, pages);
+        let (edge, replica) = (self.clone(), replica.clone());
+        self.env.host.detach(async move {
+            edge.warm(&replica, &warming, done).await;
+            edge.env.history.warmings().end(&replica.volume);
+            replica.warmed();
+        });
+    }
+
+    async fn warm(
+        self: &Arc<Self>,
+        replica: &Replica,
+        Warming { at, pages, .. }: &Warming,
+        done: oneshot::Sender<Arc<[Page]>>,
+    ) {
+        let is_small = pages.len() <= SMALL_PAGES as usize;
         let queue = if is_small { &self.warming_small } else { &self.warming_larger };
         let _permit = queue.acquire().await;
-        let (at, uncached) = replica.uncached();
-        for pages in uncached
-            .chunks(WARM_BATCH_PAGES)
-            .take_while(|_| self.replicas.budget.fill() < WARM_BELOW)
-        {
-            let fetch = self.archived_pages(&replica.volume, at, pages, Priority::CatchUp);
-            let Ok(contents) = fetch.await else { break };
-            replica.admit(at, pages, &contents);
+        if self.replicas.budget.fill() >= WARM_BELOW || replica.state_at(*at).is_none() {
+            return;
         }
-        replica.warmed();
+        let fetch = in_time(self.archived_pages(&replica.volume, *at, pages, Priority::Live));
+        let Ok(contents) = fetch.await.map(Arc::<[Page]>::from) else { return };
+        drop(done.send(contents.clone()));
+        for (pages, contents) in pages.chunks(ADMIT_PAGES).zip(contents.chunks(ADMIT_PAGES)) {
+            self.env.history.reclaim(pages.len() * PAGE_BYTES);
+            replica.admit(*at, pages, contents);
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// The pages from a warming that is under way, if it brings them. Each miss would otherwise
+    /// ask the sequencer and decode the same blocks again.
+    async fn share_warming(
+        &self,
+        replica: &Replica,
+        at: Lsn,
+        pages: &[PageNo],
+    ) -> Option<Vec<Page>> {
+        let history = &self.env.history;
+        let warming = history.warmings().of(&replica.volume).filter(|warming| warming.at <= at)?;
+        let count = at.since(warming.at) as usize;
+        let After::Commits(since, _) = replica.after(warming.at, count, usize::MAX) else {
+            return None;
+        };
+        if since.len() < count {
+            return None;
+        }
+        let mut images = warming.contents_of(pages).await?;
+        let rolled =
+            history.roll_forward(&replica.volume, pages, &mut images, &since, Priority::Live);
+        rolled.await.ok().map(|()| images)
     }
 
     pub async fn commits(
@@ -202,7 +249,7 @@ impl Edge {
         let head = self.head_reaching(volume, after).await?.lsn;
         match head.min(Lsn(after.0.saturating_add(limit as u64))) {
             upto if upto == after => Ok(Vec::new()),
-            upto => self.archived_commits(volume, after, upto).await,
+            upto => self.archived_log(volume, after, upto).await,
         }
     }
 }

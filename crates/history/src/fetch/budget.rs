@@ -7,6 +7,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::pace::Pace;
 use crate::format::Extent;
 
 /// Catch-up reads in flight. Further ones wait in order of arrival.
@@ -19,7 +20,7 @@ const READ_BYTES: u32 = 1 << 20;
 const SHARES: usize = 509;
 /// Below the host's number of threads, so that one is free for a flush or a large live read.
 const COMPUTING_MAX: usize = 6;
-/// Steps of merges, each of which holds about one step's bytes.
+/// Steps of merges. A large one holds about one step's bytes, and counts twice.
 const MERGES_MAX: usize = 4;
 /// Parts of uploads that are being compressed or sent. An uploader past this waits.
 const UPLOAD_PARTS_MAX: usize = 6;
@@ -29,7 +30,7 @@ const UPLOAD_PARTS_MAX: usize = 6;
 pub enum Priority {
     /// A transaction or a snapshot read. It never queues behind catch-up.
     Live,
-    /// A feed that is behind, an export or warming. These share a capped budget, fairly by volume.
+    /// A feed that is behind, or an export. These share a capped budget, fairly by volume.
     CatchUp,
 }
 
@@ -97,6 +98,7 @@ pub struct Budget {
     /// Questions to other nodes. If they held turns at `reads`, which an answer needs, two nodes
     /// that ask each other would deadlock.
     pub questions: Queue,
+    pub feeds: Pace,
     host: Arc<dyn Host>,
     computing: Semaphore,
     merges: Semaphore,
@@ -108,6 +110,7 @@ impl Budget {
         Self {
             reads: Queue::new(),
             questions: Queue::new(),
+            feeds: Pace::default(),
             host,
             computing: Semaphore::new(COMPUTING_MAX),
             merges: Semaphore::new(MERGES_MAX),
@@ -121,9 +124,21 @@ impl Budget {
         self.host.compute(work).await
     }
 
+    /// The same for a read. A live one passes those that wait.
+    pub async fn compute_for<T: Send + 'static>(
+        &self,
+        claim: Claim,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match claim.priority {
+            Priority::Live => self.host.compute(work).await,
+            Priority::CatchUp => self.compute(work).await,
+        }
+    }
+
     /// Runs a step of a merge when its turn comes.
-    pub async fn merge<T>(&self, step: impl Future<Output = T>) -> T {
-        let _turn = self.merges.acquire().await;
+    pub async fn merge<T>(&self, is_large: bool, step: impl Future<Output = T>) -> T {
+        let _turn = self.merges.acquire_many(1 + u32::from(is_large)).await;
         step.await
     }
 

@@ -1,4 +1,4 @@
-//! Decoded blocks, from memory or else through one request for all who miss together.
+//! Blocks, from memory or else through one request for all who miss together.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +14,7 @@ use super::cache::{self, AnyBlock, BlockCache};
 use super::source::Source;
 use super::span::{Reach, Span};
 use super::{Claim, DiskCache, Priority, Relay, relay};
-use crate::format::{Block, Extent, ObjectId, Role, RowBlock, frame};
+use crate::format::{Block, Extent, ObjectId, Role, frame};
 
 /// A live read decodes up to this much on its own task, rather than wait for a background thread.
 const INLINE_BYTES_MAX: usize = 256 << 10;
@@ -26,6 +26,42 @@ const RESIZE_STEPS: u64 = 64;
 /// What was to be read ahead is given up after this long. By then its scan has passed it or ended.
 const PREFETCH_PATIENCE: Duration = Duration::from_secs(4);
 
+/// A block as it is stored. It takes a third of the memory, and whoever uses it decodes it.
+pub struct Packed(Extent, Bytes);
+
+impl Packed {
+    pub fn open<B: Block>(&self) -> Result<B> {
+        frame::open(self.0, &self.1)
+    }
+}
+
+/// A form in which blocks are loaded and kept.
+pub trait Form: Sized + Send + Sync + 'static {
+    const IS_PACKED: bool;
+
+    /// The block in a checked frame, and the memory that it takes.
+    fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)>;
+}
+
+impl<B: Block> Form for B {
+    const IS_PACKED: bool = false;
+
+    fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)> {
+        let block: B = frame::open(at, frame)?;
+        let weight_bytes = block.weight_bytes();
+        Ok((block, weight_bytes))
+    }
+}
+
+impl Form for Packed {
+    const IS_PACKED: bool = true;
+
+    fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)> {
+        // A slice would keep the whole answer alive.
+        Ok((Self(at, Bytes::copy_from_slice(frame)), frame.len()))
+    }
+}
+
 /// The read of one span. It yields the span's blocks in order, and stops when nobody waits for it.
 type Flight = oneshot::Receiver<Result<Arc<[AnyBlock]>>>;
 
@@ -35,14 +71,15 @@ enum Found {
     Coming(Shared<Flight>, usize),
 }
 
-/// A live read must not wait for a flight that is queued, so each priority has its own.
-type Flights = FxHashMap<(Extent, Priority), (WeakShared<Flight>, usize)>;
+/// A live read must not wait for a flight that is queued, so each priority has its own. So has
+/// each form.
+type Flights = FxHashMap<(Extent, Priority, bool), (WeakShared<Flight>, usize)>;
 
 pub struct Loader {
     pub source: Source,
     blocks: BlockCache,
-    /// Rows that exports and warming read, mostly once. Kept apart, they push nothing else out, and
-    /// a scan of any length holds no more than this.
+    /// Packed rows that scans read, mostly once. Kept apart, they push nothing else out, and a scan
+    /// of any length holds no more than this.
     passing: BlockCache,
     cache_bytes: u64,
     flights: Mutex<Flights>,
@@ -70,9 +107,9 @@ impl Loader {
     }
 
     /// Keeps a young object that this node has just written, for its merge and for other nodes.
-    pub fn remember(&self, object: ObjectId, bytes: &[u8]) {
+    pub async fn remember(&self, object: ObjectId, bytes: Bytes) {
         if object.role == Role::Young {
-            self.source.young.keep(object, 0, bytes);
+            self.source.young.keep(object, 0, bytes).await;
             self.fit();
         }
     }
@@ -98,12 +135,12 @@ impl Loader {
         }
     }
 
-    pub async fn one<B: Block>(self: &Arc<Self>, extent: Extent, claim: Claim) -> Result<Arc<B>> {
+    pub async fn one<B: Form>(self: &Arc<Self>, extent: Extent, claim: Claim) -> Result<Arc<B>> {
         Ok(self.load(&[extent], claim).await?.swap_remove(0))
     }
 
     /// The block at each extent. Extents may repeat, and be in any order.
-    pub async fn load<B: Block>(
+    pub async fn load<B: Form>(
         self: &Arc<Self>,
         extents: &[Extent],
         claim: Claim,
@@ -124,7 +161,7 @@ impl Loader {
     }
 
     /// Starts to bring blocks into the cache.
-    pub fn prefetch<B: Block>(self: &Arc<Self>, extents: &[Extent], claim: Claim) {
+    pub fn prefetch<B: Form>(self: &Arc<Self>, extents: &[Extent], claim: Claim) {
         let coming = self.find::<B>(extents, claim).into_iter().filter_map(|found| match found {
             Found::Cached(_) => None,
             Found::Coming(flight, _) => Some(flight),
@@ -141,20 +178,22 @@ impl Loader {
         self.passing.remove(extent);
     }
 
-    fn find<B: Block>(self: &Arc<Self>, extents: &[Extent], claim: Claim) -> Vec<Found> {
-        if let Some(all) = extents.iter().map(|extent| self.cached(*extent)).collect() {
+    fn find<B: Form>(self: &Arc<Self>, extents: &[Extent], claim: Claim) -> Vec<Found> {
+        if let Some(all) = extents.iter().map(|extent| self.cached::<B>(*extent)).collect() {
             return all;
         }
         let mut flights = self.flights.lock();
         let joined = |flights: &Flights, extent: Extent| {
             let flight = |priority| {
-                let (flight, position) = flights.get(&(extent, priority))?;
+                let (flight, position) = flights.get(&(extent, priority, B::IS_PACKED))?;
                 Some(Found::Coming(flight.upgrade()?, *position))
             };
             flight(Priority::Live).or_else(|| flight(claim.priority))
         };
-        let found: Vec<_> =
-            extents.iter().map(|&at| self.cached(at).or_else(|| joined(&flights, at))).collect();
+        let found: Vec<_> = extents
+            .iter()
+            .map(|&at| self.cached::<B>(at).or_else(|| joined(&flights, at)))
+            .collect();
         let missing = extents.iter().zip(&found).filter(|(_, found)| found.is_none());
         let spans = Span::cover(missing.map(|(extent, _)| *extent).collect(), Reach::of);
         let _held: Vec<_> =
@@ -167,15 +206,16 @@ impl Loader {
             .collect()
     }
 
-    fn cached(&self, extent: Extent) -> Option<Found> {
-        self.blocks
-            .get(&extent)
-            .or_else(|| self.passing.get(&extent))
-            .map(|(block, _)| Found::Cached(block))
+    fn cache<B: Form>(&self) -> &BlockCache {
+        if B::IS_PACKED { &self.passing } else { &self.blocks }
+    }
+
+    fn cached<B: Form>(&self, extent: Extent) -> Option<Found> {
+        self.cache::<B>().get(&extent).map(|(block, _)| Found::Cached(block))
     }
 
     /// The read runs on a task of its own, so it outlives any one caller who gives up.
-    fn launch<B: Block>(
+    fn launch<B: Form>(
         self: &Arc<Self>,
         flights: &mut Flights,
         span: Span,
@@ -185,7 +225,7 @@ impl Loader {
         let flight = flight.shared();
         let weak = flight.downgrade().expect("it has not been polled");
         for (position, block) in span.blocks.iter().enumerate() {
-            flights.insert((*block, claim.priority), (weak.clone(), position));
+            flights.insert((*block, claim.priority, B::IS_PACKED), (weak.clone(), position));
         }
         let loader = self.clone();
         self.source.store.host().detach(async move {
@@ -194,44 +234,53 @@ impl Loader {
                 // Otherwise callers who time out and try again would lengthen the queue for ever.
                 () = done.cancellation() => {}
                 blocks = loader.read::<B>(&span, claim) => {
-                    loader.land(&span, claim, |_| true);
+                    loader.land::<B>(&span, claim, |_| true);
                     return drop(done.send(blocks));
                 }
             }
             // A newer flight may have taken some of its blocks over.
-            loader.land(&span, claim, |flight| flight.upgrade().is_none());
+            loader.land::<B>(&span, claim, |flight| flight.upgrade().is_none());
         });
         flight
     }
 
-    fn land(&self, span: &Span, claim: Claim, is_over: impl Fn(&WeakShared<Flight>) -> bool) {
+    fn land<B: Form>(
+        &self,
+        span: &Span,
+        claim: Claim,
+        is_over: impl Fn(&WeakShared<Flight>) -> bool,
+    ) {
         let mut flights = self.flights.lock();
-        for key in span.blocks.iter().map(|block| (*block, claim.priority)) {
+        for key in span.blocks.iter().map(|block| (*block, claim.priority, B::IS_PACKED)) {
             if flights.get(&key).is_some_and(|(flight, _)| is_over(flight)) {
                 flights.remove(&key);
             }
         }
     }
 
-    async fn read<B: Block>(&self, span: &Span, claim: Claim) -> Result<Arc<[AnyBlock]>> {
-        let frames = self.source.frames(span, claim).await?;
+    async fn read<B: Form>(&self, span: &Span, claim: Claim) -> Result<Arc<[AnyBlock]>> {
+        let read_ahead = |at| Some(self.passing.get(at)?.0.downcast_ref::<Packed>()?.1.clone());
+        let frames = match span.blocks.iter().map(read_ahead).collect() {
+            Some(frames) => frames,
+            None => self.source.frames(span, claim).await?,
+        };
         let small = frames.iter().map(Bytes::len).sum::<usize>() <= INLINE_BYTES_MAX;
         let extents = span.blocks.clone();
-        let decode = move || -> Result<Vec<B>> {
-            extents.iter().zip(&frames).map(|(at, bytes)| frame::open(*at, bytes)).collect()
+        let decode = move || -> Result<Vec<(B, usize)>> {
+            extents.iter().zip(&frames).map(|(at, bytes)| B::of(*at, bytes)).collect()
         };
-        let blocks = match claim.priority {
-            Priority::Live if small => decode(),
-            Priority::Live => self.source.store.host().compute(decode).await,
-            Priority::CatchUp => self.source.budget.compute(decode).await,
+        let blocks = match small && (B::IS_PACKED || claim.priority == Priority::Live) {
+            true => decode(),
+            false => self.source.budget.compute_for(claim, decode).await,
         };
         self.fit();
-        let is_passing = claim.priority == Priority::CatchUp && B::KIND == RowBlock::KIND;
-        let cache = if is_passing { &self.passing } else { &self.blocks };
-        let keep = |(extent, block): (&Extent, B)| {
-            let weight_bytes = block.weight_bytes();
+        // Only a scan comes back for a packed block.
+        let is_kept = !B::IS_PACKED || claim.priority == Priority::CatchUp;
+        let keep = |(extent, (block, weight_bytes)): (&Extent, (B, usize))| {
             let block: AnyBlock = Arc::new(block);
-            cache.insert(*extent, (block.clone(), weight_bytes));
+            if is_kept {
+                self.cache::<B>().insert(*extent, (block.clone(), weight_bytes));
+            }
             block
         };
         Ok(span.blocks.iter().zip(blocks?).map(keep).collect())

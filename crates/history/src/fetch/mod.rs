@@ -4,6 +4,7 @@ mod budget;
 mod cache;
 mod disk;
 mod loader;
+mod pace;
 mod relay;
 mod source;
 mod span;
@@ -12,7 +13,7 @@ mod young;
 pub use budget::{Budget, Claim, Priority};
 pub use cache::{Memo, memo};
 pub use disk::{DiskCache, open_disk_cache};
-pub use loader::Loader;
+pub use loader::{Form, Loader, Packed};
 pub use relay::Relay;
 
 use bytes::Bytes;

@@ -39,12 +39,23 @@ struct Crowd {
     read: OnceCell<()>,
 }
 
+/// Memory that the copy may not use while this lives.
+pub struct Aside(Arc<AtomicU64>, u64);
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
 pub struct Young {
     store: Store,
     budget: Arc<Budget>,
     slices: ByteCache,
     own_bytes_max: u64,
     lent_bytes: AtomicU64,
+    /// The part of the loan that the node needs for other things just now.
+    aside_bytes: Arc<AtomicU64>,
     crowds: Memo<Extent, Arc<Crowd>>,
     /// When the count of live misses began, and the count.
     rush: Mutex<(Duration, u32)>,
@@ -58,6 +69,7 @@ impl Young {
             slices: cache::of_bytes(bytes),
             own_bytes_max: bytes as u64,
             lent_bytes: 0.into(),
+            aside_bytes: Arc::default(),
             crowds: cache::memo(CROWDS_MAX),
             rush: Mutex::default(),
         }
@@ -65,21 +77,38 @@ impl Young {
 
     /// The memory that it takes beyond what was lent to it.
     pub fn own_bytes(&self) -> u64 {
-        self.slices.weight().saturating_sub(self.lent_bytes.load(Relaxed))
+        self.slices.weight().saturating_sub(self.usable_loan_bytes())
+    }
+
+    pub fn lent_bytes(&self) -> u64 {
+        self.lent_bytes.load(Relaxed)
     }
 
     pub fn lend(&self, bytes: u64) {
-        if self.lent_bytes.swap(bytes, Relaxed) != bytes {
-            self.slices.set_capacity(self.own_bytes_max + bytes);
-        }
+        self.lent_bytes.store(bytes, Relaxed);
+        self.resize();
     }
 
-    /// Keeps bytes that start at a slice's boundary.
-    pub fn keep(&self, object: ObjectId, offset: u32, bytes: &[u8]) {
+    pub fn set_aside(&self, bytes: u64) -> Aside {
+        self.aside_bytes.fetch_add(bytes, Relaxed);
+        self.resize();
+        Aside(self.aside_bytes.clone(), bytes)
+    }
+
+    fn usable_loan_bytes(&self) -> u64 {
+        self.lent_bytes().saturating_sub(self.aside_bytes.load(Relaxed))
+    }
+
+    fn resize(&self) {
+        self.slices.set_capacity(self.own_bytes_max + self.usable_loan_bytes());
+    }
+
+    /// Keeps bytes that start at a slice's boundary. Copying them into new memory is slow.
+    pub async fn keep(&self, object: ObjectId, offset: u32, bytes: Bytes) {
         let whole = Extent { object, offset, len: bytes.len() as u32 };
-        for (slice, bytes) in aligned(whole, SLICE_BYTES).zip(bytes.chunks(SLICE_BYTES as usize)) {
-            self.slices.insert(slice, Bytes::copy_from_slice(bytes));
-        }
+        let copy = move || bytes.chunks(SLICE_BYTES as usize).map(Bytes::copy_from_slice).collect();
+        let copies: Vec<_> = self.store.host().compute(copy).await;
+        aligned(whole, SLICE_BYTES).zip(copies).for_each(|(at, copy)| self.slices.insert(at, copy));
     }
 
     /// Frees the memory of the object that ends with `last`.
@@ -116,8 +145,9 @@ impl Young {
         let crowd = self.crowd(chunk);
         if !crowd.read.initialized() && !self.slices.contains_key(&slice) {
             let read = crowd.read.get_or_try_init(|| async {
-                let bytes = get(&self.store, chunk).await;
-                bytes.map(|bytes| self.keep(chunk.object, chunk.offset, &bytes))
+                let bytes = get(&self.store, chunk).await?;
+                self.keep(chunk.object, chunk.offset, bytes).await;
+                Result::Ok(())
             });
             self.budget.reads.run_alone(Claim::new(priority, &chunk), chunk, read).await?;
         }

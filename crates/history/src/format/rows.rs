@@ -107,9 +107,9 @@ impl RowBlock {
     }
 
     /// All that the segment wrote to `page` up to `at`, if the index points here for them.
-    pub fn chain(&self, page: PageNo, at: Lsn) -> Vec<Row> {
-        let carry = self.carry.iter().filter(|row| row.page == page);
-        carry.chain(self.rows_of(page)).take_while(|row| row.lsn <= at).cloned().collect()
+    pub fn chain(&self, page: PageNo, at: Lsn) -> impl DoubleEndedIterator<Item = &Row> {
+        let carry = self.carry.iter().filter(move |row| row.page == page);
+        carry.chain(self.rows_of(page)).filter(move |row| row.lsn <= at)
     }
 
     /// `rows` must not be empty.

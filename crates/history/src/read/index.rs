@@ -5,8 +5,8 @@ use std::{cmp::Ordering, ops::RangeInclusive, sync::Arc};
 use fencepost_core::{Head, Lsn, Result, VolumeName};
 
 use super::Reader;
-use crate::fetch::Claim;
-use crate::format::{Block, Entry, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, Section};
+use crate::fetch::{Claim, Form};
+use crate::format::{Entry, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, Section};
 use crate::state::{Index, Segment};
 use crate::{History, ShardHistory};
 
@@ -103,7 +103,7 @@ impl Reader<'_> {
         self.entries_in(segment, Section::Cuts, Lsn::EMPTY..=at).await
     }
 
-    pub async fn blocks<B: Block>(self, entries: &[Entry]) -> Result<Vec<Arc<B>>> {
+    pub async fn blocks<B: Form>(self, entries: &[Entry]) -> Result<Vec<Arc<B>>> {
         let extents: Vec<_> = entries.iter().map(|entry| entry.extent).collect();
         self.load(&extents).await
     }

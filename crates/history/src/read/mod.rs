@@ -1,21 +1,25 @@
 //! Commits, heads and pages, out of segments and uploads.
 
+mod batch;
+mod canvas;
 mod chains;
 mod commits;
 mod index;
 mod pages;
 mod scans;
 mod uploaded;
+mod warming;
 
 pub use scans::Scans;
 pub use uploaded::Uploaded;
+pub use warming::{Warming, Warmings};
 
 use std::sync::Arc;
 
 use fencepost_core::{Error, Head, Lsn, Result, VolumeName};
 
-use crate::fetch::Claim;
-use crate::format::{Block, Extent};
+use crate::fetch::{Claim, Form};
+use crate::format::Extent;
 use crate::{History, Priority, ShardHistory};
 
 /// Reads one volume on one account.
@@ -24,7 +28,7 @@ pub struct Reader<'a> {
     history: &'a History,
     volume: &'a VolumeName,
     claim: Claim,
-    /// Whether blocks leave the cache once they have been read.
+    /// Whether packed blocks leave the cache once they have been read.
     discards: bool,
 }
 
@@ -35,14 +39,18 @@ impl History {
 }
 
 impl Reader<'_> {
-    async fn load<B: Block>(self, extents: &[Extent]) -> Result<Vec<Arc<B>>> {
+    async fn load<B: Form>(self, extents: &[Extent]) -> Result<Vec<Arc<B>>> {
         let blocks = self.history.loader.load(extents, self.claim).await?;
-        if self.discards {
+        if self.discards && B::IS_PACKED {
             // The next read of the scan may begin in the last block.
             let passed = extents.iter().filter(|extent| Some(*extent) != extents.last());
             passed.for_each(|extent| self.history.loader.discard(extent));
         }
         Ok(blocks)
+    }
+
+    async fn compute<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.history.budget().compute_for(self.claim, work).await
     }
 
     /// The oldest state that retention has left.

@@ -10,8 +10,8 @@ use super::Reader;
 use crate::format::{Content, Layout, Row, Section, needed};
 use crate::{History, Priority, ShardHistory};
 
-/// Pages that are looked up together.
-const BATCH_PAGES: usize = 512;
+/// The pages of a large read that are looked up together.
+const BATCH_PAGES: usize = 2048;
 /// Batches of one call that are read at once.
 const BATCHES_MAX: usize = 4;
 /// An export that has gone this far drops blocks behind it, and so leaves the cache as it was.
@@ -39,13 +39,16 @@ impl History {
             reader.discards = priority == Priority::CatchUp && scan.passed >= LONG_SCAN_PAGES;
             self.read_pages_ahead(shard, volume, at, scan.ahead.unwrap_or_default());
         }
-        let batch = |pages| async move {
+        let read = async {
+            if pages.len() > self.tuning.few_pages {
+                let batch = |pages| reader.batch(&shard.segments, at, pages);
+                let batches: Vec<_> = pages.chunks(BATCH_PAGES).map(batch).collect();
+                return stream::iter(batches).buffered(BATCHES_MAX).try_concat().await;
+            }
             let chains = reader.chains(&shard.segments, at, pages).await?;
             let mut images = vec![zero_page(); pages.len()];
             reader.apply(&chains, &mut images).await.map(|()| images)
         };
-        let batches: Vec<_> = pages.chunks(BATCH_PAGES).map(batch).collect();
-        let read = stream::iter(batches).buffered(BATCHES_MAX).try_concat();
         reader.unless_expired(shard, at, read).await
     }
 
@@ -97,14 +100,18 @@ impl History {
         ahead: Range<u64>,
     ) {
         let within = |page: u64| page.min(PAGES_MAX.into()) as PageNo;
-        let ahead: Vec<_> = (within(ahead.start)..within(ahead.end)).collect();
-        for pages in ahead.chunks(BATCHES_MAX * BATCH_PAGES).map(<[_]>::to_vec) {
-            let (history, shard, volume) = (self.clone(), shard.clone(), volume.clone());
+        let pages: Vec<_> = (within(ahead.start)..within(ahead.end)).collect();
+        if pages.is_empty() {
+            return;
+        }
+        for segment in &shard.segments {
+            let (history, segment, volume) = (self.clone(), segment.clone(), volume.clone());
+            let pages = pages.clone();
             self.store().host().detach(async move {
-                let reader = history.reader(&volume, Priority::CatchUp);
                 // The read that needs these pages reports any error.
-                let chains = reader.chains(&shard.segments, at, &pages).await.unwrap_or_default();
-                reader.prefetch_uploads(chains.iter().flatten());
+                drop(
+                    history.reader(&volume, Priority::CatchUp).prefetch(&segment, at, &pages).await,
+                );
             });
         }
     }

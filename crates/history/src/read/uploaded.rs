@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use fencepost_core::{Bulk, Lsn, PageSet, Result, VolumeName, Write};
 
 use super::Reader;
+use crate::fetch::Packed;
 use crate::format::{Extent, Layout, Row, RowBlock};
 use crate::{History, Priority};
 
@@ -12,7 +13,21 @@ use crate::{History, Priority};
 #[derive(Default)]
 pub struct Uploaded(BTreeMap<Extent, Arc<RowBlock>>);
 
+/// The blocks that `rows` refer to, in their order.
+pub fn uploads_of<'r>(rows: impl IntoIterator<Item = &'r Row>) -> Vec<Extent> {
+    let mut extents: Vec<_> = rows.into_iter().filter_map(Row::upload).collect();
+    extents.dedup();
+    extents
+}
+
 impl Uploaded {
+    /// Decodes the blocks at `extents`.
+    pub fn open(extents: &[Extent], blocks: &[Arc<Packed>]) -> Result<Self> {
+        let open =
+            |(extent, block): (&Extent, &Arc<Packed>)| Ok((*extent, Arc::new(block.open()?)));
+        extents.iter().zip(blocks).map(open).collect::<Result<_>>().map(Self)
+    }
+
     /// The rows that carry the bytes of `row`: itself, or those of its upload, which have no LSN.
     pub fn resolve<'a>(&'a self, row: &'a Row) -> Result<&'a [Row]> {
         let Some(extent) = row.upload() else { return Ok(std::slice::from_ref(row)) };
@@ -42,14 +57,15 @@ impl History {
         let written = below_end.filter(|page| bulk.pages.contains(*page));
         let rows: Vec<_> = written.map(|page| layout.row(page, Lsn::EMPTY)).collect();
         let reader = self.reader(volume, Priority::CatchUp);
-        let extents: Vec<_> = rows.iter().filter_map(Row::upload).collect();
+        let extents = uploads_of(&rows);
         // A feed reads an upload from end to end, so the start of each part says what comes next.
         if let Some(&start) = extents.iter().find(|extent| extent.offset == 0) {
             let count = self.loader.ahead_bytes() / self.tuning.long_block_bytes();
             let ahead: Vec<_> = layout.blocks_from(start).take(count).collect();
-            self.loader.prefetch::<RowBlock>(&ahead, reader.claim);
+            self.loader.prefetch::<Packed>(&ahead, reader.claim);
         }
-        let uploaded = reader.uploaded(extents).await?;
+        let blocks = reader.load(&extents).await?;
+        let uploaded = reader.compute(move || Uploaded::open(&extents, &blocks)).await?;
         let mut writes = Vec::with_capacity(rows.len());
         for row in &rows {
             writes.extend(uploaded.writes(row)?);
@@ -63,11 +79,5 @@ impl Reader<'_> {
         extents.dedup();
         let blocks = self.load(&extents).await?;
         Ok(Uploaded(extents.into_iter().zip(blocks).collect()))
-    }
-
-    pub(super) fn prefetch_uploads<'r>(self, rows: impl Iterator<Item = &'r Row>) {
-        let mut extents: Vec<_> = rows.filter_map(Row::upload).collect();
-        extents.dedup();
-        self.history.loader.prefetch::<RowBlock>(&extents, self.claim);
     }
 }

@@ -33,7 +33,10 @@ impl History {
         let role = if job.level <= YOUNG_LEVEL_MAX { Role::Young } else { Role::Old };
         let object = self.new_object(shard, tenure, role);
         let step = Box::pin(self.advance(history, &job, horizon, object));
-        self.budget().merge(step).await.map(Some)
+        let weight_bytes: u64 =
+            history.segments[job.inputs.clone()].iter().map(|s| s.weight_bytes).sum();
+        let is_large = weight_bytes > self.tuning.step_bytes as u64 / 2;
+        self.budget().merge(is_large, step).await.map(Some)
     }
 
     async fn advance(

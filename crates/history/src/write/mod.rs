@@ -28,7 +28,7 @@ impl History {
     async fn put(&self, object: ObjectId, bytes: Bytes) -> Result<()> {
         match self.store().create(&object.key(), bytes.clone()).await {
             Ok(Race::Won(_)) => {
-                self.loader.remember(object, &bytes);
+                self.loader.remember(object, bytes).await;
                 Ok(())
             }
             Ok(Race::Lost(_)) => Err(Error::Unavailable(format!("{} is taken", object.key()))),

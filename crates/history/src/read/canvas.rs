@@ -1,0 +1,76 @@
+//! Builds a page from its newest row backwards, so that no row is kept once it has been seen.
+
+use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result, zero_page};
+
+use super::Uploaded;
+use crate::format::{Content, Row};
+
+const WORD_BITS: usize = u64::BITS as usize;
+
+/// A page, as far as the newer rows decide it.
+pub struct Canvas {
+    pub page: PageNo,
+    /// Empty until a row has been painted.
+    image: Vec<u8>,
+    /// A bit for each byte that is decided.
+    painted: [u64; PAGE_BYTES / WORD_BITS],
+    /// The first row that refers to an upload, and all older ones. They wait for its bytes.
+    pub waiting: Vec<Row>,
+    /// Whether older rows no longer matter.
+    pub is_complete: bool,
+}
+
+impl Canvas {
+    pub fn new(page: PageNo) -> Self {
+        Self { page, image: Vec::new(), painted: [0; _], waiting: Vec::new(), is_complete: false }
+    }
+
+    /// Takes one segment's rows, newest first, and when that segment last `cut` the page off.
+    pub fn underlay<'r>(&mut self, rows: impl Iterator<Item = &'r Row>, cut: Option<Lsn>) {
+        for row in rows.take_while(|row| Some(row.lsn) >= cut) {
+            match row.upload().is_none() && self.waiting.is_empty() {
+                true => self.paint(row),
+                false => self.waiting.push(row.clone()),
+            }
+            if row.is_whole() {
+                self.is_complete = true;
+                return;
+            }
+        }
+        self.is_complete = cut.is_some();
+    }
+
+    /// The page, given the uploads that it waits for.
+    pub fn finish(mut self, uploaded: &Uploaded) -> Result<Page> {
+        for row in std::mem::take(&mut self.waiting) {
+            uploaded.resolve(&row)?.iter().rev().for_each(|row| self.paint(row));
+        }
+        Ok(if self.image.is_empty() { zero_page() } else { self.image.into() })
+    }
+
+    /// Copies those of the row's bytes that no newer row has written.
+    fn paint(&mut self, row: &Row) {
+        let Content::Bytes { offset, data } = &row.content else { return };
+        self.image.resize(PAGE_BYTES, 0);
+        let (start, mut at) = (usize::from(*offset), usize::from(*offset));
+        while at < start + data.len() {
+            let (word, bit) = (at / WORD_BITS, at % WORD_BITS);
+            let count = (WORD_BITS - bit).min(start + data.len() - at);
+            let mut free = bits(bit, count) & !self.painted[word];
+            self.painted[word] |= free;
+            while free != 0 {
+                let first = free.trailing_zeros() as usize;
+                let (from, len) =
+                    (word * WORD_BITS + first, (free >> first).trailing_ones() as usize);
+                self.image[from..][..len].copy_from_slice(&data[from - start..][..len]);
+                free &= !bits(first, len);
+            }
+            at += count;
+        }
+    }
+}
+
+/// `count` set bits, at least one, from bit `first` up.
+fn bits(first: usize, count: usize) -> u64 {
+    u64::MAX >> (WORD_BITS - count) << first
+}
