@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, mem, sync::Arc, time::Dura
 use fencepost_core::{Error, Lsn, Result, Shard, Tenure, VolumeCommits, VolumeName};
 use fencepost_history::Edit;
 use fencepost_log::{Manifest, Position, Save};
+use fencepost_sequencer::Cut;
 use futures::future::join_all;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -18,6 +19,8 @@ const TICK: Duration = Duration::from_millis(100);
 const SAVE_GAP: Duration = Duration::from_secs(1);
 /// With this much to compact, a lane does not wait for its usual time.
 const FLUSH_BYTES: usize = 32 << 20;
+/// The sequencer keeps what a flush wrote until the next one, unless it is more than this.
+const KEPT_BYTES_MAX: usize = 2 * FLUSH_BYTES;
 /// Shards are flushed together, so their merges fall due together. They start at random within this
 /// many flush gaps, or their burst of puts would delay slots.
 const MERGE_SPREAD_GAPS: u32 = 4;
@@ -74,7 +77,12 @@ impl Keeper {
     pub async fn run(mut self, orders: UnboundedReceiver<Order>) {
         // Whoever we pass a shard or the lane to does not wait for our predecessor's lease.
         sleep(self.lane.speaks_at.saturating_sub(self.lane.env.host.uptime())).await;
-        let Err(reason) = self.keep(orders).await;
+        let lane = self.lane.clone();
+        let reason = tokio::select! {
+            biased;
+            Err(reason) = self.keep(orders) => reason,
+            never = make_room(&lane) => match never {},
+        };
         self.lane.end(reason);
     }
 
@@ -126,7 +134,11 @@ impl Keeper {
         {
             self.forget_adopted_gifts().await;
             let flushed = self.flush().await;
-            self.save(flushed.reached).await
+            self.save(flushed.reached).await?;
+            if waiting_bytes > KEPT_BYTES_MAX {
+                self.cut();
+            }
+            Ok(())
         } else if self.unsaved || inbox != self.manifest.inbox {
             self.save(BTreeMap::new()).await
         } else {
@@ -134,13 +146,20 @@ impl Keeper {
         }
     }
 
+    /// What is to be compacted. The sequencer forgets what has been.
+    fn cut(&self) -> Cut {
+        let mut cut = self.lane.with(|core| core.sequencer.cut());
+        let forgotten = mem::take(&mut cut.forgotten);
+        self.lane.env.host.offload(Box::new(move || drop(forgotten)));
+        cut
+    }
+
     /// Writes every durable commit into segments, and raises the floor. A save must follow.
     pub(super) async fn flush(&mut self) -> Flushed {
         // Lanes that start together must drift apart, or all compress at once and commits wait.
         let stagger = self.lane.env.host.jitter(self.lane.env.config.tuning.flush_gap / 2);
         self.flushed_at = Instant::now() + stagger;
-        let cut = self.lane.with(|core| core.sequencer.cut());
-        self.lane.env.host.offload(Box::new(move || drop(cut.forgotten)));
+        let cut = self.cut();
         let flushes = cut.shards.into_iter().map(|(shard, runs)| self.flush_shard(shard, runs));
         let (mut reached, mut failure) = (BTreeMap::new(), None);
         for flushed in join_all(flushes.collect::<Vec<_>>()).await {
@@ -260,5 +279,15 @@ impl Keeper {
             self.manifest.shards.get(&shard).filter(|claim| claim.lane == self.lane.lane)?;
         let tenure = Tenure { moves: claim.moves, epoch: self.lane.epoch.number };
         Some(Holding { shard, tenure, history: claim.history.clone()? })
+    }
+}
+
+/// Has history's caches leave room for the lane's commits, and for as much again: the segments
+/// that are being made of them, or the commits of the last flush.
+async fn make_room(lane: &Arc<Running>) -> Infallible {
+    loop {
+        let bytes = lane.with(|core| core.sequencer.uncompacted_bytes());
+        let _room = lane.env.history.set_aside(2 * bytes);
+        sleep(TICK).await;
     }
 }

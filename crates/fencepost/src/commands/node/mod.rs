@@ -1,5 +1,6 @@
 //! `fencepost node`.
 
+mod memory;
 mod options;
 
 use std::{io::IsTerminal, sync::Arc, time::Duration};
@@ -40,6 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let mut stop = super::signals::interruption()?;
+    memory::stay_within(args.cache_bytes(), args.feed_window.as_u64())?;
     let store = args.store.open()?;
     let server =
         Server::bind(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
@@ -71,7 +73,7 @@ async fn config(args: &Args, address: &str, identity: &Identity) -> Config {
     tuning.lane_aim = args.lane_rate.map_or(tuning.lane_aim, |rate| rate.get().into());
     Config {
         tuning,
-        cache_bytes: cache_bytes as usize,
+        cache_bytes: memory::usable(cache_bytes) as usize,
         window_bytes: args.feed_window.as_u64() as usize,
         sequences: !args.no_lanes,
         lanes_min: args.min_lanes.into(),
