@@ -1,18 +1,19 @@
 //! One large volume with a long history, and a node that knows nothing of it.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use fencepost_check::{Attempt, Detail, Subscription};
-use fencepost_client::{Client, Commit};
-use fencepost_cluster::Disk;
+use fencepost_client::{At, Client, Commit};
+use fencepost_cluster::{Delay, Disk, Latency};
 use fencepost_core::{Changes, Lsn, PageNo, Proposal, Resize, Write};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::transfer;
 use crate::checks::Checks;
-use crate::clock::{self, timed};
+use crate::clock::{self, Micros, timed};
 use crate::latencies::Latencies;
 use crate::ledger::{self, Ledger, persist};
 use crate::rig::{Needs, Rig};
@@ -22,9 +23,12 @@ use crate::{Options, Report};
 /// Commits in flight while the history is written. Each is checked against all the others, so more
 /// make it slower.
 const COMMITS_AT_ONCE: usize = 1024;
-/// How often the reader starts afresh, and how many pages it reads each time.
+/// How often all nodes start afresh, and how many pages it reads each time.
 const STARTS: usize = 20;
 const READS_PER_START: usize = 10;
+/// How often round trips are counted, and the time that each then takes.
+const EVEN_STARTS: usize = 5;
+const EVEN_MS: u32 = 120;
 
 pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     let mut rig = Rig::own(options, Needs { edges: 1, ..Needs::default() }).await?;
@@ -41,15 +45,13 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     report.put("commits", commits);
     report.figure("written_commits_per_s", commits as f64 / clock::seconds(span.end - span.start));
 
-    let (span, restarted) = timed(async {
-        rig.cluster_mut().restart_all(Disk::Empty).await?;
-        let client = rig.client(0)?;
-        persist(|| ledger.head(&client)).await.map_err(anyhow::Error::from)
-    })
-    .await;
+    let (span, restarted) = timed(restart_cluster(&mut rig, &ledger)).await;
     restarted?;
     report.figure("cluster_start_s", clock::seconds(span.end - span.start));
-    read_cold(&mut rig, &ledger, first, pages, report).await?;
+    let mut draws = Draws::new(&rig, &ledger, first, pages);
+    read_cold(&mut rig, &ledger, &mut draws, report).await?;
+    count_round_trips(&mut rig, &ledger, &mut draws, report).await?;
+    export(&mut rig, &ledger, report).await?;
     replay(&mut rig, &ledger, first, report).await?;
     report.figure(
         "store_objects",
@@ -108,37 +110,59 @@ async fn restart_reader(rig: &mut Rig) -> Result<Client> {
     rig.client(reader)
 }
 
+/// Restarts every node with nothing, and waits until the volume is served.
+async fn restart_cluster(rig: &mut Rig, ledger: &Ledger) -> Result<()> {
+    rig.cluster_mut().restart_all(Disk::Empty).await?;
+    let client = rig.client(0)?;
+    Ok(persist(|| ledger.head(&client)).await.map(drop)?)
+}
+
+/// Random pages at random LSNs.
+struct Draws {
+    rng: SmallRng,
+    volume: Volume,
+    lsns: RangeInclusive<u64>,
+}
+
+impl Draws {
+    fn new(rig: &Rig, ledger: &Ledger, first: Lsn, pages: PageNo) -> Self {
+        let (rng, volume) = (SmallRng::seed_from_u64(rig.seed), shape(ledger, pages));
+        Self { rng, volume, lsns: first.0..=ledger.last().0 }
+    }
+
+    /// Reads one, and gives the time that it took.
+    async fn read(&mut self, ledger: &Ledger, client: &Client) -> Result<Micros> {
+        let Self { rng, volume, lsns } = self;
+        // Popular pages have the longest chains of patches, and the others the oldest images.
+        let popular = Sale::new(volume, rng.random()).reads()[0];
+        let page = if rng.random() { popular } else { rng.random_range(0..volume.pages) };
+        Ok(ledger.read(client, Some(Lsn(rng.random_range(lsns.clone()))), &[page]).await?)
+    }
+}
+
 async fn read_cold(
     rig: &mut Rig,
     ledger: &Ledger,
-    first: Lsn,
-    pages: PageNo,
+    draws: &mut Draws,
     report: &mut Report,
 ) -> Result<()> {
-    let mut rng = SmallRng::seed_from_u64(rig.seed);
     let [mut starts, mut firsts, mut all] = [(); 3].map(|()| Latencies::default());
-    let volume = shape(ledger, pages);
     let mut store_reads = 0;
     for _ in 0..STARTS {
+        restart_cluster(rig, ledger).await?;
         let began = clock::now();
         let client = restart_reader(rig).await?;
         persist(|| ledger.head(&client)).await?;
         starts.add(clock::now() - began);
         let before = rig.counts().await?;
         for number in 0..READS_PER_START {
-            // Popular pages have the longest chains of patches, and the others the oldest images.
-            let popular = Sale::new(&volume, rng.random()).reads()[0];
-            let page = if rng.random() { popular } else { rng.random_range(0..pages) };
-            let at = Lsn(rng.random_range(first.0..=ledger.last().0));
-            let took = ledger.read(&client, Some(at), &[page]).await?;
+            let took = draws.read(ledger, &client).await?;
             all.add(took);
             if number == 0 {
                 firsts.add(took);
             }
         }
-        let reader = format!("node-{}", rig.urls.len() - 1);
-        store_reads +=
-            rig.counts().await?.since(&before).by_client.get(&reader).map_or(0, |by| by.reads);
+        store_reads += rig.counts().await?.since(&before).reads;
     }
     report.figure("node_start_median_s", starts.ms(0.5) / 1000.0);
     report.figure("node_start_worst_s", starts.ms(1.0) / 1000.0);
@@ -146,6 +170,48 @@ async fn read_cold(
     report.figure("first_cold_read_median_ms", firsts.ms(0.5));
     report.figure("first_cold_read_worst_ms", firsts.ms(1.0));
     report.figure("store_reads_per_cold_read", store_reads as f64 / all.count() as f64);
+    Ok(())
+}
+
+/// Times first reads while every request takes the same long time, which shows how many of them
+/// are in series.
+async fn count_round_trips(
+    rig: &mut Rig,
+    ledger: &Ledger,
+    draws: &mut Draws,
+    report: &mut Report,
+) -> Result<()> {
+    let usual = Delay { latency: rig.options.own.latency, tail: rig.options.own.tail };
+    let even = Delay { latency: Latency { min_ms: EVEN_MS, max_ms: EVEN_MS }, tail: false };
+    let mut reads = Latencies::default();
+    for _ in 0..EVEN_STARTS {
+        restart_cluster(rig, ledger).await?;
+        let client = rig.client(rig.urls.len() - 1)?;
+        persist(|| ledger.head(&client)).await?;
+        rig.cluster_mut().control().set_delay(even).await?;
+        reads.add(draws.read(ledger, &client).await?);
+        rig.cluster_mut().control().set_delay(usual).await?;
+    }
+    report.put("cold_read_round_trips", (reads.ms(1.0) / f64::from(EVEN_MS)) as u64);
+    Ok(())
+}
+
+/// Exports the head through nodes that have none of it. The audit checks the pages.
+async fn export(rig: &mut Rig, ledger: &Ledger, report: &mut Report) -> Result<()> {
+    restart_cluster(rig, ledger).await?;
+    let (client, at) = (rig.client(rig.urls.len() - 1)?, At::Lsn(ledger.last()));
+    let open = || async {
+        client.snapshot(ledger.name.as_str(), at).await.map_err(|error| error.into_kind())
+    };
+    let (snapshot, began) = (persist(open).await?, clock::now());
+    let export = snapshot.export().try_fold(0, |first, contents| {
+        let end = first + contents.len() as PageNo;
+        let answer = (snapshot.lsn(), (first..end).zip(contents).collect());
+        ledger.record().read(began..clock::now(), Some(snapshot.lsn()), Ok(answer));
+        std::future::ready(Ok(end))
+    });
+    let exported = transfer::measure(rig, "export", export, report).await?;
+    ensure!(exported == snapshot.page_count(), "only {exported} pages were exported");
     Ok(())
 }
 

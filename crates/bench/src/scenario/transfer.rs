@@ -64,7 +64,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
 }
 
 /// Reports the rate of a transfer, and the most memory that either end held.
-async fn measure<T>(
+pub async fn measure<T>(
     rig: &Rig,
     name: &str,
     transfer: impl Future<Output = fencepost_client::Result<T>>,
