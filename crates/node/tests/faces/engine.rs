@@ -1,4 +1,4 @@
-//! An engine whose behaviour follows from the volume's name.
+//! An engine whose behaviour follows from the volume's name. The benchmark uses it too.
 //!
 //! | volume | behaviour |
 //! |---|---|
@@ -6,22 +6,32 @@
 //! | `slow` | A commit waits for [`Scripted::release`]. |
 //! | `expired`, `damaged`, `overloaded` | Every call fails so. |
 //! | `torn` | Its feed has one commit of 1,000 pages, of which the last cannot be read. |
+//! | `hot`, `quiet` | Transactions finish, and feeds wake, in bursts as with a real engine. Their feeds have 300 and about 10 sales a second. |
 //! | any other | It has 2 GiB of zeros, and its feed has commits of one page without end. |
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use fencepost_bucket::{Identity, MemoryBucket, Store, SystemHost};
 use fencepost_core::{
     Base, Bulk, Changes, Commit, Error, Head, Lsn, Page, PageNo, PageSet, Proposal, Result,
     VolumeName, Write, limits::PAGES_MAX, zero_page,
 };
+use fencepost_node::access::{Gate, Keys, Tls};
+use fencepost_node::{Parts, Server};
 use fencepost_service::{
     At, Connection, Feed, FeedItem, Follow, Outcome, Peer, Service, Status, Transaction,
 };
+use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
+
+const SLOT_GAP: Duration = Duration::from_millis(8);
+const SLOTS_IN_FLIGHT: u32 = 7;
 
 #[derive(Default)]
 pub struct Scripted {
@@ -31,6 +41,55 @@ pub struct Scripted {
     pub pages_given: Arc<AtomicUsize>,
     /// Every open attempt holds a clone.
     pub attempts: Arc<()>,
+}
+
+impl Scripted {
+    /// Makes `server` serve a new engine, as a node of store 1 that advertises `address`.
+    pub fn behind(server: &Server, address: String) -> Arc<Self> {
+        let (engine, (keys, tls)) = (Arc::<Self>::default(), keys(1));
+        server.open(Parts {
+            service: engine.clone(),
+            peer: engine.clone(),
+            store: Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared()),
+            address,
+            keys,
+            tls,
+            gate: Gate::Loopback,
+        });
+        engine
+    }
+}
+
+pub fn keys(store: u8) -> (Keys, Tls) {
+    let keys = Keys::new(&Identity { id: store.into(), secret: [store; 32] });
+    let tls = Tls::new(&keys, Vec::new(), None).unwrap();
+    (keys, tls)
+}
+
+pub fn sale() -> Vec<Write> {
+    (0..3).map(|page| Write { page, offset: 64, data: Bytes::from_static(&[7; 136]) }).collect()
+}
+
+fn has_sales(volume: &VolumeName) -> bool {
+    matches!(volume.as_str(), "hot" | "quiet")
+}
+
+/// The feed of `hot` or `quiet`.
+fn sales(volume: VolumeName) -> BoxStream<'static, FeedItem> {
+    let commit = commit(1, sale());
+    let burst = move |burst| {
+        let (slots, count) =
+            if volume.as_str() == "hot" { (1, burst) } else { (rand::random_range(1..26), 1) };
+        let item = FeedItem::Commits(volume.clone(), vec![commit.clone(); count]);
+        slots_later(slots).map(|()| item)
+    };
+    stream::iter([2, 3, 2, 3, 2]).cycle().then(burst).boxed()
+}
+
+async fn slots_later(slots: u32) {
+    static FIRST_SLOT: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let slot = FIRST_SLOT.elapsed().div_duration_f64(SLOT_GAP) as u32;
+    sleep_until(*FIRST_SLOT + SLOT_GAP * (slot + slots)).await;
 }
 
 async fn behave(volume: &VolumeName) -> Result<()> {
@@ -45,7 +104,7 @@ async fn behave(volume: &VolumeName) -> Result<()> {
 
 fn commit(lsn: u64, writes: Vec<Write>) -> Arc<Commit> {
     let head = Head { lsn: Lsn(lsn), page_count: PAGES_MAX, ..Head::default() };
-    let (id, changes) = ("id".parse().unwrap(), Changes::Inline(writes));
+    let (id, changes) = ("0123456789012345678901".parse().unwrap(), Changes::Inline(writes));
     Arc::new(Commit { head, page_count_before: 0, id, digest: 0, note: String::new(), changes })
 }
 
@@ -109,13 +168,16 @@ impl Service for Scripted {
         _: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
         behave(volume).await?;
-        Ok(Box::new(Hanging { _open: self.attempts.clone() }))
+        Ok(Box::new(Attempt { _open: self.attempts.clone() }))
     }
 
     async fn follow(&self, request: Follow) -> Result<Feed> {
         let (volume, given) = (request.cursors[0].0.clone(), self.pages_given.clone());
         behave(&volume).await?;
         let started = FeedItem::Started(vec![(volume.clone(), Lsn::EMPTY)]);
+        if has_sales(&volume) {
+            return Ok(stream::iter([started]).chain(sales(volume)).map(Ok).boxed());
+        }
         let commits = stream::iter(1..).map(move |lsn| {
             given.fetch_add(1, SeqCst);
             let writes = match volume.as_str() {
@@ -134,27 +196,31 @@ impl Service for Scripted {
     }
 }
 
-/// An attempt that never finishes.
-struct Hanging {
+/// It finishes only on `hot` and `quiet`.
+struct Attempt {
     _open: Arc<()>,
 }
 
 #[async_trait]
-impl Transaction for Hanging {
+impl Transaction for Attempt {
     fn base(&self) -> Base {
         Base::default()
     }
 
     fn page_count(&self) -> u32 {
-        0
+        PAGES_MAX
     }
 
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
         Ok(vec![zero_page(); pages.len()])
     }
 
-    async fn commit(self: Box<Self>, _: Proposal, _: Option<Duration>) -> Result<Outcome> {
-        std::future::pending().await
+    async fn commit(self: Box<Self>, proposal: Proposal, _: Option<Duration>) -> Result<Outcome> {
+        if !has_sales(&proposal.volume) {
+            return std::future::pending().await;
+        }
+        slots_later(SLOTS_IN_FLIGHT).await;
+        Ok(Outcome::Done(proposal.base.lsn.next()))
     }
 
     async fn confirm(self: Box<Self>, _: PageSet, _: Option<Duration>) -> Result<Outcome> {

@@ -7,10 +7,8 @@ mod refusals;
 
 use std::sync::Arc;
 
-use engine::Scripted;
-use fencepost_bucket::{Identity, MemoryBucket, Store, SystemHost};
-use fencepost_node::access::{Gate, Keys, Tls};
-use fencepost_node::{Parts, Server};
+use engine::{Scripted, keys};
+use fencepost_node::Server;
 use fencepost_proto::fencepost_client::FencepostClient;
 use tonic::transport::Channel;
 
@@ -20,12 +18,6 @@ struct Node {
     address: String,
 }
 
-fn keys(store: u8) -> (Keys, Tls) {
-    let keys = Keys::new(&Identity { id: store.into(), secret: [store; 32] });
-    let tls = Tls::new(&keys, Vec::new(), None).unwrap();
-    (keys, tls)
-}
-
 impl Node {
     fn start(scheme: &str) -> Self {
         Self::advertising(None, scheme)
@@ -33,17 +25,8 @@ impl Node {
 
     fn advertising(address: Option<std::net::SocketAddr>, scheme: &str) -> Self {
         let server = Server::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let (engine, (keys, tls)) = (Arc::<Scripted>::default(), keys(1));
         let address = format!("{scheme}{}", address.unwrap_or(server.address()));
-        server.open(Parts {
-            service: engine.clone(),
-            peer: engine.clone(),
-            store: Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared()),
-            address: address.clone(),
-            keys,
-            tls,
-            gate: Gate::Loopback,
-        });
+        let engine = Scripted::behind(&server, address.clone());
         Self { server, engine, address }
     }
 

@@ -3,15 +3,13 @@
 //! `cargo bench -p fencepost-node`. `THREADS` sets the node's threads, and `SHARE` its share of
 //! 60,000 transactions a second and 6,000 feeds. Linux only.
 
+#[path = "../tests/faces/engine.rs"]
 mod engine;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fs, time::Duration};
 
-use fencepost_bucket::{Identity, MemoryBucket, Store, SystemHost};
-use fencepost_node::access::{Gate, Keys, Tls};
-use fencepost_node::{Parts, Server};
+use fencepost_node::Server;
 use fencepost_proto::{
     self as proto, answer, call::Kind, fencepost_client::FencepostClient, finish,
 };
@@ -59,17 +57,7 @@ fn main() {
 
 fn serve() -> Server {
     let server = Server::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let (engine, keys) =
-        (Arc::new(engine::Idle(Instant::now())), Keys::new(&Identity { id: 0, secret: [0; 32] }));
-    server.open(Parts {
-        service: engine.clone(),
-        peer: engine,
-        store: Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared()),
-        address: server.address().to_string(),
-        tls: Tls::new(&keys, Vec::new(), None).unwrap(),
-        keys,
-        gate: Gate::Loopback,
-    });
+    engine::Scripted::behind(&server, server.address().to_string());
     server
 }
 
@@ -101,7 +89,7 @@ async fn transact(mut rpc: FencepostClient<Channel>, per_s: f64) {
     let mut answers = rpc.session(batches).await.unwrap().into_inner();
     let send =
         |number, kind| queue.unbounded_send(proto::Call { number, kind: Some(kind) }).unwrap();
-    let (volume, pages) = ("store-1234", Vec::from_iter(0..5));
+    let (volume, pages) = ("quiet", Vec::from_iter(0..5));
     let begin = proto::Begin { volume: volume.into(), pages: pages.clone(), turn_ms: 0 };
     let commit = proto::CommitRequest {
         volume: volume.into(),
