@@ -58,8 +58,8 @@ impl Edge {
     ) -> Result<Vec<Arc<Commit>>> {
         // A feed's start asks for one, to learn whether its cursor has expired.
         if upto > after.next() {
-            let history = self.env.history.clone();
-            self.env.host.run(async move { history.pace(upto.since(after)).await }).await;
+            let (history, volume) = (self.env.history.clone(), volume.clone());
+            self.env.host.run(async move { history.pace(&volume, after, upto).await }).await;
         }
         self.archived_log(volume, after, upto).await
     }

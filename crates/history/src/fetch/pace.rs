@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use fencepost_core::{Lsn, VolumeName};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -21,16 +22,27 @@ const FALL: f64 = 0.8;
 /// After this long without a reader, the rate says nothing about the next crowd.
 const MEMORY: Duration = Duration::from_secs(2);
 
-/// The rate, and the time at which those who have passed are paid for.
 #[derive(Default)]
-pub struct Pace(Mutex<Option<(f64, Instant)>>);
+pub struct Pace(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// The rate, and the time at which those who have passed are paid for.
+    account: Option<(f64, Instant)>,
+    last_read: Option<(VolumeName, Lsn)>,
+}
 
 impl Pace {
-    /// Waits, in order of arrival, until `commits` more may be read.
-    pub async fn admit(&self, commits: usize) {
+    /// Waits, in order of arrival, until `commits` that follow `after` may be read.
+    pub async fn admit(&self, volume: &VolumeName, after: Lsn, commits: u64) {
         let mut state = self.0.lock().await;
+        let last_read = state.last_read.replace((volume.clone(), after));
+        // A feed that nobody else reads beside takes one thread at most.
+        if last_read.is_some_and(|(last, lsn)| last == *volume && lsn < after) {
+            return;
+        }
         let now = Instant::now();
-        let recent = state.filter(|(_, paid_at)| now < *paid_at + MEMORY);
+        let recent = state.account.filter(|(_, paid_at)| now < *paid_at + MEMORY);
         let (mut rate, paid_at) = recent.unwrap_or((RATE_MIN, now));
         if paid_at > now + STEP {
             sleep_until(paid_at).await;
@@ -38,7 +50,8 @@ impl Pace {
             rate *= if paid_at.elapsed() > LATE_MAX { FALL } else { rise };
             rate = rate.clamp(RATE_MIN, RATE_MAX);
         }
-        *state = Some((rate, paid_at.max(now) + Duration::from_secs_f64(commits as f64 / rate)));
+        state.account =
+            Some((rate, paid_at.max(now) + Duration::from_secs_f64(commits as f64 / rate)));
     }
 }
 
@@ -49,7 +62,8 @@ mod tests {
     /// The time for a million commits, on a node whose threads are taken for `busy` at a time.
     async fn catch_up(busy: Duration) -> f64 {
         let (pace, began) = (Pace::default(), Instant::now());
-        let feeds = futures::future::join_all((0..1000).map(|_| pace.admit(1000)));
+        let volume = "shop".parse().unwrap();
+        let feeds = futures::future::join_all((0..1000).map(|_| pace.admit(&volume, Lsn(1), 1000)));
         let other_work = async {
             while !busy.is_zero() {
                 tokio::time::advance(busy).await;
@@ -61,6 +75,15 @@ mod tests {
             _ = feeds => began.elapsed().as_secs_f64(),
             () = other_work => unreachable!(),
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lone_feed_never_waits() {
+        let (pace, volume, began) = (Pace::default(), "shop".parse().unwrap(), Instant::now());
+        for after in (0..1_000_000).step_by(1000) {
+            pace.admit(&volume, Lsn(after), 1000).await;
+        }
+        assert!(began.elapsed().is_zero());
     }
 
     #[tokio::test(start_paused = true)]

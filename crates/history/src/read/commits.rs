@@ -24,10 +24,10 @@ const WAVE_SEGMENTS: usize = 3;
 const PAGED_AT_ONCE: usize = 32;
 
 impl History {
-    /// Waits until a feed that is this many commits behind may read on.
-    pub async fn pace(&self, behind: u64) {
-        let commits = PACED_READ_COMMITS + behind.min(PACED_COMMITS_MAX);
-        self.budget().feeds.admit(commits as usize).await;
+    /// Waits until a feed that lacks the commits from `after` to `upto` may read on.
+    pub async fn pace(&self, volume: &VolumeName, after: Lsn, upto: Lsn) {
+        let commits = PACED_READ_COMMITS + upto.since(after).min(PACED_COMMITS_MAX);
+        self.budget().feeds.admit(volume, after, commits).await;
     }
 
     /// The commits that follow `after`: at most `limit`, and at least one if there are any.
