@@ -13,13 +13,15 @@ use fencepost_bucket::Store;
 use fencepost_core::Result;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::cache::{self, ByteCache, Memo};
 use super::{Budget, Claim, Priority, get};
 use crate::format::{Extent, ObjectId};
 
 pub const CHUNK_BYTES: u32 = 4 << 20;
+/// Chunks on their way into the copy. This bounds live reads too, as a cold cluster wants hundreds.
+const CHUNKS_MAX: usize = 40;
 const SLICE_BYTES: u32 = 256 << 10;
 /// A lone live read fetches just its own bytes: of one segment, a leaf and a block each of the log,
 /// the cuts and the rows. Past this many misses, the chunk is worth having.
@@ -56,6 +58,7 @@ pub struct Young {
     lent_bytes: AtomicU64,
     /// The part of the loan that the node needs for other things just now.
     aside_bytes: Arc<AtomicU64>,
+    chunks: Semaphore,
     crowds: Memo<Extent, Arc<Crowd>>,
     /// When the count of live misses began, and the count.
     rush: Mutex<(Duration, u32)>,
@@ -70,6 +73,7 @@ impl Young {
             own_bytes_max: bytes as u64,
             lent_bytes: 0.into(),
             aside_bytes: Arc::default(),
+            chunks: Semaphore::new(CHUNKS_MAX),
             crowds: cache::memo(CROWDS_MAX),
             rush: Mutex::default(),
         }
@@ -145,6 +149,7 @@ impl Young {
         let crowd = self.crowd(chunk);
         if !crowd.read.initialized() && !self.slices.contains_key(&slice) {
             let read = crowd.read.get_or_try_init(|| async {
+                let _turn = self.chunks.acquire().await;
                 let bytes = get(&self.store, chunk).await?;
                 self.keep(chunk.object, chunk.offset, bytes).await;
                 Result::Ok(())
