@@ -15,6 +15,8 @@ use crate::state::Segment;
 
 /// Segments are read together, newest first, until their packed blocks have this much for each page.
 const WAVE_BYTES_PER_PAGE: usize = 2 * PAGE_BYTES;
+/// The pages whose uploaded blocks are decoded together.
+const FINISH_PAGES: usize = 128;
 
 /// What one segment has for a read.
 struct Layer {
@@ -76,16 +78,22 @@ impl Reader<'_> {
         Ok(Layer { cuts: Cuts::join(&cuts), places, blocks })
     }
 
-    async fn finish(self, canvases: Vec<Canvas>) -> Result<Vec<Page>> {
-        let finish = |canvases: Vec<Canvas>, uploaded: Uploaded| {
-            canvases.into_iter().map(|canvas| canvas.finish(&uploaded)).collect()
-        };
+    async fn finish(self, mut canvases: Vec<Canvas>) -> Result<Vec<Page>> {
         let extents = awaited(&canvases);
-        if extents.is_empty() {
-            return finish(canvases, Uploaded::default());
-        }
-        let blocks = self.load(&extents).await?;
-        self.compute(move || finish(canvases, Uploaded::open(&extents, &blocks)?)).await
+        let (has_uploads, blocks) = (!extents.is_empty(), self.load::<Packed>(&extents).await?);
+        let mut finish = move || {
+            let mut images = Vec::with_capacity(canvases.len());
+            for canvases in canvases.chunks_mut(FINISH_PAGES) {
+                let wanted = awaited(canvases);
+                let block = |extent| blocks[extents.partition_point(|at| at < extent)].clone();
+                let uploaded = Uploaded::open(&wanted, &Vec::from_iter(wanted.iter().map(block)))?;
+                for canvas in canvases {
+                    images.push(canvas.finish(&uploaded)?);
+                }
+            }
+            Ok(images)
+        };
+        if has_uploads { self.compute(finish).await } else { finish() }
     }
 }
 

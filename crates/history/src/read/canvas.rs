@@ -1,5 +1,7 @@
 //! Builds a page from its newest row backwards, so that no row is kept once it has been seen.
 
+use std::mem;
+
 use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result, zero_page};
 
 use super::Uploaded;
@@ -41,11 +43,11 @@ impl Canvas {
     }
 
     /// The page, given the uploads that it waits for.
-    pub fn finish(mut self, uploaded: &Uploaded) -> Result<Page> {
-        for row in std::mem::take(&mut self.waiting) {
+    pub fn finish(&mut self, uploaded: &Uploaded) -> Result<Page> {
+        for row in mem::take(&mut self.waiting) {
             uploaded.resolve(&row)?.iter().rev().for_each(|row| self.paint(row));
         }
-        Ok(if self.image.is_empty() { zero_page() } else { self.image.into() })
+        Ok(if self.image.is_empty() { zero_page() } else { mem::take(&mut self.image).into() })
     }
 
     /// Copies those of the row's bytes that no newer row has written.
