@@ -5,9 +5,8 @@ use std::{sync::Arc, time::Duration};
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::{sync::SemaphorePermit, time::Instant};
+use tokio::time::Instant;
 
 #[cfg(doc)]
 use crate::ErrorKind;
@@ -64,24 +63,21 @@ impl Client {
         pages: &[PageNo],
         turn: Option<Duration>,
     ) -> Result<Attempt> {
-        self.begin_on(&volume.parse()?, pages, turn, None).await
+        self.begin_on(&volume.parse()?, pages, turn).await
     }
 
-    /// `start` is given up after the first try, or a volume that refuses would hold up all others.
     pub(crate) async fn begin_on(
         &self,
         volume: &VolumeName,
         pages: &[PageNo],
         turn: Option<Duration>,
-        start: Option<SemaphorePermit<'_>>,
     ) -> Result<Attempt> {
-        let (pages, start) = (along(pages), &Mutex::new(start));
+        let (pages, tries) = (along(pages), Tries::of_transaction(self.nodes.timeout));
         let turn_ms = turn.map_or(0, milliseconds);
-        let begun = self.nodes.ask(|this| async move {
-            let _start = start.lock().take();
+        let begun = self.nodes.ask_within(tries, |this| async move {
             let session = this.node.session(this.by).await?;
             let begin = Begin { volume: volume.as_str().into(), pages: pages.to_vec(), turn_ms };
-            let reply = session.call(call::Kind::Begin(begin), this.by).await?;
+            let reply = session.begin(volume, begin, this.by).await?;
             Place { client: self.clone(), node: this.index, session, volume: volume.clone() }
                 .attempt(reply, pages)
         });
@@ -157,8 +153,7 @@ impl Attempt {
         };
         match (outcome, retry) {
             (Err(error), Some(retry)) if error.is_conflict() => {
-                let again =
-                    place.client.begin_on(&place.volume, &retry.pages, Some(retry.turn), None);
+                let again = place.client.begin_on(&place.volume, &retry.pages, Some(retry.turn));
                 Ok(Outcome::Again(Box::pin(again).await?))
             }
             (outcome, _) => outcome.map(Outcome::Done),

@@ -53,6 +53,10 @@ impl Error {
         matches!(self.kind, ErrorKind::Conflict { .. })
     }
 
+    pub(crate) fn is_overloaded(&self) -> bool {
+        matches!(self.kind, ErrorKind::Overloaded(_))
+    }
+
     /// Whether nothing was saved, and starting over may succeed.
     pub(crate) fn is_refusal(&self) -> bool {
         matches!(self.kind, ErrorKind::Unavailable(_) | ErrorKind::Overloaded(_))
@@ -100,6 +104,8 @@ pub(crate) enum Fault {
     Lost(String),
     /// The node ran out of time to answer in, and goes on with the work.
     Working(ErrorKind),
+    /// A start waited too long behind others. Trying again would only lengthen the queue.
+    Shed,
 }
 
 impl Fault {
@@ -109,7 +115,7 @@ impl Fault {
             Self::Answered(kind) | Self::Working(kind) => {
                 matches!(kind, ErrorKind::OutcomeUnknown { .. })
             }
-            Self::Unsent(_) => false,
+            Self::Unsent(_) | Self::Shed => false,
             Self::Lost(_) => true,
         }
     }
@@ -134,6 +140,9 @@ impl Fault {
         match self {
             Self::Answered(kind) | Self::Working(kind) => kind,
             Self::Unsent(why) | Self::Lost(why) => ErrorKind::Unavailable(why),
+            Self::Shed => ErrorKind::Overloaded(
+                "this client starts transactions faster than its node answers them".into(),
+            ),
         }
     }
 }

@@ -19,6 +19,7 @@ mod route;
 mod session;
 mod settle;
 mod snapshot;
+mod starts;
 mod transaction;
 mod urls;
 

@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_proto::{HeadRequest, call};
-use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::time::Instant;
 
 use crate::node::{ANSWER_TIME_MAX, Node};
 use crate::{ErrorKind, Result, error::Fault};
 
-/// Transactions that may be starting at once. Further ones wait in the client, where they do not
-/// delay the commits of those that hold turns.
-const STARTS_MAX: usize = 192;
+/// A transaction that is told `overloaded` this often gives up, which takes about 2 s. If all went
+/// on until their timeouts, their backlog would long outlast its cause.
+const OVERLOADS_MAX: usize = 8;
 /// The pause once every node has failed. It doubles from round to round.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -33,22 +32,11 @@ pub struct Nodes {
     reached: AtomicBool,
     probing: Once,
     pub timeout: Duration,
-    /// One for each transaction that waits for its first answer.
-    pub starts: Semaphore,
-    started_at: Mutex<Instant>,
 }
 
 impl Nodes {
     pub fn new(all: Vec<Node>, timeout: Duration) -> Self {
-        Self {
-            all,
-            current: 0.into(),
-            reached: false.into(),
-            probing: Once::new(),
-            timeout,
-            starts: Semaphore::new(STARTS_MAX),
-            started_at: Instant::now().into(),
-        }
+        Self { all, current: 0.into(), reached: false.into(), probing: Once::new(), timeout }
     }
 
     pub fn current(&self) -> usize {
@@ -57,15 +45,6 @@ impl Nodes {
 
     pub fn get(&self, index: usize) -> &Node {
         &self.all[index]
-    }
-
-    pub fn note_start(&self) {
-        *self.started_at.lock() = Instant::now();
-    }
-
-    /// Whether any transaction has got its first answer lately.
-    pub fn started_within(&self, time: Duration) -> bool {
-        self.started_at.lock().elapsed() < time
     }
 
     pub fn note_answer(&self) {
@@ -93,7 +72,18 @@ impl Nodes {
     where
         F: Future<Output = Result<T, Fault>>,
     {
-        let mut tries = Tries::new(self.timeout);
+        self.ask_within(Tries::new(self.timeout), call).await
+    }
+
+    /// [`Nodes::ask`], with these tries.
+    pub async fn ask_within<'a, T, F>(
+        self: &'a Arc<Self>,
+        mut tries: Tries,
+        call: impl Fn(Try<'a>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
         loop {
             let this = tries.next(self);
             match call(this).await {
@@ -142,6 +132,7 @@ impl Try<'_> {
 pub struct Tries {
     deadline: Instant,
     failures: usize,
+    overloads_left: usize,
     waits_for_work: u32,
     /// Why a node last said that it cannot serve the call.
     cause: Option<String>,
@@ -151,7 +142,11 @@ impl Tries {
     pub fn new(timeout: Duration) -> Self {
         const FOREVER: Duration = Duration::from_secs(1 << 32);
         let deadline = Instant::now() + timeout.min(FOREVER);
-        Self { deadline, failures: 0, waits_for_work: 0, cause: None }
+        Self { deadline, failures: 0, overloads_left: usize::MAX, waits_for_work: 0, cause: None }
+    }
+
+    pub fn of_transaction(timeout: Duration) -> Self {
+        Self { overloads_left: OVERLOADS_MAX, ..Self::new(timeout) }
     }
 
     pub fn next<'a>(&self, nodes: &'a Nodes) -> Try<'a> {
@@ -185,6 +180,9 @@ impl Tries {
             self.extend(REQUEST_TIME_MAX);
             return Ok(());
         }
+        if matches!(fault, Fault::Shed) {
+            return Err(fault.into_kind());
+        }
         nodes.blame(index, &fault);
         // The deadline often cuts the last try short, and its silence would hide the cause.
         match (&mut fault, &self.cause) {
@@ -198,6 +196,7 @@ impl Tries {
     /// [`Tries::failed`], where the node has been blamed already.
     pub async fn pause(&mut self, nodes: &Nodes, error: ErrorKind) -> Result<(), ErrorKind> {
         self.failures += 1;
+        self.overloads_left -= usize::from(matches!(error, ErrorKind::Overloaded(_)));
         let rounds = match error {
             ErrorKind::Overloaded(_) => self.failures,
             _ => self.failures / nodes.all.len(),
@@ -211,7 +210,7 @@ impl Tries {
             _ => PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8))),
         };
         let due = Instant::now() + pause.mul_f64(rand::random_range(0.5..=1.0));
-        if due >= self.deadline {
+        if due >= self.deadline || self.overloads_left == 0 {
             return Err(error);
         }
         tokio::time::sleep_until(due).await;

@@ -11,8 +11,9 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
-use crate::error::Fault;
 use crate::node::{Rpc, fault_of, silence};
+use crate::starts::{Next, Starts};
+use crate::{VolumeName, error::Fault};
 
 /// A batch takes no further call once it is this large.
 const BATCH_BYTES_MAX: usize = 1 << 20;
@@ -38,6 +39,7 @@ struct Waiting {
     /// a proxy may answer them.
     is_mute: bool,
     ended: Option<Fault>,
+    starts: Starts<Queued>,
 }
 
 /// An answer that is not a failure.
@@ -97,6 +99,26 @@ impl Session {
 
     /// Sends a call, and waits for its answer until `by`.
     pub async fn call(&self, kind: call::Kind, by: Instant) -> Result<Reply, Fault> {
+        self.exchange(kind, None, by).await
+    }
+
+    /// The same for the start of an attempt, which may have to wait for earlier ones.
+    pub async fn begin(
+        &self,
+        volume: &VolumeName,
+        begin: proto::Begin,
+        by: Instant,
+    ) -> Result<Reply, Fault> {
+        self.exchange(call::Kind::Begin(begin), Some(volume), by).await
+    }
+
+    async fn exchange(
+        &self,
+        kind: call::Kind,
+        starts_on: Option<&VolumeName>,
+        by: Instant,
+    ) -> Result<Reply, Fault> {
+        let size = size_bytes(&kind);
         let (caller, reply) = oneshot::channel();
         let number = {
             let mut waiting = self.waiting.lock();
@@ -106,11 +128,15 @@ impl Session {
             let number = waiting.last_number + 1;
             waiting.last_number = number;
             waiting.callers.insert(number, caller);
+            let queued = (Call { number, kind: Some(kind) }, size);
+            let due = match starts_on {
+                Some(volume) => waiting.starts.offer(volume, queued, Instant::now()),
+                None => Some(queued),
+            };
+            // If the stream has just broken, the router fails the caller.
+            let _ = due.map(|queued| self.queue.send(queued));
             number
         };
-        let size = size_bytes(&kind);
-        // If the stream has just broken, the router fails the caller.
-        let _ = self.queue.send((Call { number, kind: Some(kind) }, size));
         if let Ok(Ok(reply)) = tokio::time::timeout_at(by, reply).await {
             return reply;
         }
@@ -166,7 +192,10 @@ impl Router {
     async fn run(self, mut answers: Streaming<Answers>) {
         let fault = loop {
             match answers.message().await {
-                Ok(Some(batch)) => batch.answers.into_iter().for_each(|answer| self.route(answer)),
+                Ok(Some(Answers { answers, begun })) => {
+                    self.start_more(begun);
+                    answers.into_iter().for_each(|answer| self.route(answer));
+                }
                 Ok(None) => break Fault::Lost(format!("{} closed the connection", self.url)),
                 Err(status) => match fault_of(&self.url, &status) {
                     // A node that ends the session itself has answered every call that it started.
@@ -180,6 +209,19 @@ impl Router {
             let _ = caller.send(Err(fault.clone()));
         }
         waiting.ended = Some(fault);
+    }
+
+    fn start_more(&self, begun: u64) {
+        let (Waiting { starts, callers, .. }, now) = (&mut *self.waiting.lock(), Instant::now());
+        starts.reached(begun, now);
+        while let Some(next) = starts.poll(now) {
+            match next {
+                Next::Send(queued) => drop(self.queue.upgrade().map(|queue| queue.send(queued))),
+                Next::Refuse((Call { number, .. }, _)) => {
+                    drop(callers.remove(&number).map(|caller| caller.send(Err(Fault::Shed))));
+                }
+            }
+        }
     }
 
     fn route(&self, proto::Answer { number, kind }: proto::Answer) {

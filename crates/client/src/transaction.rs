@@ -10,8 +10,6 @@ use crate::{Page, PageNo, Retry, VolumeName, Write, draft::Draft, route::Tries};
 
 /// The shortest turn to ask for. It is given up as soon as the commit is sent.
 const TURN_MIN: Duration = Duration::from_millis(100);
-/// A transaction that has waited this long behind others to start is refused.
-const START_WAIT_MAX: Duration = Duration::from_secs(2);
 /// The time of this many runs does not count against the timeout, so a slow closure gets its turns.
 const FREE_RUNS_MAX: u32 = 6;
 
@@ -37,7 +35,7 @@ pub struct Transaction {
     note: Option<String>,
     /// A failed read spoils the run, whatever the closure makes of the error.
     spoiled: Option<Error>,
-    /// Whether it waited in vain to start. Trying again would only lengthen the queue.
+    /// Whether its start was refused as overloaded, after tries of its own.
     is_shed: bool,
 }
 
@@ -57,16 +55,13 @@ impl Client {
         run: impl AsyncFnOnce(&mut Transaction) -> Result<T, E> + Clone,
     ) -> Result<Committed<T>, E> {
         let volume: VolumeName = volume.parse().map_err(Error::from)?;
-        let mut tries = Tries::new(self.nodes.timeout);
+        let mut tries = Tries::of_transaction(self.nodes.timeout);
         let (mut attempt, mut attempts) = (None, 0);
         loop {
             let mut transaction = Transaction::new(self.clone(), volume.clone(), attempt.take());
             let started = Instant::now();
             let result = run.clone()(&mut transaction).await;
             let ran_for = started.elapsed();
-            if let Some(error) = transaction.spoiled.take_if(|_| transaction.is_shed) {
-                return Err(error.into());
-            }
             if transaction.spoiled.is_none() && attempts < FREE_RUNS_MAX {
                 tries.extend(ran_for);
             }
@@ -77,7 +72,7 @@ impl Client {
                     return result.map(|value| Committed { value, lsn, attempts });
                 }
                 Ok(Outcome::Again(next)) => attempt = Some(next),
-                Err(error) if error.is_refusal() => {
+                Err(error) if error.is_refusal() && !transaction.is_shed => {
                     tries.pause(&self.nodes, error.into_kind()).await.map_err(Error::from)?;
                 }
                 Err(error) => return Err(error.into()),
@@ -172,22 +167,9 @@ impl Transaction {
             (Some(error), _) => Err(error.clone()),
             (None, Some(attempt)) => Ok(attempt),
             (None, None) => {
-                let nodes = &self.client.nodes;
-                let was_flowing = nodes.started_within(START_WAIT_MAX / 4);
-                let start = tokio::time::timeout(START_WAIT_MAX, nodes.starts.acquire()).await;
-                // A node that does not answer is not overloaded, and is for the timeout to deal with.
-                self.is_shed =
-                    start.is_err() && was_flowing && nodes.started_within(START_WAIT_MAX / 4);
-                if self.is_shed {
-                    let why = "this client starts transactions faster than its node answers them";
-                    return Err(ErrorKind::Overloaded(why.into()).into());
-                }
-                let attempt = self
-                    .client
-                    .begin_on(&self.volume, pages, None, start.ok().and_then(Result::ok))
-                    .await?;
-                nodes.note_start();
-                Ok(attempt)
+                let begun = self.client.begin_on(&self.volume, pages, None).await;
+                self.is_shed = begun.as_ref().is_err_and(Error::is_overloaded);
+                begun
             }
         }
     }
@@ -207,20 +189,21 @@ impl Transaction {
         result.inspect_err(|error| self.spoiled = Some(error.clone()))
     }
 
-    async fn finish(mut self, succeeded: bool, turn: Option<Duration>) -> Result<Outcome> {
+    async fn finish(&mut self, succeeded: bool, turn: Option<Duration>) -> Result<Outcome> {
         if !succeeded && self.attempt.is_none() && self.spoiled.is_none() {
             // It failed without looking at the volume, so there is nothing to confirm.
             return Ok(Outcome::Done(Lsn::EMPTY));
         }
         let attempt = self.take_attempt(&[]).await?;
-        let Self { volume, draft, id, note, .. } = self;
+        let (draft, note) = (std::mem::take(&mut self.draft), self.note.take());
         let reads = draft.reads(attempt.page_count());
         let retry = turn.map(|turn| Retry { turn, pages: draft.pages_read() });
         if !(succeeded && (draft.has_changes() || note.is_some())) {
             drop(draft);
             return attempt.confirm(reads, retry).await;
         }
-        let mut commit = Commit::on(volume, attempt.base(), id).note(note.unwrap_or_default());
+        let mut commit = Commit::on(self.volume.clone(), attempt.base(), self.id.clone())
+            .note(note.unwrap_or_default());
         commit.reads = Some(reads);
         (commit.resize, commit.writes) = draft.changes(attempt.page_count());
         drop(draft);

@@ -53,11 +53,9 @@ impl Edge {
         if replica.waiting.lock().is_crowded() {
             return Err(crowded());
         }
-        let is_queue_short = replica.waiting.lock().is_short();
         // On a detour a turn costs more than the attempt that it would save.
         let is_near = || self.routes.link_now(volume.shard()).is_some_and(|l| l.hears_directly());
-        let is_doomed =
-            is_queue_short && replica.foresight.lock().expects_conflict(first_pages) && is_near();
+        let is_doomed = replica.foresight.lock().expects_conflict(first_pages) && is_near();
         let (base, durable, page_count) = (head.lsn.into(), head.lsn, head.page_count);
         let view = View { base, durable, provisional: Vec::new(), page_count };
         let attempt =

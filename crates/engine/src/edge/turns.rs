@@ -22,9 +22,6 @@ const LOSSES_UNCOVERED_MAX: u32 = 1;
 const RUNNERS_MAX: usize = 48;
 /// With this many waiting on a volume, new transactions on it are refused.
 const WAITERS_MAX: usize = 256;
-/// With this many, none joins before it has lost: a client limits the transactions that it has
-/// starting, and one volume must not use that up.
-const WAITERS_FEW: usize = 8;
 /// The longest that one transaction may keep others waiting.
 const HOLD_MAX: Duration = Duration::from_secs(120);
 /// A turn that is not renewed for this long is over, so a frozen node holds nobody up for longer.
@@ -83,10 +80,6 @@ impl Waiting {
             self.forget_abandoned();
         }
         self.waiters.len() >= WAITERS_MAX
-    }
-
-    pub fn is_short(&self) -> bool {
-        self.waiters.len() < WAITERS_FEW
     }
 
     /// Notes that a turn's commits are not what this node chained, so that nobody builds on them.

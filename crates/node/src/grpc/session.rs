@@ -21,6 +21,8 @@ use crate::crew::Crew;
 const SESSION_BYTES_MAX: usize = 192 << 20;
 /// With this many answers unsent, the client has stopped reading, and so does the session.
 const UNSENT_MAX: usize = 4096;
+/// The count of begun attempts goes with the next answers, unless it has risen by this much.
+const BEGUN_UNTOLD_MAX: u64 = 8;
 const ATTEMPTS_MAX: usize = 1 << 15;
 /// With the largest answer on top, a message stays under gRPC's usual 4 MiB.
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -42,6 +44,8 @@ struct Session {
     attempts: FxHashMap<u64, Option<Open>>,
     running: FuturesUnordered<BoxFuture<'static, Done>>,
     unsent: VecDeque<(proto::Answer, Option<Ticket>)>,
+    begun: u64,
+    begun_told: u64,
 }
 
 pub fn start(
@@ -56,6 +60,8 @@ pub fn start(
         attempts: FxHashMap::default(),
         running: FuturesUnordered::new(),
         unsent: VecDeque::new(),
+        begun: 0,
+        begun_told: 0,
     };
     // Not part of the stream: calls must run to their end even if their answers are not read.
     crew.execute(session.run(calls, sender));
@@ -75,7 +81,7 @@ impl Session {
             tokio::select! {
                 biased;
                 Some(done) = self.running.next() => self.record(done),
-                Ok(permit) = sender.reserve(), if !self.unsent.is_empty() => {
+                Ok(permit) = sender.reserve(), if self.has_news() => {
                     permit.send(Ok(self.batch()));
                 }
                 error = &mut ended, if reading => (reading, failure) = (false, Some(status_of(error))),
@@ -97,8 +103,13 @@ impl Session {
         }
     }
 
+    fn has_news(&self) -> bool {
+        !self.unsent.is_empty() || self.begun >= self.begun_told + BEGUN_UNTOLD_MAX
+    }
+
     fn take(&mut self, call: proto::Call) {
         let number = call.number;
+        self.begun += u64::from(matches!(call.kind, Some(call::Kind::Begin(_))));
         if let Some(call::Kind::Abandon(attempt)) = call.kind {
             self.attempts.remove(&attempt);
             return;
@@ -188,7 +199,8 @@ impl Session {
             bytes += answer.encoded_len();
             answers.push(answer);
         }
-        proto::Answers { answers }
+        self.begun_told = self.begun;
+        proto::Answers { answers, begun: self.begun }
     }
 }
 
