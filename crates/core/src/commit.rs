@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Checksum, CommitId, Lsn, PageNo, PageSet, Tenure, Timestamp, VolumeName, Write};
@@ -81,9 +81,24 @@ pub struct Bulk {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Changes {
     /// Carried in the commit, sorted by page and offset.
-    Inline(Vec<Write>),
+    Inline(#[serde(deserialize_with = "in_one_buffer")] Vec<Write>),
     /// Kept in objects of their own.
     Bulk(Box<Bulk>),
+}
+
+/// Each commit is decoded and freed on several nodes, and an allocation for each write would be
+/// most of that work.
+fn in_one_buffer<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Write>, D::Error> {
+    let writes = Vec::<(PageNo, u16, &[u8])>::deserialize(from)?;
+    let mut buffer = Vec::with_capacity(writes.iter().map(|(.., data)| data.len()).sum());
+    writes.iter().for_each(|(.., data)| buffer.extend_from_slice(data));
+    let mut buffer = Bytes::from(buffer);
+    let own = |&(page, offset, data): &(_, _, &[u8])| Write {
+        page,
+        offset,
+        data: buffer.split_to(data.len()),
+    };
+    Ok(writes.iter().map(own).collect())
 }
 
 impl Changes {

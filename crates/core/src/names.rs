@@ -1,8 +1,9 @@
 //! Names that users choose, checked once where they enter.
 
-use std::{borrow::Borrow, fmt, marker::PhantomData, str::FromStr, sync::Arc};
+use std::{borrow::Borrow, fmt, marker::PhantomData, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize};
+use smol_str::SmolStr;
 
 use crate::limits::{ID_CHARS_MAX, NAME_CHARS_MAX};
 use crate::{Error, Result, Shard};
@@ -11,7 +12,7 @@ macro_rules! checked_text {
     ($(#[$doc:meta])* $name:ident, $check:ident) => {
         $(#[$doc])*
         #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
-        pub struct $name(Arc<str>);
+        pub struct $name(SmolStr);
 
         impl $name {
             /// The text itself.
@@ -86,7 +87,7 @@ impl CommitId {
     pub fn from_random(bits: u128) -> Self {
         const DIGITS: &[u8] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
         let digit = |place: u32| char::from(DIGITS[(bits >> (6 * place)) as usize % DIGITS.len()]);
-        Self((0..22).rev().map(digit).collect::<String>().into())
+        Self((0..22).rev().map(digit).collect())
     }
 }
 

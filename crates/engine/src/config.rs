@@ -58,8 +58,8 @@ pub struct Tuning {
     pub plan_gap: Duration,
     /// Commits with more bytes are uploaded first.
     pub inline_bytes_max: usize,
-    /// How many commits at most a replica's page images stay behind its head.
-    pub image_lag: u64,
+    /// How many of its last commits a replica can undo, to read cached pages behind its head.
+    pub undos_max: u64,
     /// A replica that nobody uses for this long is dropped.
     pub replica_idle: Duration,
     /// How often retention is looked up and applied.
@@ -77,7 +77,7 @@ impl Default for Tuning {
             lane_aim: 8000.0,
             plan_gap: Duration::from_secs(1),
             inline_bytes_max: INLINE_BYTES_MAX,
-            image_lag: 96,
+            undos_max: 96,
             replica_idle: Duration::from_secs(3600),
             retention_gap: Duration::from_secs(60),
             history: fencepost_history::Tuning::default(),

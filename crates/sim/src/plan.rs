@@ -81,7 +81,7 @@ fn any_tuning() -> Tuning {
         lane_aim: dice::pick(&[4.0, 10.0, 20.0, 8000.0, 8000.0]),
         plan_gap: dice::time(100..1000),
         inline_bytes_max: dice::pick(&[2 << 10, 16 << 10, 1 << 20]),
-        image_lag: dice::pick(&[0, 2, 32]),
+        undos_max: dice::pick(&[0, 2, 32]),
         replica_idle: dice::pick(&[ms(0), ms(2000), ms(3_600_000)]),
         retention_gap: dice::time(500..3000),
         history,

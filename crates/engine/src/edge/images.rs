@@ -1,13 +1,14 @@
 //! One volume's cached pages.
 //!
-//! Images are kept a little behind the head, and a read applies the window's later commits to a
-//! copy. So one image serves every recent LSN, and a commit costs no more than its own bytes.
+//! Images are kept at the head, where most reads are. Each recent commit keeps the bytes that it
+//! replaced, so a read a little behind the head undoes the later commits on a copy.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::BytesMut;
-use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, Stretch};
+use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, Stretch, Timestamp, Write};
 use rustc_hash::FxHashMap;
 
 /// An image's memory, with its share of the map.
@@ -34,42 +35,51 @@ impl Budget {
     }
 }
 
-struct Image {
-    /// The LSN at which it was fetched. It is current as of this or `settled`, whichever is later.
-    fetched_at: Lsn,
-    bytes: Box<[u8]>,
+/// What one commit replaced. For each of its writes there is a 0 if the page was not cached, or a 1
+/// and the old bytes.
+struct Undo {
+    time: Timestamp,
+    replaced: Vec<u8>,
 }
 
+impl Undo {
+    /// The old bytes under each of its commit's writes.
+    fn parts<'a>(&'a self, writes: &'a [Write]) -> impl Iterator<Item = Option<&'a [u8]>> {
+        let mut rest = &self.replaced[..];
+        writes.iter().map(move |write| match rest.split_off_first()? {
+            0 => None,
+            _ => rest.split_off(..write.data.len()),
+        })
+    }
+}
+
+/// Pages as of the end of the window that each method is given.
 pub struct Images {
     budget: Arc<Budget>,
-    /// Commits up to here have been applied. It never falls behind the window's start.
-    settled: Lsn,
-    pages: FxHashMap<PageNo, Image>,
+    pages: FxHashMap<PageNo, Box<[u8]>>,
+    /// One for each of the window's last commits.
+    undos: VecDeque<Undo>,
 }
 
 impl Images {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, settled: Lsn::EMPTY, pages: FxHashMap::default() }
-    }
-
-    pub fn settled(&self) -> Lsn {
-        self.settled
+        Self { budget, pages: FxHashMap::default(), undos: VecDeque::new() }
     }
 
     pub fn has(&self, page: PageNo) -> bool {
         self.pages.contains_key(&page)
     }
 
-    /// Forgets all pages, for a window that starts anew at `lsn`.
-    pub fn restart(&mut self, lsn: Lsn) {
+    /// Forgets everything, for a window that starts anew.
+    pub fn restart(&mut self) {
         self.shed(usize::MAX);
-        self.settled = lsn;
+        self.undos.clear();
     }
 
     /// Drops pages worth about `bytes`, or all there are.
     pub fn shed(&mut self, bytes: usize) {
         let mut count = bytes.div_ceil(IMAGE_BYTES);
-        self.retain(|_, _| {
+        self.retain(|_| {
             let keep = count == 0;
             count = count.saturating_sub(1);
             keep
@@ -77,104 +87,113 @@ impl Images {
         self.pages.shrink_to_fit();
     }
 
-    /// Applies the window's commits up to `lsn`. With `adopt`, pages written whole are cached too.
-    pub fn settle(&mut self, window: &Stretch, lsn: Lsn, adopt: bool) {
-        if adopt || !self.pages.is_empty() {
-            for commit in window.between(self.settled, lsn) {
-                self.apply(commit, adopt);
+    /// Applies the commit that the window gets next. With `adopt`, pages written whole are cached.
+    pub fn advance(&mut self, commit: &Commit, adopt: bool) {
+        if self.pages.is_empty() && !adopt {
+            return self.undos.clear();
+        }
+        let bytes = commit.changes.inline().iter().map(|write| 1 + write.data.len());
+        let mut replaced = Vec::with_capacity(bytes.sum());
+        self.sweep(commit);
+        for write in commit.changes.inline() {
+            let image = self.pages.get_mut(&write.page);
+            replaced.push(image.is_some().into());
+            match image {
+                Some(image) => {
+                    replaced.extend_from_slice(&image[write.span()]);
+                    write.apply(image);
+                }
+                None if adopt && write.is_whole() => self.insert(write.page, &write.data),
+                None => {}
             }
         }
-        self.settled = self.settled.max(lsn);
+        self.undos.push_back(Undo { time: commit.head.time, replaced });
     }
 
-    fn apply(&mut self, commit: &Commit, adopt: bool) {
-        let lsn = commit.lsn();
-        if is_sweeping(commit) {
-            self.retain(|page, image| image.fetched_at >= lsn || !sweeps(commit, page));
-        }
-        for write in commit.changes.inline() {
-            match self.pages.get_mut(&write.page) {
-                Some(image) if image.fetched_at < lsn => write.apply(&mut image.bytes),
-                None if adopt && write.is_whole() => self.insert(write.page, lsn, &write.data),
-                _ => {}
-            }
+    /// Gives up undoing the oldest commits, for as long as `is_old` says so of their time and of
+    /// the number that can be undone.
+    pub fn forget_undos(&mut self, is_old: impl Fn(Timestamp, u64) -> bool) {
+        while self.undos.front().is_some_and(|undo| is_old(undo.time, self.undos.len() as u64)) {
+            self.undos.pop_front();
         }
     }
 
     /// The pages as of `at`, which the window covers. `None` for those that need fetching.
     pub fn read(&self, window: &Stretch, at: Lsn, pages: &[PageNo]) -> Vec<Option<Page>> {
         let mut buffer = BytesMut::with_capacity(pages.len() * PAGE_BYTES);
-        // For each page, the LSN as of which its part of the buffer is right.
-        let mut as_of = Vec::with_capacity(pages.len());
-        for page in pages {
-            let image = self.pages.get(page);
-            buffer.extend_from_slice(image.map_or(&[0; PAGE_BYTES], |image| &image.bytes));
-            as_of.push(image.map(|image| image.fetched_at.max(self.settled)));
+        // Looked up first, so that the waits for memory overlap.
+        let mut images: Vec<_> = pages.iter().map(|page| self.pages.get(page)).collect();
+        for image in &images {
+            buffer.extend_from_slice(image.map_or(&[0; PAGE_BYTES], |image| image));
         }
-        let mut places: Vec<_> = pages.iter().copied().zip(0..).collect();
-        places.sort_unstable();
-        let last = as_of.iter().flatten().fold(at, |last, lsn| last.max(*lsn));
-        for commit in window.between(self.settled.min(at), last) {
-            let lsn = commit.lsn();
-            // Either the image lacks a commit that the read must see, or has one that it must not.
-            let matters =
-                |as_of: Option<Lsn>| (lsn <= at) != as_of.is_some_and(|as_of| lsn <= as_of);
+        let later = window.between(at, window.end().lsn).rev();
+        let mut places = Vec::new();
+        if at < window.end().lsn {
+            places.extend(pages.iter().copied().zip(0usize..));
+            places.sort_unstable();
+        }
+        let mut undos = self.undos.iter().rev();
+        for commit in later {
             if is_sweeping(commit) {
                 let swept = places.iter().filter(|(page, _)| sweeps(commit, *page));
-                swept.for_each(|(_, place): &(_, usize)| {
-                    as_of[*place] = as_of[*place].filter(|a| !matters(Some(*a)))
-                });
+                swept.for_each(|(_, place)| images[*place] = None);
             }
-            for write in commit.changes.inline() {
+            let writes = commit.changes.inline();
+            let mut parts = undos.next().map(|undo| undo.parts(writes));
+            for write in writes {
+                let old = parts.as_mut().and_then(Iterator::next).flatten();
                 let first = places.partition_point(|(page, _)| *page < write.page);
-                for &(_, place) in
-                    places[first..].iter().take_while(|(page, _)| *page == write.page)
+                for (_, place) in places[first..].iter().take_while(|(page, _)| *page == write.page)
                 {
-                    if !matters(as_of[place]) {
-                        continue;
-                    }
-                    if lsn > at {
-                        as_of[place] = None;
-                    } else if as_of[place].is_some() || write.is_whole() {
-                        write.apply(&mut buffer[place * PAGE_BYTES..][..PAGE_BYTES]);
-                        as_of[place] = Some(lsn.previous());
+                    match old {
+                        Some(old) => {
+                            buffer[place * PAGE_BYTES..][write.span()].copy_from_slice(old)
+                        }
+                        None => images[*place] = None,
                     }
                 }
             }
         }
         let mut buffer = buffer.freeze();
-        as_of
-            .into_iter()
-            .map(|as_of| Some(buffer.split_to(PAGE_BYTES)).filter(|_| as_of.is_some()))
+        images
+            .iter()
+            .map(|image| Some(buffer.split_to(PAGE_BYTES)).filter(|_| image.is_some()))
             .collect()
     }
 
     /// Caches pages that were fetched as of `at`, which the window covers.
     pub fn admit(&mut self, window: &Stretch, at: Lsn, pages: &[PageNo], contents: &[Page]) {
         let mut fetched = Self::new(self.budget.clone());
-        fetched.settled = at;
-        for (page, content) in pages.iter().zip(contents) {
-            if self.pages.get(page).is_none_or(|image| image.fetched_at.max(self.settled) < at) {
-                fetched.insert(*page, at, content);
+        for (page, content) in pages.iter().zip(contents).filter(|(page, _)| !self.has(**page)) {
+            fetched.insert(*page, content);
+        }
+        for commit in window.between(at, window.end().lsn) {
+            fetched.sweep(commit);
+            for write in commit.changes.inline() {
+                fetched.pages.entry(write.page).and_modify(|image| write.apply(image));
             }
         }
-        fetched.settle(window, self.settled, false);
-        let replaced =
-            fetched.pages.drain().filter_map(|(page, image)| self.pages.insert(page, image));
-        self.budget.used_bytes.fetch_sub(replaced.count() * IMAGE_BYTES, Relaxed);
+        self.pages.extend(fetched.pages.drain());
     }
 
-    fn insert(&mut self, page: PageNo, fetched_at: Lsn, content: &[u8]) {
+    /// Drops the pages that the commit changes other than by writes that it carries.
+    fn sweep(&mut self, commit: &Commit) {
+        if is_sweeping(commit) {
+            self.retain(|page| !sweeps(commit, page));
+        }
+    }
+
+    fn insert(&mut self, page: PageNo, content: &[u8]) {
         if self.budget.used_bytes() + IMAGE_BYTES <= self.budget.limit_bytes
-            && self.pages.insert(page, Image { fetched_at, bytes: content.into() }).is_none()
+            && self.pages.insert(page, content.into()).is_none()
         {
             self.budget.used_bytes.fetch_add(IMAGE_BYTES, Relaxed);
         }
     }
 
-    fn retain(&mut self, mut keep: impl FnMut(PageNo, &Image) -> bool) {
+    fn retain(&mut self, mut keep: impl FnMut(PageNo) -> bool) {
         let before = self.pages.len();
-        self.pages.retain(|page, image| keep(*page, image));
+        self.pages.retain(|page, _| keep(*page));
         self.budget.used_bytes.fetch_sub((before - self.pages.len()) * IMAGE_BYTES, Relaxed);
     }
 }
@@ -185,8 +204,7 @@ impl Drop for Images {
     }
 }
 
-/// Whether the commit changes pages other than by writes that it carries.
-pub fn is_sweeping(commit: &Commit) -> bool {
+fn is_sweeping(commit: &Commit) -> bool {
     commit.changes.bulk().is_some() || !commit.cut().is_empty()
 }
 
@@ -197,7 +215,7 @@ fn sweeps(commit: &Commit, page: PageNo) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use fencepost_core::{Bulk, Changes, CommitId, Proposal, Resize, Timestamp, Write, zero_page};
+    use fencepost_core::{Bulk, Changes, CommitId, Proposal, Resize, zero_page};
     use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 
     use super::*;
@@ -211,7 +229,8 @@ mod tests {
         Upload(PageNo),
         Resize(u32),
         Admit(Index, PageNo),
-        Settle(Index, bool),
+        Adopt(bool),
+        ForgetUndos(u64),
         Forget(Index),
         Shed,
     }
@@ -222,7 +241,8 @@ mod tests {
             1 => (0..5u32).prop_map(Step::Upload),
             1 => (0..6u32).prop_map(Step::Resize),
             5 => (any::<Index>(), 0..5u32).prop_map(|(at, page)| Step::Admit(at, page)),
-            2 => any::<(Index, bool)>().prop_map(|(at, adopt)| Step::Settle(at, adopt)),
+            1 => any::<bool>().prop_map(Step::Adopt),
+            1 => (0..4u64).prop_map(Step::ForgetUndos),
             1 => any::<Index>().prop_map(Step::Forget),
             1 => Just(Step::Shed),
         ]
@@ -232,6 +252,8 @@ mod tests {
     struct Volume {
         window: Stretch,
         states: Vec<Vec<Page>>,
+        images: Images,
+        adopts: bool,
     }
 
     impl Volume {
@@ -270,9 +292,24 @@ mod tests {
             };
             let commit = proposal.into_commit(&self.window.end(), Timestamp(0));
             state[commit.head.page_count as usize..].fill(zero_page());
+            self.images.advance(&commit, self.adopts);
             self.window.push(Arc::new(commit));
             self.states.push(state);
         }
+    }
+
+    #[test]
+    fn a_page_stays_readable_at_the_lsns_before_its_last_changes() {
+        let images = Images::new(Arc::new(Budget::new(usize::MAX)));
+        let states = vec![vec![zero_page(); 5]];
+        let mut volume = Volume { window: Stretch::default(), states, images, adopts: true };
+        for is_whole in [true, false, true, false] {
+            volume.commit(&[(2, is_whole)], false, Resize::Fit);
+        }
+        volume.images.forget_undos(|_, count| count > 2);
+        let read = |at| volume.images.read(&volume.window, Lsn(at), &[2]).remove(0);
+        assert_eq!(read(1), None);
+        assert!((2..=4).all(|at| read(at).as_ref() == Some(&volume.states[at as usize][2])));
     }
 
     proptest! {
@@ -289,29 +326,28 @@ mod tests {
             room in prop::sample::select(&[2, 100][..]),
         ) {
             let budget = Arc::new(Budget::new(room * IMAGE_BYTES));
-            let mut images = Images::new(budget.clone());
-            let mut volume = Volume { window: Stretch::default(), states: vec![vec![zero_page(); 5]] };
+            let (images, states) = (Images::new(budget.clone()), vec![vec![zero_page(); 5]]);
+            let mut volume = Volume { window: Stretch::default(), states, images, adopts: true };
             for step in steps {
                 match step {
                     Step::Write(pages) => volume.commit(&Vec::from_iter(pages), false, Resize::Fit),
                     Step::Upload(page) => volume.commit(&[(page, false)], true, Resize::Fit),
                     Step::Resize(size) => volume.commit(&[], false, Resize::To(size)),
                     Step::Admit(at, page) => {
-                        let (at, was_cached) = (volume.pick(at), images.has(page));
+                        let at = volume.pick(at);
                         let content = volume.states[at.0 as usize][page as usize].clone();
-                        images.admit(&volume.window, at, &[page], &[content]);
-                        if room > PAGES.len() && at >= images.settled() && !was_cached {
-                            prop_assert!(images.read(&volume.window, at, &[page])[0].is_some());
+                        volume.images.admit(&volume.window, at, &[page], &[content]);
+                        let head = volume.window.end().lsn;
+                        if room > PAGES.len() && !volume.window.between(at, head).any(|c| sweeps(c, page)) {
+                            prop_assert!(volume.images.read(&volume.window, head, &[page])[0].is_some());
                         }
                     }
-                    Step::Settle(at, adopt) => images.settle(&volume.window, volume.pick(at), adopt),
-                    Step::Forget(at) => {
-                        let lsn = volume.pick(at);
-                        images.settle(&volume.window, lsn, true);
-                        volume.window.forget_through(lsn);
-                    }
-                    Step::Shed => images.shed(1),
+                    Step::Adopt(adopts) => volume.adopts = adopts,
+                    Step::ForgetUndos(kept) => volume.images.forget_undos(|_, count| count > kept),
+                    Step::Forget(at) => volume.window.forget_through(volume.pick(at)),
+                    Step::Shed => volume.images.shed(1),
                 }
+                let images = &volume.images;
                 for (at, state) in (0..).zip(&volume.states).skip(volume.window.start().0 as usize) {
                     for (page, found) in PAGES.iter().zip(images.read(&volume.window, Lsn(at), &PAGES)) {
                         let is_right = found.is_none_or(|found| found == state[*page as usize]);
@@ -321,7 +357,7 @@ mod tests {
                 prop_assert_eq!(budget.used_bytes(), images.pages.len() * IMAGE_BYTES);
                 prop_assert!(budget.used_bytes() <= budget.limit_bytes);
             }
-            drop(images);
+            drop(volume);
             prop_assert_eq!(budget.used_bytes(), 0);
         }
     }

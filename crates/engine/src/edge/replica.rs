@@ -1,5 +1,6 @@
 //! This node's copy of one volume: its latest commits, and some of its pages.
 
+use std::mem;
 use std::sync::{Arc, Weak};
 
 use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, VolumeName};
@@ -7,13 +8,13 @@ use parking_lot::Mutex;
 
 use super::alerts::Alerts;
 use super::foresight::Foresight;
-use super::images::{Budget, Images, is_sweeping};
+use super::images::{Budget, Images};
 use super::turns::Waiting;
 
-/// Images stay at most this far behind, so that reads of a quiet volume have little to apply.
-const IMAGE_LAG_MICROS: u64 = 1_000_000;
-/// For a turn they stay further behind, up to this many times the usual number of commits.
-const PINNED_LAGS_MAX: u64 = 32;
+/// A commit can be undone for this long, which covers the transactions that began before it.
+const UNDO_MICROS: u64 = 1_000_000;
+/// For a turn, this many times the usual number of commits can be.
+const PINNED_UNDOS_FACTOR: u64 = 32;
 /// A volume this small is fetched whole at its first miss: that costs about as much as one page.
 pub const SMALL_PAGES: u32 = 256;
 /// A volume up to this size is fetched whole once it has missed this often.
@@ -35,6 +36,8 @@ struct State {
     watchers: Vec<(Weak<Alerts>, usize)>,
     /// The LSN at which the transactions of a turn read.
     pinned: Option<Lsn>,
+    /// Whether the feeds are about to be alerted.
+    has_news: bool,
     is_read: bool,
     /// Reads that missed since the volume was last warmed, or `None` while it is being warmed.
     misses: Option<u32>,
@@ -58,6 +61,7 @@ impl Replica {
             images,
             watchers,
             pinned: None,
+            has_news: false,
             is_read: false,
             misses: Some(0),
             idle_sweeps: 0,
@@ -95,37 +99,32 @@ impl Replica {
         let state = &mut *self.state.lock();
         if state.window.as_ref().is_none_or(|window| window.end().lsn < from.lsn) {
             state.window = Some(Stretch::new(from));
-            state.images.restart(from.lsn);
+            state.images.restart();
             state.alert();
         }
     }
 
-    /// Adds a commit if it is the next one, and says so. Any other is a repeat, or precedes a
-    /// [`Replica::resume`] that is on its way.
-    pub fn push(&self, commit: Arc<Commit>, image_lag: u64) -> bool {
+    /// Adds a commit if it is the next one. Any other is a repeat, or precedes a
+    /// [`Replica::resume`] that is on its way, and gives `None`.
+    ///
+    /// If it gives `true`, a call of [`Replica::alert`] must follow.
+    pub fn push(&self, commit: Arc<Commit>, undos_max: u64) -> Option<bool> {
         let state = &mut *self.state.lock();
-        let Some(window) = state.window.as_mut().filter(|w| w.end().lsn.next() == commit.lsn())
-        else {
-            return false;
-        };
-        // Pages that it replaces must be fetched anew anyway.
-        let lag = if is_sweeping(&commit) { 0 } else { image_lag };
-        let (lsn, time) = (commit.lsn(), commit.head.time);
+        let window = state.window.as_mut().filter(|w| w.end().lsn.next() == commit.lsn())?;
+        let Head { lsn, time, .. } = commit.head;
         let by_page = commit.changes.inline().chunk_by(|one, next| one.page == next.page);
         self.foresight.lock().saw(by_page.map(|writes| writes[0].page));
+        state.images.advance(&commit, state.is_read);
         window.push(commit);
-        let unsettled = window.between(state.images.settled(), lsn);
-        let old = unsettled.take_while(|old| match state.pinned {
-            Some(pinned) if pinned < old.lsn() => lsn.since(old.lsn()) >= lag * PINNED_LAGS_MAX,
-            _ => lsn.since(old.lsn()) >= lag || old.head.time.0 + IMAGE_LAG_MICROS < time.0,
+        let pinned = state.pinned.map_or(0, |pinned| lsn.since(pinned));
+        state.images.forget_undos(|made, count| match count <= pinned {
+            true => count > undos_max * PINNED_UNDOS_FACTOR,
+            false => count > undos_max || made.0 + UNDO_MICROS < time.0,
         });
-        let settled = old.last().map_or(Lsn::EMPTY, |old| old.lsn());
-        state.images.settle(window, settled, state.is_read);
-        state.alert();
-        true
+        Some(!state.watchers.is_empty() && !mem::replace(&mut state.has_news, true))
     }
 
-    /// Keeps the images from passing `lsn`. In a long turn each read would otherwise go to the
+    /// Keeps the pages readable as of `lsn`. In a long turn each read would otherwise go to the
     /// bucket, and make the turn longer still.
     pub fn pin(&self, lsn: Option<Lsn>) {
         self.state.lock().pinned = lsn;
@@ -134,8 +133,9 @@ impl Replica {
     pub fn forget_through(&self, lsn: Lsn) {
         let state = &mut *self.state.lock();
         if let Some(window) = &mut state.window {
-            state.images.settle(window, lsn, state.is_read);
             window.forget_through(lsn);
+            let kept = window.end().lsn.since(window.start());
+            state.images.forget_undos(|_, count| count > kept);
         }
     }
 
@@ -213,7 +213,8 @@ impl Replica {
 }
 
 impl State {
-    fn alert(&self) {
+    fn alert(&mut self) {
+        self.has_news = false;
         for (alerts, number) in &self.watchers {
             if let Some(alerts) = alerts.upgrade() {
                 alerts.raise(*number);

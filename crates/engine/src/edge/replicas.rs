@@ -7,11 +7,14 @@ use fencepost_core::{Commit, Head, Lsn, Shard, VolumeName};
 use fencepost_sequencer::Request;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{images::Budget, replica::Replica};
 use crate::config::Env;
 use crate::links::{Link, Routes};
 
+/// Feeds are woken at most this often, so that the commits of several lanes leave in one write.
+const NEWS_GAP: Duration = Duration::from_millis(4);
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 /// Past the first share of their budget, the pages of the least used volumes are dropped down to
 /// the second.
@@ -36,6 +39,8 @@ pub struct Replicas {
     /// Following starts and stops under these locks, so its requests cannot pass each other.
     shards: [Mutex<FxHashMap<VolumeName, Arc<Replica>>>; Shard::COUNT],
     arrivals: Mutex<Arrivals>,
+    /// Replicas whose feeds have yet to hear of new commits.
+    news: UnboundedSender<Arc<Replica>>,
     pub budget: Arc<Budget>,
 }
 
@@ -43,7 +48,9 @@ impl Replicas {
     pub fn start(env: Arc<Env>, routes: Arc<Routes>, image_bytes: usize) -> Arc<Self> {
         let (shards, budget) =
             (std::array::from_fn(|_| Mutex::default()), Arc::new(Budget::new(image_bytes)));
-        let this = Arc::new(Self { env, routes, shards, arrivals: Mutex::default(), budget });
+        let (news, untold) = unbounded_channel();
+        let this = Arc::new(Self { env, routes, shards, arrivals: Mutex::default(), news, budget });
+        this.env.host.detach(tell_feeds(untold));
         this.env.host.detach(this.clone().sweep());
         this
     }
@@ -99,8 +106,10 @@ impl Replicas {
 
     fn push_to(&self, replica: &Arc<Replica>, commit: Arc<Commit>) {
         let (lsn, weight_bytes) = (commit.lsn(), commit.weight_bytes());
-        if !replica.push(commit, self.env.config.tuning.image_lag) {
-            return;
+        let Some(has_news) = replica.push(commit, self.env.config.tuning.undos_max) else { return };
+        if has_news {
+            // The receiver lasts as long as the node.
+            drop(self.news.send(replica.clone()));
         }
         let mut arrivals = self.arrivals.lock();
         arrivals.commits.push_back((Arc::downgrade(replica), lsn, weight_bytes));
@@ -157,5 +166,13 @@ impl Replicas {
             let lendable_bytes = (self.budget.limit_bytes as f64 * LEND_BELOW) as usize;
             self.env.history.lend(lendable_bytes.saturating_sub(self.budget.used_bytes()));
         }
+    }
+}
+
+async fn tell_feeds(mut untold: UnboundedReceiver<Arc<Replica>>) {
+    let mut replicas = Vec::new();
+    while untold.recv_many(&mut replicas, usize::MAX).await > 0 {
+        replicas.drain(..).for_each(|replica| replica.alert());
+        tokio::time::sleep(NEWS_GAP).await;
     }
 }
