@@ -36,7 +36,13 @@ fn loads(routes: &Routes) -> Option<Vec<LaneLoad>> {
         let report = routes.link_of(lane)?.report();
         let shards = report.load.shards.clone();
         let is_current = shards.iter().map(|(shard, _)| shard).eq(&report.serving);
-        is_current.then(|| LaneLoad { lane, node: report.sequencer.clone(), shards })
+        is_current.then(|| LaneLoad {
+            lane,
+            node: report.sequencer.clone(),
+            shards,
+            commits_per_s: report.load.commits_per_s,
+            is_strained: report.load.is_strained,
+        })
     };
     let loads: Vec<_> = routes.lanes().into_iter().map(load).collect::<Option<_>>()?;
     (loads.iter().map(|lane| lane.shards.len()).sum::<usize>() == Shard::COUNT).then_some(loads)

@@ -4,9 +4,9 @@ use fencepost_core::{Shard, VolumeName};
 use serde::{Deserialize, Serialize};
 
 /// A commit counts once more for each this many bytes, as large ones cost a lane more.
-const BYTES_PER_UNIT: f64 = 32_768.0;
+const BYTES_PER_UNIT: f64 = 8192.0;
 /// Likewise for each this many nodes that it is sent to, beyond the first few.
-const FOLLOWERS_PER_UNIT: f64 = 32.0;
+const FOLLOWERS_PER_UNIT: f64 = 12.0;
 const FOLLOWERS_FREE: usize = 8;
 
 /// What one commit adds to its shard's load.
@@ -22,6 +22,8 @@ pub struct Load {
     pub commits_per_s: f64,
     /// The same for each shard, with large or widely followed commits counted several times.
     pub shards: Vec<(Shard, f32)>,
+    /// Whether its nodes wait for it. More is then wanted of it than these figures show.
+    pub is_strained: bool,
     /// How many volumes the lane holds.
     pub volumes: usize,
     /// The busiest of them, with their commits a second.

@@ -16,6 +16,11 @@ const SKEW_AT: f64 = 1.6;
 const GROW_LOOKS: u32 = 2;
 /// The same for changes that only save money or even things out.
 const SETTLE_LOOKS: u32 = 12;
+/// A strained lane is taken to be this many times as busy.
+const STRAIN_FACTOR: f64 = 4.0;
+/// No lane is dropped for this many looks after one was strained: the load that they show is low
+/// for as long as the cluster is recovering.
+const STRAIN_LOOKS: u32 = 30;
 
 /// One lane as the planner sees it.
 #[derive(Clone, Debug)]
@@ -26,6 +31,10 @@ pub struct LaneLoad {
     pub node: String,
     /// Its shards, with their loads.
     pub shards: Vec<(Shard, f32)>,
+    /// The commits that it accepts.
+    pub commits_per_s: f64,
+    /// See [`Load::is_strained`](crate::Load::is_strained).
+    pub is_strained: bool,
 }
 
 /// One change to the cluster.
@@ -48,12 +57,19 @@ pub struct Planner {
     lanes_min: usize,
     looks_over: u32,
     looks_wasteful: u32,
+    looks_since_strain: u32,
 }
 
 impl Planner {
     /// A planner that aims at this many commits a second for each lane.
     pub fn new(aim_per_lane: f64) -> Self {
-        Self { aim_per_lane, lanes_min: 1, looks_over: 0, looks_wasteful: 0 }
+        Self {
+            aim_per_lane,
+            lanes_min: 1,
+            looks_over: 0,
+            looks_wasteful: 0,
+            looks_since_strain: STRAIN_LOOKS,
+        }
     }
 
     /// Keeps at least this many lanes, however low the load.
@@ -66,10 +82,15 @@ impl Planner {
         let loads = lanes.iter().map(|lane| sum(&lane.shards) / self.aim_per_lane);
         let (total, busiest) = (loads.clone().sum::<f64>(), loads.fold(0.0, f64::max));
         let count = lanes.len() as f64;
-        let wanted = (total.ceil() as usize).clamp(self.lanes_min, Shard::COUNT);
-        let is_short = total > count * GROW_AT || lanes.len() < self.lanes_min;
+        let demand = self.demand(lanes, nodes.len());
+        let is_strained = lanes.iter().any(|lane| lane.is_strained);
+        self.looks_since_strain =
+            if is_strained { 0 } else { self.looks_since_strain.saturating_add(1) };
+        let wanted = (demand.ceil() as usize).clamp(self.lanes_min, Shard::COUNT);
+        let is_short = demand > count * GROW_AT || lanes.len() < self.lanes_min;
         let over = is_short && wanted > lanes.len();
-        let under = total < (count - 1.0) * SHRINK_AT && wanted < lanes.len();
+        let is_calm = self.looks_since_strain >= STRAIN_LOOKS;
+        let under = is_calm && demand < (count - 1.0) * SHRINK_AT && wanted < lanes.len();
         let skewed = busiest > SKEW_AT * (total / count).max(1.0);
         self.looks_over = if over { self.looks_over + 1 } else { 0 };
         self.looks_wasteful = if under || skewed { self.looks_wasteful + 1 } else { 0 };
@@ -85,6 +106,17 @@ impl Planner {
         let held = |lane: &&LaneLoad| counts.get(lane.node.as_str()).copied().unwrap_or(0);
         let crowded = lanes.iter().max_by_key(held).filter(|lane| held(lane) > fewest + 1)?;
         Some(Plan::HandOver(crowded.lane, idlest.to_string()))
+    }
+
+    /// How many lanes' worth of work is wanted. Bytes and strain are a node's limits, so they call
+    /// for no more lanes than there are nodes.
+    fn demand(&self, lanes: &[LaneLoad], nodes: usize) -> f64 {
+        let wanted = |lane: &LaneLoad| {
+            sum(&lane.shards) * if lane.is_strained { STRAIN_FACTOR } else { 1.0 }
+        };
+        let weighed = lanes.iter().map(wanted).sum::<f64>() / self.aim_per_lane;
+        let commits = lanes.iter().map(|lane| lane.commits_per_s).sum::<f64>() / self.aim_per_lane;
+        weighed.min(nodes as f64).max(commits)
     }
 }
 

@@ -8,7 +8,7 @@ use fencepost_sequencer::{Answer, Question};
 use futures::{StreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Edge, in_time, out_of_time, turns::Seat, unexpected};
+use super::{Edge, in_time, out_of_time, table::Seat, unexpected};
 
 /// The pause after a refusal that does not settle an earlier copy.
 const RESEND_GAP: Duration = Duration::from_millis(50);

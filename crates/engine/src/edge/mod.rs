@@ -10,6 +10,7 @@ mod images;
 mod reads;
 mod replica;
 mod replicas;
+mod table;
 mod transaction;
 mod turns;
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::commits::{Sending, Sent};
 use super::foresight;
-use super::turns::{Seat, Wish};
+use super::table::{Seat, Wish};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
 
 /// The state that an attempt sees.
@@ -25,7 +25,7 @@ pub struct View {
     /// The last durable LSN in it.
     pub durable: Lsn,
     /// The commits on top of that. They enter no cache.
-    pub provisional: Vec<Arc<Commit>>,
+    pub provisional: Arc<Vec<Arc<Commit>>>,
     pub page_count: u32,
 }
 
@@ -57,7 +57,7 @@ impl Edge {
         let is_near = || self.routes.link_now(volume.shard()).is_some_and(|l| l.hears_directly());
         let is_doomed = replica.foresight.lock().expects_conflict(first_pages) && is_near();
         let (base, durable, page_count) = (head.lsn.into(), head.lsn, head.page_count);
-        let view = View { base, durable, provisional: Vec::new(), page_count };
+        let view = View { base, durable, provisional: Arc::default(), page_count };
         let attempt =
             Box::new(Attempt { edge: self.clone(), replica, view, seat: None, losses: 0, began });
         match turn {

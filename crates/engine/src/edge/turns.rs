@@ -1,18 +1,14 @@
-//! Takes one turn for all of a node's waiting transactions on a volume, and chains them in it.
-//!
-//! Each sees the tip and the commits sent before it started, without waiting for their LSNs. So a
-//! turn costs one round trip to the sequencer however many transactions it serves. Those that do
-//! not clash run side by side. Those that come later wait until the slowest has left the turn.
+//! Takes one turn for all of a node's waiting transactions on a volume, so that it costs one round
+//! trip to the sequencer however many it serves. Those that come later wait for the next turn.
 
 use std::{mem, sync::Arc, time::Duration};
 
-use fencepost_core::{Base, Commit, Error, Head, PageSet, Proposal, Result, Tip};
+use fencepost_core::{Error, PageSet, Result, Tip};
 use fencepost_sequencer::{Answer, Grant, Question, Request};
-use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep};
 
+use super::table::{Seat, Table, Waiter, Wish};
 use super::{Edge, out_of_time, replica::Replica, transaction::View};
 use crate::{links::Link, transport::Path};
 
@@ -22,8 +18,6 @@ const LOSSES_UNCOVERED_MAX: u32 = 1;
 const RUNNERS_MAX: usize = 48;
 /// With this many waiting on a volume, new transactions on it are refused.
 const WAITERS_MAX: usize = 256;
-/// The longest that one transaction may keep others waiting.
-const HOLD_MAX: Duration = Duration::from_secs(120);
 /// A turn that is not renewed for this long is over, so a frozen node holds nobody up for longer.
 const LAPSE: Duration = Duration::from_millis(500);
 const RENEW_GAP: Duration = Duration::from_millis(125);
@@ -33,38 +27,6 @@ const INBOX_LAPSE: Duration = Duration::from_millis(1200);
 const INBOX_REST: Duration = Duration::from_millis(350);
 /// How often a node that waits for a turn checks that somebody still wants it.
 const INTEREST_GAP: Duration = Duration::from_secs(1);
-
-/// What a transaction wants of a turn, going by its last attempt.
-pub struct Wish {
-    /// The pages that it reads or writes.
-    pub pages: PageSet,
-    pub writes: PageSet,
-    pub hold: Duration,
-    pub losses: u32,
-}
-
-impl Wish {
-    fn clashes(&self, other: &Self) -> bool {
-        self.writes.overlaps(&other.pages) || other.writes.overlaps(&self.pages)
-    }
-}
-
-/// A transaction's place in a turn. Dropping it lets its rivals run.
-pub struct Seat {
-    sent: Arc<Mutex<Vec<Arc<Proposal>>>>,
-    _vacated: oneshot::Sender<()>,
-}
-
-impl Seat {
-    /// Sends a proposal with its place among the turn's commits. Later runners build on it.
-    pub fn pass_on<T>(self, proposal: &Arc<Proposal>, send: impl FnOnce(u32) -> T) -> T {
-        let mut sent = self.sent.lock();
-        sent.push(proposal.clone());
-        send(sent.len() as u32 - 1)
-    }
-}
-
-type Waiter = (Wish, oneshot::Sender<Result<(View, Seat)>>);
 
 /// The transactions that wait for a turn on one volume.
 #[derive(Default)]
@@ -93,18 +55,11 @@ impl Waiting {
 }
 
 /// A turn that is asked for or held. Dropping it gives it up.
-struct Turn<'a> {
-    replica: &'a Replica,
+pub struct Turn {
+    replica: Arc<Replica>,
     link: Arc<Link>,
-    id: u64,
-    asked_at: Instant,
-}
-
-/// The tip of a grant, and the commits that this node has sent on top of it.
-struct Chain {
-    view: View,
-    state: Head,
-    sent: Arc<Mutex<Vec<Arc<Proposal>>>>,
+    pub id: u64,
+    renew_at: Instant,
 }
 
 impl Edge {
@@ -155,14 +110,15 @@ impl Edge {
         }
     }
 
-    async fn ask_for_turn<'a>(
+    async fn ask_for_turn(
         &self,
-        replica: &'a Replica,
+        replica: &Arc<Replica>,
         pages: &PageSet,
-    ) -> Result<Option<(Turn<'a>, Grant)>> {
+    ) -> Result<Option<(Turn, Grant)>> {
         let link = self.routes.link(replica.volume.shard()).await?;
         let lapse = if link.path == Path::Inbox { INBOX_LAPSE } else { LAPSE };
-        let turn = Turn { replica, link, id: self.env.host.random(), asked_at: Instant::now() };
+        let (id, renew_at) = (self.env.host.random(), Instant::now() + RENEW_GAP);
+        let turn = Turn { replica: replica.clone(), link, id, renew_at };
         let asked =
             turn.link.ask(Question::Turn(replica.volume.clone(), turn.id, pages.clone(), lapse));
         Ok(match asked.answer().await.transpose()? {
@@ -172,82 +128,40 @@ impl Edge {
     }
 }
 
-impl Turn<'_> {
+impl Turn {
     /// Runs those who wait now. Later arrivals wait for the next turn, so that other nodes get theirs.
     async fn serve(self, grant: Grant, covered: &PageSet) {
         let may_run = |(wish, _): &mut Waiter| {
             wish.losses <= LOSSES_UNCOVERED_MAX || covered.union(&wish.pages) == *covered
         };
-        let mut standing: Vec<_> =
-            self.replica.waiting.lock().waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
-        self.replica.pin(Some(grant.head.lsn));
-        let mut chain = Chain::new(grant, self.id);
-        let (mut seated, mut vacancies) = (Vec::<Arc<Wish>>::new(), FuturesUnordered::new());
-        let mut renew_at = self.asked_at + RENEW_GAP;
-        loop {
-            while self.is_sound()
-                && let Some(next) = next_to_run(&standing, &seated)
-            {
-                let (wish, waiter) = standing.remove(next);
-                let (wish, (vacated, vacancy)) = (Arc::new(wish), oneshot::channel());
-                drop(waiter.send(Ok((
-                    chain.view(),
-                    Seat { sent: chain.sent.clone(), _vacated: vacated },
-                ))));
-                seated.push(wish.clone());
-                vacancies
-                    .push(async move { (timeout(wish.hold.min(HOLD_MAX), vacancy).await, wish).1 });
-            }
-            if Instant::now() >= renew_at {
-                renew_at = Instant::now() + RENEW_GAP;
-                self.link.request(Request::Renew(self.replica.volume.clone(), self.id));
-            }
-            match timeout_at(renew_at, vacancies.next()).await {
-                Ok(Some(left)) => seated.retain(|wish| !Arc::ptr_eq(wish, &left)),
-                Ok(None) => break,
-                Err(_) => {}
-            }
-        }
-        self.replica.waiting.lock().waiters.splice(..0, standing);
+        let replica = self.replica.clone();
+        let standing =
+            replica.waiting.lock().waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
+        replica.pin(Some(grant.head.lsn));
+        let left = Table::serve(self, grant, standing).await;
+        replica.waiting.lock().waiters.splice(..0, left);
     }
 
-    fn is_sound(&self) -> bool {
+    /// Renews the turn if that is due, and says when it next is.
+    pub fn keep_alive(&mut self, now: Instant) -> Instant {
+        if now >= self.renew_at {
+            self.renew_at = now + RENEW_GAP;
+            self.link.request(Request::Renew(self.replica.volume.clone(), self.id));
+        }
+        self.renew_at
+    }
+
+    /// Whether what has been sent in it can still be built on.
+    pub fn is_sound(&self) -> bool {
         self.link.is_open() && self.replica.waiting.lock().spoiled_turn != Some(self.id)
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for Turn {
     fn drop(&mut self) {
         self.link.request(Request::Release(self.replica.volume.clone(), self.id));
         self.replica.pin(None);
     }
-}
-
-impl Chain {
-    fn new(Grant { tenure, head, queued }: Grant, turn: u64) -> Self {
-        let state = queued.last().map_or(head, |commit| commit.head);
-        let base = Base { lsn: state.lsn, tip: Some(Tip { tenure, turn, position: 0 }) };
-        let view =
-            View { base, durable: head.lsn, provisional: queued, page_count: state.page_count };
-        Self { view, state, sent: Arc::default() }
-    }
-
-    /// The state after all that has been sent so far.
-    fn view(&mut self) -> View {
-        let tip = self.view.base.tip.as_mut().expect("a chain starts at a tip");
-        for proposal in &self.sent.lock()[tip.position as usize..] {
-            let commit: Commit =
-                Proposal::clone(proposal).into_commit(&self.state, self.state.time);
-            (self.state, tip.position) = (commit.head, tip.position + 1);
-            self.view.provisional.push(Arc::new(commit));
-        }
-        View { page_count: self.state.page_count, ..self.view.clone() }
-    }
-}
-
-/// The first who clashes with nobody who is running.
-fn next_to_run(standing: &[Waiter], seated: &[Arc<Wish>]) -> Option<usize> {
-    standing.iter().position(|(wish, _)| !seated.iter().any(|running| running.clashes(wish)))
 }
 
 /// Returns once nobody waits any more.
@@ -275,7 +189,7 @@ mod tests {
         let join = |_| {
             let (pages, writes, (waiter, seat)) =
                 (PageSet::all(), PageSet::all(), oneshot::channel());
-            waiting.waiters.push((Wish { pages, writes, hold: HOLD_MAX, losses: 0 }, waiter));
+            waiting.waiters.push((Wish { pages, writes, hold: LAPSE, losses: 0 }, waiter));
             seat
         };
         let mut seats: Vec<_> = (0..WAITERS_MAX).map(join).collect();

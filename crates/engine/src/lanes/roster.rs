@@ -104,6 +104,12 @@ impl Roster {
         near.filter(|linked| linked.presence.sequences).map(|l| l.hello.from.clone()).collect()
     }
 
+    /// Whether most nodes wait for this one. A few may only have troubles of their own.
+    pub fn keeps_waiting(&self) -> bool {
+        let direct = || self.links.values().filter(|linked| linked.hello.path == Path::Direct);
+        direct().filter(|linked| linked.presence.waits).count() * 2 > direct().count()
+    }
+
     pub fn standby(&self) -> Option<&String> {
         self.standby.as_ref()
     }

@@ -35,6 +35,7 @@ impl Running {
                 if has_new_load {
                     let since = mem::replace(&mut measured_at, core.now);
                     core.load = core.sequencer.measure(core.now - since);
+                    core.load.is_strained = core.roster.keeps_waiting();
                 }
                 let volumes_made = core.sequencer.volumes_made();
                 if has_new_standby || has_new_load || volumes_made != volumes_announced {

@@ -15,6 +15,8 @@ const OUTSTANDING_PINGS: usize = 128;
 /// A node vouches for a sequencer while at most this many pings have passed in silence.
 const VOUCH_PINGS: u32 = 2;
 
+/// A link is slow when its pings have lately taken this much longer than its quickest did.
+const SLOW: Duration = Duration::from_millis(30);
 /// A queue that empties within this time came from a stall, not from too much load.
 const QUEUE_STANDS_AFTER: Duration = Duration::from_millis(1500);
 
@@ -25,6 +27,8 @@ pub struct Pings {
     since_anything: u32,
     since_pong: u32,
     quickest: Option<Duration>,
+    /// A running mean of the time that pings took beyond the quickest.
+    delay: Duration,
     /// How long the oldest ping had waited beyond the quickest, when the last pong came.
     queue: Duration,
     /// Since when every pong has shown a queue.
@@ -48,6 +52,7 @@ impl Pings {
         // The pings behind this one show whether a queue stands, or was only a moment's stall.
         let standing = self.out.front().map(Instant::elapsed).unwrap_or_default();
         (self.quickest, self.since_pong) = (Some(quickest), 0);
+        self.delay = (self.delay * 3 + (took - quickest)) / 4;
         self.queue = standing.saturating_sub(quickest);
         let since = self.queued_since.unwrap_or_else(Instant::now);
         self.queued_since = (!self.queue.is_zero()).then_some(since);
@@ -57,6 +62,10 @@ impl Pings {
         self.since_anything >= SILENT_PINGS * tolerance
             || self.since_pong >= UNANSWERED_PINGS * tolerance
             || self.out.len() >= OUTSTANDING_PINGS
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.delay > SLOW || self.out.len() > 1
     }
 
     pub fn is_lively(&self) -> bool {

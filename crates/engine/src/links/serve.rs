@@ -75,8 +75,9 @@ impl Linker {
 
     fn ping(&self, link: &Link, isolated: bool, prove_at: &mut Instant) {
         let (sequences, lanes) = (self.env.may_sequence(), self.lanes.running().len());
+        let waits = link.pings.lock().is_slow();
         link.pings.lock().sent();
-        link.send(ToLane::Ping(Presence { sequences, lanes, isolated }));
+        link.send(ToLane::Ping(Presence { sequences, lanes, isolated, waits }));
         if Instant::now() >= *prove_at {
             *prove_at = Instant::now() + PROVE_GAP;
             link.ask_for_proof();

@@ -49,6 +49,8 @@ pub struct Presence {
     pub lanes: usize,
     /// Whether it found no peer at all when it last looked for this lane.
     pub isolated: bool,
+    /// Whether its pings to this lane are being kept waiting.
+    pub waits: bool,
 }
 
 /// A change of placement. A lane ignores one that no longer makes sense.

@@ -17,20 +17,38 @@ struct Cluster {
     homes: BTreeMap<Lane, String>,
     /// Each shard's lane.
     lanes: [Lane; Shard::COUNT],
+    /// What each commit counts as.
+    weight: f64,
+    is_strained: bool,
 }
 
 impl Cluster {
     fn new(nodes: usize) -> Self {
         let nodes: Vec<_> = (0..nodes).map(|node| format!("n{node}")).collect();
         let homes = [(Lane::FIRST, nodes[0].clone())].into();
-        Self { planner: Planner::new(AIM.into()), nodes, homes, lanes: [Lane::FIRST; _] }
+        Self {
+            planner: Planner::new(AIM.into()),
+            nodes,
+            homes,
+            lanes: [Lane::FIRST; _],
+            weight: 1.0,
+            is_strained: false,
+        }
     }
 
     fn loads(&self, loads: &[f32]) -> Vec<LaneLoad> {
         let lane = |(&lane, node): (&Lane, &String)| {
             let shards = Shard::all().filter(|shard| self.lanes[shard.index()] == lane);
-            let shards = shards.map(|shard| (shard, loads[shard.index()])).collect();
-            LaneLoad { lane, node: node.clone(), shards }
+            let shards: Vec<_> = shards.map(|shard| (shard, loads[shard.index()])).collect();
+            let commits_per_s =
+                shards.iter().map(|(_, load)| f64::from(*load)).sum::<f64>() / self.weight;
+            LaneLoad {
+                lane,
+                node: node.clone(),
+                shards,
+                commits_per_s,
+                is_strained: self.is_strained,
+            }
         };
         self.homes.iter().map(lane).collect()
     }
@@ -126,5 +144,25 @@ fn a_quiet_cluster_keeps_the_fewest_lanes_asked_for() {
     cluster.changes(&[AIM / 4.0; Shard::COUNT]);
     assert!(cluster.homes.len() > 8);
     cluster.changes(&[0.0; Shard::COUNT]);
+    assert_eq!(cluster.homes.len(), 4);
+}
+
+#[test]
+fn a_strained_lane_splits_although_it_accepts_little_and_stays_split_for_a_while() {
+    let (mut cluster, loads) = (Cluster::new(8), [AIM * 0.7 / Shard::COUNT as f32; Shard::COUNT]);
+    assert_eq!(cluster.changes(&loads), 0);
+    cluster.is_strained = true;
+    cluster.changes(&loads);
+    assert_eq!(cluster.homes.len(), 3);
+    cluster.is_strained = false;
+    assert!((0..30).all(|_| !cluster.look(&loads)));
+    cluster.changes(&loads);
+    assert_eq!(cluster.homes.len(), 1);
+}
+
+#[test]
+fn large_commits_get_no_more_lanes_than_there_are_nodes() {
+    let mut cluster = Cluster { weight: 100.0, ..Cluster::new(4) };
+    cluster.changes(&[AIM; Shard::COUNT]);
     assert_eq!(cluster.homes.len(), 4);
 }

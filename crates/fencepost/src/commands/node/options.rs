@@ -11,7 +11,8 @@ use http::{Uri, uri::Authority};
 
 use crate::commands::store_options::StoreOptions;
 
-const THREADS_DEFAULT_MAX: usize = 4;
+/// Further threads mostly wake each other, unless a node serves over 15,000 commits a second.
+const THREADS_DEFAULT_MAX: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,7 +52,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_MIN_LANES", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub min_lanes: u8,
 
-    /// Threads that serve requests [default: one for each core, up to 4].
+    /// Threads that serve requests [default: one for each core, up to 3].
     #[arg(long, env = "FENCEPOST_THREADS")]
     threads: Option<NonZeroUsize>,
 
