@@ -72,7 +72,7 @@ impl Client {
         pages: &[PageNo],
         turn: Option<Duration>,
     ) -> Result<Attempt> {
-        let (pages, tries) = (along(pages), Tries::of_transaction(self.nodes.timeout));
+        let (pages, tries) = (along(pages), Tries::of_transaction(self.nodes.timeout).on(volume));
         let turn_ms = turn.map_or(0, milliseconds);
         let begun = self.nodes.ask_within(tries, |this| async move {
             let session = this.node.session(this.by).await?;

@@ -31,8 +31,7 @@ pub struct Client {
 impl Client {
     /// A client for one node, or for several separated by commas. It connects on first use.
     ///
-    /// It uses the first node, moves to the next when one fails, and returns to the first when that
-    /// one serves again.
+    /// It uses the first node. While that one fails, the others share its volumes.
     pub fn new(nodes: &str) -> Result<Self> {
         Self::with_options(nodes, Options::default())
     }
@@ -43,7 +42,7 @@ impl Client {
         Ok(Self { nodes: Arc::new(Nodes::new(nodes.collect::<Result<_>>()?, options.timeout)) })
     }
 
-    /// The URL of the node that calls go to now.
+    /// The URL of the first node or, while that one fails, of one that stands in for it.
     pub fn node(&self) -> &str {
         &self.nodes.get(self.nodes.current()).url
     }

@@ -8,7 +8,7 @@ use tokio::time::{Instant, Sleep};
 use tonic::Streaming;
 
 use crate::node::{Seat, fault_of, silence, within};
-use crate::route::{Tries, Try};
+use crate::route::{Nodes, Tries, Try};
 use crate::{Client, ErrorKind, Event, Lsn, Result, VolumeName};
 use crate::{consumers::cursor, cursors::Cursors, error::Fault};
 
@@ -109,7 +109,9 @@ impl Client {
     /// Starts a feed. When it returns, the cursors are fixed: no later commit is missed.
     pub async fn follow(&self, Follow(mut request): Follow) -> Result<Feed> {
         request.prefix_from_head &= request.consumer.is_empty();
-        let mut stream = self.nodes.ask(|this| Stream::open(this, request.clone())).await?;
+        let tries = tries_for(&self.nodes, &request);
+        let mut stream =
+            self.nodes.ask_within(tries, |this| Stream::open(this, request.clone())).await?;
         let mut cursors = Cursors::new(request.prefix.clone());
         cursors.start(std::mem::take(&mut stream.started), true)?;
         let state = State::Open(Box::new(stream));
@@ -196,7 +198,7 @@ impl Feed {
             consumer: String::new(),
         };
         let nodes = self.client.nodes.clone();
-        let mut tries = self.tries.take().unwrap_or_else(|| Tries::new(nodes.timeout));
+        let mut tries = self.tries.take().unwrap_or_else(|| tries_for(&nodes, &request));
         self.state = State::Opening(Box::pin(async move {
             loop {
                 if let Some((node, fault)) = failure {
@@ -210,6 +212,12 @@ impl Feed {
             }
         }));
     }
+}
+
+/// A feed goes where its first volume does.
+fn tries_for(nodes: &Nodes, request: &FollowRequest) -> Tries {
+    let first = request.cursors.first().and_then(|cursor| cursor.volume.parse().ok());
+    first.map_or_else(|| Tries::new(nodes.timeout), |volume| nodes.tries_on(&volume))
 }
 
 impl Stream {

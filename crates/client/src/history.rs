@@ -107,7 +107,8 @@ impl Client {
         let (id, base) = (random_id(), self.latest(volume).await?.lsn);
         let request =
             &RestoreRequest { volume: volume.into(), lsn: lsn.0, id: id.to_string(), base: base.0 };
-        let restored = self.until_known(false, |this| async move {
+        let name = volume.parse()?;
+        let restored = self.until_known(&name, false, |this| async move {
             // A node that cannot be reached at all leaves no doubt.
             this.node.session(this.by).await?;
             let restore = async |mut rpc: crate::node::Rpc| rpc.restore(request.clone()).await;

@@ -28,7 +28,7 @@ impl Client {
             }
             Ok(Some((read_part(&mut from, first..end, &before).await?, (from, end))))
         });
-        let this = Tries::new(self.nodes.timeout).next(&self.nodes);
+        let this = self.nodes.tries_on(&volume.parse()?).next(&self.nodes);
         let fault = match send_streamed(this, commit.request()?, parts).await {
             Ok(lsn) => return Ok(lsn),
             Err(fault) => fault,

@@ -4,6 +4,7 @@
 //! ways: an LSN, [`ErrorKind::OutcomeUnknown`], or another error, which means that it was not saved.
 
 mod attempt;
+mod choice;
 mod client;
 mod commit;
 mod consumers;

@@ -1,15 +1,16 @@
 //! Which node to ask, and when to ask again.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once, Weak};
 use std::time::Duration;
 
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_proto::{HeadRequest, call};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::node::{ANSWER_TIME_MAX, Node};
-use crate::{ErrorKind, Result, error::Fault};
+use crate::{ErrorKind, Result, VolumeName, choice::Choice, error::Fault};
 
 /// A transaction that is told `overloaded` this often gives up, which takes about 2 s. If all went
 /// on until their timeouts, their backlog would long outlast its cause.
@@ -21,13 +22,16 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const ANSWER_TIME_MIN: Duration = Duration::from_secs(1);
 /// How often a client that has left its first node looks whether that one serves again.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// It gets its volumes back in steps, as it may have to fetch their pages.
+const RETURN_SHARDS: usize = 4;
+const RETURN_GAP: Duration = Duration::from_millis(200);
 /// About three minutes for a restore or a diff of a whole volume, on top of the timeout.
 const WAITS_FOR_WORK_MAX: u32 = 20;
 
 /// A client's nodes, in order of preference.
 pub struct Nodes {
     all: Vec<Node>,
-    current: AtomicUsize,
+    choice: Mutex<Choice>,
     /// Whether any node has ever answered.
     reached: AtomicBool,
     probing: Once,
@@ -36,11 +40,18 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn new(all: Vec<Node>, timeout: Duration) -> Self {
-        Self { all, current: 0.into(), reached: false.into(), probing: Once::new(), timeout }
+        Self {
+            choice: Choice::new(all.len()).into(),
+            all,
+            reached: false.into(),
+            probing: Once::new(),
+            timeout,
+        }
     }
 
+    /// The node for calls that name no volume.
     pub fn current(&self) -> usize {
-        self.current.load(Relaxed)
+        self.choice.lock().node_for(0)
     }
 
     pub fn get(&self, index: usize) -> &Node {
@@ -53,7 +64,7 @@ impl Nodes {
         }
     }
 
-    /// Moves on from a node that failed. Of many callers that saw it fail, one does.
+    /// Moves on from a node that failed.
     pub fn blame(self: &Arc<Self>, index: usize, fault: &Fault) {
         if let Fault::Answered(kind) = fault {
             self.note_answer();
@@ -61,8 +72,9 @@ impl Nodes {
                 return;
             }
         }
-        let next = (index + 1) % self.all.len();
-        if self.current.compare_exchange(index, next, Relaxed, Relaxed).is_ok() && next != 0 {
+        let mut choice = self.choice.lock();
+        choice.failed(index);
+        if choice.is_away() {
             self.probing.call_once(|| drop(tokio::spawn(return_to_first(Arc::downgrade(self)))));
         }
     }
@@ -73,6 +85,10 @@ impl Nodes {
         F: Future<Output = Result<T, Fault>>,
     {
         self.ask_within(Tries::new(self.timeout), call).await
+    }
+
+    pub fn tries_on(&self, volume: &VolumeName) -> Tries {
+        Tries::new(self.timeout).on(volume)
     }
 
     /// [`Nodes::ask`], with these tries.
@@ -98,10 +114,11 @@ impl Nodes {
 }
 
 async fn return_to_first(nodes: Weak<Nodes>) {
+    let mut pause = PROBE_EVERY;
     loop {
-        tokio::time::sleep(PROBE_EVERY).await;
+        tokio::time::sleep(std::mem::replace(&mut pause, PROBE_EVERY)).await;
         let Some(nodes) = nodes.upgrade() else { return };
-        if nodes.current() == 0 {
+        if !nodes.choice.lock().is_away() {
             continue;
         }
         let first = Try { index: 0, node: nodes.get(0), by: Instant::now() + PROBE_EVERY };
@@ -109,7 +126,8 @@ async fn return_to_first(nodes: Weak<Nodes>) {
         let probe = call::Kind::Head(HeadRequest { volume: "probe".into(), ..Default::default() });
         let answer = first.session_call(probe).await.map_err(Fault::into_kind);
         if !answer.is_err_and(|kind| kind.is_transient()) {
-            nodes.current.store(0, Relaxed);
+            nodes.choice.lock().return_shards(RETURN_SHARDS);
+            pause = RETURN_GAP;
         }
     }
 }
@@ -131,6 +149,8 @@ impl Try<'_> {
 /// The tries of one call.
 pub struct Tries {
     deadline: Instant,
+    /// Of the volume that the call is about.
+    shard: usize,
     failures: usize,
     overloads_left: usize,
     waits_for_work: u32,
@@ -142,15 +162,26 @@ impl Tries {
     pub fn new(timeout: Duration) -> Self {
         const FOREVER: Duration = Duration::from_secs(1 << 32);
         let deadline = Instant::now() + timeout.min(FOREVER);
-        Self { deadline, failures: 0, overloads_left: usize::MAX, waits_for_work: 0, cause: None }
+        Self {
+            deadline,
+            shard: 0,
+            failures: 0,
+            overloads_left: usize::MAX,
+            waits_for_work: 0,
+            cause: None,
+        }
     }
 
     pub fn of_transaction(timeout: Duration) -> Self {
         Self { overloads_left: OVERLOADS_MAX, ..Self::new(timeout) }
     }
 
+    pub fn on(self, volume: &VolumeName) -> Self {
+        Self { shard: volume.shard().index(), ..self }
+    }
+
     pub fn next<'a>(&self, nodes: &'a Nodes) -> Try<'a> {
-        let index = nodes.current();
+        let index = nodes.choice.lock().node_for(self.shard);
         Try { index, node: nodes.get(index), by: self.answer_by() }
     }
 

@@ -10,8 +10,8 @@ use tokio_stream::wrappers::ReceiverStream;
 
 use crate::commit::{size_bytes, write_size_bytes};
 use crate::node::{fault_of, silence};
-use crate::route::{Tries, Try};
-use crate::{Client, Commit, CommitId, Error, ErrorKind, Lsn, Result};
+use crate::route::Try;
+use crate::{Client, Commit, CommitId, Error, ErrorKind, Lsn, Result, VolumeName};
 use crate::{error::Fault, session::Reply};
 
 /// A larger commit is streamed. This leaves room for the other calls of its batch.
@@ -40,20 +40,22 @@ impl Client {
 
     async fn deliver(&self, commit: Commit, in_doubt: bool) -> Result<Lsn> {
         let request = commit.request()?;
-        let sent = self.until_known(in_doubt, |this| send(this, request.clone())).await;
+        let sent =
+            self.until_known(&commit.volume, in_doubt, |this| send(this, request.clone())).await;
         sent.map_err(|failure| failure.into_error(commit.id.clone(), Some(commit)))
     }
 
     /// Repeats a call that commits at most once however often it arrives.
     pub(crate) async fn until_known<'a, F>(
         &'a self,
+        volume: &VolumeName,
         mut in_doubt: bool,
         send: impl Fn(Try<'a>) -> F,
     ) -> Result<Lsn, Unsaved>
     where
         F: Future<Output = Result<Lsn, Fault>>,
     {
-        let mut tries = Tries::new(self.nodes.timeout);
+        let mut tries = self.nodes.tries_on(volume);
         loop {
             let this = tries.next(&self.nodes);
             let fault = match send(this).await {

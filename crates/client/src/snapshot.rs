@@ -48,7 +48,7 @@ impl Client {
             At::Lsn(lsn) => (Some(lsn.0), None),
             At::Time(time) => (None, Some(time.0)),
         };
-        let head = self.nodes.ask(|this| async move {
+        let head = self.nodes.ask_within(self.nodes.tries_on(&name), |this| async move {
             let request = HeadRequest { volume: volume.into(), lsn, time_us };
             match this.session_call(call::Kind::Head(request)).await? {
                 Reply::Head(state) => Ok(state.try_into()?),
@@ -79,17 +79,20 @@ impl Client {
         pages: &[PageNo],
     ) -> Result<(Head, Vec<Page>)> {
         let lsn = lsn.map(|lsn| lsn.0);
-        let read = self.nodes.ask(|this| async move {
-            let request = ReadRequest { volume: volume.into(), lsn, pages: pages.to_vec() };
-            let reply = if pages.len() > SESSION_READ_PAGES_MAX {
-                this.node.call(this.by, async |mut rpc| rpc.read(request).await).await?
-            } else if let Reply::Read(reply) = this.session_call(call::Kind::Read(request)).await? {
-                reply
-            } else {
-                return Err(Fault::misfit());
-            };
-            Ok((proto::state(reply.state)?, check_pages(reply.pages, pages.len())?))
-        });
+        let read =
+            self.nodes.ask_within(self.nodes.tries_on(&volume.parse()?), |this| async move {
+                let request = ReadRequest { volume: volume.into(), lsn, pages: pages.to_vec() };
+                let reply = if pages.len() > SESSION_READ_PAGES_MAX {
+                    this.node.call(this.by, async |mut rpc| rpc.read(request).await).await?
+                } else if let Reply::Read(reply) =
+                    this.session_call(call::Kind::Read(request)).await?
+                {
+                    reply
+                } else {
+                    return Err(Fault::misfit());
+                };
+                Ok((proto::state(reply.state)?, check_pages(reply.pages, pages.len())?))
+            });
         read.await
     }
 }
