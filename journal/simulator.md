@@ -93,15 +93,23 @@ With default tuning, one page patched 3,000 times with 1,000 random bytes cost 2
 which is about its whole chain. The test now uses small blocks, a fixed limit, and a control with
 one huge block that must exceed it.
 
-A second test holds the bound at default tuning, where that read now costs about 200 KB. At first it
-took the larger of two reads, and failed with 110 KB against 247 KB. Within one history the cost swings
-between 89 and 176 KiB from one LSN to another, and both reads had fallen into troughs. With the same
-limits it now takes the largest of sixteen. Four times the patches cost 1.3 to 1.9 times the bytes.
+A second test holds the bound at default tuning: four times the patches may cost twice the bytes, by the
+larger of two reads. It failed with 110 KB against 247 KB. That was put down to the cost's sawtooth over the
+LSNs, and the test was changed to take the largest of sixteen. An independent reader found this less strict,
+since it raises the short history's cost too.
+
+The failure was real. A read fetched the last block of the page's chain from every earlier segment, up to
+32 KiB where the page has 4. Now a chain that spans blocks gives its last commit a new block, which starts
+with the fold. That stores at most one more page for a chain of over 32 KiB.
+
+| the two-read test, seeds 0 to 39 | after 3,000 patches | after 12,000 | highest ratio | seeds over 2 |
+|---|---|---|---|---|
+| before | 101-213 KiB | 155-379 KiB | 2.95 | 3 |
+| after | 90-144 KiB | 101-161 KiB | 1.74 | 0 |
+
+The test has its two reads and their timing back, and runs again with sixteen.
 
 ## The long run
 
 Seeds 0 to 100,049 ran on the engine of `78138e5`, in 29 parts on 4-core VMs, with no failure. The run before
 it, on `eaceafc`, had one, which is in [bugs-found.md](bugs-found.md).
-
-An independent reader found that taking sixteen cold reads, above, eases that test's ratio: it raises the short
-history's cost too, and gives compaction longer. The test's absolute limits are no looser.

@@ -97,7 +97,9 @@ impl PartWriter {
             earlier.retain(|row| row.page == first.page);
             let since = earlier.first().map_or(first.lsn, |row| row.lsn);
             let carry = fold(&earlier, cuts.between(since, first.lsn).last_cut(first.page));
-            let (block, later) = rest.split_at(self.block_end(rest));
+            let closing = last_commit(rest).filter(|_| !carry.is_empty());
+            let (block, later) =
+                rest.split_at(self.block_end(rest).min(closing.unwrap_or(rest.len())));
             let uploads = carry.iter().chain(block).filter_map(Row::upload);
             self.uploads.extend(uploads.map(|extent| extent.object));
             self.block(Section::Pages, volume, RowBlock::seal(&carry, block));
@@ -148,6 +150,14 @@ impl PartWriter {
         let weight_bytes = weight_bytes + self.weight_bytes;
         (bytes.into(), Segment { level, time, weight_bytes, index, has_cuts, heads, ledger, trim })
     }
+}
+
+/// Where the last commit to the first page starts, if others come before it. A long chain gives that
+/// commit a new block, so that reads of later states fetch a fold and not the chain's end.
+fn last_commit(rows: &[Row]) -> Option<usize> {
+    let chain = &rows[..rows.partition_point(|row| row.page == rows[0].page)];
+    let last = chain.last()?.lsn;
+    Some(chain.partition_point(|row| row.lsn < last)).filter(|start| *start > 0)
 }
 
 fn append<B: Block>(

@@ -104,9 +104,12 @@ fn a_delete_that_is_delayed_past_a_restart_hits_nothing_newer() {
     );
 }
 
-/// Patches one page, 1,000 random bytes at a time. Gives the most bytes that a cold read fetches.
-async fn cost_of_a_patched_page(clients: &Clients, patches: u64) -> u64 {
-    const READS: u64 = 16;
+/// Two reads come soon after the patches. Sixteen find the peaks of the cost, which is a sawtooth.
+const READS: [u64; 2] = [2, 16];
+
+/// Patches one page, 1,000 random bytes at a time. Gives the most bytes that one of `reads` cold
+/// reads fetches. They are spread evenly over the new LSNs.
+async fn cost_of_a_patched_page(clients: &Clients, patches: u64, reads: u64) -> u64 {
     let (cluster, start) = (&clients.cluster, clients.acknowledged(&shop()).0);
     for _ in 0..patches {
         let data = (0..125).flat_map(|_| dice::any().to_le_bytes()).collect();
@@ -115,8 +118,7 @@ async fn cost_of_a_patched_page(clients: &Clients, patches: u64) -> u64 {
         clients.commit(&cluster.node(0), &patch).await.unwrap().unwrap();
     }
     let mut most = 0;
-    // The cost is a sawtooth over the LSNs, so a few reads can all fall into its troughs.
-    for lsn in (1..=READS).map(|read| start + (patches * read / READS).min(patches - 1)) {
+    for lsn in (1..=reads).map(|read| start + (patches * read / reads).min(patches - 1)) {
         compact_and_restart(clients).await;
         let before = trace::counted("store: bytes read");
         clients.read(&cluster.node(0), &shop(), At::Lsn(Lsn(lsn)), &[0]).await.unwrap().unwrap();
@@ -130,19 +132,21 @@ fn a_page_with_thousands_of_patches_is_read_through_a_bounded_chain() {
     /// The bound is a block for each segment, and there are logarithmically many. Small blocks let
     /// a short history show that: the chains that are read have up to 3.3 MB.
     const READ_BYTES_MAX: u64 = 192 << 10;
-    script(
-        || brisk(1),
-        async |clients| {
-            open_shop(&clients).await;
-            for patches in [300, 3000] {
-                let cost = cost_of_a_patched_page(&clients, patches).await;
-                assert!(
-                    (1..READ_BYTES_MAX).contains(&cost),
-                    "{cost} bytes after {patches} patches"
-                );
-            }
-        },
-    );
+    for reads in READS {
+        script(
+            || brisk(1),
+            async move |clients| {
+                open_shop(&clients).await;
+                for patches in [300, 3000] {
+                    let cost = cost_of_a_patched_page(&clients, patches, reads).await;
+                    assert!(
+                        (1..READ_BYTES_MAX).contains(&cost),
+                        "{cost} bytes after {patches} patches"
+                    );
+                }
+            },
+        );
+    }
     let one_block = || {
         Setup::nodes(1).configured(|_, config| {
             compact_briskly(config);
@@ -153,7 +157,7 @@ fn a_page_with_thousands_of_patches_is_read_through_a_bounded_chain() {
     script(one_block, async |clients| {
         open_shop(&clients).await;
         assert!(
-            cost_of_a_patched_page(&clients, 1500).await > READ_BYTES_MAX,
+            cost_of_a_patched_page(&clients, 1500, 2).await > READ_BYTES_MAX,
             "the measure is blind"
         );
     });
@@ -164,17 +168,22 @@ fn at_default_tuning_a_cold_read_stops_growing_with_the_chain() {
     /// A block of rows from each of some fifteen segments, and one of the log. The chains that are
     /// read have up to 3 and 12 MB.
     const READ_BYTES_MAX: u64 = 768 << 10;
-    script(
-        || Setup::nodes(1),
-        async |clients| {
-            open_shop(&clients).await;
-            let short = cost_of_a_patched_page(&clients, 3000).await;
-            let long = cost_of_a_patched_page(&clients, 9000).await;
-            println!("{short} bytes, then {long}");
-            assert!(short > 0 && long.max(short) < READ_BYTES_MAX, "{short} bytes, then {long}");
-            assert!(long <= 2 * short, "{short} bytes, then {long}");
-        },
-    );
+    for reads in READS {
+        script(
+            || Setup::nodes(1),
+            async move |clients| {
+                open_shop(&clients).await;
+                let short = cost_of_a_patched_page(&clients, 3000, reads).await;
+                let long = cost_of_a_patched_page(&clients, 9000, reads).await;
+                println!("{short} bytes, then {long}");
+                assert!(
+                    short > 0 && long.max(short) < READ_BYTES_MAX,
+                    "{short} bytes, then {long}"
+                );
+                assert!(long <= 2 * short, "{short} bytes, then {long}");
+            },
+        );
+    }
 }
 
 /// Reads the shop's whole history, every page included, without recording the answers.
