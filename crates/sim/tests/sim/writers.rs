@@ -2,7 +2,7 @@
 
 use fencepost_core::{Changes, Error, Lsn, PAGE_BYTES, Proposal, Write};
 use fencepost_log::Content;
-use fencepost_service::At;
+use fencepost_service::{At, Service};
 use fencepost_sim::world::{Fate, Kind, ms, spawn};
 use fencepost_sim::{sale, script};
 use futures::future::join_all;
@@ -175,6 +175,27 @@ fn the_slowest_writer_finishes_in_bounded_time() {
         let (small, (large, took)) = futures::join!(join_all((0..12).map(till)), stocktaking);
         assert!(large.is_some() && took < ms(1000), "the large transaction took {took:?}");
         assert!(small.iter().all(|slowest| *slowest < ms(1000)), "{small:?}");
+    });
+}
+
+#[test]
+fn the_last_transaction_of_a_long_turn_reads_from_memory() {
+    script(three_nodes, async |clients| {
+        let (_, others) = open_shop(&clients).await;
+        let (node, volume) = (clients.cluster.node(others[0]), shop());
+        let (pages, hold) = ((&[0][..], &[0][..]), Some(ms(500)));
+        clients.read(&node, &volume, At::Head, &[0]).await.unwrap().unwrap();
+        let writers =
+            (0..40).map(|_| clients.transact(&node, &volume, pages, (hold, hold), ms(100)));
+        let last = node.wait(async {
+            let (attempt, waited) = timed(node.engine.begin(&volume, hold, &[0])).await;
+            let (read, took) = timed(attempt.unwrap().read(&[0])).await;
+            assert!(read.is_ok() && waited >= ms(4000), "{waited:?}");
+            took
+        });
+        let (sold, took) = futures::join!(join_all(writers), last);
+        assert!(sold.iter().all(Option::is_some));
+        assert_eq!(took, Some(ms(0)));
     });
 }
 
