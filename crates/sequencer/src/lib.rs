@@ -7,6 +7,7 @@
 
 mod judge;
 mod load;
+mod loans;
 mod messages;
 mod pipeline;
 mod plan;
@@ -16,6 +17,7 @@ mod volume;
 
 pub use judge::Scan;
 pub use load::Load;
+pub use loans::Borrowed;
 pub use messages::{Answer, Grant, LinkId, Locate, Located, Question, Reply, Request};
 pub use pipeline::{Batch, LEASE, Probe};
 pub use plan::{LaneLoad, Plan, Planner};

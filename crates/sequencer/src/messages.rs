@@ -108,11 +108,14 @@ pub struct Located {
 /// A turn, with the volume as of the tip.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Grant {
+    /// The volume.
+    pub volume: VolumeName,
     /// Whose tip it is.
     pub tenure: Tenure,
     /// The head.
     pub head: Head,
-    /// The commits from there to the tip. They may never become durable.
+    /// The commits from there to the tip. They may never become durable. Those that an earlier
+    /// grant brought are left out until [`Borrowed::complete`](crate::Borrowed::complete).
     pub queued: Vec<Arc<Commit>>,
 }
 
@@ -147,6 +150,8 @@ pub enum Reply {
     Following(VolumeName, Head, Vec<Arc<Commit>>),
     /// The next durable commit of a volume that the node follows.
     Commit(VolumeName, Arc<Commit>),
+    /// In place of [`Reply::Commit`], for the oldest commit of the volume that a grant has brought.
+    Durable(VolumeName),
     /// Every commit acknowledged before the node's [`Request::Prove`] has been sent.
     Fresh,
 }

@@ -2,7 +2,7 @@
 
 use fencepost_core::{Head, Lsn, Stretch};
 
-use crate::{LinkId, turns::Turns};
+use crate::{LinkId, loans::Loans, turns::Turns};
 
 #[derive(Default)]
 pub(crate) struct Volume {
@@ -22,6 +22,7 @@ pub(crate) struct Volume {
     /// Commits accepted since load was last measured.
     pub accepted: u32,
     pub followers: Vec<LinkId>,
+    pub loans: Loans,
     pub turns: Turns,
 }
 

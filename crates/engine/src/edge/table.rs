@@ -135,7 +135,7 @@ struct Chain {
 }
 
 impl Chain {
-    fn new(Grant { tenure, head, queued }: Grant, turn: u64) -> Self {
+    fn new(Grant { tenure, head, queued, .. }: Grant, turn: u64) -> Self {
         let state = queued.last().map_or(head, |commit| commit.head);
         let base = Base { lsn: state.lsn, tip: Some(Tip { tenure, turn, position: 0 }) };
         let view = View {

@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use fencepost_core::Lane;
-use fencepost_sequencer::Reply;
+use fencepost_sequencer::{Borrowed, Reply};
 use futures::{StreamExt, future::pending};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -41,6 +41,7 @@ impl Linker {
         let mut pings = interval(if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP });
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (began, mut prove_at, mut better) = (Instant::now(), Instant::now(), None);
+        let mut borrowed = Borrowed::default();
         let ending = loop {
             tokio::select! {
                 biased;
@@ -56,7 +57,7 @@ impl Linker {
                 batch = inbox.next() => {
                     let Some(batch) = batch else { break Ending::Closed };
                     link.pings.lock().heard();
-                    if let Some(ending) = self.take_batch(&link, batch) {
+                    if let Some(ending) = self.take_batch(&link, &mut borrowed, batch) {
                         break ending;
                     }
                 }
@@ -91,8 +92,17 @@ impl Linker {
     }
 
     /// Returns the goodbye, if there is one.
-    fn take_batch(self: &Arc<Self>, link: &Arc<Link>, batch: Vec<FromLane>) -> Option<Ending> {
+    fn take_batch(
+        self: &Arc<Self>,
+        link: &Arc<Link>,
+        borrowed: &mut Borrowed,
+        batch: Vec<FromLane>,
+    ) -> Option<Ending> {
         for message in batch {
+            let message = match message {
+                FromLane::Reply(reply) => FromLane::Reply(borrowed.complete(reply)),
+                other => other,
+            };
             match message {
                 FromLane::Reply(Reply::Answer(number, answer)) => link.deliver(number, answer),
                 FromLane::Reply(Reply::Commit(volume, commit)) => {
@@ -101,6 +111,8 @@ impl Linker {
                 FromLane::Reply(Reply::Following(volume, from, commits)) => {
                     self.replicas.resume(&volume, from, commits);
                 }
+                // It names a commit that was never sent, so the two ends disagree.
+                FromLane::Reply(Reply::Durable(_)) => return Some(Ending::Closed),
                 FromLane::Reply(Reply::Fresh) => link.proved(),
                 FromLane::Pong => link.pings.lock().answered(),
                 FromLane::Report(report) => self.take_report(link, report),

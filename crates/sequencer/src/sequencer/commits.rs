@@ -7,7 +7,7 @@ use fencepost_history::ShardHistory;
 
 use super::{Asker, Deferred, Sequencer, Submission};
 use crate::judge::{Verdict, is_chained, judge};
-use crate::{Answer, Grant, Reply, Scan, load, turns::Waiter};
+use crate::{Answer, Grant, Scan, load, turns::Waiter};
 
 /// With this much waiting for the store, commits are refused.
 const QUEUED_BYTES_MAX: usize = 96 << 20;
@@ -144,8 +144,7 @@ impl Sequencer {
         volume.uncut_bytes += weight_bytes;
         self.uncompacted_bytes += weight_bytes;
         self.volumes_made += u64::from(commit.lsn() == Lsn::EMPTY.next());
-        let push = |link: &_| (*link, Reply::Commit(name.clone(), commit.clone()));
-        self.replies.extend(volume.followers.iter().map(push));
+        volume.loans.publish(&name, &commit, &volume.followers, &mut self.replies);
     }
 
     pub(super) fn confirm(&mut self, asker: Asker, proposal: &Proposal) {
@@ -179,9 +178,10 @@ impl Sequencer {
             match waiter {
                 Waiter::Commit(parked) => self.submit(Submission { yields: false, ..parked }),
                 Waiter::Node(asker, ..) => {
-                    let queued =
-                        volume.recent.between(volume.durable, volume.tip().lsn).cloned().collect();
-                    let grant = Grant { tenure: shard.tenure, head: volume.head(), queued };
+                    let (tenure, head, tip) = (shard.tenure, volume.head(), volume.tip().lsn);
+                    let held = volume.loans.lend(asker.link, head.lsn, tip);
+                    let queued = volume.recent.between(held, tip).cloned().collect();
+                    let grant = Grant { volume: name.clone(), tenure, head, queued };
                     self.answer(asker, Ok(Answer::Turn(grant)));
                 }
             }

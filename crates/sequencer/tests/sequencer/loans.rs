@@ -1,0 +1,40 @@
+//! Commits that reach a node in grants.
+
+use fencepost_core::Lsn;
+use fencepost_sequencer::{Answer, Borrowed, Reply, Request};
+
+use crate::rig::{Rig, sale, shop};
+
+/// The LSNs of the commits in a reply.
+fn lsns(reply: &Reply) -> Vec<u64> {
+    match reply {
+        Reply::Answer(_, Ok(Answer::Turn(grant))) => {
+            grant.queued.iter().map(|c| c.lsn().0).collect()
+        }
+        Reply::Commit(_, commit) => vec![commit.lsn().0],
+        _ => Vec::new(),
+    }
+}
+
+#[test]
+fn each_commit_crosses_a_link_once_and_is_there_whenever_it_is_needed() {
+    let (mut rig, mut borrowed) = (Rig::new(), Borrowed::default());
+    let sell = |rig: &mut Rig, page: u32| rig.commit(sale(&page.to_string(), Lsn(1), page));
+    rig.request(Request::Follow(shop(), Some(Lsn(1))));
+    sell(&mut rig, 2);
+    let first = rig.put();
+    sell(&mut rig, 3);
+    rig.turn(1, &[0]);
+    sell(&mut rig, 4);
+    rig.sequencer.slot_stored(first);
+    rig.turn(2, &[1]);
+    sell(&mut rig, 5);
+    rig.store();
+    rig.turn(3, &[8]);
+
+    let replies: Vec<_> = rig.sequencer.poll_replies().map(|(_, reply)| reply).collect();
+    assert_eq!(replies.iter().flat_map(lsns).collect::<Vec<_>>(), [2, 3, 4, 5]);
+    let completed = replies.into_iter().map(|reply| lsns(&borrowed.complete(reply)));
+    let completed: Vec<_> = completed.filter(|lsns| !lsns.is_empty()).collect();
+    assert_eq!(completed, [&[2, 3][..], &[2], &[3, 4], &[3], &[4], &[5]]);
+}
