@@ -134,7 +134,7 @@ impl Session {
                 None => Some(queued),
             };
             // If the stream has just broken, the router fails the caller.
-            let _ = due.map(|queued| self.queue.send(queued));
+            due.into_iter().for_each(|queued| drop(self.queue.send(queued)));
             number
         };
         if let Ok(Ok(reply)) = tokio::time::timeout_at(by, reply).await {
@@ -216,7 +216,11 @@ impl Router {
         starts.reached(begun, now);
         while let Some(next) = starts.poll(now) {
             match next {
-                Next::Send(queued) => drop(self.queue.upgrade().map(|queue| queue.send(queued))),
+                Next::Send(queued) => {
+                    if let Some(queue) = self.queue.upgrade() {
+                        drop(queue.send(queued));
+                    }
+                }
                 Next::Refuse((Call { number, .. }, _)) => {
                     drop(callers.remove(&number).map(|caller| caller.send(Err(Fault::Shed))));
                 }
