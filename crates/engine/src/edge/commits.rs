@@ -29,7 +29,7 @@ pub enum Sending {
 }
 
 impl Edge {
-    pub async fn commit(&self, proposal: Proposal, deadline: Instant) -> Result<Lsn> {
+    pub async fn commit(self: &Arc<Self>, proposal: Proposal, deadline: Instant) -> Result<Lsn> {
         match proposal.base.tip.zip(self.replicas.get(&proposal.volume)) {
             // It belongs to a turn, but goes past the turn's chain.
             Some((tip, replica)) => replica.waiting.lock().spoil(tip),
@@ -96,7 +96,11 @@ impl Edge {
     }
 
     /// Sends a proposal for a final answer.
-    pub(super) async fn settle(&self, proposal: &Arc<Proposal>, deadline: Instant) -> Result<Lsn> {
+    pub(super) async fn settle(
+        self: &Arc<Self>,
+        proposal: &Arc<Proposal>,
+        deadline: Instant,
+    ) -> Result<Lsn> {
         let outdated = "the volume's sequencer changed during the upload; send it again";
         match self.try_to_settle(proposal, deadline).await? {
             Sent::Saved(lsn) => Ok(lsn),
@@ -105,7 +109,11 @@ impl Edge {
     }
 
     /// [`Sent::Stale`] if its upload has outlived the tenure that it was made for.
-    async fn try_to_settle(&self, proposal: &Arc<Proposal>, deadline: Instant) -> Result<Sent> {
+    async fn try_to_settle(
+        self: &Arc<Self>,
+        proposal: &Arc<Proposal>,
+        deadline: Instant,
+    ) -> Result<Sent> {
         let outcome = self.send(proposal, Sending::Final, deadline).await;
         if let Err(Error::Conflict { .. }) = outcome {
             self.discard_upload(proposal);
@@ -115,7 +123,7 @@ impl Edge {
 
     /// Sends a proposal until it has an answer.
     pub(super) async fn send(
-        &self,
+        self: &Arc<Self>,
         proposal: &Arc<Proposal>,
         sending: Sending,
         deadline: Instant,
@@ -151,7 +159,10 @@ impl Edge {
                 };
                 in_doubt = was_in_doubt || answer.is_none();
                 match answer {
-                    Some(Ok(Answer::Saved(lsn))) => return Ok(Sent::Saved(lsn)),
+                    Some(Ok(Answer::Saved(lsn))) => {
+                        self.discard_if_twin_won(proposal, lsn);
+                        return Ok(Sent::Saved(lsn));
+                    }
                     Some(Ok(Answer::Stale)) => return Ok(Sent::Stale),
                     Some(Err(error)) if !in_doubt || matches!(error, Error::Conflict { .. }) => {
                         return Err(error);
@@ -169,6 +180,20 @@ impl Edge {
             Err(_) if in_doubt => Err(Error::OutcomeUnknown { id: proposal.id.clone() }),
             Err(_) => Err(out_of_time()),
         }
+    }
+
+    /// Deletes a proposal's upload if the commit at `lsn` is an earlier copy with its own.
+    fn discard_if_twin_won(self: &Arc<Self>, proposal: &Arc<Proposal>, lsn: Lsn) {
+        let Some(nonce) = proposal.changes.bulk().map(|bulk| bulk.nonce) else { return };
+        let (edge, proposal) = (self.clone(), proposal.clone());
+        self.env.host.detach(async move {
+            if let Ok(saved) = in_time(edge.commits(&proposal.volume, lsn.previous(), 1)).await
+                && let [saved] = &saved[..]
+                && saved.changes.bulk().is_none_or(|bulk| bulk.nonce != nonce)
+            {
+                edge.discard_upload(&proposal);
+            }
+        });
     }
 
     /// Deletes the upload of a proposal that no sequencer will ever accept.

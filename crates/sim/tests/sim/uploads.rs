@@ -76,3 +76,22 @@ fn many_commits_of_whole_pages_are_read_cold_in_few_round_trips() {
         },
     );
 }
+
+#[test]
+fn a_large_commit_that_is_sent_twice_keeps_one_upload() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+        let uploads = Trap::watch(cluster, |r| r.kind == Kind::Put && r.key.contains("upload"));
+        let large = whole_pages(&clients, 0..260);
+        for node in others {
+            let answer = clients.commit(&cluster.node(node), &large).await;
+            assert_eq!(answer, Some(Ok(large.base.lsn.next())));
+        }
+        sleep(ms(15_000)).await;
+        let (mut stored, mut uploads) = (cluster.store.keys(SEGMENTS), uploads.keys());
+        stored.retain(|key| key.contains("upload"));
+        uploads.dedup();
+        assert_eq!((uploads.len(), &stored[..]), (2, &uploads[..1]));
+        verify(cluster).await;
+    });
+}
