@@ -9,6 +9,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [The plain design, and its three failures](plain-design.md)
 - [Lanes: how commits reach the bucket](lanes.md)
 - [Turns: 300 commits a second on one page](turns.md)
+- [Staying up at the peak, and past it](overload.md)
 - [Thin networks](congestion.md)
 - [Whole pages or changed bytes](whole-pages-or-changed-bytes.md)
 - [The shape of the tiers](tiers.md)

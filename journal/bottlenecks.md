@@ -85,7 +85,7 @@ All six held 60,000 commits/s.
 - A commit still costs the nodes 0.25-0.29 ms of CPU. Fat LTO, 16 nodes, fewer lanes and another slot gap
   were not tried.
 
-## Falling behind at the peak: still open
+## Falling behind at the peak
 
 A five-minute run at scale 1 settled at 48,800 commits a second with a p50 of 2.1 s, while a quarter of the machine was
 idle. That p50 is the client's wait for one of its 192 places. My guess was that starts which wait for turns on hot volumes
@@ -93,5 +93,4 @@ hold those places, so that quiet volumes queue behind them.
 
 `91af73a` gave a place up after 50 ms. The same machine then held 60,000 a second for about 70 s, with the hot volumes ever
 further behind, and fell to 30,000. One run each. So the guess is probably right, but the limit also protects the nodes, and
-the change was removed. The root is that a contended page slows down with every hop's queue. Worth trying: places counted for
-each volume, and letting a turn holder's messages pass other traffic.
+the change was removed. The root is that a contended page slows down with every hop's queue. [The next entry](overload.md) has the cure.

@@ -22,20 +22,23 @@ pub(crate) struct Walk {
     pub path: Vec<Slot>,
     /// The first slot not seen yet.
     pub next: Position,
+    /// How many slots the next read takes.
+    width: u64,
 }
 
 impl Walk {
     pub fn new(manifest: Manifest) -> Self {
-        Self { next: manifest.floor, manifest, path: Vec::new() }
+        // A lane that has written many slots is probably busy, and its writers are waiting.
+        let width = if manifest.floor.slot > WIDTH_MAX { WIDTH_MAX } else { WIDTH_FIRST };
+        Self { next: manifest.floor, manifest, path: Vec::new(), width }
     }
 
     /// Reads on to the first missing slot, or to the start of the epoch with the nonce `until`.
     pub async fn advance(&mut self, store: &Store, until: Option<u64>) -> Result<()> {
         let lane = self.manifest.lane;
-        let mut width = WIDTH_FIRST;
         let mut suspect = None;
         while Some(self.next.epoch.nonce) != until {
-            let start = self.next;
+            let (start, width) = (self.next, self.width);
             let reads = (0..width).map(|ahead| Slot::load(store, lane, start.ahead(ahead)));
             let mut slots = try_join_all(reads).await?.into_iter();
             while self.next.epoch == start.epoch
@@ -44,7 +47,7 @@ impl Walk {
                 self.push(slot);
             }
             let read = self.next.slot.saturating_sub(start.slot);
-            width = if read == width { WIDTH_MAX } else { WIDTH_FIRST };
+            self.width = if read == width { WIDTH_MAX } else { WIDTH_FIRST };
             if self.next.epoch != start.epoch || (slots.len() as u64) < LOOKAHEAD {
                 continue;
             }
