@@ -88,6 +88,48 @@ We guessed that a backlog takes the serving threads from commits, and paced each
 commits a second. It changed nothing that one run could show, and was removed. With warm writers the rise
 is in the first two seconds, when 29% of the nodes' time is zeroing new memory.
 
+## A cheaper cold node
+
+In a profile of the stampede, most of history's time was on the serving threads. Each miss asked the sequencer
+for the commits to its pages and decoded its own blocks, while a warming of the same volume waited in a queue.
+Now a miss starts the warming and waits for it, as do later ones. Large reads keep blocks packed, and paint their
+rows onto the pages, newest first, on a background thread (`10d6a79`).
+
+On an 8-core VM at `--scale 0.1`, one run each:
+
+| | before | after |
+|---|---|---|
+| stampede on 4 nodes: refused commits | 865 | 0 |
+| `--warmup 0`, p99 over 45 s | 578 ms | 96 ms |
+| `--move-hot 10`, p99 | 664 ms | 700 ms, with the readers below |
+
+A moving hot set gained nothing. Each move brings 640 MB of pages into eight nodes, and the largest entry in
+its profile is the kernel zeroing new memory.
+
+**A pace, after all.** With warm writers, returning subscribers raised commit p99 4.1 times on that VM. The pace
+that failed earlier was too high to bind. One that starts at 64,000 commits a second and follows the lateness of
+the node's timers brought that to 1.9 and 1.6 in two runs, and lengthened the catch-up from 3.2 to 3.9 s. Its
+slow start held back a lone replay too, so a lone feed is exempt.
+
+**Who reads young segments.** We built both: the shard's sequencer (`a7438c2`), and a node drawn for each shard
+from all that may carry lanes. One run each:
+
+| | sequencer | drawn node |
+|---|---|---|
+| `--warmup 0` on 6 nodes of one thread, p99 over 10 s; 8 cores | 2,052 ms | 302 ms |
+| `--warmup 0` on 8 nodes, p99 over 45 s; 8 cores | 96 ms | 174 ms |
+| stampede at 0.25 on 32 cores: time; reads each; p99 | 8.1 s; 4.5; 2,302 ms | 8.1 s; 4.4; 2,904 ms |
+| the same with `--settle 12` | 6.8 s; 0.70; 470 ms | 5.6 s; 0.25; 96 ms |
+| store reads a second in the 10 s after the warm-up | 18 | 41 to 44 |
+
+The 470 ms came in the last second, after six with a p99 of 95 to 97, and was probably shards moving. So the
+drawn node wins clearly only where a sequencer has no thread or memory to spare. It pays by reading from the
+bucket what the sequencer has just written.
+
+With cold writers the targets for reads and p99 stay out of reach. Nothing commits for about a second while the
+lanes are taken, and the first second alone has 1,700 to 2,100 reads, of a budget of 1,500. Five seconds later
+volumes are warmed a second time, probably as clients go back from the first node that answered to their own.
+
 ## Scans and lone reads
 
 An export's peak was 1,024 MiB with the default cache. A small cache of their own for scanned rows left

@@ -50,3 +50,16 @@ rate falls on a busy machine.
 
 Smaller blocks did not make a cold read smaller, as the index grows: 0.85 MiB at 8 KiB, 0.35 MiB at
 32 KiB and 0.42 MiB at 128 KiB.
+
+## Through nodes
+
+`fencepost bench --scenario history --nodes 1` on an 8-core VM, one run each. Both nodes restart empty before each
+ten reads. Round trips are counted by making every request take 120 ms.
+
+| history | p50; p99 of 200 reads | median; worst of the 20 first reads | round trips | export |
+|---|---|---|---|---|
+| 1 million commits | 134; 308 ms | 266; 344 ms | 4 | 375 MiB/s |
+| 10 million | 144; 259 ms | 231; 311 ms | 4 | 205 MiB/s |
+
+The export had made 86 MiB/s in `targets volume`. Reading ahead kept decoded blocks, several times the size that it
+had allowed for, and did each batch's work twice. It now keeps them packed, and asks each segment for a whole stretch.
