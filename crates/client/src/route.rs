@@ -22,8 +22,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const ANSWER_TIME_MIN: Duration = Duration::from_secs(1);
 /// How often a client that has left its first node looks whether that one serves again.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
-/// It gets its volumes back in steps, as it may have to fetch their pages.
-const RETURN_SHARDS: usize = 4;
+/// It gets its volumes back one shard at a time, as it may have to fetch their pages.
 const RETURN_GAP: Duration = Duration::from_millis(200);
 /// About three minutes for a restore or a diff of a whole volume, on top of the timeout.
 const WAITS_FOR_WORK_MAX: u32 = 20;
@@ -126,7 +125,7 @@ async fn return_to_first(nodes: Weak<Nodes>) {
         let probe = call::Kind::Head(HeadRequest { volume: "probe".into(), ..Default::default() });
         let answer = first.session_call(probe).await.map_err(Fault::into_kind);
         if !answer.is_err_and(|kind| kind.is_transient()) {
-            nodes.choice.lock().return_shards(RETURN_SHARDS);
+            nodes.choice.lock().return_shards(1);
             pause = RETURN_GAP;
         }
     }

@@ -97,10 +97,13 @@ impl Lanes {
     /// name. The lane starts here when that fence appears.
     pub async fn receive(self: &Arc<Self>, lane: Lane) -> Option<u64> {
         let (ready, nonce) = oneshot::channel();
-        let store = self.env.store.clone();
+        let env = self.env.clone();
         drop(self.attempt(lane, async move {
-            let mut takeover = Takeover::begin(&store, Manifest::load(&store, lane).await?).await?;
-            takeover.catch_up().await?;
+            let manifest = Manifest::load(&env.store, lane).await?;
+            let mut takeover = Takeover::begin(&env.store, manifest.clone()).await?;
+            // The heads are read now only so that they are cached while commits wait.
+            let heads = start::Arrival::load_all(&env, manifest.held().collect());
+            futures::join!(takeover.catch_up(), heads).0?;
             let fenced = ready.send(takeover.nonce()).is_ok()
                 && takeover.await_fence(HAND_OVER_PATIENCE).await?;
             Ok(fenced.then_some(takeover))
