@@ -19,7 +19,7 @@ use crate::config::{Config, Env};
 use crate::edge::{Edge, Replicas, in_time};
 use crate::lanes::{Departure, Lanes};
 use crate::links::{Linker, Routes};
-use crate::{peers::ViaSequencer, planning, transport::Path};
+use crate::{peers::Readers, planning, transport::Path};
 
 /// One part in this many of the cache holds segment blocks, and the rest page images.
 const BLOCK_CACHE_SHARE: usize = 6;
@@ -38,7 +38,7 @@ impl Engine {
     /// Starts a node on a store whose conditional puts have been proved.
     pub fn start(config: Config, store: Store, network: Arc<dyn Network>) -> Arc<Self> {
         let routes = Arc::new(Routes::new());
-        let relay = Arc::new(ViaSequencer { routes: routes.clone(), network: network.clone() });
+        let relay = Arc::new(Readers::new(config.address.clone(), routes.clone(), network.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
         let history = History::new(store.clone(), block_bytes, config.disk.clone(), Some(relay))

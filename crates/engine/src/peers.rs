@@ -1,6 +1,6 @@
 //! What a node does for other nodes outside links, and has them read for it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -9,7 +9,9 @@ use fencepost_history::Relay;
 use fencepost_log::Manifest;
 use fencepost_service::{Connection, Network, Peer};
 use futures::{StreamExt, future::select};
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Engine;
 use crate::links::Routes;
@@ -64,29 +66,72 @@ impl Peer for Engine {
 /// network links, which commits need.
 const RELAY_NODES_MAX: usize = 64;
 
-/// Sends reads of a shard's segments to its sequencer's node, so that a cluster fetches them once.
-pub struct ViaSequencer {
-    pub routes: Arc<Routes>,
-    pub network: Arc<dyn Network>,
+/// A node that has left questions unanswered for the first time is not asked again until the second.
+const SILENCE_MAX: Duration = Duration::from_millis(400);
+const SILENCE_FORGOTTEN: Duration = Duration::from_secs(5);
+
+/// Sends reads of a shard's young segments to one node, so that a cluster fetches them once.
+///
+/// The shards are dealt out among the nodes that may carry lanes, which spares the sequencers and
+/// pools the memory of all. A shard's sequencer stands in for a node that is silent.
+pub struct Readers {
+    address: String,
+    routes: Arc<Routes>,
+    network: Arc<dyn Network>,
+    /// For each node that has been asked since its last answer, when that began.
+    silent_since: Mutex<BTreeMap<String, Instant>>,
+}
+
+impl Readers {
+    pub fn new(address: String, routes: Arc<Routes>, network: Arc<dyn Network>) -> Self {
+        Self { address, routes, network, silent_since: Mutex::default() }
+    }
+
+    /// The node that reads for a shard.
+    fn reader(&self, shard: Shard) -> Option<String> {
+        let link = self.routes.link_now(shard)?;
+        let report = link.report();
+        if !matches!(link.path, Path::Local | Path::Direct) || report.members > RELAY_NODES_MAX {
+            return (link.path == Path::Local).then(|| self.address.clone());
+        }
+        let dealt = self.dealt(shard).filter(|address| !self.is_silent(address));
+        Some(dealt.unwrap_or_else(|| report.sequencer.clone()))
+    }
+
+    /// Each node draws a lot for each shard, so few shards change hands when the members do.
+    fn dealt(&self, shard: Shard) -> Option<String> {
+        let lot = |address: &&String| xxh3_64_with_seed(address.as_bytes(), shard.index() as u64);
+        let members = self.routes.members.lock();
+        let willing = members.iter().filter(|member| member.sequences).map(|m| &m.address);
+        willing.max_by_key(lot).cloned()
+    }
+
+    fn is_silent(&self, address: &str) -> bool {
+        let mut silent_since = self.silent_since.lock();
+        silent_since.retain(|_, since| since.elapsed() < SILENCE_FORGOTTEN);
+        silent_since.get(address).is_some_and(|since| since.elapsed() >= SILENCE_MAX)
+    }
 }
 
 #[async_trait]
-impl Relay for ViaSequencer {
+impl Relay for Readers {
     fn is_here(&self, shard: Shard) -> bool {
-        self.routes.link_now(shard).is_some_and(|link| link.path == Path::Local)
+        self.reader(shard).is_some_and(|reader| reader == self.address)
     }
 
     fn is_heard(&self, shard: Shard) -> bool {
-        self.routes.link_now(shard).is_some_and(|link| link.hears_directly())
+        let Some(link) = self.routes.link_now(shard) else { return false };
+        match self.dealt(shard).filter(|dealt| *dealt != link.report().sequencer) {
+            Some(dealt) => !self.is_silent(&dealt),
+            None => link.hears_directly(),
+        }
     }
 
     async fn ask(&self, shard: Shard, question: Bytes) -> Option<Bytes> {
-        let link = self
-            .routes
-            .link_now(shard)
-            .filter(|link| link.path == Path::Direct && link.report().members <= RELAY_NODES_MAX)?;
-        let (address, question) =
-            (link.report().sequencer.clone(), encode(&Call::History(question)));
-        self.network.call(&address, question).await.ok()
+        let address = self.reader(shard)?;
+        self.silent_since.lock().entry(address.clone()).or_insert_with(Instant::now);
+        let answer = self.network.call(&address, encode(&Call::History(question))).await.ok()?;
+        self.silent_since.lock().remove(&address);
+        Some(answer)
     }
 }

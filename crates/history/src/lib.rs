@@ -9,7 +9,7 @@
 //! | module | job |
 //! |---|---|
 //! | `format` | The stored bytes. No I/O. |
-//! | `fetch` | Brings blocks from the caches, the shard's sequencer or the bucket. |
+//! | `fetch` | Brings blocks from the caches, another node or the bucket. |
 //! | `read` | Finds commits, heads and pages. |
 //! | `write` | Flushes, merges, retention, uploads and sweeping. |
 

@@ -1,4 +1,4 @@
-//! Questions to a shard's sequencer about young bytes.
+//! Questions to a shard's reader about young bytes.
 //!
 //! A cold volume needs a few small blocks from each of some twenty segments, and a cold node has
 //! thousands of such volumes. So questions that wait together leave in one call, and a shard has
@@ -24,12 +24,12 @@ const CALLS_MAX: usize = 3;
 /// What one call asks for, unless it is a single range.
 const CALL_BYTES_MAX: u32 = 1 << 20;
 const CALL_RANGES_MAX: usize = 256;
-/// A live read goes to the bucket after this long, if the sequencer is not heard either.
+/// A live read goes to the bucket after this long, if the reader is not heard either.
 const LIVE_PATIENCE: Duration = Duration::from_millis(400);
 /// Any read does after this long.
 const PATIENCE_MAX: Duration = Duration::from_secs(4);
 
-/// A way to the node that sequences a shard.
+/// A way to the node that reads a shard's young objects for all.
 #[async_trait]
 pub trait Relay: Send + Sync {
     /// Whether that is this node.
@@ -74,7 +74,7 @@ impl Asker {
         Arc::new(Self { relay, host, lines: std::array::from_fn(|_| Default::default()) })
     }
 
-    /// The sequencer's answer. `None` if there is none in time.
+    /// The reader's answer. `None` if there is none in time.
     pub async fn ask(
         self: &Arc<Self>,
         extent: Extent,
@@ -157,7 +157,7 @@ impl Line {
     }
 }
 
-/// Answers a question from the sequencer's copy.
+/// Answers a question from this node's copy.
 pub async fn answer(young: &Young, question: &[u8]) -> Bytes {
     let bytes_of = |extents: &[Extent]| extents.iter().map(|at| u64::from(at.len)).sum::<u64>();
     let (answers, bytes): (Answers, _) = match postcard::from_bytes(question) {

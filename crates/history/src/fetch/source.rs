@@ -1,7 +1,7 @@
 //! Where a block's bytes come from.
 //!
 //! Old segments and uploads come from the disk cache or the bucket. Young segments are what every
-//! node wants after a restart, so the shard's sequencer reads them once, and hands
+//! node wants after a restart, so one node, the shard's *reader*, reads them once, and hands
 //! out the ranges asked for. Bytes that fail their checksum are read again from the bucket.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -71,8 +71,8 @@ impl Source {
         Ok(try_join_all(spans).await?.into_iter().flatten().collect())
     }
 
-    /// Young bytes from the sequencer's copy. `None` if this node should read just those itself:
-    /// were every node to fetch whole chunks when a sequencer is slow, that would swamp the store.
+    /// Young bytes from the reader's copy. `None` if this node should read just those itself:
+    /// were every node to fetch whole chunks when a reader is slow, that would swamp the store.
     async fn shared(&self, extent: Extent, claim: Claim) -> Result<Option<Bytes>> {
         if let Some(bytes) = self.young.cached(extent) {
             return Ok(Some(bytes));

@@ -16,7 +16,7 @@ pub struct Reach {
 impl Reach {
     /// A request costs the bucket far more than some extra bytes do.
     pub const BUCKET: Self = Self { gap_bytes: 256 << 10, span_bytes: 4 << 20 };
-    /// An answer shares the link to the sequencer with commits, so it is kept short.
+    /// An answer shares its node's network link with commits, so it is kept short.
     pub const RELAY: Self = Self { gap_bytes: 16 << 10, span_bytes: 256 << 10 };
 
     pub fn of(role: Role) -> Self {

@@ -1,4 +1,4 @@
-//! The sequencer's copy of young objects, from which it serves every node.
+//! A node's copy of young objects: those that it reads for all nodes, and those that it will merge.
 //!
 //! A miss reads a large *chunk*, since others will want the rest of it. The copy is kept in small
 //! *slices*, so that what nobody wants leaves first. If the copy is too small for a crowd, a chunk

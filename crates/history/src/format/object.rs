@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// What an object is part of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
-    /// A segment of the last minutes. Many nodes want it at once, so the sequencer reads for them.
+    /// A segment of the last minutes. Many nodes want it at once, so one reads it for all.
     Young,
     /// Any other segment.
     Old,
