@@ -63,6 +63,9 @@ The same run then recovered within the warm-up.
 I also weighed bytes four times higher, so that a bulk load spreads before sales start. That made 17 to 25 lanes on 8 nodes, and
 34 commits a write. Bytes and strain are limits of a node, so they now ask for no more lanes than there are nodes.
 
+That was not enough with 400 node processes on one machine. Every lane was strained there, as the machine was, so there were soon 18,
+and their links' pings took the CPU that was left: commits stopped altogether. Strain alone now asks for at most 6.
+
 ## A failed node's clients
 
 All of a killed node's clients went to one other node, which then had twice its load and none of the pages. In three kills 268,000

@@ -18,6 +18,9 @@ const GROW_LOOKS: u32 = 2;
 const SETTLE_LOOKS: u32 = 12;
 /// A strained lane is taken to be this many times as busy.
 const STRAIN_FACTOR: f64 = 4.0;
+/// Strain alone calls for no more lanes than this. If so many do not end it, the whole cluster is
+/// slow, and each further lane would only cost every node a link.
+const STRAIN_LANES_MAX: f64 = 6.0;
 /// No lane is dropped for this many looks after one was strained: the load that they show is low
 /// for as long as the cluster is recovering.
 const STRAIN_LOOKS: u32 = 30;
@@ -111,12 +114,12 @@ impl Planner {
     /// How many lanes' worth of work is wanted. Bytes and strain are a node's limits, so they call
     /// for no more lanes than there are nodes.
     fn demand(&self, lanes: &[LaneLoad], nodes: usize) -> f64 {
-        let wanted = |lane: &LaneLoad| {
-            sum(&lane.shards) * if lane.is_strained { STRAIN_FACTOR } else { 1.0 }
-        };
-        let weighed = lanes.iter().map(wanted).sum::<f64>() / self.aim_per_lane;
-        let commits = lanes.iter().map(|lane| lane.commits_per_s).sum::<f64>() / self.aim_per_lane;
-        weighed.min(nodes as f64).max(commits)
+        let in_lanes =
+            |load: fn(&LaneLoad) -> f64| lanes.iter().map(load).sum::<f64>() / self.aim_per_lane;
+        let hidden =
+            in_lanes(|lane| sum(&lane.shards) * if lane.is_strained { STRAIN_FACTOR } else { 1.0 });
+        let weighed = in_lanes(|lane| sum(&lane.shards)).max(hidden.min(STRAIN_LANES_MAX));
+        weighed.min(nodes as f64).max(in_lanes(|lane| lane.commits_per_s))
     }
 }
 

@@ -19,7 +19,7 @@ const PINNED_UNDOS_FACTOR: u64 = 32;
 pub const SMALL_PAGES: u32 = 256;
 /// A volume up to this size is fetched whole once it has missed this often.
 const MEDIUM_PAGES: u32 = 8192;
-const MEDIUM_MISSES: u32 = 8;
+const MEDIUM_MISSES: u32 = 3;
 
 pub struct Replica {
     pub volume: VolumeName,

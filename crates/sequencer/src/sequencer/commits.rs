@@ -14,7 +14,7 @@ const QUEUED_BYTES_MAX: usize = 96 << 20;
 /// From half of that on, only volumes with less than this waiting are served.
 const QUEUED_VOLUME_BYTES: usize = 256 << 10;
 /// With this much waiting for compaction, commits are refused.
-const UNCOMPACTED_BYTES_MAX: usize = 512 << 20;
+const UNCOMPACTED_BYTES_MAX: usize = 192 << 20;
 
 /// A proposal whose base is older than the sequencer's memory. Extend its scan from the segments,
 /// and hand it to [`Sequencer::errand_done`].

@@ -166,3 +166,10 @@ fn large_commits_get_no_more_lanes_than_there_are_nodes() {
     cluster.changes(&[AIM; Shard::COUNT]);
     assert_eq!(cluster.homes.len(), 4);
 }
+
+#[test]
+fn a_cluster_that_is_slow_everywhere_does_not_split_without_end() {
+    let mut cluster = Cluster { is_strained: true, ..Cluster::new(400) };
+    cluster.changes(&[AIM * 4.0 / Shard::COUNT as f32; Shard::COUNT]);
+    assert_eq!(cluster.homes.len(), 6);
+}
