@@ -145,6 +145,9 @@ pub(crate) struct RunningCluster {
     /// This generator's share, as I/N with I from 0. All need the same other options.
     #[arg(long, env = "FENCEPOST_BENCH_PART", requires_all = ["node", "seed", "start_at", "save"])]
     pub part: Option<Part>,
+    /// An address for each part, if part I runs on the machine of node I. Sales then run there.
+    #[arg(long, env = "FENCEPOST_BENCH_BESIDE", value_name = "HOST:PORT", num_args = 1.., value_delimiter = ',', requires = "part", conflicts_with = "http")]
+    pub beside: Vec<String>,
     /// When the warm-up begins, in seconds since 1970. Leave time for loading the volumes.
     #[arg(long, env = "FENCEPOST_BENCH_START_AT", value_parser = between(0.0, 1e10))]
     pub start_at: Option<f64>,

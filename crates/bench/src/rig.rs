@@ -58,6 +58,11 @@ impl Rig {
         }
         fencepost_cluster::raise_open_file_limit();
         let urls = fencepost_client::node_urls(&running.node.join(","))?;
+        let (addresses, parts) = (running.beside.len(), options.part().count);
+        ensure!(
+            addresses == 0 || (addresses == parts && parts <= urls.len()),
+            "--beside needs one address, and --node one URL, for each of the {parts} parts"
+        );
         let store =
             (!running.store_url.is_empty()).then(|| Control::new(&running.store_url.join(",")));
         let store = store.transpose()?.map(|store| match &running.store_secret {

@@ -37,9 +37,9 @@ impl Extras {
         writers: &Arc<Writers>,
     ) -> anyhow::Result<Arc<Self>> {
         let extras = Arc::new(Self::default());
-        let mut rng = SmallRng::seed_from_u64(rig.seed);
+        let mut rng = SmallRng::seed_from_u64(rig.seed ^ rig.options.part().index as u64);
         let (this, shared, writers) = (extras.clone(), chain.clone(), writers.clone());
-        extras.repeat(chain, PROBE_GAP, move |_| {
+        extras.repeat(chain, PROBE_GAP * rig.options.part().count as u32, move |_| {
             let number = rng.random_range(0..shared.ledgers.len());
             let (volume, ledger) = (&shared.plan.volumes[number], shared.ledgers[number].clone());
             let page = rng.random_range(0..volume.pages);

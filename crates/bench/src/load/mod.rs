@@ -1,8 +1,10 @@
 //! The traffic, running against a cluster: loading, warm-up, the timed part, and the audit.
 
 mod extras;
+mod neighbours;
 mod subscribers;
 mod threads;
+mod till;
 mod timeline;
 mod writers;
 
@@ -19,11 +21,12 @@ use tokio::task::JoinHandle;
 use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
 
 use crate::clock::{self, Micros};
-use crate::ledger::{Ledger, has_stalled};
+use crate::ledger::{Ledger, STALL_MAX, has_stalled};
 use crate::measured::{Measured, StoreUse};
 use crate::rig::Rig;
 use crate::traffic::{Arrivals, Census, Pace, Placement, Plan, Volume};
 use extras::Extras;
+use neighbours::Counter;
 use subscribers::Subscribers;
 use threads::Threads;
 use timeline::Timeline;
@@ -73,6 +76,7 @@ pub struct Load {
     pub subscribers: Subscribers,
     chain: Arc<Chain>,
     writers: Arc<Writers>,
+    counter: Option<Counter>,
     extras: Arc<Extras>,
     pacer: Pacer,
     _threads: DropGuard,
@@ -103,12 +107,13 @@ impl Load {
     /// Loads the volumes and warms up. It returns as the timed part begins.
     pub async fn start(rig: &mut Rig, shape: Shape) -> Result<Self> {
         let (threads, _threads) = Threads::start(rig.threads())?;
+        let counter = Counter::open(rig, &threads).await?;
         let chain = preload(rig, &shape, threads).await?;
         let warmup_s = rig.options.warmup_s();
         if warmup_s == 0.0 && rig.cluster().is_some() {
             rig.cluster_mut().restart_all(Disk::Empty).await?;
         }
-        let writers = Writers::new(rig, chain.clone())?;
+        let writers = Writers::new(rig, chain.clone()).await?;
         let mut subscribers = Subscribers::new(rig, &chain, shape.stalling)?;
         subscribers.arrive();
         let unconnected = drain(|| subscribers.unconnected()).await;
@@ -139,6 +144,7 @@ impl Load {
             subscribers,
             chain,
             writers,
+            counter,
             extras,
             pacer,
             _threads,
@@ -187,6 +193,11 @@ impl Load {
         let unanswered = drain(|| self.writers.unanswered.load(Relaxed)).await;
         ensure!(unanswered == 0, "{unanswered} sales got no answer, not even an error");
         self.extras.finish().await;
+        self.writers.neighbours.hang_up();
+        if let Some(counter) = self.counter.take() {
+            // A part that has died may never hang up.
+            drop(tokio::time::timeout(STALL_MAX, counter.close()).await);
+        }
         Ok(())
     }
 
@@ -245,7 +256,10 @@ fn by_size(chain: &Chain) -> (Volumes, Volumes) {
 }
 
 async fn preload(rig: &Rig, shape: &Shape, threads: Threads) -> Result<Arc<Chain>> {
-    let plan = Plan::new(shape.census, &shape.placement, rig.seed, rig.options.part());
+    let mut plan = Plan::new(shape.census, &shape.placement, rig.seed, rig.options.part());
+    if !rig.options.running.beside.is_empty() {
+        plan.settle_at(rig.options.part().index);
+    }
     ensure!(!plan.volumes.is_empty(), "this part has no volume: use fewer parts or a larger scale");
     let ledgers = plan.volumes.iter().map(|volume| Ledger::new(volume.name.clone())).collect();
     let (timed_start, timed_end) = (Micros::MAX.into(), Micros::MAX.into());

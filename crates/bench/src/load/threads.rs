@@ -25,7 +25,11 @@ impl Threads {
 
     /// Which thread has a node's writers.
     pub fn number(&self, node: usize) -> usize {
-        node % self.0.len().div_ceil(2)
+        node % self.all_of_writers().len()
+    }
+
+    pub fn all_of_writers(&self) -> &[Handle] {
+        &self.0[..self.0.len().div_ceil(2)]
     }
 
     pub fn of_writers(&self, node: usize) -> &Handle {

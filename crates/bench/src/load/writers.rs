@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use fencepost_check::{Answer, Attempt, Pages};
-use fencepost_client::{Client, Transaction};
-use fencepost_core::{Changes, CommitId, Error, PAGE_BYTES, Page, Proposal, Resize, Result, Write};
+use fencepost_client::Client;
+use fencepost_core::{Changes, CommitId, Error, Proposal, Resize, Result};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Chain;
+use super::till::{self, left, read};
+use super::{Chain, neighbours::Neighbours};
 use crate::clock::{self, Micros};
 use crate::http::Http;
 use crate::latencies::{Latencies, NEVER};
@@ -49,6 +50,7 @@ impl Sample {
 pub struct Writers {
     chain: Arc<Chain>,
     clients: Vec<Client>,
+    pub neighbours: Neighbours,
     /// With `--http`, each node's URL and its fallbacks.
     http: Option<(Http, Vec<Vec<String>>)>,
     content: Content,
@@ -62,10 +64,11 @@ pub struct Writers {
 }
 
 impl Writers {
-    pub fn new(rig: &Rig, chain: Arc<Chain>) -> anyhow::Result<Arc<Self>> {
+    pub async fn new(rig: &Rig, chain: Arc<Chain>) -> anyhow::Result<Arc<Self>> {
         let routes = || (0..rig.urls.len()).map(|node| rig.route(node)).collect();
         Ok(Arc::new(Self {
             clients: rig.clients()?,
+            neighbours: Neighbours::meet(rig, &chain).await?,
             http: rig.options.traffic.http.then(|| (rig.http.clone(), routes())),
             content: rig.options.content(),
             patience: clock::micros(rig.options.patience),
@@ -144,29 +147,12 @@ impl Writers {
 
     /// Runs a sale through the client library, and gives the number of its attempts.
     async fn transact(&self, ledger: &Ledger, sale: &Sale, node: usize) -> Result<u32> {
-        let (sent, content, began) = (&Mutex::new(None), self.content, clock::now());
-        let settle = &|answer| {
-            let last: Option<(Micros, Attempt)> = sent.lock().take();
-            last.map(|(time, attempt)| ledger.answered(time, attempt, answer))
+        let began = clock::now();
+        let receipt = match self.neighbours.beside(node) {
+            Some(neighbour) => neighbour.sell(&ledger.name, sale.clone()).await,
+            None => till::sell(&self.clients[node], &ledger.name, sale, self.content).await,
         };
-        let run = async move |transaction: &mut Transaction| {
-            settle(Answer::Again);
-            let seen = transaction.read_many(sale.reads()).await?;
-            let writes = sale.writes(&seen, content);
-            for write in &writes {
-                transaction.patch(write.page, write.offset.into(), &write.data)?;
-            }
-            let attempt = Attempt::leaving(transaction.id().as_str(), left(&seen, &writes));
-            *sent.lock() = Some((clock::now(), attempt.having_read(read(sale, &seen))));
-            Ok::<_, fencepost_client::Error>(())
-        };
-        let result = self.clients[node].transact(ledger.name.as_str(), run).await;
-        let result = result.map_err(fencepost_client::Error::into_kind);
-        settle(Answer::of(&result.as_ref().map(|saved| saved.lsn).map_err(Clone::clone)));
-        if let Err(error) = &result {
-            ledger.record().head(began..clock::now(), None, Err(error.clone()));
-        }
-        Ok(result?.attempts)
+        receipt.file(ledger, began)
     }
 
     /// Runs a sale over HTTP, after a conflict in a turn. It moves to the next node whenever one fails.
@@ -247,21 +233,4 @@ impl Writers {
         };
         Ok((proposal, turn, attempt.having_read(read(sale, &seen))))
     }
-}
-
-fn read(sale: &Sale, seen: &[Page]) -> Pages {
-    sale.reads().iter().copied().zip(seen).collect()
-}
-
-/// The written pages as [`Sale::writes`] leaves them.
-fn left(seen: &[Page], writes: &[Write]) -> Pages {
-    let (mut pages, mut content) = (Pages::default(), [0; PAGE_BYTES]);
-    for (position, write) in writes.iter().enumerate() {
-        if !write.is_whole() {
-            content.copy_from_slice(&seen[position]);
-        }
-        write.apply(&mut content);
-        pages.add(write.page, &content);
-    }
-    pages
 }

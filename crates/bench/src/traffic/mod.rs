@@ -187,11 +187,30 @@ impl Plan {
         }
         plan
     }
+
+    /// Moves the ordinary volumes' subscribers, and half of their writers, to one node.
+    pub fn settle_at(&mut self, home: usize) {
+        let is_ordinary = |volume: &Volume| volume.heat == Heat::Ordinary;
+        for subscriber in &mut self.subscribers {
+            if is_ordinary(&self.volumes[subscriber.volumes.start]) {
+                subscriber.node = home;
+            }
+        }
+        for Volume { writers, .. } in self.volumes.iter_mut().filter(|volume| is_ordinary(volume)) {
+            let left = if writers.contains(&home) { home } else { writers[0] };
+            writers.iter_mut().filter(|node| **node == left).for_each(|node| *node = home);
+        }
+    }
 }
 
 /// The name of one of a run's volumes.
 pub fn volume_name(seed: u64, kind: &str, number: usize) -> VolumeName {
-    format!("bench-{seed}-{kind}-{number}").parse().expect("the kinds are plain words")
+    format!("{}{kind}-{number}", volume_prefix(seed)).parse().expect("the kinds are plain words")
+}
+
+/// What the names of a run's volumes start with.
+pub fn volume_prefix(seed: u64) -> String {
+    format!("bench-{seed}-")
 }
 
 fn ordinary_volumes(
@@ -242,6 +261,23 @@ mod tests {
         assert_eq!((plan.subscribers.len(), on_three), (6_000, 5_000));
         let followed = plan.subscribers.iter().flat_map(|subscriber| subscriber.volumes.clone());
         assert_eq!(BTreeSet::from_iter(followed).len(), 14_000);
+    }
+
+    #[test]
+    fn only_ordinary_clients_settle_at_a_node() {
+        let far = Plan::new(Census::at(0.2), &Placement::anywhere(50), 7, Part::WHOLE);
+        let mut near = far.clone();
+        near.settle_at(3);
+        for (far, near) in far.volumes.iter().zip(&near.volumes) {
+            let at_home = near.writers.iter().filter(|node| **node == 3).count();
+            match near.heat {
+                Heat::Ordinary => assert_eq!((at_home, near.writers.len()), (2, 4)),
+                _ => assert_eq!(near.writers, far.writers),
+            }
+        }
+        for (far, near) in far.subscribers.iter().zip(&near.subscribers) {
+            assert_eq!(near.node, if near.volumes.len() == 1 { far.node } else { 3 });
+        }
     }
 
     #[test]

@@ -19,7 +19,7 @@ const ZIPF_EXPONENT: f64 = 0.9;
 const SCATTER: u64 = 2_654_435_761;
 
 /// The pages that one transaction uses. They are the same each time that it runs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Sale {
     /// The pages that it reads, then those that it replaces.
     pages: Vec<PageNo>,

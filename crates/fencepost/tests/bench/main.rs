@@ -77,6 +77,26 @@ async fn parts_merge_into_one_run() {
 }
 
 #[tokio::test]
+async fn parts_beside_their_nodes_run_each_others_sales() {
+    let cluster = Cluster::start(Options::new(BINARY, 3)).await.unwrap();
+    let free = || std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let tills = [free(), free()].map(|port| port.local_addr().unwrap().to_string()).join(" ");
+    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 15;
+    let shared =
+        format!("{TINY} --node {} --seed 5 --start-at {start_at}", cluster.urls().join(" "));
+    let part = |share: &str| {
+        let file = cluster.dir().join(share.replace('/', "-"));
+        format!("{shared} --beside {tills} --part {share} --save {}", file.display())
+    };
+    let (first, second) = (part("0/2"), part("1/2"));
+    let (first, _) = tokio::join!(clean_run(&first), clean_run(&second));
+    assert!(first["contended_min_commits_per_s"].as_f64() > Some(0.0), "{first}");
+
+    let refused = bench(&part("0/3")).await;
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("each of the 3 parts"));
+}
+
+#[tokio::test]
 async fn a_commit_that_no_writer_sent_fails_the_run() {
     let cluster = Cluster::start(Options::new(BINARY, 1)).await.unwrap();
     let (node, volume) = (cluster.node(0).url(), "bench-5-store-0");

@@ -1,0 +1,178 @@
+//! Lets every sale run on its node's machine, as an application's would.
+//!
+//! The part that has the volume hands the sale to the part beside the writer's node, and gets the
+//! receipt back. So a volume still has one record, and one clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, net::IpAddr, sync::Arc};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use fencepost_client::Client;
+use fencepost_core::{Error, VolumeName};
+use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, channel::mpsc, future::ready};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::{runtime::Handle, sync::oneshot};
+use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+
+use super::till::{self, Receipt};
+use super::{Chain, threads::Threads};
+use crate::ledger::persist;
+use crate::rig::Rig;
+use crate::traffic::{Content, Sale, volume_prefix};
+
+/// A sale, with its number on the connection.
+#[derive(Serialize, Deserialize)]
+struct Order(u64, VolumeName, Sale);
+
+/// This part's till, which other parts use.
+pub struct Counter {
+    customers: TaskTracker,
+    _door: AbortOnDropHandle<io::Result<()>>,
+}
+
+impl Counter {
+    /// Takes orders from the other parts' machines, for this run's volumes alone.
+    pub async fn open(rig: &Rig, threads: &Threads) -> Result<Option<Self>> {
+        let (addresses, node) = (&rig.options.running.beside, rig.options.part().index);
+        let Some(own) = addresses.get(node) else { return Ok(None) };
+        let listener =
+            TcpListener::bind(own).await.with_context(|| format!("cannot listen on {own}"))?;
+        let parts = try_join_all(addresses.iter().map(lookup_host)).await;
+        let parts = parts.context("cannot look up the addresses of --beside")?.into_iter();
+        let parts: BTreeSet<IpAddr> = parts.flatten().map(|address| address.ip()).collect();
+        let clients = threads.all_of_writers().iter().map(|on| Ok((on.clone(), rig.client(node)?)));
+        let clients: Vec<(Handle, Client)> = clients.collect::<Result<_>>()?;
+        let (customers, seed, content) = (TaskTracker::new(), rig.seed, rig.options.content());
+        let tracker = customers.clone();
+        let door = tokio::spawn(async move {
+            for (thread, client) in clients.into_iter().cycle() {
+                let (socket, from) = listener.accept().await?;
+                if parts.contains(&from.ip()) {
+                    tracker.spawn_on(serve(socket.into_std()?, client, seed, content), &thread);
+                }
+            }
+            Ok(())
+        });
+        Ok(Some(Self { customers, _door: AbortOnDropHandle::new(door) }))
+    }
+
+    /// Waits until the other parts have hung up.
+    pub async fn close(self) {
+        self.customers.close();
+        self.customers.wait().await;
+    }
+}
+
+async fn serve(
+    socket: std::net::TcpStream,
+    client: Client,
+    seed: u64,
+    content: Content,
+) -> io::Result<()> {
+    let (receipts, queue) = mpsc::unbounded();
+    let ours = volume_prefix(seed);
+    let take = |Order(number, volume, sale)| {
+        let (client, receipts) = (client.clone(), receipts.clone());
+        if volume.as_str().starts_with(&ours) {
+            tokio::spawn(async move {
+                let receipt = till::sell(&client, &volume, &sale, content).await;
+                drop(receipts.unbounded_send((number, receipt)));
+            });
+        }
+    };
+    converse(TcpStream::from_std(socket)?, queue, take).await
+}
+
+/// The tills of the other parts, by their nodes.
+#[derive(Default)]
+pub struct Neighbours(BTreeMap<usize, Neighbour>);
+
+pub struct Neighbour {
+    orders: mpsc::UnboundedSender<Order>,
+    waiting: Arc<Mutex<Waiting>>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    last_number: u64,
+    sales: BTreeMap<u64, oneshot::Sender<Receipt>>,
+}
+
+impl Neighbours {
+    /// Connects to those beside this part's writers.
+    pub async fn meet(rig: &Rig, chain: &Chain) -> Result<Self> {
+        let writers = chain.plan.volumes.iter().flat_map(|volume| &volume.writers);
+        let others = writers.copied().filter(|node| *node != rig.options.part().index);
+        let meetings = BTreeSet::from_iter(others).into_iter().filter_map(|node| {
+            let address = rig.options.running.beside.get(node)?.clone();
+            let meeting = chain.threads.of_writers(node).spawn(Neighbour::meet(address));
+            Some(meeting.map(move |met| anyhow::Ok((node, met??))))
+        });
+        Ok(Self(try_join_all(meetings).await?.into_iter().collect()))
+    }
+
+    pub fn beside(&self, node: usize) -> Option<&Neighbour> {
+        self.0.get(&node)
+    }
+
+    pub fn hang_up(&self) {
+        self.0.values().for_each(|neighbour| neighbour.orders.close_channel());
+    }
+}
+
+impl Neighbour {
+    async fn meet(address: String) -> Result<Self> {
+        let absent = |why| Error::Unavailable(format!("no part answers at {address}: {why}"));
+        let socket =
+            persist(|| TcpStream::connect(&address).map(|met| met.map_err(absent))).await?;
+        let ((orders, queue), waiting) = (mpsc::unbounded(), Arc::<Mutex<Waiting>>::default());
+        let shared = waiting.clone();
+        tokio::spawn(async move {
+            let deliver = |(number, receipt)| {
+                shared.lock().sales.remove(&number).map(|sale| sale.send(receipt));
+            };
+            if let Err(error) = converse(socket, queue, deliver).await {
+                eprintln!("lost the part at {address}, and the receipts that it owed: {error}");
+            }
+            shared.lock().sales.clear();
+        });
+        Ok(Self { orders, waiting })
+    }
+
+    /// Has the neighbour run a sale.
+    pub async fn sell(&self, volume: &VolumeName, sale: Sale) -> Receipt {
+        let (sender, receipt) = oneshot::channel();
+        {
+            let Waiting { last_number, sales } = &mut *self.waiting.lock();
+            *last_number += 1;
+            let sent = self.orders.unbounded_send(Order(*last_number, volume.clone(), sale));
+            sales.extend(sent.ok().map(|()| (*last_number, sender)));
+        }
+        let gone = || Err(Error::Unavailable("the part beside the node is gone".into()));
+        receipt.await.unwrap_or_else(|_| Receipt { attempts: Vec::new(), result: gone() })
+    }
+}
+
+/// Sends what is queued and takes what arrives, until either ends.
+async fn converse<In: DeserializeOwned>(
+    socket: TcpStream,
+    queue: mpsc::UnboundedReceiver<impl Serialize>,
+    mut take: impl FnMut(In),
+) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let (reader, writer) = socket.into_split();
+    let encode = |message| postcard::to_stdvec(&message).map(Bytes::from).map_err(io::Error::other);
+    let send = queue.map(encode).forward(FramedWrite::new(writer, LengthDelimitedCodec::new()));
+    let receive = FramedRead::new(reader, LengthDelimitedCodec::new()).try_for_each(|frame| {
+        ready(postcard::from_bytes(&frame).map(&mut take).map_err(io::Error::other))
+    });
+    tokio::select! {
+        ended = send => ended,
+        ended = receive => ended,
+    }
+}
