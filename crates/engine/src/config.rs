@@ -9,6 +9,8 @@ use fencepost_core::limits::INLINE_BYTES_MAX;
 use fencepost_history::{DiskCache, History};
 use fencepost_service::Network;
 
+use crate::transport::mailbox::Mailboxes;
+
 /// A node's settings.
 #[derive(Clone)]
 pub struct Config {
@@ -93,6 +95,7 @@ pub(crate) struct Env {
     pub network: Arc<dyn Network>,
     pub history: History,
     pub stopping: AtomicBool,
+    pub mailboxes: Mailboxes,
 }
 
 impl Env {

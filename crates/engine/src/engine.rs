@@ -44,7 +44,8 @@ impl Engine {
         let history = History::new(store.clone(), block_bytes, config.disk.clone(), Some(relay))
             .with_tuning(config.tuning.history);
         let host = store.host().clone();
-        let env = Arc::new(Env { config, host, store, network, history, stopping: false.into() });
+        let (stopping, mailboxes) = Default::default();
+        let env = Arc::new(Env { config, host, store, network, history, stopping, mailboxes });
         let lanes = Lanes::new(env.clone());
         let replicas = Replicas::start(env.clone(), routes.clone(), image_bytes);
         Linker::start(env.clone(), routes.clone(), lanes.clone(), replicas.clone());

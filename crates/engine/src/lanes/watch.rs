@@ -14,6 +14,9 @@ const TICK: Duration = Duration::from_millis(100);
 const STALL_TICKS: u32 = 10;
 /// The same in usual put times, for a slow store.
 const STALL_PUTS: u32 = 5;
+/// The same in ticks, when nodes wait for it too. Its own link is full then, and a successor would
+/// get the same load and a backlog.
+const STALL_TICKS_STRAINED: u32 = 50;
 /// For how many ticks most nodes must be out of reach before the lane moves to them.
 const MISPLACED_TICKS: u32 = 30;
 const INBOX_POLL_GAP: Duration = Duration::from_millis(110);
@@ -48,6 +51,7 @@ impl Running {
             last_proof = proof;
             if stalled >= STALL_TICKS
                 && TICK * stalled >= self.env.store.usual_put_time() * STALL_PUTS
+                && (stalled >= STALL_TICKS_STRAINED || !self.core.lock().roster.keeps_waiting())
             {
                 return self.end(Departure::Stalled);
             }
@@ -63,7 +67,7 @@ impl Running {
         let mut entry = 0;
         loop {
             let pause = sleep(INBOX_POLL_GAP);
-            match mailbox::answer(&self.env.store, self.lane, self.epoch, entry).await {
+            match mailbox::answer(&self.env, self.lane, self.epoch, entry).await {
                 Ok(Some((hello, connection))) => {
                     tracing::warn!(lane = %self.lane, node = hello.from, "a node reaches this one only through the bucket");
                     self.attach(hello, Pipe::over(&self.env.host, connection));

@@ -27,6 +27,8 @@ pub struct Clues {
     /// Who is expected to take over.
     pub successor: Option<String>,
     pub witnesses: Vec<String>,
+    /// How many nodes the lane had.
+    pub members: usize,
     /// The epoch for which this node is the standby, by a direct link's word.
     pub standby_for: Option<Epoch>,
     /// An epoch that this node should end at once.
@@ -57,6 +59,7 @@ impl Clues {
             sequencer: Some((report.epoch, report.sequencer.clone())),
             successor: report.standby.clone(),
             witnesses: report.witnesses.clone(),
+            members: report.members,
             standby_for: epoch.filter(|_| is_standby),
             silent: epoch.filter(|_| matches!(ending, Ending::Silent)),
             tolerance: if lasted < TOLERANCE_LASTS { self.tolerance } else { 1 },

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fencepost_core::{Lane, Result};
@@ -17,6 +18,8 @@ use crate::transport::{Path, Report, ToLane};
 struct Open {
     outbox: UnboundedSender<ToLane>,
     next_number: u64,
+    /// `next_number` when [`Link::is_kept_waiting`] last looked.
+    seen_number: u64,
     askers: FxHashMap<u64, oneshot::Sender<Result<Answer>>>,
 }
 
@@ -34,6 +37,8 @@ pub struct Link {
     pub(super) report: Mutex<Arc<Report>>,
     proofs: Mutex<Proofs>,
     pub(super) pings: Mutex<Pings>,
+    /// Set while it is silent. It takes no new questions then, but may yet answer the old ones.
+    pub(super) doubted: AtomicBool,
 }
 
 /// A question that has been sent.
@@ -50,9 +55,18 @@ impl Link {
         outbox: UnboundedSender<ToLane>,
         report: Arc<Report>,
     ) -> Self {
-        let open = Mutex::new(Some(Open { outbox, next_number: 0, askers: FxHashMap::default() }));
-        let report = Mutex::new(report);
-        Self { lane, path, open, report, proofs: Mutex::default(), pings: Mutex::default() }
+        let askers = FxHashMap::default();
+        let open = Mutex::new(Some(Open { outbox, next_number: 0, seen_number: 0, askers }));
+        let (report, doubted) = (Mutex::new(report), AtomicBool::new(false));
+        Self {
+            lane,
+            path,
+            open,
+            report,
+            proofs: Mutex::default(),
+            pings: Mutex::default(),
+            doubted,
+        }
     }
 
     pub fn report(&self) -> Arc<Report> {
@@ -63,8 +77,21 @@ impl Link {
         self.open.lock().is_some()
     }
 
+    pub(super) fn is_trusted(&self) -> bool {
+        !self.doubted.load(Relaxed)
+    }
+
     pub fn hears_directly(&self) -> bool {
-        matches!(self.path, Path::Local | Path::Direct) && self.pings.lock().is_lively()
+        let is_near = matches!(self.path, Path::Local | Path::Direct);
+        is_near && self.is_trusted() && self.pings.lock().is_lively()
+    }
+
+    /// Whether a question has had no answer since before the last call.
+    pub(super) fn is_kept_waiting(&self) -> bool {
+        self.open.lock().as_mut().is_some_and(|open| {
+            let old = std::mem::replace(&mut open.seen_number, open.next_number);
+            open.askers.keys().any(|number| *number <= old)
+        })
     }
 
     /// How long messages wait on this link. Through the bucket that says nothing about load.

@@ -22,6 +22,10 @@ use clues::Clues;
 pub use link::Link;
 pub use routes::Routes;
 
+/// Up to this size, a cluster can afford that every node watches every lane closely, and keeps its
+/// list of members current.
+const SMALL_CLUSTER: usize = 32;
+
 pub struct Linker {
     env: Arc<Env>,
     routes: Arc<Routes>,

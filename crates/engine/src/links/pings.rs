@@ -4,16 +4,20 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-/// A link is broken after this many pings with nothing arriving. Counting pings, not time, keeps a
+/// A link is in doubt after this many pings with nothing arriving. Counting pings, not time, keeps a
 /// node that was paused itself from blaming others.
 const SILENT_PINGS: u32 = 4;
 /// The same when things arrive but no pong does, as when only one direction is cut.
 const UNANSWERED_PINGS: u32 = 8;
-/// The same when pongs arrive, but this far behind. Every answer then comes too late, and the
+/// It is given up when pongs are this far behind. Every answer then comes too late, and the
 /// sequencer's queue for the link would grow without end.
 const OUTSTANDING_PINGS: usize = 128;
 /// A node vouches for a sequencer while at most this many pings have passed in silence.
 const VOUCH_PINGS: u32 = 2;
+/// A link that was slow before it fell silent is more likely full than dead. It gets one more ping
+/// for each this much delay, up to a limit.
+const DELAY_PER_PING: Duration = Duration::from_millis(20);
+const SLACK_PINGS_MAX: u32 = 24;
 
 /// A link is slow when its pings have lately taken this much longer than its quickest did.
 const SLOW: Duration = Duration::from_millis(30);
@@ -58,10 +62,22 @@ impl Pings {
         self.queued_since = (!self.queue.is_zero()).then_some(since);
     }
 
-    pub fn is_broken(&self, tolerance: u32) -> bool {
-        self.since_anything >= SILENT_PINGS * tolerance
-            || self.since_pong >= UNANSWERED_PINGS * tolerance
-            || self.out.len() >= OUTSTANDING_PINGS
+    pub fn is_silent(&self, tolerance: u32) -> bool {
+        self.since_anything >= SILENT_PINGS * tolerance + self.slack()
+            || self.since_pong >= UNANSWERED_PINGS * tolerance + self.slack()
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        self.out.len() >= OUTSTANDING_PINGS
+    }
+
+    pub fn awaits_pong(&self) -> bool {
+        !self.out.is_empty()
+    }
+
+    fn slack(&self) -> u32 {
+        let slack = self.delay.saturating_sub(SLOW).div_duration_f64(DELAY_PER_PING);
+        (slack as u32).min(SLACK_PINGS_MAX)
     }
 
     pub fn is_slow(&self) -> bool {
@@ -69,7 +85,7 @@ impl Pings {
     }
 
     pub fn is_lively(&self) -> bool {
-        self.since_anything <= VOUCH_PINGS
+        self.since_anything <= VOUCH_PINGS + self.slack()
     }
 
     /// How long messages wait on the link, as far as pings show.
@@ -93,7 +109,7 @@ mod tests {
             if sent % gap == 0 {
                 pings.answered();
             }
-            pings.is_broken(1)
+            pings.is_silent(1) || pings.is_hopeless()
         })
     }
 
@@ -101,5 +117,17 @@ mod tests {
     fn a_link_that_falls_ever_further_behind_is_broken() {
         assert_eq!(breaks_after(1), None);
         assert!(breaks_after(2).is_some_and(|pings| pings < 300));
+    }
+
+    #[test]
+    fn a_link_that_was_slow_may_be_silent_for_longer() {
+        let silent_after = |delay_ms| {
+            let mut pings = Pings { delay: Duration::from_millis(delay_ms), ..Pings::default() };
+            (1..).find(|_| {
+                pings.sent();
+                pings.is_silent(1)
+            })
+        };
+        assert_eq!([0, 40, 250, 60_000].map(silent_after), [4, 4, 15, 28].map(Some));
     }
 }

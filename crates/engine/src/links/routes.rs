@@ -31,6 +31,12 @@ struct Route {
     linked_at: Instant,
 }
 
+impl Route {
+    fn trusted_link(&self) -> Option<Arc<Link>> {
+        self.link.clone().filter(|link| link.is_trusted())
+    }
+}
+
 pub struct Routes {
     shards: [Mutex<Route>; Shard::COUNT],
     links: Mutex<BTreeMap<Lane, Arc<Link>>>,
@@ -83,14 +89,15 @@ impl Routes {
         let look = || {
             let route = self.shards[shard.index()].lock();
             let trouble = || self.troubles.lock().get(&route.lane).cloned().map(Err);
-            route.link.clone().map(Ok).or_else(trouble)
+            route.trusted_link().map(Ok).or_else(trouble)
         };
         loop {
             let found = wait_for(&self.changed, look).await;
             if !found.as_ref().is_err_and(Error::is_transient) {
                 return found;
             }
-            let linked = wait_for(&self.changed, || self.link_now(shard));
+            let linked =
+                wait_for(&self.changed, || self.shards[shard.index()].lock().trusted_link());
             if let Some(found) = timeout(TROUBLE_GRACE, linked).await.ok().map(Ok).or_else(look) {
                 return found;
             }
@@ -102,7 +109,18 @@ impl Routes {
     }
 
     pub fn link_of(&self, lane: Lane) -> Option<Arc<Link>> {
-        self.links.lock().get(&lane).cloned()
+        self.links.lock().get(&lane).filter(|link| link.is_trusted()).cloned()
+    }
+
+    /// Whether this node hears most of the sequencers that it has links to.
+    pub(super) fn hears_most(&self) -> bool {
+        let links = self.links.lock();
+        links.values().filter(|link| link.hears_directly()).count() * 2 > links.len()
+    }
+
+    /// The most nodes that any lane has.
+    pub(super) fn cluster_size(&self) -> usize {
+        self.links.lock().values().map(|link| link.report().members).max().unwrap_or(0)
     }
 
     /// A moment before which every commit of the shard that was acknowledged has reached this

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::{DialError, Opened};
-use super::{Clues, Linker};
+use super::{Clues, Linker, SMALL_CLUSTER};
 use crate::config::Env;
 use crate::transport::{Call, call};
 
@@ -21,6 +21,9 @@ pub(super) const ROUND_GAP_SHARE: u32 = 8;
 const WITNESSES_ASKED: usize = 3;
 /// The standby has this long, and up to as long again, before other nodes step in.
 const STANDBY_LEAD: Duration = Duration::from_millis(900);
+/// In a crowd they step in over a longer time. For those who can take the lane, at most this many
+/// times as long.
+const HEIRS_CROWD_MAX: u32 = 3;
 
 /// One search. It asks nodes and the bucket side by side, and they share what they find.
 pub(super) struct Search<'a> {
@@ -31,18 +34,28 @@ pub(super) struct Search<'a> {
     pub changed: Notify,
     /// When this node stops leaving the lane to the standby.
     pub steps_in_at: Instant,
+    /// How many small clusters' worth of nodes may be searching too. This node searches as many
+    /// times more slowly, or together they would swamp those whom they ask. 1 for the successor.
+    crowd: u32,
 }
 
 impl Linker {
     /// Returns a link, or `None` once the lane has no shard left.
     pub(super) async fn search(self: &Arc<Self>, lane: Lane, clues: &mut Clues) -> Option<Opened> {
+        let nodes = clues.members.max(self.routes.cluster_size());
+        let is_next = self.env.is_me(clues.successor.as_ref());
+        let crowd = if is_next { 1 } else { nodes.div_ceil(SMALL_CLUSTER).max(1) as u32 };
+        let spread = if self.env.may_sequence() { crowd.min(HEIRS_CROWD_MAX) } else { crowd };
         let search = Search {
             linker: self,
             env: &self.env,
             lane,
             clues: Mutex::new(clues.clone()),
             changed: Notify::new(),
-            steps_in_at: Instant::now() + STANDBY_LEAD + self.env.host.jitter(STANDBY_LEAD),
+            steps_in_at: Instant::now()
+                + STANDBY_LEAD
+                + self.env.host.jitter(STANDBY_LEAD * spread),
+            crowd,
         };
         let found = tokio::select! {
             biased;
@@ -64,8 +77,15 @@ impl Search<'_> {
             opened = self.repeat(|patience| self.dial_one(own, patience)) => opened,
             opened = self.repeat(|patience| self.dial_one(named, patience)) => opened,
             opened = self.repeat(|patience| self.dial_one(|c| c.successor.clone(), patience)) => opened,
-            opened = self.repeat(|patience| self.ask_witnesses(patience)) => opened,
+            opened = self.among_witnesses() => opened,
         }
+    }
+
+    async fn among_witnesses(&self) -> Opened {
+        if self.crowd > 1 {
+            sleep(self.env.host.jitter(ANSWER_PATIENCE * self.crowd / 2)).await;
+        }
+        self.repeat(|patience| self.ask_witnesses(patience)).await
     }
 
     /// Tries again after a pause, or as soon as there is a new clue.
@@ -79,7 +99,7 @@ impl Search<'_> {
             if let Some(opened) = attempt(patience).await {
                 return opened;
             }
-            drop(timeout(patience / ROUND_GAP_SHARE, news).await);
+            drop(timeout(patience * self.crowd / ROUND_GAP_SHARE, news).await);
             patience = patience.mul_f64(1.15).min(ANSWER_PATIENCE_MAX);
         }
     }
@@ -135,7 +155,10 @@ impl Search<'_> {
             return Some(select_ok([direct.boxed(), relayed.boxed()]).await.ok()?.0);
         }
         if deaf == 0 && (count > 0 || unreached) {
-            self.note(|clues| !mem::replace(&mut clues.isolated, true));
+            // A crowd's witnesses may only be busy.
+            if self.crowd == 1 || !self.linker.routes.hears_most() {
+                self.note(|clues| !mem::replace(&mut clues.isolated, true));
+            }
         } else if deaf * 2 > count && standby_for.is_some() {
             self.note(|clues| mem::replace(&mut clues.mandate, standby_for) != standby_for);
         }

@@ -4,11 +4,12 @@ use std::{pin::pin, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use fencepost_core::Lane;
 use fencepost_sequencer::{Borrowed, Reply};
-use futures::{StreamExt, future::pending};
+use futures::future::{Fuse, pending};
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::clues::{Clues, Ending};
-use super::{Link, Linker, dial::Opened};
+use super::{Link, Linker, SMALL_CLUSTER, dial::Opened};
 use crate::transport::{FromLane, Path, Presence, Report, ToLane};
 
 const PING_GAP: Duration = Duration::from_millis(125);
@@ -18,8 +19,6 @@ const INBOX_PING_GAP: Duration = Duration::from_millis(400);
 const PROVE_GAP: Duration = Duration::from_millis(800);
 /// How often a node on a detour tries the direct way.
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
-/// Up to this size, a cluster's list of members is always kept current.
-const SMALL_CLUSTER: usize = 32;
 
 impl Linker {
     /// Serves a link until it ends, and leaves clues for finding the next. Returns a better link
@@ -42,15 +41,21 @@ impl Linker {
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (began, mut prove_at, mut better) = (Instant::now(), Instant::now(), None);
         let mut borrowed = Borrowed::default();
+        // A search for a new link runs while this one is in doubt.
+        let mut doubt = pin!(Fuse::terminated());
         let ending = loop {
             tokio::select! {
                 biased;
                 _ = pings.tick() => {
-                    if path != Path::Local && link.pings.lock().is_broken(tolerance) {
+                    let is_silent = path != Path::Local && link.pings.lock().is_silent(tolerance);
+                    if (is_silent && path != Path::Direct) || link.pings.lock().is_hopeless() {
                         break Ending::Silent;
                     }
                     if !self.routes.uses(lane) {
                         break Ending::Closed;
+                    }
+                    if is_silent && !link.doubted.swap(true, Relaxed) {
+                        doubt.set(self.doubt(&link, clues.clone(), began).fuse());
                     }
                     self.ping(&link, clues.isolated, &mut prove_at);
                 }
@@ -60,6 +65,16 @@ impl Linker {
                     if let Some(ending) = self.take_batch(&link, &mut borrowed, batch) {
                         break ending;
                     }
+                    if !link.is_trusted() && !link.pings.lock().is_silent(tolerance) {
+                        doubt.set(Fuse::terminated());
+                        link.doubted.store(false, Relaxed);
+                        self.take_report(&link, link.report());
+                    }
+                }
+                (found, learned) = &mut doubt => {
+                    self.routes.remove(&link);
+                    *clues = learned;
+                    return found;
                 }
                 // Through the bucket, silence takes long to show.
                 () = &mut superseded, if path == Path::Inbox => break Ending::Closed,
@@ -74,7 +89,34 @@ impl Linker {
         better
     }
 
+    /// Searches as if the link had ended. It is kept meanwhile: if it is only full, a new one would
+    /// have to carry everything again.
+    async fn doubt(
+        self: &Arc<Self>,
+        link: &Link,
+        mut clues: Clues,
+        began: Instant,
+    ) -> (Option<Opened>, Clues) {
+        tracing::debug!(lane = %link.lane, "the sequencer is silent");
+        clues.link_ended(&self.env, &link.report(), link.path, Ending::Silent, began.elapsed());
+        (self.search(link.lane, &mut clues).await, clues)
+    }
+
+    /// Whether a link can go without pings until its next proof. In a large cluster, pings would be
+    /// most of a sequencer's packets, and only those who decide on a takeover need them all.
+    fn may_rest(&self, link: &Link) -> bool {
+        let report = link.report();
+        let mut watchers = report.witnesses.iter().chain(&report.standby);
+        report.members > SMALL_CLUSTER
+            && !link.is_kept_waiting()
+            && !link.pings.lock().awaits_pong()
+            && !watchers.any(|node| self.env.is_me(Some(node)))
+    }
+
     fn ping(&self, link: &Link, isolated: bool, prove_at: &mut Instant) {
+        if self.may_rest(link) && Instant::now() < *prove_at {
+            return;
+        }
         let (sequences, lanes) = (self.env.may_sequence(), self.lanes.running().len());
         let waits = link.pings.lock().is_slow();
         link.pings.lock().sent();

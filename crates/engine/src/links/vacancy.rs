@@ -13,7 +13,8 @@ use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 use super::Linker;
 use super::dial::{DialError, Opened, greet};
 use super::search::{ANSWER_PATIENCE, ROUND_GAP_SHARE, Search};
-use crate::transport::{Hello, Path, Pipe, mailbox, placements};
+use crate::transport::mailbox::{self, Rung};
+use crate::transport::{Hello, Path, Pipe, placements};
 use crate::waiting::wait_for;
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
@@ -118,8 +119,12 @@ impl Search<'_> {
         let (from, path) = (self.env.config.address.clone(), Path::Inbox);
         let hello = Hello { lane: self.lane, from, path, onward: None };
         let pause = CROWDED_PAUSE * if self.env.may_sequence() { 1 } else { THIN_PAUSES };
-        let (connection, put_time) = mailbox::ring(&self.env.store, manifest, hello, pause).await?;
+        let Rung { connection, put_time, read_after } =
+            mailbox::ring(self.env, manifest, hello, pause).await?;
         let patience = (put_time * INBOX_PATIENCE_RINGS).clamp(INBOX_PATIENCE, INBOX_PATIENCE_MAX);
+        // A node that cannot take the lane could only ring again.
+        let patience =
+            read_after + if self.env.may_sequence() { patience } else { INBOX_PATIENCE_MAX };
         match timeout(patience, greet(path, Pipe::over(&self.env.host, connection))).await {
             Ok(Ok(opened)) => Ok(Some(opened)),
             Ok(Err(DialError::NotThere)) | Err(_) => Ok(None),

@@ -2,7 +2,7 @@
 
 use fencepost_core::Lsn;
 use fencepost_service::At;
-use fencepost_sim::world::{Kind, ms};
+use fencepost_sim::world::{Fate, Kind, ms, trace};
 use fencepost_sim::{Setup, script};
 use tokio::time::sleep;
 
@@ -56,4 +56,86 @@ fn nodes_that_lose_their_peers_together_do_not_storm_the_inbox() {
             sell(&clients, NODES - 1).await;
         },
     );
+}
+
+#[test]
+fn a_long_queue_at_the_inbox_deposes_nobody() {
+    script(
+        || Setup::nodes(40),
+        async |clients| {
+            let cluster = &clients.cluster;
+            open_shop(&clients).await;
+            let (epoch, all) = (manifest(cluster).await.epoch, Vec::from_iter(cluster.numbers()));
+            // The sequencer reads its inbox more slowly than it fills.
+            let late = |_: &_, _| Some(Fate::Late(ms(150)));
+            let _slow =
+                Trap::new(cluster, |r| r.kind == Kind::Get && r.key.contains("/inbox/"), late);
+            cluster.cut(&all, &all);
+            sleep(ms(15_000)).await;
+            assert_eq!(manifest(cluster).await.epoch, epoch);
+        },
+    );
+}
+
+#[test]
+fn a_large_cluster_pings_little_and_still_replaces_a_frozen_sequencer() {
+    const NODES: u64 = 100;
+    script(
+        || Setup::nodes(NODES as usize),
+        async |clients| {
+            let (sequencer, others) = open_shop(&clients).await;
+            let frames = trace::counted("network: frame");
+            sleep(ms(10_000)).await;
+            let each_a_second = (trace::counted("network: frame") - frames) / NODES / 10;
+            assert!(each_a_second <= 5, "{each_a_second} frames a second on each link");
+
+            let calls = trace::counted("network: call");
+            clients.cluster.process(sequencer).pause();
+            let (_, pause) = timed(sell(&clients, others[0])).await;
+            assert!(pause < ms(2000), "{pause:?}");
+            sleep(ms(3000)).await;
+            let calls = trace::counted("network: call") - calls;
+            assert!(calls < 15 * NODES, "{calls} calls to witnesses");
+            clients.cluster.process(sequencer).resume();
+        },
+    );
+}
+
+#[test]
+fn a_link_that_speaks_again_is_kept() {
+    script(three_nodes, async |clients| {
+        let cluster = &clients.cluster;
+        let (sequencer, others) = open_shop(&clients).await;
+        let (links, rest) = (trace::counted("linked"), [sequencer, others[1]]);
+        rest.iter().for_each(|from| cluster.wires.cut(*from, others[0]));
+        while !cluster.lanes_seen_by(others[0]).is_empty() {
+            sleep(ms(5)).await;
+        }
+        rest.iter().for_each(|from| cluster.wires.mend(*from, others[0]));
+        sell(&clients, others[0]).await;
+        assert_eq!(trace::counted("linked"), links);
+    });
+}
+
+#[test]
+fn a_sequencer_whose_link_is_full_keeps_its_lane() {
+    script(three_nodes, async |clients| {
+        let cluster = &clients.cluster;
+        let (sequencer, others) = open_shop(&clients).await;
+        let epoch = manifest(cluster).await.epoch;
+        let choke = async |times, for_ms| {
+            for _ in 0..times {
+                cluster.cut(&[sequencer], &others);
+                sleep(ms(for_ms)).await;
+                cluster.mend(&[sequencer], &others);
+                sleep(ms(5)).await;
+            }
+        };
+        choke(10, 300).await;
+        let stuck = Trap::hold(cluster, move |request| request.node == sequencer);
+        choke(3, 900).await;
+        stuck.release().await;
+        sell(&clients, others[0]).await;
+        assert_eq!(manifest(cluster).await.epoch, epoch);
+    });
 }
