@@ -47,6 +47,7 @@ None of these lost, repeated or reordered a commit. Each test failed before its 
 |---|---|---|
 | A node's memory stayed high after a lane had left it. | The table of lanes kept the ended sequencer, with its recent commits, until the node took that lane again. | The table holds a weak reference. `recovery::a_node_that_has_lost_a_lane_frees_its_commits` |
 | A sequencer's memory grew without end while one node's link was slower than the commits that it followed. | The link broke only if pongs stopped, not if they came ever later. | It breaks at 128 unanswered pings. `pings::tests::a_link_that_falls_ever_further_behind_is_broken` |
+| A commit took 2.4 s when its sequencer lost every peer. | Probably: its new sequencer read the commits after its base through the node that was cut off, which had been dealt that shard. | A sequencer reads its own shards. |
 | `overloaded` for every transaction on a volume, until a long turn ended. | Waiters that had given up were counted until then. | They are dropped when the queue looks full. `turns::tests::transactions_that_have_given_up_do_not_crowd_a_volume` |
 | A very hot shard paused again and again, for no gain. | A lane kept its first shard, and its busiest went to whichever lane was lightest just then. | A lane keeps its busiest. `plan::a_shard_that_is_too_hot_for_any_lane_is_left_in_peace` |
 | Lanes were started and given nothing. | The planner opened as many as the load called for, even if it could not be split. | It opens only those that get a shard. `plan::lanes_follow_the_load_and_then_rest` |

@@ -91,8 +91,11 @@ impl Readers {
     fn reader(&self, shard: Shard) -> Option<String> {
         let link = self.routes.link_now(shard)?;
         let report = link.report();
-        if !matches!(link.path, Path::Local | Path::Direct) || report.members > RELAY_NODES_MAX {
-            return (link.path == Path::Local).then(|| self.address.clone());
+        match link.path {
+            // A commit with an old base waits for this read, so it must not wait for a third node.
+            Path::Local => return Some(self.address.clone()),
+            Path::Direct if report.members <= RELAY_NODES_MAX => {}
+            _ => return None,
         }
         let dealt = self.dealt(shard).filter(|address| !self.is_silent(address));
         Some(dealt.unwrap_or_else(|| report.sequencer.clone()))

@@ -29,6 +29,7 @@ use crate::waiting::wait_for;
 pub use departure::Departure;
 use retention::Retention;
 pub use running::Running;
+use start::Arrival;
 
 /// How long a node that is ready for a lane waits for its sequencer's fence.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(3);
@@ -87,8 +88,9 @@ impl Lanes {
     /// Takes a lane from the sequencer that `manifest` names, unless a rival does first.
     pub async fn take(self: &Arc<Self>, manifest: Manifest) -> Result<()> {
         let (lane, store) = (manifest.lane, self.env.store.clone());
-        let outcome =
-            self.attempt(lane, async move { Takeover::begin(&store, manifest).await.map(Some) });
+        let outcome = self.attempt(lane, async move {
+            Ok(Some((Takeover::begin(&store, manifest).await?, Vec::new())))
+        });
         self.settled(lane).await;
         outcome.await.unwrap_or(Ok(()))
     }
@@ -101,12 +103,11 @@ impl Lanes {
         drop(self.attempt(lane, async move {
             let manifest = Manifest::load(&env.store, lane).await?;
             let mut takeover = Takeover::begin(&env.store, manifest.clone()).await?;
-            // The heads are read now only so that they are cached while commits wait.
-            let heads = start::Arrival::load_all(&env, manifest.held().collect());
-            futures::join!(takeover.catch_up(), heads).0?;
+            let arrivals = Arrival::load_all(&env, manifest.held().collect());
+            let ((), arrivals) = futures::try_join!(takeover.catch_up(), arrivals)?;
             let fenced = ready.send(takeover.nonce()).is_ok()
                 && takeover.await_fence(HAND_OVER_PATIENCE).await?;
-            Ok(fenced.then_some(takeover))
+            Ok(fenced.then_some((takeover, arrivals)))
         }));
         nonce.await.ok()
     }
@@ -115,7 +116,7 @@ impl Lanes {
     fn attempt(
         self: &Arc<Self>,
         lane: Lane,
-        prepare: impl Future<Output = Result<Option<Takeover>>> + Send + 'static,
+        prepare: impl Future<Output = Result<Option<(Takeover, Vec<Arrival>)>>> + Send + 'static,
     ) -> oneshot::Receiver<Result<()>> {
         let (done, outcome) = oneshot::channel();
         let mut held = self.held.lock();
@@ -127,11 +128,11 @@ impl Lanes {
         let this = self.clone();
         self.env.host.detach(async move {
             let started = async {
-                let Some(takeover) = prepare.await? else { return Ok(None) };
+                let Some((takeover, early)) = prepare.await? else { return Ok(None) };
                 let Some(taken) = takeover.finish(&this.env.config.address).await? else {
                     return Ok(None);
                 };
-                start::start(this.env.clone(), this.retention.clone(), taken).await.map(Some)
+                start::start(this.env.clone(), this.retention.clone(), taken, early).await.map(Some)
             };
             let started = started.await;
             match &started {

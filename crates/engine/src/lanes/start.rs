@@ -39,6 +39,10 @@ impl Arrival {
         .await
     }
 
+    fn is_of(&self, claim: (Shard, u32, &Arc<ShardHistory>)) -> bool {
+        (self.shard, self.moves, &self.history) == claim
+    }
+
     pub fn join(self, sequencer: &mut Sequencer, epoch: u32) {
         if let Err(damage) = &self.catalog {
             tracing::error!(shard = %self.shard, "a shard's volumes cannot be served: {damage}");
@@ -52,11 +56,23 @@ impl Arrival {
     }
 }
 
-pub async fn start(env: Arc<Env>, retention: Arc<Retention>, taken: Taken) -> Result<Arc<Running>> {
+/// `early` are shards that were loaded before the lane was taken, and may be out of date.
+pub async fn start(
+    env: Arc<Env>,
+    retention: Arc<Retention>,
+    taken: Taken,
+    mut early: Vec<Arrival>,
+) -> Result<Arc<Running>> {
     let Taken { manifest, commits, fences, leases_began_before } = taken;
     let (lane, epoch, recovered) = (manifest.lane, manifest.epoch, commits.len());
     let mut sequencer = Sequencer::default();
-    for arrival in Arrival::load_all(&env, manifest.held().collect()).await? {
+    early.retain(|arrival| {
+        arrival.catalog.is_ok() && manifest.held().any(|claim| arrival.is_of(claim))
+    });
+    let missing =
+        manifest.held().filter(|claim| !early.iter().any(|arrival| arrival.is_of(*claim)));
+    let late = Arrival::load_all(&env, missing.collect()).await?;
+    for arrival in early.into_iter().chain(late) {
         arrival.join(&mut sequencer, epoch.number);
     }
     let mut keeps_slots = false;
