@@ -9,6 +9,7 @@ use fencepost_core::{Error, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Version};
@@ -21,6 +22,9 @@ const BACKOFF: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A small request is sent again at least this often, so that the end of a hang is soon noticed.
 const LATE_AFTER_MAX: Duration = Duration::from_secs(1);
+/// Reads of ranges in flight. Each needs a connection, and a cold node would otherwise use up the
+/// ports that its log's puts need.
+const RANGES_MAX: usize = 384;
 /// S3's limit for one bulk delete.
 const DELETE_KEYS_MAX: usize = 1000;
 /// A listing has many pages, so it gets the time of a request of this size.
@@ -66,12 +70,13 @@ pub struct Store {
     bucket: Arc<dyn Bucket>,
     host: Arc<dyn Host>,
     shared: Arc<Shared>,
+    ranges: Arc<Semaphore>,
 }
 
 impl Store {
     /// Wraps a bucket.
     pub fn new(bucket: Arc<dyn Bucket>, host: Arc<dyn Host>) -> Self {
-        Self { bucket, host, shared: Arc::default() }
+        Self { bucket, host, shared: Arc::default(), ranges: Arc::new(Semaphore::new(RANGES_MAX)) }
     }
 
     /// The host that this store was made with.
@@ -106,6 +111,7 @@ impl Store {
     /// Reads part of an object.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let size = range.end.saturating_sub(range.start) as usize;
+        let _turn = self.ranges.acquire().await;
         let get = || self.bucket.get(key, Some(range.clone()));
         Ok(self.insist(&self.shared.gets, size, get).await?.map(|object| object.bytes))
     }

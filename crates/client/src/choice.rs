@@ -39,10 +39,11 @@ impl Choice {
         }
     }
 
-    /// Gives the first node some shards back.
+    /// Gives the first node some shards back. If others have failed too it gets them all, as the few
+    /// that are left are probably overloaded.
     pub fn return_shards(&mut self, count: usize) {
         self.at_home += count;
-        if !self.is_away() {
+        if !self.is_away() || self.has_failed.contains(&true) {
             *self = Self::new(1 + self.has_failed.len());
         }
     }
@@ -64,11 +65,12 @@ mod tests {
         assert_eq!(shares(&choice), [64, 0, 0, 0, 0]);
         choice.failed(0);
         assert_eq!(shares(&choice), [0, 16, 16, 16, 16]);
+        choice.return_shards(32);
+        assert_eq!(shares(&choice), [32, 8, 8, 8, 8]);
         choice.failed(2);
-        assert_eq!(shares(&choice), [0, 16, 0, 32, 16]);
-        choice.return_shards(32);
         assert_eq!(shares(&choice), [32, 8, 0, 16, 8]);
-        choice.return_shards(32);
+        choice.return_shards(1);
+        assert_eq!(shares(&choice), [64, 0, 0, 0, 0]);
         choice.failed(0);
         assert_eq!(shares(&choice), [0, 16, 16, 16, 16]);
     }

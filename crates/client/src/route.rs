@@ -21,7 +21,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Even the last try gets this long, or a commit could end in doubt only for being sent late.
 const ANSWER_TIME_MIN: Duration = Duration::from_secs(1);
 /// How often a client that has left its first node looks whether that one serves again.
-const PROBE_EVERY: Duration = Duration::from_secs(5);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const PROBE_TIME_MAX: Duration = Duration::from_secs(5);
 /// It gets its volumes back one shard at a time, as it may have to fetch their pages.
 const RETURN_GAP: Duration = Duration::from_millis(200);
 /// About three minutes for a restore or a diff of a whole volume, on top of the timeout.
@@ -120,7 +121,7 @@ async fn return_to_first(nodes: Weak<Nodes>) {
         if !nodes.choice.lock().is_away() {
             continue;
         }
-        let first = Try { index: 0, node: nodes.get(0), by: Instant::now() + PROBE_EVERY };
+        let first = Try { index: 0, node: nodes.get(0), by: Instant::now() + PROBE_TIME_MAX };
         // A fresh head needs the whole path to the bucket, even if there is no such volume.
         let probe = call::Kind::Head(HeadRequest { volume: "probe".into(), ..Default::default() });
         let answer = first.session_call(probe).await.map_err(Fault::into_kind);

@@ -23,6 +23,9 @@ const SESSION_BYTES_MAX: usize = 192 << 20;
 const UNSENT_MAX: usize = 4096;
 /// The count of begun attempts goes with the next answers, unless it has risen by this much.
 const BEGUN_UNTOLD_MAX: u64 = 8;
+/// Starts past this many that wait for their pages do not count as reached. The client then holds
+/// further ones back, so a cold node fetches at its own pace.
+const FETCHING_MAX: usize = 256;
 const ATTEMPTS_MAX: usize = 1 << 15;
 /// With the largest answer on top, a message stays under gRPC's usual 4 MiB.
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -46,6 +49,8 @@ struct Session {
     unsent: VecDeque<(proto::Answer, Option<Ticket>)>,
     begun: u64,
     begun_told: u64,
+    /// Each start holds a clone while it waits for its pages.
+    fetching: Arc<()>,
 }
 
 pub fn start(
@@ -62,6 +67,7 @@ pub fn start(
         unsent: VecDeque::new(),
         begun: 0,
         begun_told: 0,
+        fetching: Arc::default(),
     };
     // Not part of the stream: calls must run to their end even if their answers are not read.
     crew.execute(session.run(calls, sender));
@@ -104,7 +110,12 @@ impl Session {
     }
 
     fn has_news(&self) -> bool {
-        !self.unsent.is_empty() || self.begun >= self.begun_told + BEGUN_UNTOLD_MAX
+        !self.unsent.is_empty() || self.reached() >= self.begun_told + BEGUN_UNTOLD_MAX
+    }
+
+    fn reached(&self) -> u64 {
+        let held_back = Arc::strong_count(&self.fetching).saturating_sub(FETCHING_MAX);
+        self.begun_told.max(self.begun - held_back as u64)
     }
 
     fn take(&mut self, call: proto::Call) {
@@ -138,11 +149,13 @@ impl Session {
             }),
             Some(call::Kind::Begin(request)) => {
                 self.expect_attempt(call.number)?;
+                let fetching = Arc::downgrade(&self.fetching);
                 Box::pin(async move {
                     let began = Instant::now();
                     let attempt = caller
                         .begin(request.volume.parse()?, turn(request.turn_ms), &request.pages)
                         .await?;
+                    let _fetching = fetching.upgrade();
                     since(began, offer(&caller, attempt, &request.pages)).await
                 })
             }
@@ -199,8 +212,8 @@ impl Session {
             bytes += answer.encoded_len();
             answers.push(answer);
         }
-        self.begun_told = self.begun;
-        proto::Answers { answers, begun: self.begun }
+        self.begun_told = self.reached();
+        proto::Answers { answers, begun: self.begun_told }
     }
 }
 
