@@ -15,8 +15,6 @@ use super::{Edge, in_time, unexpected};
 
 /// A read of this many pages is part of a scan: it waits its turn, and does not fill the cache.
 const SCAN_PAGES: usize = 256;
-/// Volumes are warmed only while the cache is below this share, so that warming evicts nothing.
-const WARM_BELOW: f64 = 0.9;
 /// Warmed pages enter the cache this many at a time, and other work goes on in between.
 const ADMIT_PAGES: usize = 128;
 /// The commits in one answer.
@@ -163,7 +161,7 @@ impl Edge {
         if pages.len() >= SCAN_PAGES {
             return self.archived_pages(&replica.volume, at, pages, Priority::CatchUp).await;
         }
-        if self.replicas.budget.fill() < WARM_BELOW && replica.missed(at) {
+        if self.replicas.may_warm() && replica.missed(at) {
             self.start_warming(replica, at);
         }
         if let Some(contents) = self.share_warming(replica, at, pages).await {
@@ -198,7 +196,7 @@ impl Edge {
         let is_small = pages.len() <= SMALL_PAGES as usize;
         let queue = if is_small { &self.warming_small } else { &self.warming_larger };
         let _permit = queue.acquire().await;
-        if self.replicas.budget.fill() >= WARM_BELOW || replica.state_at(*at).is_none() {
+        if !self.replicas.may_warm() || replica.state_at(*at).is_none() {
             return;
         }
         let fetch = in_time(self.archived_pages(&replica.volume, *at, pages, Priority::Live));

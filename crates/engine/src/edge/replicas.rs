@@ -1,5 +1,6 @@
 //! All of a node's replicas, kept current and within their memory budgets.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
@@ -20,6 +21,11 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 /// the second.
 const SHED_FROM: f64 = 0.97;
 const SHED_TO: f64 = 0.92;
+/// Volumes are warmed only below the first share. When one cannot be, those that have been idle for
+/// this many sweeps make room down to the second, as after clients have moved between nodes.
+const WARM_BELOW: f64 = 0.9;
+const MAKE_ROOM_TO: f64 = 0.7;
+const MAKE_ROOM_SWEEPS: u32 = 8;
 /// What pages leave unused of this share is lent to young segments. The rest is for pages to grow
 /// into until the next sweep.
 const LEND_BELOW: f64 = 0.85;
@@ -42,6 +48,7 @@ pub struct Replicas {
     /// Replicas whose feeds have yet to hear of new commits.
     news: UnboundedSender<Arc<Replica>>,
     pub budget: Arc<Budget>,
+    wants_room: AtomicBool,
 }
 
 impl Replicas {
@@ -49,10 +56,18 @@ impl Replicas {
         let (shards, budget) =
             (std::array::from_fn(|_| Mutex::default()), Arc::new(Budget::new(image_bytes)));
         let (news, untold) = unbounded_channel();
-        let this = Arc::new(Self { env, routes, shards, arrivals: Mutex::default(), news, budget });
+        let (arrivals, wants_room) = Default::default();
+        let this = Arc::new(Self { env, routes, shards, arrivals, news, budget, wants_room });
         this.env.host.detach(tell_feeds(untold));
         this.env.host.detach(this.clone().sweep());
         this
+    }
+
+    /// Whether there is room for the rest of a volume that has missed. If not, some is made soon.
+    pub fn may_warm(&self) -> bool {
+        let is_full = self.budget.fill() >= WARM_BELOW;
+        self.wants_room.fetch_or(is_full, Relaxed);
+        !is_full
     }
 
     pub fn count(&self) -> usize {
@@ -139,7 +154,8 @@ impl Replicas {
         let idle_sweeps = self.env.config.tuning.replica_idle.div_duration_f64(SWEEP_GAP) as u32;
         loop {
             tokio::time::sleep(SWEEP_GAP).await;
-            let mut kept = Vec::new();
+            let (mut kept, is_full) = (Vec::new(), self.budget.fill() > SHED_FROM);
+            let wants_room = self.wants_room.swap(false, Relaxed);
             for shard in Shard::all() {
                 self.shards[shard.index()].lock().retain(|volume, replica| {
                     let age = replica.age();
@@ -149,15 +165,17 @@ impl Replicas {
                     if !keep {
                         tracing::debug!(%volume, "dropped an idle replica");
                         self.request(shard, Request::Unfollow(volume.clone()));
-                    } else if self.budget.fill() > SHED_FROM {
-                        kept.push((age, replica.clone()));
+                    } else if wants_room && age >= MAKE_ROOM_SWEEPS {
+                        kept.push((age, MAKE_ROOM_TO, replica.clone()));
+                    } else if is_full {
+                        kept.push((age, SHED_TO, replica.clone()));
                     }
                     keep
                 });
             }
-            kept.sort_by_key(|(age, _)| Reverse(*age));
-            let target_bytes = (self.budget.limit_bytes as f64 * SHED_TO) as usize;
-            for (_, replica) in kept {
+            kept.sort_by_key(|(age, ..)| Reverse(*age));
+            for (_, target, replica) in kept {
+                let target_bytes = (self.budget.limit_bytes as f64 * target) as usize;
                 let Some(excess) = self.budget.used_bytes().checked_sub(target_bytes) else {
                     break;
                 };
