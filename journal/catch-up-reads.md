@@ -130,6 +130,18 @@ With cold writers the targets for reads and p99 stay out of reach. Nothing commi
 lanes are taken, and the first second alone has 1,700 to 2,100 reads, of a budget of 1,500. Five seconds later
 volumes are warmed a second time, probably as clients go back from the first node that answered to their own.
 
+## A cold cluster at the full peak
+
+`--scenario stampede --scale 1` kills all 8 nodes at 60,000 commits a second. One run of each step, on 32 cores:
+
+| build | what happened |
+|---|---|
+| `ab6afb7` | Commits fell to 15,000 a second, and to none after 50 s. The nodes held 25,000 connections to the store, and 62% of the machine was the kernel looking for a free port. |
+| 384 ranged reads at once; a session holds starts back while 256 wait for pages (`46633bc`) | Full rate again 11 s after the kill. But clients had tried several nodes, so each cache was full of volumes that it no longer served. That ended warming and lending, and the subscribers' return halved the rate. |
+| Idle volumes make room for warming; the pace starts at 24,000 (`9c07119`) | No commit was refused for the first 110 s of the catch-up. It never ended, though, and after 150 s the rate fell again, for a cause that I did not find. |
+
+The lower pace was my mistake. A node's feeds get 39,000 new commits a second, so at 24,000 they only fall further behind. It is 64,000 again.
+
 ## Scans and lone reads
 
 An export's peak was 1,024 MiB with the default cache. A small cache of their own for scanned rows left

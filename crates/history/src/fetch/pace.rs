@@ -9,8 +9,9 @@ use fencepost_core::{Lsn, VolumeName};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// Commits a second. The least is also the first, and catches up however busy the node is.
-const RATE_MIN: f64 = 24_000.0;
+/// Commits a second. The least is also the first, and catches up however busy the node is:
+/// it must be well above the rate at which a node's feeds get new commits.
+const RATE_MIN: f64 = 64_000.0;
 const RATE_MAX: f64 = 4_000_000.0;
 /// Readers pass together until they are this far ahead of the rate.
 const STEP: Duration = Duration::from_millis(4);
