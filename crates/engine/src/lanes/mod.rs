@@ -12,6 +12,7 @@ mod retention;
 mod roster;
 mod running;
 mod start;
+mod valve;
 mod watch;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -2,16 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::Lane;
+use fencepost_core::{Error, Lane};
 use fencepost_log::{Epoch, Manifest};
-use fencepost_sequencer::{LinkId, Load, Request, Sequencer};
+use fencepost_sequencer::{LinkId, Load, Question, Reply, Request, Sequencer};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::sync::CancellationToken;
 
-use super::{Departure, roster::Roster};
+use super::{Departure, roster::Roster, valve::Valve};
 use crate::config::Env;
 use crate::transport::{FromLane, Hello, Order, Pipe, Placement, Report, ToLane, placements};
 use crate::waiting::wait_for;
@@ -21,6 +21,7 @@ use crate::waiting::wait_for;
 pub struct Core {
     pub sequencer: Sequencer,
     pub roster: Roster,
+    pub valve: Valve,
     pub claims: Vec<Placement>,
     /// Set once the lease is given up, to the node that the lane is going to.
     pub leaving_for: Option<String>,
@@ -133,6 +134,13 @@ impl Running {
         match message {
             _ if !core.roster.has(link) => {}
             ToLane::Request(Request::Prove) if core.leaving_for.is_some() => {}
+            ToLane::Request(Request::Ask(number, Question::Commit { proposal, .. }))
+                if !core.valve.admit(&proposal.volume) =>
+            {
+                let why = "the volume's sequencer cannot send any faster; wait, then try again";
+                let refusal = Reply::Answer(number, Err(Error::Overloaded(why.into())));
+                core.roster.send(link, FromLane::Reply(refusal));
+            }
             ToLane::Request(request) => core.sequencer.handle(link, request),
             ToLane::Ping(presence) => {
                 core.roster.heard(link, presence, core.now);

@@ -32,6 +32,7 @@ impl Running {
             sleep(TICK).await;
             let (proof, better_home) = self.with(|core| {
                 core.sequencer.lapse_turns();
+                core.valve.look(core.roster.usual_wait(core.now));
                 core.roster.silent(core.now).into_iter().for_each(|link| core.close_link(link));
                 let has_new_standby = core.roster.choose_standby(core.now);
                 let has_new_load = core.now >= measured_at + self.env.config.tuning.plan_gap;

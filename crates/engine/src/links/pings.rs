@@ -31,6 +31,8 @@ pub struct Pings {
     since_anything: u32,
     since_pong: u32,
     quickest: Option<Duration>,
+    /// The time that the last took.
+    latest: Duration,
     /// A running mean of the time that pings took beyond the quickest.
     delay: Duration,
     /// How long the oldest ping had waited beyond the quickest, when the last pong came.
@@ -55,7 +57,7 @@ impl Pings {
         let quickest = self.quickest.map_or(took, |quickest| quickest.min(took));
         // The pings behind this one show whether a queue stands, or was only a moment's stall.
         let standing = self.out.front().map(Instant::elapsed).unwrap_or_default();
-        (self.quickest, self.since_pong) = (Some(quickest), 0);
+        (self.quickest, self.latest, self.since_pong) = (Some(quickest), took, 0);
         self.delay = (self.delay * 3 + (took - quickest)) / 4;
         self.queue = standing.saturating_sub(quickest);
         let since = self.queued_since.unwrap_or_else(Instant::now);
@@ -82,6 +84,12 @@ impl Pings {
 
     pub fn is_slow(&self) -> bool {
         self.delay > SLOW || self.out.len() > 1
+    }
+
+    /// How much longer than the quickest the last ping took, or the next has taken so far.
+    pub fn wait(&self) -> Duration {
+        let so_far = self.out.front().map(Instant::elapsed).unwrap_or_default();
+        self.quickest.map_or(Duration::ZERO, |quickest| so_far.max(self.latest) - quickest)
     }
 
     pub fn is_lively(&self) -> bool {

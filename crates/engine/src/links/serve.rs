@@ -119,8 +119,9 @@ impl Linker {
         }
         let (sequences, lanes) = (self.env.may_sequence(), self.lanes.running().len());
         let waits = link.pings.lock().is_slow();
+        let wait = link.pings.lock().wait();
         link.pings.lock().sent();
-        link.send(ToLane::Ping(Presence { sequences, lanes, isolated, waits }));
+        link.send(ToLane::Ping(Presence { sequences, lanes, isolated, waits, wait }));
         if Instant::now() >= *prove_at {
             *prove_at = Instant::now() + PROVE_GAP;
             link.ask_for_proof();

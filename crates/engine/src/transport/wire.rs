@@ -51,6 +51,8 @@ pub struct Presence {
     pub isolated: bool,
     /// Whether its pings to this lane are being kept waiting.
     pub waits: bool,
+    /// For how long the latest were.
+    pub wait: std::time::Duration,
 }
 
 /// A change of placement. A lane ignores one that no longer makes sense.
