@@ -7,6 +7,8 @@ const SAMPLES: usize = 128;
 /// Early repeats are rationed to this share of the answers, with this many saved up at most.
 const REPEATS_PER_ANSWER: f64 = 0.1;
 const REPEATS_MAX: f64 = 24.0;
+/// A repeat counts once more for each this many bytes that it sends.
+const BYTES_PER_REPEAT: usize = 128 << 10;
 /// A request is taken to move at least this much a second.
 const BYTES_PER_S: f64 = 40e6;
 
@@ -38,9 +40,10 @@ impl Lateness {
 
     /// Whether one more late request may be repeated early. When most are late the path is
     /// congested, and repeats would only add to it.
-    pub fn may_repeat(&mut self) -> bool {
-        let may = self.repeats >= 1.0;
-        self.repeats -= f64::from(may);
+    pub fn may_repeat(&mut self, body_bytes: usize) -> bool {
+        let cost = (1 + body_bytes / BYTES_PER_REPEAT) as f64;
+        let may = self.repeats >= cost;
+        self.repeats -= f64::from(may) * cost;
         may
     }
 

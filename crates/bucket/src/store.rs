@@ -25,6 +25,8 @@ const LATE_AFTER_MAX: Duration = Duration::from_secs(1);
 /// Reads of ranges in flight. Each needs a connection, and a cold node would otherwise use up the
 /// ports that its log's puts need.
 const RANGES_MAX: usize = 384;
+/// What one put is taken to move on a full link. A copy sent sooner would only fill it further.
+const FULL_LINK_BYTES_PER_S: f64 = 1e6;
 /// S3's limit for one bulk delete.
 const DELETE_KEYS_MAX: usize = 1000;
 /// A listing has many pages, so it gets the time of a request of this size.
@@ -147,7 +149,7 @@ impl Store {
                 _ => Err(BucketError::Condition),
             }
         };
-        self.insist(&self.shared.puts, bytes.len(), attempt).await
+        self.insist_on_sending(&self.shared.puts, bytes.len(), bytes.len(), attempt).await
     }
 
     /// Every object under a folder, given with its final slash, sorted by key.
@@ -167,15 +169,30 @@ impl Store {
         Ok(())
     }
 
-    /// Sends a request again whenever it fails or is late, and takes the first answer.
     async fn insist<T, F>(&self, kind: &Kind, size: usize, send: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, BucketError>>,
+    {
+        self.insist_on_sending(kind, size, 0, send).await
+    }
+
+    /// Sends a request again whenever it fails or is late, and takes the first answer. Each copy
+    /// sends `body_bytes` to the end, even if it is abandoned.
+    async fn insist_on_sending<T, F>(
+        &self,
+        kind: &Kind,
+        size: usize,
+        body_bytes: usize,
+        send: impl Fn() -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T, BucketError>>,
     {
         let began = Instant::now();
         let late_after = kind.lateness.lock().late_after(size);
-        let late_after_max = LATE_AFTER_MAX.max(late_after * 5);
-        let give_up_at = began + PATIENCE + late_after * 2;
+        let crawl = Duration::from_secs_f64(body_bytes as f64 / FULL_LINK_BYTES_PER_S);
+        let late_after_max = LATE_AFTER_MAX.max(late_after * 5) + crawl;
+        let give_up_at = began + PATIENCE + late_after * 2 + crawl;
         let mut in_flight = FuturesUnordered::new();
         let mut backoff = BACKOFF;
         let mut cause = String::from("no answer");
@@ -202,7 +219,7 @@ impl Store {
                         }
                     },
                     () = sleep_until(again_at.min(give_up_at)) => {
-                        if !std::mem::take(&mut is_rationed) || kind.lateness.lock().may_repeat() {
+                        if !std::mem::take(&mut is_rationed) || kind.lateness.lock().may_repeat(body_bytes) {
                             break;
                         }
                         again_at += late_after_max - wait;

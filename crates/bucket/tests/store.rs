@@ -111,3 +111,11 @@ async fn one_late_request_is_repeated_and_a_crowd_of_them_is_not() {
     assert!(races.iter().all(|race| matches!(race, Ok(Race::Won(_)))));
     assert!(crowd.counts().repeats <= 100, "{:?}", crowd.counts());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_put_is_not_repeated_for_being_slow() {
+    let (store, _) = store(&[Fate::Slow; 3]);
+    let race = store.create("key", vec![7; 8 << 20].into()).await;
+    assert!(matches!(race, Ok(Race::Won(_))));
+    assert_eq!(store.counts().repeats, 0);
+}
