@@ -38,14 +38,53 @@ of their own. The figures are in the performance page.
 | Scale 1, ten lanes | Loading took 10 s for each generator. Warming, relayed through the sequencers, then filled their links. Every node lost every link and raced for the inbox: 25,000 puts and 105,000 gets a second, and no lane came back. | No relay in clusters over 64 nodes. Pauses between races for a crowded inbox. |
 | Scale 0.5 | 30,000 a second, with no takeover. Hot volumes were seconds behind. | none |
 | Scale 0.25, a tenth of the machines failing | No wrong answer, and no duel. | none |
-| Scale 1 again, on the same nodes | Collapsed in the first seconds of the warm-up, with each lane changing hands 3 to 7 times. The lanes were back once the load stopped. | none: still open |
+| Scale 1 again, on the same nodes | Collapsed in the first seconds of the warm-up, with each lane changing hands 3 to 7 times. The lanes were back once the load stopped. | See below. |
 
 The cause of the last is inferred, not measured. A sequencer sends each hot commit to about 58 nodes and each turn
 the queued commits, about 80 MB/s for a lane at this scale, on links of 50 to 190 MB/s. When that link fills, pings are
 late and puts stall, and both are taken for failures. Refusing load needs a live link, so it does not help.
 
-Worth trying next: more lanes on more machines; a tree of nodes to spread hot commits; a limit on a sequencer's
-bytes a second, applied before its pings suffer; and a longer patience when every peer is late at once.
-
 Hot volumes were slow even at scale 0.25. Each of their 40 writers was on another node, so no turn served two, and each
 client was a further round trip away. That made a turn about 6 ms long, where 300 a second allows 3.
+The benchmark's `--beside` now runs each sale on its node's machine.
+
+## A full link, on purpose
+
+The collapse shows on one machine. Three nodes with lanes ran in network namespaces, and 70 thin nodes beside them, at
+6,000 commits a second with `--patience 2`. For 28 s, `tc tbf` capped what each of the three sent. Each row is one
+run, on a machine with other work, and adds to the row before it.
+
+| change | cap | commits a second under it |
+|---|---|---|
+| A silent link is kept while the search runs, and one that was slow gets longer. A sequencer that keeps nodes waiting does not leave for late puts. In a crowd, only the standby and witnesses ping often, and others search slowly. | 5 MB/s | 0 to 200. Two lanes were left. |
+| The valve: a lane refuses commits while most nodes' pings wait (`lanes/valve.rs`). | 5 and 10 MB/s | 50 at both. No lane was left. |
+| A large put is not repeated for being slow. The valve narrows to an eighth at most. | 10 MB/s | 1,100 to 2,400. No lane was left. |
+
+I expected patience to be enough, and it only made the collapse quieter. A commit comes in once and goes out 45 times,
+so nothing slows the writers when the way out is full. Hence the valve.
+
+With the valve alone, the link stayed full of merges. Each put was repeated for being slower than 40 MB/s, then
+given up, and every abandoned copy was still sent: 48 MB waited in sockets to the store. The valve shut against a queue that
+was not its own.
+
+The simulator found that the valve, after a partition, refused a load of a few commits a second (seed 2646). It now
+ignores loads under 300 a second.
+
+## What is still open
+
+The same test on VMs had one lane at 2,400 commits a second, and a cap of 10 MB/s that drops packets early.
+
+| nodes | under the cap | seen |
+|---|---|---|
+| 41 | 3 to 7% succeeded | 76 MB waited on 700 connections, probably relayed reads, which the valve does not count. In one of two runs the lane was left once. |
+| 67 | 1 to 7% | The link was half idle, with 200 retransmissions a second. Loss, not a queue, probably kept the valve shut. |
+
+Both served nine sales in ten again about 6 s after the cap was lifted.
+
+400 nodes on 21 VMs collapsed at scale 1, in the warm-up. Each VM's traffic goes through a tunnel with one thread, which is
+full at about 25,000 packets a second, and 21 nodes shared it. Packets were lost on every path at once, the store's too.
+Each VM then opened over 1,000 connections a second, and lanes changed hands. The valve is no help there, as refusals,
+retries and dials are packets too.
+
+Worth trying next: one budget for a node's new connections; relayed reads and warming that give way to a slow link; and
+clients that stay with a node whose sequencer is the slow one.
