@@ -11,8 +11,8 @@ from .wire import NO_ANSWER, NOT_SENT
 
 Findings = Iterator[tuple[str, object]]
 ANSWER_LIMIT_S = 10
-READS = ("head", "pages", "export")
-REQUESTS = (*READS, "commit", "reuse", "log", "list")
+READS = ("head", "pages", "behind", "export")
+REQUESTS = (*READS, "commit", "reuse", "turn", "log", "list")
 REFUSALS = (NOT_SENT, 400, 404, 409, 429, 503)
 CODES = {
     404: ("no_such_volume", "no_such_page", "no_such_lsn"),
@@ -79,7 +79,7 @@ def conflicts_follow_the_rules(model: Model) -> Findings:
         volume, head = model.volumes[entry["volume"]], entry["answer"]["head"]
         if head not in volume.possible_heads(entry):
             yield f"the conflict's head is not in {volume.possible_heads(entry)}", entry
-        elif not volume.conflicts(entry["plan"], head):
+        elif "base" in entry["plan"] and not volume.conflicts(entry["plan"], head):
             since = volume.states[entry["plan"]["base"] + 1 : head + 1]
             cause = "a deletion" if any(not state.exists for state in since) else "no reason"
             yield f"refused for {cause}, though none of its pages had changed", entry
@@ -96,6 +96,11 @@ def transactions_are_serial(model: Model) -> Findings:
         for before, state in pairwise(volume.states):
             if any(before.page(page) != saw for page, saw in state.plan.get("saw", [])):
                 yield f"it read something other than the state before: {state.plan}", state.logged
+            if state.plan.get("saw_size", len(before.pages)) != len(before.pages):
+                yield (
+                    f"its turn showed another size than the one before: {state.plan}",
+                    state.logged,
+                )
     for entry in model.of("transact"):
         if entry["lsn"] is not None and not acknowledged(entry):
             volume, saw = model.volumes[entry["volume"]], entry["runs"][-1]["saw"]
@@ -183,7 +188,7 @@ def carries(event: Entry, detail: str, state: State) -> bool:
         return False
     if detail == "pages" or (detail == "changes" and "lsn" in plan):
         return all(page["data"] == state.page(page["page"]) for page in pages)
-    if detail == "changes" and "base" in plan:
+    if detail == "changes" and ("base" in plan or "turn" in plan):
         sent = [(n, at or 0, digest(content(plan["key"], n, at, k))) for n, at, k in plan["writes"]]
         return sorted(sent) == sorted((p["page"], p["offset"], p["data"]) for p in pages)
     return True
@@ -307,7 +312,7 @@ def tally(model: Model) -> Counter[str]:
     for state in (state for volume in model.volumes.values() for state in volume.states[1:]):
         counts["history"] += 1
         counts["history: large"] += len(written(state.plan)) >= 300
-        for name in ("reads", "page_count", "delete", "lsn"):
+        for name in ("reads", "page_count", "delete", "lsn", "turn"):
             counts[f"history: with {name}"] += name in state.plan
     return counts
 
@@ -315,7 +320,8 @@ def tally(model: Model) -> Counter[str]:
 def the_record_has_substance(model: Model) -> Findings:
     counts = tally(model)
     needed = [f"{kind} 200" for kind in (*READS, "commit", "log", "list")]
-    needed += ["commit 409", "events", *(["transact 200"] if model.run["transact"] else [])]
+    needed += ["commit 409", "events", "history: with turn"]
+    needed += ["transact 200"] if model.run["transact"] else []
     for name in needed:
         if counts[name] < 10:
             yield "too few to judge by", (name, counts[name])

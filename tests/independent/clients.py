@@ -7,6 +7,7 @@ from typing import Any
 from .record import PAGE, Entry, content, digest
 from .wire import Wire
 
+HOT_PAGES = 4
 SMALL_PAGES = 24
 LARGE_PAGES = 1500
 DECIDED = (200, 400, 409)
@@ -49,7 +50,7 @@ class User:
     def plan(self, volume: str) -> Entry:
         rng, key, base = self.rng, self.key(), self.heads[volume]
         sort = volume.removeprefix(self.wire.target.prefix)
-        pages = 4 if sort == "hot" else SMALL_PAGES
+        pages = HOT_PAGES if sort == "hot" else SMALL_PAGES
         plan: Entry = {"key": key, "base": base, "writes": self.writes(pages)}
         if rng.random() < 0.9:
             plan["id"] = key
@@ -71,28 +72,67 @@ class User:
             plan["base"] = max(0, base - rng.choice((0, 0, 0, 0, 2, 10, 200)))
         return plan
 
-    def write(self) -> None:
-        volume = self.rng.choices(self.wire.target.volumes, (4, 6, 6, 4, 4, 2, 4, 0.1))[0]
-        if self.rng.random() < 0.7:
-            self.learn(self.wire.get("head", self.node(), volume))
-        plan = self.plan(volume)
+    def send(self, node: str, volume: str, plan: Entry) -> Entry:
+        """Sends a commit, and again through any node. Returns the last sending."""
         # Some unknown outcomes are left unsettled: they too must be whole or absent.
         for _ in range(self.rng.choice((1, 8, 8, 8))):
-            sent = self.learn(self.wire.commit(self.node(), volume, plan))
+            sent = self.learn(self.wire.commit(node, volume, plan))
             if sent["status"] == 504 and "id" in sent["answer"]:
                 plan = {"id": sent["answer"]["id"]} | plan
             if sent["status"] in DECIDED or "id" not in plan:
                 break
+            node = self.node()
             time.sleep(0.1)
         if "id" in plan:
             self._past.append((volume, plan))
+        if self._past and self.rng.random() < 0.15:
+            self.wire.commit(self.node(), *self.rng.choice(self._past))
+        return sent
+
+    def write(self) -> None:
+        volume = self.rng.choices(self.wire.target.volumes, (4, 6, 6, 4, 4, 2, 4, 0.1))[0]
+        if self.rng.random() < 0.7:
+            self.learn(self.wire.get("head", self.node(), volume))
+        sent = self.send(self.node(), volume, self.plan(volume))
+        plan = sent["plan"]
         if sent["status"] == 200 and "id" in plan and self.rng.random() < 0.15:
             other = {"key": self.key(), "id": plan["id"], "base": plan["base"]}
             self.wire.commit(self.node(), volume, other | {"writes": [[0, 0, 8]]}, "reuse")
         if sent["status"] == 200 and self.rng.random() < 0.4:
             self.read_at(volume, self.rng.choice((None, sent["answer"]["lsn"])))
-        if self._past and self.rng.random() < 0.15:
-            self.wire.commit(self.node(), *self.rng.choice(self._past))
+
+    def busy_volume(self) -> tuple[str, int]:
+        """One that transactions contend for, and how many pages they use."""
+        sort = self.rng.choice(("hot", "hot", "paged", "resized", "mixed"))
+        return self.wire.target.prefix + sort, HOT_PAGES if sort == "hot" else SMALL_PAGES
+
+    def take_turn(self) -> None:
+        """Some turns are abandoned or used twice. Some commits are late, or via another node."""
+        rng, node, key = self.rng, self.node(), self.key()
+        volume, pages = self.busy_volume()
+        reads, hold_ms = rng.sample(range(pages), 2), rng.choice((20, 100, 250))
+        turn = self.wire.turn(node, volume, reads, hold_ms)
+        dice, shown = rng.random(), turn["answer"]
+        if turn["status"] != 200 or dice < 0.03:
+            return
+        plan = {"key": key, "id": key, "turn": shown["turn"], "writes": self.writes(pages)}
+        plan["saw"] = list(zip(reads, shown["pages"], strict=True))
+        plan |= {"reads": reads} if rng.random() < 0.8 else {"saw_size": shown["page_count"]}
+        if dice < 0.1:
+            time.sleep(rng.uniform(0.5, 2) * hold_ms / 1000)
+        self.send(self.node() if dice > 0.9 else node, volume, plan)
+        if rng.random() < 0.05:
+            key = self.key()
+            self.send(node, volume, plan | {"key": key, "id": key, "writes": self.writes(pages)})
+
+    def read_behind(self) -> None:
+        """Reads a busy volume a few commits behind the head that the same node has just told."""
+        node, (volume, pages) = self.node(), self.busy_volume()
+        head = self.learn(self.wire.get("head", node, volume))["answer"].get("head", 0)
+        for lag in self.rng.sample((0, 1, 2, 3, 5, 8, 20, 60), 3):
+            asked = ",".join(map(str, self.rng.sample(range(pages), 3)))
+            if lag < head:
+                self.wire.get("behind", node, volume, "/pages", page=asked, lsn=head - lag)
 
     def read(self) -> None:
         volume = self.rng.choice(self.wire.target.volumes)
@@ -127,8 +167,7 @@ class User:
             self._client = fencepost.Client(
                 nodes, token=target.token, ca_file=target.ca_file, timeout=8
             )
-        volume = target.prefix + self.rng.choice(("hot", "hot", "paged", "resized", "mixed"))
-        pages = 4 if volume.endswith("hot") else SMALL_PAGES
+        volume, pages = self.busy_volume()
         reads, writes = self.rng.sample(range(pages), 2), self.writes(pages)
         runs: list[Entry] = []
 

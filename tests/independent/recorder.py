@@ -63,6 +63,8 @@ def work(target: Target, index: int, seed: int, transact: bool, stop: Event) -> 
 
     jobs = [partial(act, f"w{n}", User.write) for n in range(8)]
     jobs += [partial(act, f"r{n}", User.read) for n in range(2)]
+    jobs += [partial(act, "b", User.read_behind)]
+    jobs += [partial(act, f"u{n}", User.take_turn) for n in range(2)]
     jobs += [partial(act, f"t{n}", User.transact) for n in range(2 if transact else 0)]
     jobs += [partial(follow, n) for n in range(3)]
     with ThreadPoolExecutor(len(jobs)) as pool:

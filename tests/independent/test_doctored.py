@@ -31,6 +31,12 @@ def a_read(model, kind, past):
     return one(model, kind, 200, fits)
 
 
+def a_turn(model, field):
+    """The plan, as first sent, of a commit that was saved in a turn."""
+    plans = (state.plan for volume in model.volumes.values() for state in volume.states)
+    return next(plan for plan in plans if "turn" in plan and field in plan)
+
+
 def events(model, detail):
     feeds = [feed for feed in model.of("feed") if feed["detail"] == detail]
     return max((feed["events"] for feed in feeds), key=len)
@@ -112,7 +118,8 @@ def a_conflict_names_an_old_head(model):
 
 @caught_by(checks.conflicts_follow_the_rules)
 def a_harmless_commit_is_refused(model):
-    one(model, "commit", 409)["plan"] |= {"reads": [], "writes": []}
+    entry = one(model, "commit", 409, lambda entry: "base" in entry["plan"])
+    entry["plan"] |= {"reads": [], "writes": []}
 
 
 @caught_by(checks.an_id_names_one_commit)
@@ -129,6 +136,23 @@ def a_lost_update(model):
 def a_dirty_read(model):
     entry = one(model, "transact", where=lambda e: e["lsn"] and not acknowledged(e))
     entry["runs"][-1]["saw"][0][1] = "0"
+
+
+@caught_by(checks.transactions_are_serial)
+def a_turn_shows_a_wrong_page(model):
+    a_turn(model, "saw")["saw"][0][1] = "0"
+
+
+@caught_by(checks.transactions_are_serial)
+def a_turn_shows_a_wrong_size(model):
+    a_turn(model, "saw_size")["saw_size"] += 1
+
+
+@caught_by(checks.snapshots_are_exact_and_fresh)
+def a_read_behind_the_head_gets_the_head(model):
+    entry = a_read(model, "behind", past=True)
+    head = model.volumes[entry["volume"]].states[-1]
+    entry["query"]["page"], entry["answer"]["pages"] = "0", [head.page(0)]
 
 
 @caught_by(checks.snapshots_are_exact_and_fresh)
@@ -207,6 +231,12 @@ def a_late_answer(model):
     entry["t1"] = entry["sent"] + 10.01
 
 
+@caught_by(checks.answers_come_in_time)
+def a_late_turn(model):
+    entry = one(model, "turn", 200)
+    entry["t1"] = entry["sent"] + 10.01
+
+
 @caught_by(checks.errors_are_the_documented_ones)
 def damage_is_reported(model):
     one(model, "pages").update(status=500, answer={"error": "damaged", "message": ""})
@@ -236,6 +266,12 @@ def the_benchmark_saw_a_wrong_answer(model):
 def no_event_ever_came(model):
     for feed in model.of("feed"):
         feed["events"].clear()
+
+
+@caught_by(checks.the_record_has_substance)
+def no_turn_ever_committed(model):
+    for entry in model.of("commit"):
+        entry["plan"].pop("turn", None)
 
 
 def test_every_check_has_a_doctored_record():

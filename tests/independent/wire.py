@@ -18,6 +18,8 @@ from .record import Entry, Journal, content, page_digests
 PATIENCE_S = 14
 NOT_SENT = -1
 NO_ANSWER = 0
+# The fields of a plan that are for the record, or that are sent in another form.
+UNSENT = ("key", "writes", "saw", "saw_size")
 VOLUMES = ("strict", "paged", "hot", "resized", "deleted", "large", "mixed", "quiet")
 
 
@@ -86,10 +88,14 @@ class Wire:
         path = f"/v1/volumes/{volume}{tail}".rstrip("/") + "?" + urlencode(query, safe=",")
         return self.call(kind, node, path, "GET", None, volume=volume, tail=tail, query=query)
 
+    def turn(self, node: str, volume: str, pages: list[int], hold_ms: int) -> Entry:
+        path = f"/v1/volumes/{volume}/turns?page={','.join(map(str, pages))}&hold_ms={hold_ms}"
+        return self.call("turn", node, path, "POST", None, volume=volume, pages=pages)
+
     def commit(self, node: str, volume: str, plan: Entry, kind: str = "commit") -> Entry:
         """`plan` is a commit's body, with a `key` and with writes as [page, offset, length]."""
         path = f"/v1/volumes/{volume}"
-        body = {name: value for name, value in plan.items() if name not in ("key", "writes")}
+        body = {name: value for name, value in plan.items() if name not in UNSENT}
         if "lsn" in plan:
             return self.call(kind, node, f"{path}/restore", "POST", body, volume=volume, plan=plan)
         if plan.get("delete") and "id" in plan:
@@ -105,8 +111,11 @@ class Wire:
 
 
 def parse(kind: str, response: HTTPResponse, data: bytes) -> Entry:
-    if response.status == 200 and kind in ("pages", "export"):
+    if response.status == 200 and kind in ("pages", "behind", "export"):
         return {"lsn": int(response.headers["Fencepost-Lsn"]), "pages": page_digests(data)}
+    if response.status == 200 and kind == "turn":
+        turn, size = response.headers["Fencepost-Turn"], response.headers["Fencepost-Page-Count"]
+        return {"turn": turn, "page_count": int(size), "pages": page_digests(data)}
     answer: Entry = json.loads(data)
     if retry := response.headers["Retry-After"]:
         answer["retry_after"] = retry
