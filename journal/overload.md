@@ -65,12 +65,18 @@ I also weighed bytes four times higher, so that a bulk load spreads before sales
 
 That was not enough with 400 node processes on one machine. Every lane was strained there, as the machine was, so there were soon 18,
 and their links' pings took the CPU that was left: commits stopped altogether. Strain alone now asks for at most 6.
+The next run recovered from its cold start, but ended on 13 lanes at 17 commits a write. I had also counted a commit once more for every 12
+followers, and the hot volumes' backlog looked like lasting load. That is 32 again.
 
 ## A failed node's clients
 
 All of a killed node's clients went to one other node, which then had twice its load and none of the pages. In three kills 268,000
 commits were refused, and the pauses were 719, 1,021 and 1,280 ms. A client now shares the volumes among its other nodes, and
 takes them back in steps. The same run refused 26,000, all while a restarted node warmed, with pauses of 868-963 ms.
+
+## What gained nothing
+
+Fat LTO with one codegen unit took seven minutes to build, and cost the same 0.269 CPU seconds for each 1,000 commits.
 
 ## Twice the peak
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// A commit counts once more for each this many bytes, as large ones cost a lane more.
 const BYTES_PER_UNIT: f64 = 8192.0;
 /// Likewise for each this many nodes that it is sent to, beyond the first few.
-const FOLLOWERS_PER_UNIT: f64 = 12.0;
+const FOLLOWERS_PER_UNIT: f64 = 32.0;
 const FOLLOWERS_FREE: usize = 8;
 
 /// What one commit adds to its shard's load.
