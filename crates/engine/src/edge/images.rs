@@ -330,7 +330,12 @@ mod tests {
             let mut volume = Volume { window: Stretch::default(), states, images, adopts: true };
             for step in steps {
                 match step {
-                    Step::Write(pages) => volume.commit(&Vec::from_iter(pages), false, Resize::Fit),
+                    Step::Write(pages) => {
+                        let before = volume.window.end().lsn;
+                        let cached: Vec<_> = (0..5).filter(|page| volume.images.has(*page)).collect();
+                        volume.commit(&Vec::from_iter(pages), false, Resize::Fit);
+                        prop_assert!(volume.images.read(&volume.window, before, &cached).iter().all(Option::is_some));
+                    }
                     Step::Upload(page) => volume.commit(&[(page, false)], true, Resize::Fit),
                     Step::Resize(size) => volume.commit(&[], false, Resize::To(size)),
                     Step::Admit(at, page) => {
@@ -340,6 +345,9 @@ mod tests {
                         let head = volume.window.end().lsn;
                         if room > PAGES.len() && !volume.window.between(at, head).any(|c| sweeps(c, page)) {
                             prop_assert!(volume.images.read(&volume.window, head, &[page])[0].is_some());
+                            let only = [page].into_iter().collect();
+                            let is_unchanged = !volume.window.between(at, head).any(|c| c.alters(&only));
+                            prop_assert!(!is_unchanged || volume.images.read(&volume.window, at, &[page])[0].is_some());
                         }
                     }
                     Step::Adopt(adopts) => volume.adopts = adopts,
