@@ -30,13 +30,13 @@ A hot commit goes to about 58 of 400 nodes, so the planner now counts widely fol
 ## 400 nodes on 337 machines
 
 Ten 8-core VMs carried lanes, and 390 thin nodes ran on 327 one-core VMs. The generators and the store had machines
-of their own. The figures are in the performance page.
+of their own.
 
 | run | what happened | change |
 |---|---|---|
 | Scale 1, default settings | Loading 8 GB filled the link of the one lane's node. Its puts went unanswered, it left the lane, and the next node did the same. The planner counts accepted load, which stayed under one lane's aim, and a move needs a flush that could not finish. | `--min-lanes`. It is a way round, and the planner should count refused load too. |
 | Scale 1, ten lanes | Loading took 10 s for each generator. Warming, relayed through the sequencers, then filled their links. Every node lost every link and raced for the inbox: 25,000 puts and 105,000 gets a second, and no lane came back. | No relay in clusters over 64 nodes. Pauses between races for a crowded inbox. |
-| Scale 0.5 | 30,000 a second, with no takeover. Hot volumes were seconds behind. | none |
+| Scale 0.5 | 30,000 a second, with no takeover. Hot volumes were seconds behind: p99 5,333 ms. | none |
 | Scale 0.25, a tenth of the machines failing | No wrong answer, and no duel. | none |
 | Scale 1 again, on the same nodes | Collapsed in the first seconds of the warm-up, with each lane changing hands 3 to 7 times. The lanes were back once the load stopped. | See below. |
 
@@ -85,6 +85,9 @@ Both served nine sales in ten again about 6 s after the cap was lifted.
 full at about 25,000 packets a second, and 21 nodes shared it. Packets were lost on every path at once, the store's too.
 Each VM then opened over 1,000 connections a second, and lanes changed hands. The valve is no help there, as refusals,
 retries and dials are packets too.
+
+19 nodes on as many VMs held scale 1 with their tunnels 60% busy, and collapsed at scale 2. Lanes were left 34 times because
+the store did not answer, and the valve narrowed only 10 times.
 
 Worth trying next: one budget for a node's new connections; relayed reads and warming that give way to a slow link; and
 clients that stay with a node whose sequencer is the slow one.
