@@ -34,6 +34,6 @@ after it. With 14,000 volumes (`--scale 1 --rate 0.1`) it had 1,489.
 
 ## What is not bounded by the sum
 
-Pages do not make room for a lane's commits, so a burst on a node whose page cache is full can add up to 512 MiB
-for each lane, and the segments being made of them. Requests in flight have limits of their own, which add up to
+Pages do not make room for a lane's commits, so a burst on a node whose page cache is full can add up to 192 MiB
+(512 in the runs above) for each lane, and the segments being made of them. Requests in flight have limits of their own, which add up to
 more than the fixed part. Neither case was measured.
