@@ -109,7 +109,13 @@ async fn every_http_route_checks_its_token() {
     }
     for route in WRITES {
         send(request(&reader, route.clone())).await.refused(403, "forbidden");
-        send(request(&writer, route)).await.bytes();
+        let answer = send(request(&writer, route.clone())).await;
+        // A turn's answer is pages.
+        if route.1.contains("/turns") {
+            answer.bytes();
+        } else {
+            answer.json();
+        }
     }
     for path in ["/peer/call", "/peer/connect"] {
         send(request(&writer, (Method::POST, path, ""))).await.refused(403, "forbidden");

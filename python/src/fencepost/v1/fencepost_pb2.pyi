@@ -257,10 +257,12 @@ class Attempt(_message.Message):
     def __init__(self, base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., page_count: _Optional[int] = ..., pages: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class Answers(_message.Message):
-    __slots__ = ("answers",)
+    __slots__ = ("answers", "begun")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    BEGUN_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
+    begun: int
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., begun: _Optional[int] = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("number", "failure", "head", "read", "commit", "attempt")
