@@ -74,6 +74,20 @@ All of a killed node's clients went to one other node, which then had twice its 
 commits were refused, and the pauses were 719, 1,021 and 1,280 ms. A client now shares the volumes among its other nodes, and
 takes them back in steps. The same run refused 26,000, all while a restarted node warmed, with pauses of 868-963 ms.
 
+## Five-minute runs
+
+Three runs each, in turn, on one fresh 32-core machine:
+
+| commit | commits/s | p99 ms | contended p99 ms | nodes' cores |
+|---|---|---|---|---|
+| `53000f6` | 48,593; 59,990; 60,007 | infinite; 103; 101 | infinite; 1,306; 514 | 18.7; 18.3; 18.2 |
+| `3c6ce4a` | 60,004; 60,012; 59,986 | 93; 93; 93 | 95; 94; 94 | 16.2; 15.9; 16.0 |
+
+The first run also had by far the busiest host. All three of the older commit had their worst seconds near second 200, perhaps when a higher tier first merges.
+
+One thing got worse. Weighing bytes more makes a short load split the lanes, and merging them again stalls commits for a second. In 20 s runs at scale 0.1 that
+set the p99: 404-628 ms. A lane that adopts from several givers in one step would probably shorten the stall; it was not tried.
+
 ## What gained nothing
 
 Fat LTO with one codegen unit took seven minutes to build, and cost the same 0.269 CPU seconds for each 1,000 commits.
