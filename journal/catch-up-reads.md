@@ -140,7 +140,8 @@ volumes are warmed a second time, probably as clients go back from the first nod
 | 384 ranged reads at once; a session holds starts back while 256 wait for pages (`46633bc`) | Full rate again 11 s after the kill. But clients had tried several nodes, so each cache was full of volumes that it no longer served. That ended warming and lending, and the subscribers' return halved the rate. |
 | Idle volumes make room for warming; the pace starts at 24,000 (`9c07119`) | No commit was refused for the first 110 s of the catch-up. It never ended, though, and after 150 s the rate fell again, for a cause that I did not find. |
 
-The lower pace was my mistake. A node's feeds get 39,000 new commits a second, so at 24,000 they only fall further behind. It is 64,000 again.
+The lower pace was my mistake. A node's feeds get 39,000 new commits a second, so at 24,000 they only fall further behind. It is 64,000 again,
+and with that (`e801aff`) they caught up in 44 s, with 4.4 reads each and a commit p99 of 108 ms against 90.
 
 ## Scans and lone reads
 
