@@ -58,3 +58,15 @@ Sales are started by a plain thread that sleeps 0.4 ms, as Tokio's timers round 
 We first reported the bucket's growth during the timed part. In short runs it came out negative,
 because the slots that loaded the volumes were still being collected. The figure is now the whole
 bucket, less the least that the loaded pages can take. That can only be too high.
+
+## The outside check, when retention destroys the evidence
+
+The [outside check](../tests/independent/README.md) reads each log back at the end, and retention is
+set for the whole store. So a consumer at LSN 0 keeps its first eight volumes whole, and their rules stay
+as strict as before. Retention works on further volumes, one opened every 3 s. A guard's cursor follows
+the recorded log there, so every answer can be judged, and any `expired` past that cursor is a violation.
+
+| first try | what happened | now |
+|---|---|---|
+| Late consumers chose cursors next to the oldest LSN. | They held most history back: 2 `expired` in a run, which failed as too few to judge by. | They choose anywhere, and the audit waits for a pass. |
+| The audit waited for a read at LSN 0 to expire. | It never does: the empty state needs no history. | It reads at LSN 1. |

@@ -20,7 +20,7 @@ from .wire import Target
 def record_cluster(args: argparse.Namespace) -> int:
     nodes = [node.rstrip("/") for node in args.node]
     prefix = f"promise-{secrets.token_hex(4)}-"
-    target = Target(nodes, args.folder, prefix, args.token, args.ca_file)
+    target = Target(nodes, args.folder, prefix, args.token, args.ca_file, args.consumers)
     with recorder.clients(target, args.seed, args.processes, args.transact):
         time.sleep(args.seconds)
     recorder.audit(target, args.seed)
@@ -59,9 +59,9 @@ def judge(entries: list[record.Entry]) -> int:
 def run_locally(args: argparse.Namespace) -> int:
     args.folder.mkdir(parents=True)
     with Rig(args.binary.resolve(), args.folder) as rig:
-        rig.start(args.latency)
+        rig.start(args.latency, args.retention)
         urls = [node.url for node in rig.nodes]
-        target = Target(urls, args.folder / "record", "promise-")
+        target = Target(urls, args.folder / "record", "promise-", None, None, True, args.retention)
         journal = record.Journal(target.folder, "faults")
         faults = Faults(rig, journal, args.seed)
         if args.bench:
@@ -99,6 +99,7 @@ def main() -> int:
     remote.add_argument("--node", nargs="+", action="extend", required=True, metavar="URL")
     remote.add_argument("--token", default=os.environ.get("FENCEPOST_TOKEN"))
     remote.add_argument("--ca-file", default=os.environ.get("FENCEPOST_CA_FILE"))
+    remote.add_argument("--consumers", action="store_true", help="needs a token for all")
     for flag, names, meaning in (
         ("--away", ("URL", "FROM", "TO"), "the node was frozen or out of the recorder's reach"),
         ("--store-down", ("FROM", "TO"), "no node could reach the store"),
@@ -111,6 +112,7 @@ def main() -> int:
     binary = os.environ.get("FENCEPOST_BIN", "target/debug/fencepost")
     local.add_argument("--binary", type=Path, default=Path(binary))
     local.add_argument("--latency", default="5-30", help="of the store, in milliseconds")
+    local.add_argument("--retention", type=int, metavar="SECONDS", help="drop older history")
     local.add_argument("--bench", type=float, metavar="SCALE", help="run the benchmark beside it")
     args = parser.parse_args()
     return int(args.run(args))

@@ -1,18 +1,21 @@
 """One function for each promise. Each yields what is wrong, and the evidence."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from datetime import datetime
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 
-from .model import Model, State, Volume, acknowledged, key_of, written
+from . import cursor_checks
+from .cursor_checks import expiries, is_of_many
+from .model import Findings, Model, State, Volume, acknowledged, key_of, written
 from .record import Entry, content, digest
 from .wire import NO_ANSWER, NOT_SENT
 
-Findings = Iterator[tuple[str, object]]
 ANSWER_LIMIT_S = 10
 READS = ("head", "pages", "behind", "export")
-REQUESTS = (*READS, "commit", "reuse", "turn", "log", "list")
+PAST = ("timed", "diff")
+CURSORS = ("save", "cursors", "remove")
+REQUESTS = (*READS, "commit", "reuse", "turn", "log", "list", *PAST, *CURSORS)
 REFUSALS = (NOT_SENT, 400, 404, 409, 429, 503)
 CODES = {
     404: ("no_such_volume", "no_such_page", "no_such_lsn"),
@@ -166,7 +169,7 @@ def listings_are_exact_and_fresh(model: Model) -> Findings:
     for entry in model.of("list", status=200):
         answer, after = entry["answer"], entry["query"].get("after", "")
         listed = {told["name"]: told for told in answer["volumes"]}
-        covered = sorted(name for name in model.volumes if after < name <= answer.get("next", "~"))
+        covered = sorted(n for n in model.run["volumes"] if after < n <= answer.get("next", "~"))
         if [told["name"] for told in answer["volumes"]] != [n for n in covered if n in listed]:
             yield "names out of order or out of range", entry
         for name in covered:
@@ -176,6 +179,25 @@ def listings_are_exact_and_fresh(model: Model) -> Findings:
                     yield f"{name} is missing", entry
             elif told["head"] not in heads or not describes(told, states[told["head"]]):
                 yield f"{name} is wrong or stale, with the head in {heads}", entry
+
+
+def reads_by_time_are_exact(model: Model) -> Findings:
+    for entry in model.of("timed", status=200):
+        volume, told = model.volumes[entry["volume"]], entry["answer"]
+        last = volume.lsn_at(entry["query"]["time"])
+        if told["head"] not in {min(last, head) for head in volume.possible_heads(entry)}:
+            yield f"the last commit by that time is {last}", entry
+        elif told["head"] and not describes(told, volume.states[told["head"]]):
+            yield "not the state at its LSN", entry
+
+
+def diffs_are_exact(model: Model) -> Findings:
+    for entry in model.of("diff", status=200):
+        states = model.volumes[entry["volume"]].states
+        pairs = zip_longest(*(states[entry["query"][end]].pages for end in ("from", "to")))
+        told = [n for run in entry["answer"]["runs"] for n in range(run["start"], run["end"])]
+        if told != (differ := [number for number, (a, b) in enumerate(pairs) if a != b]):
+            yield f"the pages that differ are {differ}", entry
 
 
 def carries(event: Entry, detail: str, state: State) -> bool:
@@ -197,12 +219,15 @@ def carries(event: Entry, detail: str, state: State) -> bool:
 def feeds_are_ordered_and_exact(model: Model) -> Findings:
     for feed in model.of("feed"):
         cursors, about = dict(feed["cursors"]), feed | {"events": len(feed["events"])}
+        is_of_tills = "prefix" in feed
         for event in feed["events"]:
             name, lsn = event["volume"], event["lsn"]
             volume = model.volumes[name]
-            if lsn != cursors[name] + 1:
-                yield f"LSN {lsn} of {name} came after {cursors[name]}", about
-            elif event["event_id"] != (f"{name}:{lsn}" if len(cursors) > 1 else str(lsn)):
+            if not name.startswith(feed.get("prefix", "")) or not (is_of_tills or name in cursors):
+                yield f"{name} was not asked for", about
+            elif lsn != cursors.get(name, 0) + 1:
+                yield f"LSN {lsn} of {name} came after {cursors.get(name, 0)}", about
+            elif event["event_id"] != (f"{name}:{lsn}" if is_of_many(feed) else str(lsn)):
                 yield "the event's id is not its LSN", event
             elif lsn > volume.ceiling(event["at"]):
                 yield "an event that is not in the history", event
@@ -212,14 +237,14 @@ def feeds_are_ordered_and_exact(model: Model) -> Findings:
                 yield f"the event differs from the commit: {state.plan}", event
             cursors[name] = lsn
         if feed["status"] == 404:
-            name, cursor = next(iter(cursors.items()))
-            if len(cursors) > 1 or not is_truly_missing(feed, model.volumes[name], cursor):
+            name, cursor = next(iter(cursors.items()), ("", 0))
+            if is_of_many(feed) or not is_truly_missing(feed, model.volumes[name], cursor):
                 yield "a feed was refused a cursor that exists", about
 
 
 def feeds_reach_the_head(model: Model) -> Findings:
     for entry in model.of("followed"):
-        if any(cursor < entry["heads"][name] for name, cursor in entry["cursors"].items()):
+        if any(entry["cursors"].get(name, 0) < head for name, head in entry["heads"].items()):
             yield "a subscriber never caught up", entry
 
 
@@ -246,6 +271,10 @@ def is_expected_error(model: Model, entry: Entry) -> bool:
     status, answer = entry["status"], entry["answer"]
     if status == 400 and entry["kind"] == "reuse":
         return bool(answer["error"] == "invalid")
+    if status == 404 and entry["kind"] in (*PAST, *CURSORS):
+        return False
+    if status == 410:
+        return bool(answer["error"] == "expired" and "oldest" in answer and model.run["retention"])
     if status in (400, 404) and entry["kind"] == "commit":
         # Only to restore a deletion, or to delete what is not there.
         plan, states = entry["plan"], model.volumes[entry["volume"]].states
@@ -261,7 +290,7 @@ def errors_are_the_documented_ones(model: Model) -> Findings:
             model, entry
         ):
             yield "an error that no fault excuses", entry
-        if entry.get("ended", {}).get("error") in ("damaged", "invalid", "no_such_lsn", "expired"):
+        if entry.get("ended", {}).get("error") in ("damaged", "invalid", "no_such_lsn"):
             yield "a feed ended with an error that no fault excuses", entry["ended"]
     for entry in model.of("transact"):
         if entry["error"] not in (None, "conflict", "unavailable", "overloaded", "outcome_unknown"):
@@ -273,10 +302,10 @@ def every_node_recovers(model: Model) -> Findings:
     acks = model.of("commit", status=200)
     sealed = {(e["node"], e["volume"]) for e in acks if e["plan"]["key"].startswith("audit")}
     for node in model.run["nodes"]:
-        for name, volume in model.volumes.items():
+        for name in model.run["volumes"]:
             if (node, name) not in sealed:
                 yield "no commit after the faults", (node, name)
-            if logs.get((node, name), {}).get("commits") != volume.log:
+            if logs.get((node, name), {}).get("commits") != model.volumes[name].log:
                 yield "another history than the other nodes have", (node, name)
 
 
@@ -307,6 +336,9 @@ def tally(model: Model) -> Counter[str]:
     counts = Counter(f"{e['kind']} {e['status']}" for e in model.of(*REQUESTS, "feed"))
     counts.update(f"transact {entry['error'] or 200}" for entry in model.of("transact"))
     counts["events"] = sum(len(feed["events"]) for feed in model.of("feed"))
+    counts["tills"] = len(model.volumes) - len(model.run["volumes"])
+    counts["expired"] = len(list(expiries(model)))
+    counts["trims seen"] = len({(volume, oldest) for _, volume, _, oldest in expiries(model)})
     counts["faults"] = len(model.of("fault"))
     counts["most lanes"] = max((int(fault["lanes"]) for fault in model.of("fault")), default=0)
     for state in (state for volume in model.volumes.values() for state in volume.states[1:]):
@@ -319,9 +351,11 @@ def tally(model: Model) -> Counter[str]:
 
 def the_record_has_substance(model: Model) -> Findings:
     counts = tally(model)
-    needed = [f"{kind} 200" for kind in (*READS, "commit", "log", "list")]
+    needed = [f"{kind} 200" for kind in (*READS, "commit", "log", "list", *PAST)]
     needed += ["commit 409", "events", "history: with turn"]
     needed += ["transact 200"] if model.run["transact"] else []
+    needed += ["save 200", "cursors 200"] if model.run["consumers"] else []
+    needed += ["expired"] if model.run["retention"] else []
     for name in needed:
         if counts[name] < 10:
             yield "too few to judge by", (name, counts[name])
@@ -336,8 +370,14 @@ CHECKS: tuple[Callable[[Model], Findings], ...] = (
     transactions_are_serial,
     snapshots_are_exact_and_fresh,
     listings_are_exact_and_fresh,
+    reads_by_time_are_exact,
+    diffs_are_exact,
     feeds_are_ordered_and_exact,
     feeds_reach_the_head,
+    cursor_checks.cursors_are_kept_and_only_rise,
+    cursor_checks.consumers_resume_from_their_cursors,
+    cursor_checks.retention_passes_no_cursor,
+    cursor_checks.only_old_history_expires,
     no_acknowledgement_without_the_store,
     answers_come_in_time,
     errors_are_the_documented_ones,

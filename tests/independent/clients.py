@@ -2,15 +2,47 @@
 
 import random
 import time
+from collections import defaultdict
+from collections.abc import Callable
+from datetime import timedelta
+from functools import partial
 from typing import Any
 
-from .record import PAGE, Entry, content, digest
+from .record import PAGE, RFC_3339, Entry, content, digest, moment
 from .wire import Wire
 
 HOT_PAGES = 4
 SMALL_PAGES = 24
 LARGE_PAGES = 1500
-DECIDED = (200, 400, 409)
+DECIDED = (200, 400, 409, 410)
+RECOVERY_S = 60
+
+
+def insist(ask: Callable[[], Entry]) -> Entry:
+    """Asks until a node gives a definite answer, or has had its time to recover."""
+    deadline = time.monotonic() + RECOVERY_S
+    while (entry := ask())["status"] not in (*DECIDED, 404) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return entry
+
+
+def current_heads(user: "User", volumes: list[str]) -> dict[str, int]:
+    def head(volume: str) -> Entry:
+        return user.wire.get("head", user.node(), volume)
+
+    for volume in volumes:
+        user.learn(insist(partial(head, volume)))
+    return {volume: user.heads[volume] for volume in volumes}
+
+
+def read_whole_log(wire: Wire, node: str, volume: str, after: int = 0) -> list[Entry]:
+    commits: list[Entry] = []
+    while True:
+        page = insist(partial(wire.get, "log", node, volume, "/commits", after=after, limit=1000))
+        if not page["answer"].get("commits"):
+            return commits
+        commits += page["answer"]["commits"]
+        after = commits[-1]["lsn"]
 
 
 class User:
@@ -18,7 +50,7 @@ class User:
         self.wire = wire
         self.name = name
         self.rng = random.Random(f"{seed} {name}")
-        self.heads = dict.fromkeys(wire.target.volumes, 0)
+        self.heads: dict[str, int] = defaultdict(int)
         self._count = 0
         self._past: list[tuple[str, Entry]] = []
         self._client: Any = None
@@ -49,7 +81,7 @@ class User:
 
     def plan(self, volume: str) -> Entry:
         rng, key, base = self.rng, self.key(), self.heads[volume]
-        sort = volume.removeprefix(self.wire.target.prefix)
+        sort = volume.rpartition("-")[2]
         pages = HOT_PAGES if sort == "hot" else SMALL_PAGES
         plan: Entry = {"key": key, "base": base, "writes": self.writes(pages)}
         if rng.random() < 0.9:
@@ -156,6 +188,24 @@ class User:
         else:
             after, limit = rng.choice((None, volume)), rng.choice((3, 100))
             get("list", node, "", prefix=self.wire.target.prefix, after=after, limit=limit)
+
+    def look_back(self) -> None:
+        volume = self.rng.choice(self.wire.target.volumes)
+        head = current_heads(self, [volume])[volume]
+        self.read_past(volume, self.rng.choice((max(0, head - 2), self.rng.randint(0, head))))
+
+    def read_past(self, volume: str, lsn: int) -> None:
+        """Reads as of the time of a commit near `lsn`, or just off it, and asks for a diff."""
+        rng, get = self.rng, self.wire.get
+        log = get("log", self.node(), volume, "/commits", after=lsn, limit=20)["answer"]
+        if log.get("commits"):
+            logged = rng.choice(log["commits"])
+            off = timedelta(microseconds=rng.choice((-1, 0, 0, 1, -(10**7), 10**6)))
+            get(
+                "timed", self.node(), volume, time=(moment(logged["time"]) + off).strftime(RFC_3339)
+            )
+            ends = rng.sample((logged["lsn"], rng.choice((lsn, rng.randint(0, lsn)))), 2)
+            get("diff", self.node(), volume, "/diff", **{"from": ends[0], "to": ends[1]})
 
     def transact(self) -> None:
         """One transaction through the Python package. Each run of its function has its own key."""

@@ -2,11 +2,13 @@
 
 import base64
 import json
+import math
 import random
 import time
 from collections.abc import Callable, Iterator
 from http.client import HTTPException, HTTPResponse
 
+from .clients import RECOVERY_S, User, current_heads
 from .record import Entry, digest
 from .wire import NO_ANSWER, Wire, parse
 
@@ -24,6 +26,8 @@ def events(response: HTTPResponse) -> Iterator[dict[str, str]]:
 
 
 class Follower:
+    stays_s: tuple[float, ...] = (2, 10, 60)
+
     def __init__(self, wire: Wire, volumes: list[str], detail: str, seed: str) -> None:
         self.wire = wire
         self.detail = detail
@@ -31,15 +35,15 @@ class Follower:
         self.rng = random.Random(seed)
 
     def has_reached(self, heads: dict[str, int]) -> bool:
-        return all(cursor >= heads[volume] for volume, cursor in self.cursors.items())
+        return all(self.cursors.get(volume, 0) >= head for volume, head in heads.items())
 
     def connect(self, is_done: Callable[[], bool]) -> None:
         """Follows on one connection, until it ends or the follower chooses to move."""
         node = self.rng.choice(self.wire.target.nodes)
-        start = dict(self.cursors)
         path, headers = self._request()
         seen: Entry = {"t0": time.monotonic(), "status": NO_ANSWER, "answer": {}, "events": []}
-        leave_at = time.monotonic() + self.rng.choice((2, 10, 60))
+        seen |= self._about()
+        leave_at = time.monotonic() + self.rng.choice(self.stays_s)
         try:
             with self.wire.open(node, path, seen, headers=headers) as response:
                 if response.status != 200:
@@ -54,15 +58,20 @@ class Follower:
         except (OSError, HTTPException) as error:
             seen["failure"] = repr(error)
         seen["t1"] = time.monotonic()
-        self.wire.journal.add("feed", node=node, cursors=start, detail=self.detail, **seen)
+        self.wire.journal.add("feed", node=node, detail=self.detail, **seen)
         time.sleep(0.1)
+
+    def _about(self) -> Entry:
+        return {"cursors": dict(self.cursors)}
+
+    def _by_prefix(self, prefix: str) -> str:
+        cursors = ",".join(f"{name}:{lsn}" for name, lsn in self.cursors.items() if lsn)
+        return f"/v1/feed?prefix={prefix}" + (f"&volume={cursors}" if cursors else "")
 
     def _request(self) -> tuple[str, dict[str, str]]:
         detail = "" if self.detail == "numbers" else f"&{self.detail}=true"
         if len(self.cursors) > 1:
-            cursors = ",".join(f"{name}:{lsn}" for name, lsn in self.cursors.items() if lsn)
-            named = f"&volume={cursors}" if cursors else ""
-            return f"/v1/feed?prefix={self.wire.target.prefix}{named}{detail}", {}
+            return self._by_prefix(self.wire.target.prefix) + detail, {}
         [(volume, cursor)] = self.cursors.items()
         path = f"/v1/volumes/{volume}/feed?after="
         if self.rng.random() < 0.5:
@@ -79,3 +88,48 @@ class Follower:
                     page["data"] = digest(base64.b64decode(page["data"]))
             seen["events"].append(commit | {"event_id": event.get("id"), "at": time.monotonic()})
             self.cursors[commit["volume"]] = commit["lsn"]
+
+
+class PrefixFollower(Follower):
+    """Follows the tills. It stays, so that no reconnection hides one that fails to join."""
+
+    stays_s: tuple[float, ...] = (math.inf,)
+
+    def __init__(self, wire: Wire, seed: str) -> None:
+        super().__init__(wire, [], "pages", seed)
+
+    def _about(self) -> Entry:
+        return super()._about() | {"prefix": self.wire.target.tills}
+
+    def _request(self) -> tuple[str, dict[str, str]]:
+        return self._by_prefix(self.wire.target.tills) + "&pages=true", {}
+
+
+class Consumer(PrefixFollower):
+    """Follows the tills as the consumer `reader`, and so starts from the cursors in the bucket."""
+
+    stays_s: tuple[float, ...] = (1, 3, 10)
+
+    def _about(self) -> Entry:
+        return super()._about() | {"cursors": {}, "consumer": "reader"}
+
+    def _request(self) -> tuple[str, dict[str, str]]:
+        target = self.wire.target
+        return f"/v1/feed?consumer={target.prefix}reader&prefix={target.tills}&pages=true", {}
+
+    def _take(self, event: dict[str, str], seen: Entry) -> None:
+        if event.get("event") == "started":
+            seen |= {"cursors": json.loads(event["data"])["cursors"], "started": time.monotonic()}
+            self.cursors = dict(seen["cursors"])
+        super()._take(event, seen)
+
+
+def follow_to_head(follower: Follower, user: User, volumes: list[str]) -> None:
+    heads, deadline = current_heads(user, volumes), time.monotonic() + RECOVERY_S
+
+    def is_done() -> bool:
+        return follower.has_reached(heads) or time.monotonic() > deadline
+
+    while not is_done():
+        follower.connect(is_done)
+    user.wire.journal.add("followed", cursors=follower.cursors, heads=heads)

@@ -1,13 +1,15 @@
 """What each volume must hold at each LSN: the final log's order, with the content that was sent."""
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate
 
-from .record import ZEROS, Entry, content, digest
+from .record import ZEROS, Entry, content, digest, moment
 
+Findings = Iterator[tuple[str, object]]
 ZERO_DIGEST = digest(ZEROS)
 
 
@@ -79,6 +81,10 @@ class Volume:
         """The highest LSN that could exist by then, as all up to it had been sent."""
         return bisect_left(self._sent_highs, at) - 1
 
+    def lsn_at(self, time: str) -> int:
+        """The last commit at or before this time."""
+        return bisect_right(self.log, moment(time), key=lambda logged: moment(logged["time"]))
+
     def possible_heads(self, entry: Entry) -> range:
         return range(self.floor(entry["t0"]), self.ceiling(entry["t1"]) + 1)
 
@@ -99,7 +105,8 @@ class Model:
         for entry in entries:
             self.entries[entry["kind"]].append(entry)
         [self.run] = self.entries["run"]
-        self.volumes = {name: self._volume(name) for name in self.run["volumes"]}
+        tills = sorted({entry["volume"] for entry in self.of("commit")} - {*self.run["volumes"]})
+        self.volumes = {name: self._volume(name) for name in self.run["volumes"] + tills}
 
     def of(self, *kinds: str, status: int | None = None) -> list[Entry]:
         found = [entry for kind in kinds for entry in self.entries[kind]]
@@ -114,10 +121,18 @@ class Model:
                 sent.setdefault(plan["key"], (entry["t0"], plan))
             if ack := acknowledged(entry):
                 acks.append((entry["t1"], ack[1]))
-        logs = [entry["commits"] for entry in self.of("history") if entry["volume"] == name]
-        volume = Volume(max(logs, key=len, default=[]), sent)
+        volume = Volume(self._log(name), sent)
         volume.set_acks(acks)
         return volume
+
+    def _log(self, name: str) -> list[Entry]:
+        if name in self.run["volumes"]:
+            logs = [entry["commits"] for entry in self.of("history") if entry["volume"] == name]
+            return max(logs, key=len, default=[])
+        # Retention has cut a till's log, so it is put together from the parts that were read.
+        parts = [e["answer"]["commits"] for e in self.of("log", status=200) if e["volume"] == name]
+        by_lsn = {logged["lsn"]: logged for part in parts for logged in part}
+        return [by_lsn[lsn] for lsn in sorted(by_lsn)]
 
 
 def acknowledged(entry: Entry) -> tuple[str, int] | None:

@@ -3,12 +3,18 @@
 import hashlib
 import json
 import threading
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 Entry = dict[str, Any]
 PAGE = 4096
 ZEROS = bytes(PAGE)
+RFC_3339 = "%Y-%m-%dT%H:%M:%S.%fZ"
+
+
+def moment(text: str) -> datetime:
+    return datetime.strptime(text if "." in text else text[:-1] + ".0Z", RFC_3339)
 
 
 def digest(data: bytes) -> str:

@@ -76,9 +76,16 @@ class Rig(ExitStack):
             Node(self, "node-3", "--cache-size", "64MiB", "--feed-window", "4MiB", "--no-lanes"),
         ]
 
-    def start(self, latency: str) -> None:
+    def start(self, latency: str, retention: int | None) -> None:
         self.store.launch("/_control/stats", "store", "--memory", "--latency", latency)
         self.store.await_serving()
+        if retention:
+            # A node makes the store. One that starts after the setting sees it at once.
+            self.start_nodes(self.nodes[:1])
+            self.nodes[0].kill()
+            setting = ("retention", "--store", STORE, "--short", f"{retention}s")
+            if self.spawn("retention", *setting).wait():
+                raise RuntimeError(f"the retention was not set: see its log in {self.folder}")
         self.start_nodes(self.nodes)
 
     def start_nodes(self, nodes: list[Node]) -> None:

@@ -3,7 +3,7 @@
 import json
 from typing import Any
 
-from . import checks, record
+from . import checks, cursor_checks, record
 from .model import Model, acknowledged, key_of
 from .test_promises import step
 
@@ -219,6 +219,152 @@ def a_feed_stops_short(model):
     entry["cursors"] = dict.fromkeys(entry["cursors"], 0)
 
 
+@caught_by(checks.feeds_reach_the_head)
+def the_last_new_volume_never_joins(model):
+    till = list(model.volumes)[-1]
+    del one(model, "followed", where=lambda entry: till in entry["heads"])["cursors"][till]
+
+
+@caught_by(checks.feeds_are_ordered_and_exact)
+def a_new_volume_joins_after_its_first_commit(model):
+    feeds = (feed for feed in model.of("feed") if "prefix" in feed and "consumer" not in feed)
+    events = max((feed["events"] for feed in feeds), key=len)
+    events.remove(next(e for e in events if e["lsn"] == 1 and "0001" in e["volume"]))
+
+
+@caught_by(checks.feeds_are_ordered_and_exact)
+def a_volume_outside_the_prefix_joins(model):
+    one(model, "feed", 200, lambda feed: "prefix" in feed and feed["events"])["prefix"] += "x"
+
+
+@caught_by(checks.reads_by_time_are_exact)
+def a_read_by_time_gets_the_commit_before(model):
+    def is_settled(entry):
+        return 1 < entry["answer"]["head"] <= model.volumes[entry["volume"]].floor(entry["t0"])
+
+    entry = one(model, "timed", 200, is_settled)
+    before = model.volumes[entry["volume"]].log[entry["answer"]["head"] - 2]
+    entry["answer"] = before | {"head": before["lsn"]}
+
+
+@caught_by(checks.reads_by_time_are_exact)
+def a_read_by_time_gets_another_state(model):
+    one(model, "timed", 200, lambda entry: entry["answer"]["head"])["answer"]["page_count"] += 1
+
+
+@caught_by(checks.diffs_are_exact)
+def a_diff_lacks_a_page(model):
+    one(model, "diff", 200, lambda entry: entry["answer"]["runs"])["answer"]["runs"][0]["end"] -= 1
+
+
+@caught_by(checks.diffs_are_exact)
+def a_diff_has_a_page_too_many(model):
+    one(model, "diff", 200)["answer"]["runs"].append({"start": 9000, "end": 9001})
+
+
+def final_positions(model):
+    def is_final(entry):
+        return entry["consumer"] == "reader" and entry["answer"]["positions"]
+
+    looks = [entry for entry in model.of("cursors", status=200) if is_final(entry)]
+    return max(looks, key=lambda entry: entry["t0"])["answer"]["positions"]
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_cursor_goes_back_to_an_earlier_save(model):
+    at = final_positions(model)[0]
+    saves = (entry["cursors"] for entry in model.of("save") if entry["consumer"] == "reader")
+    at["after"] = min(saved[at["volume"]] for saved in saves if at["volume"] in saved)
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_cursor_runs_ahead_of_its_saves(model):
+    final_positions(model)[0]["after"] += 1
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_cursor_is_lost(model):
+    final_positions(model).pop(0)
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_position_has_a_stale_head(model):
+    final_positions(model)[0]["head"] -= 1
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_removed_consumer_stays(model):
+    looks = [entry for entry in model.of("cursors", status=200) if entry["consumer"] == "reader"]
+    max(looks, key=lambda entry: entry["t0"])["answer"]["positions"] = final_positions(model)
+
+
+def last_resumption(model):
+    return max((feed for feed in model.of("feed") if "started" in feed), key=lambda f: f["t0"])
+
+
+@caught_by(cursor_checks.consumers_resume_from_their_cursors)
+def a_consumer_resumes_past_its_cursor(model):
+    cursors = last_resumption(model)["cursors"]
+    cursors[min(cursors)] += 1
+
+
+@caught_by(cursor_checks.consumers_resume_from_their_cursors)
+def a_consumer_starts_again_from_nothing(model):
+    last_resumption(model)["cursors"].clear()
+
+
+def expire(model, past_guard=0, asked=0, retention=0.001):
+    """A last read of the first till gets `expired`. With the defaults, that breaks no rule."""
+    model.run["retention"] = retention
+    guards = [entry for entry in model.of("save") if entry["consumer"] == "guard"]
+    till = min(name for entry in guards for name in entry["cursors"])
+    oldest = max(entry["cursors"].get(till, 0) for entry in guards) + past_guard
+    at = min(entry["t0"] for entry in model.of("remove") if entry["consumer"] == "reader")
+    answer = {"error": "expired", "oldest": oldest}
+    read = {"kind": "head", "volume": till, "query": {"lsn": asked}, "node": ""}
+    return read | {"t0": at - 0.002, "t1": at - 0.001, "status": 410, "answer": answer}
+
+
+@caught_by(cursor_checks.retention_passes_no_cursor)
+def retention_passes_a_cursor_by_one(model):
+    return expire(model, past_guard=1)
+
+
+@caught_by(cursor_checks.retention_passes_no_cursor)
+def a_first_cursor_is_saved_though_retention_had_passed_it(model):
+    read = expire(model)
+    late = one(model, "save", 200, lambda entry: entry["consumer"].startswith("c"))
+    late |= {"consumer": "late", "cursors": {read["volume"]: 0}, "t0": read["t1"] + 1}
+    return read
+
+
+@caught_by(cursor_checks.retention_passes_no_cursor)
+def a_consumers_feed_expires(model):
+    last_resumption(model)["ended"] = expire(model)["answer"]
+
+
+@caught_by(cursor_checks.only_old_history_expires)
+def a_kept_lsn_is_called_expired(model):
+    return expire(model, asked=expire(model)["answer"]["oldest"])
+
+
+@caught_by(cursor_checks.only_old_history_expires)
+def history_expires_early(model):
+    return expire(model, retention=60)
+
+
+@caught_by(cursor_checks.only_old_history_expires)
+def a_feed_expires_without_a_retention(model):
+    feed = one(model, "feed", 200, lambda feed: not cursor_checks.is_of_many(feed))
+    feed |= {"events": [], "cursors": dict.fromkeys(feed["cursors"], 0)}
+    feed["ended"] = {"error": "expired", "oldest": 1}
+
+
+@caught_by(checks.the_record_has_substance)
+def retention_never_dropped_anything(model):
+    model.run["retention"] = 1
+
+
 @caught_by(checks.no_acknowledgement_without_the_store)
 def a_local_acknowledgement(model):
     entry = one(model, "commit", 200, lambda entry: "audit" in entry["plan"]["key"])
@@ -280,9 +426,8 @@ def test_every_check_has_a_doctored_record():
 
 def test_doctored_records_are_caught(own_cluster, tmp_path):
     folder = tmp_path / "record"
-    step(
-        "record", folder, "--seconds=10", "--processes=2", "--transact", "--node", *own_cluster.urls
-    )
+    options = ("--seconds=10", "--processes=2", "--transact", "--consumers")
+    step("record", folder, *options, "--node", *own_cluster.urls)
     for node in own_cluster.nodes:
         node.kill()
     verified = {"kind": "verify", "report": json.loads(own_cluster.run("verify", "--json"))}
@@ -295,3 +440,7 @@ def test_doctored_records_are_caught(own_cluster, tmp_path):
         after = check(Model([*entries, added] if added else entries))
         assert any(finding not in before[check] for finding in after), doctor.__name__
     assert not any(before.values()), "the true record has violations"
+    entries = json.loads(text)
+    lawful = Model([*entries, expire(Model(entries))])
+    assert not list(cursor_checks.retention_passes_no_cursor(lawful))
+    assert not list(cursor_checks.only_old_history_expires(lawful))

@@ -18,6 +18,10 @@ def test_every_promise_holds_through_every_fault(binary, tmp_path):
     )
 
 
+def test_retention_spares_consumers_through_every_fault(binary, tmp_path):
+    step("local", tmp_path / "run", "--binary", binary, "--seconds=0", "--retention=2")
+
+
 def test_a_guarded_cluster_is_checked_with_the_standard_library_alone(guarded, tmp_path):
     folder = tmp_path / "record"
     options = ("--seconds=10", "--processes=2", "--node", *guarded.urls)

@@ -30,6 +30,13 @@ class Target:
     prefix: str
     token: str | None = None
     ca_file: str | None = None
+    consumers: bool = False
+    retention: int | None = None
+
+    @property
+    def tills(self) -> str:
+        """The prefix of the volumes that open during the run."""
+        return self.prefix.removesuffix("-") + "."
 
     @property
     def volumes(self) -> list[str]:
@@ -91,6 +98,14 @@ class Wire:
     def turn(self, node: str, volume: str, pages: list[int], hold_ms: int) -> Entry:
         path = f"/v1/volumes/{volume}/turns?page={','.join(map(str, pages))}&hold_ms={hold_ms}"
         return self.call("turn", node, path, "POST", None, volume=volume, pages=pages)
+
+    def consumer(
+        self, kind: str, node: str, name: str, cursors: dict[str, int] | None = None
+    ) -> Entry:
+        method = {"save": "POST", "cursors": "GET", "remove": "DELETE"}[kind]
+        path = f"/v1/consumers/{self.target.prefix}{name}"
+        body = {"cursors": cursors} if cursors else None
+        return self.call(kind, node, path, method, body, consumer=name, cursors=cursors)
 
     def commit(self, node: str, volume: str, plan: Entry, kind: str = "commit") -> Entry:
         """`plan` is a commit's body, with a `key` and with writes as [page, offset, length]."""
