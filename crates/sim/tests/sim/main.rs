@@ -3,6 +3,7 @@
 mod compaction;
 mod crowds;
 mod feeds;
+mod inbox;
 mod planted;
 mod recovery;
 mod retention;
