@@ -11,7 +11,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::chores::{Chores, Done, Holding};
-use super::{Departure, Retention, Running};
+use super::{Departure, Retention, Running, gifts::Gifts};
 use crate::transport::{Order, placements};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -40,6 +40,7 @@ pub(super) struct Flushed {
 pub struct Keeper {
     pub(super) lane: Arc<Running>,
     pub(super) chores: Chores,
+    pub(super) gifts: Gifts,
     /// The manifest as it will next be written. If a write fails, the lane ends.
     pub(super) manifest: Manifest,
     /// The fences above the floor.
@@ -63,6 +64,7 @@ impl Keeper {
     ) -> Self {
         Self {
             chores: Chores::new(lane.clone(), retention),
+            gifts: Gifts::new(lane.clone()),
             lane,
             manifest,
             fences,
@@ -97,6 +99,7 @@ impl Keeper {
             tokio::select! {
                 biased;
                 Some(order) = orders.recv() => self.obey(order).await?,
+                arrivals = self.gifts.arrivals() => self.adopt(arrivals).await?,
                 Some(done) = self.chores.next_done() => self.note(done),
                 _ = ticks.tick() => {
                     if self.manifest.held().next().is_some() {

@@ -6,6 +6,7 @@
 mod chores;
 mod departure;
 mod drive;
+mod gifts;
 mod keeper;
 mod moves;
 mod retention;

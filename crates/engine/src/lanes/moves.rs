@@ -18,10 +18,12 @@ impl Keeper {
     pub(super) async fn obey(&mut self, order: Order) -> Result<(), Departure> {
         match order {
             Order::Give(moves) => self.give(moves).await,
-            Order::Adopt { from, shard, moves } if self.manifest.may_adopt(shard, moves) => {
-                self.adopt(from).await
+            Order::Adopt { from, shard, moves } => {
+                if self.manifest.may_adopt(shard, moves) {
+                    self.gifts.load(from, &self.manifest);
+                }
+                Ok(())
             }
-            Order::Adopt { .. } => Ok(()),
             Order::HandOver(successor) => self.hand_over(successor).await,
         }
     }
@@ -68,13 +70,9 @@ impl Keeper {
         Ok(())
     }
 
-    async fn adopt(&mut self, from: Lane) -> Result<(), Departure> {
-        let (env, here) = (self.lane.env.clone(), self.lane.lane);
-        // Nodes repeat the order for as long as the shards are not served.
-        let Ok(giver) = Manifest::load(&env.store, from).await else { return Ok(()) };
-        let is_new = |(shard, moves, _): &(Shard, u32, _)| self.manifest.may_adopt(*shard, *moves);
-        let gifts = giver.claimed_for(here).filter(is_new).collect();
-        let arrivals = Arrival::load_all(&env, gifts).await.unwrap_or_default();
+    pub(super) async fn adopt(&mut self, mut arrivals: Vec<Arrival>) -> Result<(), Departure> {
+        let here = self.lane.lane;
+        arrivals.retain(|arrival| self.manifest.may_adopt(arrival.shard, arrival.moves));
         if arrivals.is_empty() {
             return Ok(());
         }
@@ -83,7 +81,7 @@ impl Keeper {
             self.manifest.shards.insert(*shard, claim);
         }
         self.save(BTreeMap::new()).await?;
-        tracing::info!(lane = %here, %from, shards = arrivals.len(), "adopted shards");
+        tracing::info!(lane = %here, shards = arrivals.len(), "adopted shards");
         self.lane.with(|core| {
             arrivals
                 .into_iter()
