@@ -14,6 +14,8 @@ const SHRINK_AT: f64 = 0.8;
 const SKEW_AT: f64 = 1.6;
 /// How many looks in a row must agree before lanes are added. Moving pauses a shard briefly.
 const GROW_LOOKS: u32 = 2;
+/// The same when only bytes or strain call for them, as in a bulk load that may soon be over.
+const HEAVY_LOOKS: u32 = 5;
 /// The same for changes that only save money or even things out.
 const SETTLE_LOOKS: u32 = 12;
 /// A strained lane is taken to be this many times as busy.
@@ -85,13 +87,15 @@ impl Planner {
         let loads = lanes.iter().map(|lane| sum(&lane.shards) / self.aim_per_lane);
         let (total, busiest) = (loads.clone().sum::<f64>(), loads.fold(0.0, f64::max));
         let count = lanes.len() as f64;
-        let demand = self.demand(lanes, nodes.len());
+        let by_count = lanes.iter().map(|lane| lane.commits_per_s).sum::<f64>() / self.aim_per_lane;
+        let demand = self.weighed_demand(lanes, nodes.len()).max(by_count);
         let is_strained = lanes.iter().any(|lane| lane.is_strained);
         self.looks_since_strain =
             if is_strained { 0 } else { self.looks_since_strain.saturating_add(1) };
         let wanted = (demand.ceil() as usize).clamp(self.lanes_min, Shard::COUNT);
-        let is_short = demand > count * GROW_AT || lanes.len() < self.lanes_min;
-        let over = is_short && wanted > lanes.len();
+        let is_short = |demand| demand > count * GROW_AT || lanes.len() < self.lanes_min;
+        let over = is_short(demand) && wanted > lanes.len();
+        let grow_looks = if is_short(by_count) { GROW_LOOKS } else { HEAVY_LOOKS };
         let is_calm = self.looks_since_strain >= STRAIN_LOOKS;
         let under = is_calm && demand < (count - 1.0) * SHRINK_AT && wanted < lanes.len();
         let skewed = busiest > SKEW_AT * (total / count).max(1.0);
@@ -100,7 +104,7 @@ impl Planner {
         if nodes.is_empty() {
             return None;
         }
-        if self.looks_over >= GROW_LOOKS || self.looks_wasteful >= SETTLE_LOOKS {
+        if self.looks_over >= grow_looks || self.looks_wasteful >= SETTLE_LOOKS {
             (self.looks_over, self.looks_wasteful) = (0, 0);
             return spread(lanes, nodes, if over || under { wanted } else { lanes.len() });
         }
@@ -111,15 +115,15 @@ impl Planner {
         Some(Plan::HandOver(crowded.lane, idlest.to_string()))
     }
 
-    /// How many lanes' worth of work is wanted. Bytes and strain are a node's limits, so they call
-    /// for no more lanes than there are nodes.
-    fn demand(&self, lanes: &[LaneLoad], nodes: usize) -> f64 {
+    /// How many lanes bytes and strain call for. They are a node's limits, so it is never more
+    /// than there are nodes.
+    fn weighed_demand(&self, lanes: &[LaneLoad], nodes: usize) -> f64 {
         let in_lanes =
             |load: fn(&LaneLoad) -> f64| lanes.iter().map(load).sum::<f64>() / self.aim_per_lane;
         let hidden =
             in_lanes(|lane| sum(&lane.shards) * if lane.is_strained { STRAIN_FACTOR } else { 1.0 });
         let weighed = in_lanes(|lane| sum(&lane.shards)).max(hidden.min(STRAIN_LANES_MAX));
-        weighed.min(nodes as f64).max(in_lanes(|lane| lane.commits_per_s))
+        weighed.min(nodes as f64)
     }
 }
 

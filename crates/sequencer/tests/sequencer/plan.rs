@@ -173,3 +173,13 @@ fn a_cluster_that_is_slow_everywhere_does_not_split_without_end() {
     cluster.changes(&[AIM * 4.0 / Shard::COUNT as f32; Shard::COUNT]);
     assert_eq!(cluster.homes.len(), 6);
 }
+
+#[test]
+fn a_short_bulk_load_adds_no_lane_but_as_short_a_rush_of_commits_does() {
+    let lanes_after_three_looks = |weight| {
+        let mut cluster = Cluster { weight, ..Cluster::new(4) };
+        (0..3).for_each(|_| _ = cluster.look(&[AIM / 16.5; Shard::COUNT]));
+        cluster.homes.len()
+    };
+    assert_eq!([100.0, 1.0].map(lanes_after_three_looks), [1, 4]);
+}
