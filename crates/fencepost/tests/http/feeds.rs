@@ -13,6 +13,7 @@ on_both_stores!(
     a_subscriber_from_now_that_received_nothing_skips_nothing,
     one_feed_follows_many_volumes_and_a_prefix,
     a_named_consumer_resumes_on_any_node,
+    a_consumer_may_hold_a_cursor_on_a_volume_that_is_still_to_come,
 );
 
 async fn each_commit_is_one_event_at_the_detail_asked_for(site: Site) {
@@ -125,4 +126,12 @@ async fn a_named_consumer_resumes_on_any_node(site: Site) {
     }
     assert_eq!(site.delete(1, "/v1/consumers/c").await.json()["removed"], true);
     assert_eq!(site.get(0, "/v1/consumers").await.json(), json!({"consumers": []}));
+}
+
+async fn a_consumer_may_hold_a_cursor_on_a_volume_that_is_still_to_come(site: Site) {
+    site.post(0, "/v1/consumers/c", json!({"cursors": {"s-1": 0}})).await.json();
+    let mut feed = site.follow(1, "/v1/feed?consumer=c&prefix=s-").await;
+    feed.expect("started").await;
+    site.fill("s-1", 0, 0, 1).await;
+    assert_eq!(feed.expect("commit").await["lsn"], 1);
 }

@@ -77,6 +77,8 @@ impl Caller {
         follow.prefix_from_head = false;
         let prefix = follow.prefix.as_deref().or(follow.cursors.is_empty().then_some(""));
         saved.retain(|volume, _| prefix.is_some_and(|prefix| volume.as_str().starts_with(prefix)));
+        // The prefix starts these at 0 anyway, and also waits for those that do not exist yet.
+        saved.retain(|_, after| follow.prefix.is_none() || *after > Lsn::EMPTY);
         follow.cursors.extend(saved.into_iter().map(|(volume, after)| (volume, Some(after))));
         Ok(())
     }
