@@ -39,10 +39,10 @@ impl Choice {
         }
     }
 
-    /// Gives the first node some shards back. If others have failed too it gets them all, as the few
+    /// Gives the first node one shard back. If others have failed too it gets them all, as the few
     /// that are left are probably overloaded.
-    pub fn return_shards(&mut self, count: usize) {
-        self.at_home += count;
+    pub fn return_shard(&mut self) {
+        self.at_home += 1;
         if !self.is_away() || self.has_failed.contains(&true) {
             *self = Self::new(1 + self.has_failed.len());
         }
@@ -65,11 +65,11 @@ mod tests {
         assert_eq!(shares(&choice), [64, 0, 0, 0, 0]);
         choice.failed(0);
         assert_eq!(shares(&choice), [0, 16, 16, 16, 16]);
-        choice.return_shards(32);
+        (0..32).for_each(|_| choice.return_shard());
         assert_eq!(shares(&choice), [32, 8, 8, 8, 8]);
         choice.failed(2);
         assert_eq!(shares(&choice), [32, 8, 0, 16, 8]);
-        choice.return_shards(1);
+        choice.return_shard();
         assert_eq!(shares(&choice), [64, 0, 0, 0, 0]);
         choice.failed(0);
         assert_eq!(shares(&choice), [0, 16, 16, 16, 16]);

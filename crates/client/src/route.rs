@@ -126,7 +126,7 @@ async fn return_to_first(nodes: Weak<Nodes>) {
         let probe = call::Kind::Head(HeadRequest { volume: "probe".into(), ..Default::default() });
         let answer = first.session_call(probe).await.map_err(Fault::into_kind);
         if !answer.is_err_and(|kind| kind.is_transient()) {
-            nodes.choice.lock().return_shards(1);
+            nodes.choice.lock().return_shard();
             pause = RETURN_GAP;
         }
     }

@@ -168,7 +168,8 @@ impl Service for Scripted {
         _: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
         behave(volume).await?;
-        Ok(Box::new(Attempt { _open: self.attempts.clone() }))
+        let warmed = (volume.as_str() == "cold").then(|| self.release.clone());
+        Ok(Box::new(Attempt { _open: self.attempts.clone(), warmed }))
     }
 
     async fn follow(&self, request: Follow) -> Result<Feed> {
@@ -199,6 +200,8 @@ impl Service for Scripted {
 /// It finishes only on `hot` and `quiet`.
 struct Attempt {
     _open: Arc<()>,
+    /// What its reads wait for.
+    warmed: Option<CancellationToken>,
 }
 
 #[async_trait]
@@ -212,6 +215,9 @@ impl Transaction for Attempt {
     }
 
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
+        if let Some(warmed) = &self.warmed {
+            warmed.cancelled().await;
+        }
         Ok(vec![zero_page(); pages.len()])
     }
 

@@ -100,6 +100,21 @@ async fn a_flooding_session_is_refused_early_and_leaves_room_for_others() {
 }
 
 #[tokio::test]
+async fn starts_that_wait_for_their_pages_hold_the_next_ones_back() {
+    let node = Node::start("");
+    let begin = Kind::Begin(proto::Begin { volume: "cold".into(), pages: vec![0], turn_ms: 0 });
+    let mut answers = session(node.grpc().await, 500, begin).await;
+    let mut next = async || answers.message().await.unwrap().unwrap();
+    let mut begun = 0;
+    while begun == 0 {
+        begun = next().await.begun;
+    }
+    assert!(begun <= 256, "{begun}");
+    node.engine.release.cancel();
+    while next().await.begun < 500 {}
+}
+
+#[tokio::test]
 async fn a_frozen_client_loses_its_attempts() {
     let node = Node::start("");
     let wire = TcpListener::bind("127.0.0.1:0").await.unwrap();
