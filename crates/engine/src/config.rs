@@ -9,7 +9,7 @@ use fencepost_core::limits::INLINE_BYTES_MAX;
 use fencepost_history::{DiskCache, History};
 use fencepost_service::Network;
 
-use crate::transport::mailbox::Mailboxes;
+use crate::transport::{Favours, mailbox::Mailboxes};
 
 /// A node's settings.
 #[derive(Clone)]
@@ -93,6 +93,7 @@ pub(crate) struct Env {
     pub host: Arc<dyn Host>,
     pub store: Store,
     pub network: Arc<dyn Network>,
+    pub favours: Arc<Favours>,
     pub history: History,
     pub stopping: AtomicBool,
     pub mailboxes: Mailboxes,

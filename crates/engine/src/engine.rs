@@ -19,7 +19,8 @@ use crate::config::{Config, Env};
 use crate::edge::{Edge, Replicas, in_time};
 use crate::lanes::{Departure, Lanes};
 use crate::links::{Linker, Routes};
-use crate::{peers::Readers, planning, transport::Path};
+use crate::transport::{Favours, Path};
+use crate::{peers::Readers, planning};
 
 /// One part in this many of the cache holds segment blocks, and the rest page images.
 const BLOCK_CACHE_SHARE: usize = 6;
@@ -31,21 +32,23 @@ pub struct Engine {
     pub(crate) env: Arc<Env>,
     pub(crate) routes: Arc<Routes>,
     pub(crate) lanes: Arc<Lanes>,
-    edge: Arc<Edge>,
+    pub(crate) edge: Arc<Edge>,
 }
 
 impl Engine {
     /// Starts a node on a store whose conditional puts have been proved.
     pub fn start(config: Config, store: Store, network: Arc<dyn Network>) -> Arc<Self> {
         let routes = Arc::new(Routes::new());
-        let relay = Arc::new(Readers::new(config.address.clone(), routes.clone(), network.clone()));
+        let favours = Arc::new(Favours::new(network.clone()));
+        let relay = Arc::new(Readers::new(config.address.clone(), routes.clone(), favours.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
         let history = History::new(store.clone(), block_bytes, config.disk.clone(), Some(relay))
             .with_tuning(config.tuning.history);
         let host = store.host().clone();
         let (stopping, mailboxes) = Default::default();
-        let env = Arc::new(Env { config, host, store, network, history, stopping, mailboxes });
+        let env =
+            Arc::new(Env { config, host, store, network, favours, history, stopping, mailboxes });
         let lanes = Lanes::new(env.clone());
         let replicas = Replicas::start(env.clone(), routes.clone(), image_bytes);
         Linker::start(env.clone(), routes.clone(), lanes.clone(), replicas.clone());

@@ -1,21 +1,20 @@
 //! What a node does for other nodes outside links, and has them read for it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::Shard;
 use fencepost_history::Relay;
 use fencepost_log::Manifest;
-use fencepost_service::{Connection, Network, Peer};
+use fencepost_service::{Connection, Peer};
 use futures::{StreamExt, future::select};
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Engine;
 use crate::links::Routes;
-use crate::transport::{Call, Hello, Path, Pipe, connect, decode, encode};
+use crate::transport::{Call, Favours, Hello, Path, Pipe, connect, decode, encode};
 
 /// How long a connection may take to say what it wants, and a relay to be set up.
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
@@ -57,6 +56,9 @@ impl Peer for Engine {
                 encode(&self.lanes.settled(lane).await.is_some())
             }
             Some(Call::Receive(lane)) => encode(&self.lanes.receive(lane).await),
+            Some(Call::Pages(volume, at, pages)) => {
+                encode(&self.edge.cached_pages(&volume, at, &pages))
+            }
             Some(Call::History(question)) => self.env.history.answer(question).await,
         }
     }
@@ -66,10 +68,6 @@ impl Peer for Engine {
 /// network links, which commits need.
 const RELAY_NODES_MAX: usize = 64;
 
-/// A node that has left questions unanswered for the first time is not asked again until the second.
-const SILENCE_MAX: Duration = Duration::from_millis(400);
-const SILENCE_FORGOTTEN: Duration = Duration::from_secs(5);
-
 /// Sends reads of a shard's young segments to one node, so that a cluster fetches them once.
 ///
 /// The shards are dealt out among the nodes that may carry lanes, which spares the sequencers and
@@ -77,14 +75,12 @@ const SILENCE_FORGOTTEN: Duration = Duration::from_secs(5);
 pub struct Readers {
     address: String,
     routes: Arc<Routes>,
-    network: Arc<dyn Network>,
-    /// For each node that has been asked since its last answer, when that began.
-    silent_since: Mutex<BTreeMap<String, Instant>>,
+    favours: Arc<Favours>,
 }
 
 impl Readers {
-    pub fn new(address: String, routes: Arc<Routes>, network: Arc<dyn Network>) -> Self {
-        Self { address, routes, network, silent_since: Mutex::default() }
+    pub fn new(address: String, routes: Arc<Routes>, favours: Arc<Favours>) -> Self {
+        Self { address, routes, favours }
     }
 
     /// The node that reads for a shard.
@@ -97,7 +93,7 @@ impl Readers {
             Path::Direct if report.members <= RELAY_NODES_MAX => {}
             _ => return None,
         }
-        let dealt = self.dealt(shard).filter(|address| !self.is_silent(address));
+        let dealt = self.dealt(shard).filter(|address| !self.favours.is_silent(address));
         Some(dealt.unwrap_or_else(|| report.sequencer.clone()))
     }
 
@@ -107,12 +103,6 @@ impl Readers {
         let members = self.routes.members.lock();
         let willing = members.iter().filter(|member| member.sequences).map(|m| &m.address);
         willing.max_by_key(lot).cloned()
-    }
-
-    fn is_silent(&self, address: &str) -> bool {
-        let mut silent_since = self.silent_since.lock();
-        silent_since.retain(|_, since| since.elapsed() < SILENCE_FORGOTTEN);
-        silent_since.get(address).is_some_and(|since| since.elapsed() >= SILENCE_MAX)
     }
 }
 
@@ -125,16 +115,12 @@ impl Relay for Readers {
     fn is_heard(&self, shard: Shard) -> bool {
         let Some(link) = self.routes.link_now(shard) else { return false };
         match self.dealt(shard).filter(|dealt| *dealt != link.report().sequencer) {
-            Some(dealt) => !self.is_silent(&dealt),
+            Some(dealt) => !self.favours.is_silent(&dealt),
             None => link.hears_directly(),
         }
     }
 
     async fn ask(&self, shard: Shard, question: Bytes) -> Option<Bytes> {
-        let address = self.reader(shard)?;
-        self.silent_since.lock().entry(address.clone()).or_insert_with(Instant::now);
-        let answer = self.network.call(&address, encode(&Call::History(question))).await.ok()?;
-        self.silent_since.lock().remove(&address);
-        Some(answer)
+        self.favours.ask(&self.reader(shard)?, &Call::History(question)).await
     }
 }

@@ -63,6 +63,8 @@ pub enum Question {
     Turn(VolumeName, u64, PageSet, Duration),
     /// The tenure for which to upload.
     Tenure(Shard),
+    /// A few other nodes that have committed to this volume, and so probably cache its pages.
+    Writers(VolumeName),
 }
 
 impl Question {
@@ -70,7 +72,7 @@ impl Question {
     pub fn shard(&self) -> Shard {
         match self {
             Self::Commit { proposal, .. } | Self::Confirm(proposal) => proposal.volume.shard(),
-            Self::Head(volume) | Self::Turn(volume, ..) => volume.shard(),
+            Self::Head(volume) | Self::Writers(volume) | Self::Turn(volume, ..) => volume.shard(),
             Self::Locate(locate) => locate.volume.shard(),
             Self::List { shard, .. } | Self::Tenure(shard) => *shard,
         }
@@ -139,6 +141,8 @@ pub enum Answer {
     Turn(Grant),
     /// For [`Question::Tenure`].
     Tenure(Tenure),
+    /// For [`Question::Writers`]: their addresses, of the earliest first.
+    Writers(Vec<String>),
 }
 
 /// From a sequencer to a node.

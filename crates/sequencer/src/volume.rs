@@ -4,6 +4,9 @@ use fencepost_core::{Head, Lsn, Stretch};
 
 use crate::{LinkId, loans::Loans, turns::Turns};
 
+/// Enough to name one when another has failed and a third asks.
+const WRITERS_KEPT: usize = 3;
+
 #[derive(Default)]
 pub(crate) struct Volume {
     /// Every commit from `compacted` or earlier up to the tip.
@@ -22,6 +25,8 @@ pub(crate) struct Volume {
     /// Commits accepted since load was last measured.
     pub accepted: u32,
     pub followers: Vec<LinkId>,
+    /// The first few followers that committed.
+    pub writers: Vec<LinkId>,
     pub loans: Loans,
     pub turns: Turns,
 }
@@ -42,6 +47,20 @@ impl Volume {
 
     pub fn head(&self) -> Head {
         self.recent.state_at(self.durable).expect("only compacted commits are forgotten")
+    }
+
+    pub fn note_writer(&mut self, link: LinkId) {
+        if self.writers.len() < WRITERS_KEPT
+            && !self.writers.contains(&link)
+            && self.followers.contains(&link)
+        {
+            self.writers.push(link);
+        }
+    }
+
+    pub fn unfollow(&mut self, link: LinkId) {
+        self.followers.retain(|follower| *follower != link);
+        self.writers.retain(|writer| *writer != link);
     }
 
     /// Whether this is only the trace of a question about a volume that never existed.

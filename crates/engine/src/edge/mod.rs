@@ -10,6 +10,7 @@ mod images;
 mod reads;
 mod replica;
 mod replicas;
+mod siblings;
 mod table;
 mod transaction;
 mod turns;
@@ -27,6 +28,8 @@ pub use replicas::Replicas;
 const WARMING_SMALL_MAX: usize = 48;
 /// Larger ones have shown that they are busy, so they do not queue behind thousands of small ones.
 const WARMING_LARGER_MAX: usize = 4;
+/// Calls to siblings at once. Each takes a connection.
+const COPYING_MAX: usize = 32;
 
 pub struct Edge {
     env: Arc<Env>,
@@ -35,14 +38,15 @@ pub struct Edge {
     admission: admission::Admission,
     warming_small: Semaphore,
     warming_larger: Semaphore,
+    copying: Semaphore,
 }
 
 impl Edge {
     pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
         let admission = admission::Admission::new();
-        let [warming_small, warming_larger] =
-            [WARMING_SMALL_MAX, WARMING_LARGER_MAX].map(Semaphore::new);
-        Arc::new(Self { env, routes, replicas, admission, warming_small, warming_larger })
+        let [warming_small, warming_larger, copying] =
+            [WARMING_SMALL_MAX, WARMING_LARGER_MAX, COPYING_MAX].map(Semaphore::new);
+        Arc::new(Self { env, routes, replicas, admission, warming_small, warming_larger, copying })
     }
 }
 

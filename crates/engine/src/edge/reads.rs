@@ -1,6 +1,6 @@
 //! Heads, listings, pages and ranges of commits.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use fencepost_core::{
     Commit, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, Shard, VolumeName, zero_page,
@@ -161,6 +161,9 @@ impl Edge {
         if pages.len() >= SCAN_PAGES {
             return self.archived_pages(&replica.volume, at, pages, Priority::CatchUp).await;
         }
+        if let Some(contents) = self.copy_from_sibling(replica, at, pages).await {
+            return Ok(contents);
+        }
         if self.replicas.may_warm() && replica.missed(at) {
             self.start_warming(replica, at);
         }
@@ -174,7 +177,7 @@ impl Edge {
 
     /// Fetches the rest of a volume that clients are using, as of `at`.
     fn start_warming(self: &Arc<Self>, replica: &Arc<Replica>, at: Lsn) {
-        let (_, pages) = replica.uncached();
+        let pages = replica.uncached(usize::MAX);
         if pages.is_empty() {
             return replica.warmed();
         }
@@ -217,18 +220,27 @@ impl Edge {
         at: Lsn,
         pages: &[PageNo],
     ) -> Option<Vec<Page>> {
-        let history = &self.env.history;
-        let warming = history.warmings().of(&replica.volume).filter(|warming| warming.at <= at)?;
-        let count = at.since(warming.at) as usize;
-        let After::Commits(since, _) = replica.after(warming.at, count, usize::MAX) else {
+        let warming = self.env.history.warmings().of(&replica.volume).filter(|w| w.at <= at)?;
+        self.roll_on(replica, warming.at..=at, pages, warming.contents_of(pages).await?).await
+    }
+
+    /// Takes images from the first of `lsns` to the last, if the window has the commits between.
+    pub(super) async fn roll_on(
+        &self,
+        replica: &Replica,
+        lsns: RangeInclusive<Lsn>,
+        pages: &[PageNo],
+        mut images: Vec<Page>,
+    ) -> Option<Vec<Page>> {
+        let count = lsns.end().since(*lsns.start()) as usize;
+        let After::Commits(since, _) = replica.after(*lsns.start(), count, usize::MAX) else {
             return None;
         };
         if since.len() < count {
             return None;
         }
-        let mut images = warming.contents_of(pages).await?;
-        let rolled =
-            history.roll_forward(&replica.volume, pages, &mut images, &since, Priority::Live);
+        let (history, volume) = (&self.env.history, &replica.volume);
+        let rolled = history.roll_forward(volume, pages, &mut images, &since, Priority::Live);
         rolled.await.ok().map(|()| images)
     }
 

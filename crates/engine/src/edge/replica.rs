@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use super::alerts::Alerts;
 use super::foresight::Foresight;
 use super::images::{Budget, Images};
+use super::siblings::Siblings;
 use super::turns::Waiting;
 
 /// A commit can be undone for this long, which covers the transactions that began before it.
@@ -25,6 +26,7 @@ pub struct Replica {
     pub volume: VolumeName,
     pub waiting: Mutex<Waiting>,
     pub foresight: Mutex<Foresight>,
+    pub siblings: Mutex<Siblings>,
     state: Mutex<State>,
 }
 
@@ -53,6 +55,14 @@ pub enum After {
     Gap(Lsn),
 }
 
+/// What a replica made of a commit.
+pub enum Pushed {
+    /// It is a repeat, or precedes a [`Replica::resume`] that is on its way.
+    Ignored,
+    /// With `needs_alert`, a call of [`Replica::alert`] must follow.
+    Added { needs_alert: bool },
+}
+
 impl Replica {
     pub fn new(volume: VolumeName, budget: Arc<Budget>) -> Self {
         let (images, watchers) = (Images::new(budget), Vec::new());
@@ -67,7 +77,8 @@ impl Replica {
             idle_sweeps: 0,
         };
         let state = Mutex::new(state);
-        Self { volume, waiting: Mutex::default(), foresight: Mutex::default(), state }
+        let (waiting, foresight, siblings) = Default::default();
+        Self { volume, waiting, foresight, siblings, state }
     }
 
     /// The latest state known here, which may be behind.
@@ -104,13 +115,11 @@ impl Replica {
         }
     }
 
-    /// Adds a commit if it is the next one. Any other is a repeat, or precedes a
-    /// [`Replica::resume`] that is on its way, and gives `None`.
-    ///
-    /// If it gives `true`, a call of [`Replica::alert`] must follow.
-    pub fn push(&self, commit: Arc<Commit>, undos_max: u64) -> Option<bool> {
+    /// Adds a commit if it is the next one.
+    pub fn push(&self, commit: Arc<Commit>, undos_max: u64) -> Pushed {
         let state = &mut *self.state.lock();
-        let window = state.window.as_mut().filter(|w| w.end().lsn.next() == commit.lsn())?;
+        let window = state.window.as_mut().filter(|w| w.end().lsn.next() == commit.lsn());
+        let Some(window) = window else { return Pushed::Ignored };
         let Head { lsn, time, .. } = commit.head;
         let by_page = commit.changes.inline().chunk_by(|one, next| one.page == next.page);
         self.foresight.lock().saw(by_page.map(|writes| writes[0].page));
@@ -121,7 +130,8 @@ impl Replica {
             true => count > undos_max * PINNED_UNDOS_FACTOR,
             false => count > undos_max || made.0 + UNDO_MICROS < time.0,
         });
-        Some(!state.watchers.is_empty() && !mem::replace(&mut state.has_news, true))
+        let needs_alert = !state.watchers.is_empty() && !mem::replace(&mut state.has_news, true);
+        Pushed::Added { needs_alert }
     }
 
     /// Keeps the pages readable as of `lsn`. In a long turn each read would otherwise go to the
@@ -199,12 +209,12 @@ impl Replica {
         state.misses.take_if(|_| head.page_count <= limit).is_some()
     }
 
-    /// The head, and the pages that are not cached.
-    pub fn uncached(&self) -> (Lsn, Vec<PageNo>) {
+    /// The first pages that are not cached, of a volume that is small enough to be cached whole.
+    pub fn uncached(&self, limit: usize) -> Vec<PageNo> {
         let state = self.state.lock();
         let head = state.window.as_ref().map(Stretch::end).unwrap_or_default();
-        let pages = 0..head.page_count.min(MEDIUM_PAGES);
-        (head.lsn, pages.filter(|page| !state.images.has(*page)).collect())
+        let pages = 0..if head.page_count <= MEDIUM_PAGES { head.page_count } else { 0 };
+        pages.filter(|page| !state.images.has(*page)).take(limit).collect()
     }
 
     pub fn warmed(&self) {

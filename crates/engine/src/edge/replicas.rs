@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{images::Budget, replica::Replica};
+use super::images::Budget;
+use super::replica::{Pushed, Replica};
 use crate::config::Env;
 use crate::links::{Link, Routes};
 
@@ -121,8 +122,9 @@ impl Replicas {
 
     fn push_to(&self, replica: &Arc<Replica>, commit: Arc<Commit>) {
         let (lsn, weight_bytes) = (commit.lsn(), commit.weight_bytes());
-        let Some(has_news) = replica.push(commit, self.env.config.tuning.undos_max) else { return };
-        if has_news {
+        let pushed = replica.push(commit, self.env.config.tuning.undos_max);
+        let Pushed::Added { needs_alert } = pushed else { return };
+        if needs_alert {
             // The receiver lasts as long as the node.
             drop(self.news.send(replica.clone()));
         }

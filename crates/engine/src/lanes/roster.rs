@@ -7,6 +7,7 @@ use fencepost_sequencer::LinkId;
 use fencepost_service::Member;
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::links::SLOW;
 use crate::transport::{FromLane, Hello, Path, Presence};
 
 /// A link that has sent no ping for this long is closed.
@@ -106,10 +107,11 @@ impl Roster {
         near.filter(|linked| linked.presence.sequences).map(|l| l.hello.from.clone()).collect()
     }
 
-    /// Whether most nodes wait for this one. A few may only have troubles of their own.
+    /// Whether most nodes waited for this one when they were last heard. Old news counts, as a
+    /// full link delays the next.
     pub fn keeps_waiting(&self) -> bool {
         let direct = || self.links.values().filter(|linked| linked.hello.path == Path::Direct);
-        direct().filter(|linked| linked.presence.waits).count() * 2 > direct().count()
+        direct().filter(|linked| linked.presence.wait > SLOW).count() * 2 > direct().count()
     }
 
     /// How long most nodes have just waited for this one, itself included.

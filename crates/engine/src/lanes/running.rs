@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Departure, roster::Roster, valve::Valve};
 use crate::config::Env;
-use crate::transport::{FromLane, Hello, Order, Pipe, Placement, Report, ToLane, placements};
+use crate::transport::{FromLane, Hello, Order, Path, Pipe, Placement, Report, ToLane, placements};
 use crate::waiting::wait_for;
 
 /// All of a lane that changes. It is reached through [`Running::with`].
@@ -90,6 +90,9 @@ impl Running {
                 }
                 this.with(|core| core.close_link(link));
             });
+            if matches!(hello.path, Path::Local | Path::Direct) {
+                core.sequencer.link_is_near(link, hello.from.clone());
+            }
             core.roster.add(link, hello, outbox, reader, core.now, self.env.host.random());
             core.roster.send(link, self.report(core));
         });

@@ -30,29 +30,30 @@ impl Running {
         let (mut stalled, mut misplaced) = (0, 0);
         loop {
             sleep(TICK).await;
-            let (proof, better_home) = self.with(|core| {
+            let (proof, is_strained, better_home) = self.with(|core| {
                 core.sequencer.lapse_turns();
                 core.valve.look(core.roster.usual_wait(core.now));
                 core.roster.silent(core.now).into_iter().for_each(|link| core.close_link(link));
+                let is_strained = core.roster.keeps_waiting();
                 let has_new_standby = core.roster.choose_standby(core.now);
                 let has_new_load = core.now >= measured_at + self.env.config.tuning.plan_gap;
                 if has_new_load {
                     let since = mem::replace(&mut measured_at, core.now);
                     core.load = core.sequencer.measure(core.now - since);
-                    core.load.is_strained = core.roster.keeps_waiting();
+                    core.load.is_strained = is_strained;
                 }
                 let volumes_made = core.sequencer.volumes_made();
                 if has_new_standby || has_new_load || volumes_made != volumes_announced {
                     volumes_announced = volumes_made;
                     self.announce(core);
                 }
-                (core.sequencer.proven_at(), core.roster.better_home(core.now))
+                (core.sequencer.proven_at(), is_strained, core.roster.better_home(core.now))
             });
             stalled = if proof == last_proof { stalled + 1 } else { 0 };
             last_proof = proof;
             if stalled >= STALL_TICKS
                 && TICK * stalled >= self.env.store.usual_put_time() * STALL_PUTS
-                && (stalled >= STALL_TICKS_STRAINED || !self.core.lock().roster.keeps_waiting())
+                && (stalled >= STALL_TICKS_STRAINED || !is_strained)
             {
                 return self.end(Departure::Stalled);
             }

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use crate::{config::Env, edge::Replicas, lanes::Lanes, transport::Placement};
 use clues::Clues;
 pub use link::Link;
+pub use pings::SLOW;
 pub use routes::Routes;
 
 /// Up to this size, a cluster can afford that every node watches every lane closely, and keeps its

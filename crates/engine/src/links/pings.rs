@@ -19,8 +19,8 @@ const VOUCH_PINGS: u32 = 2;
 const DELAY_PER_PING: Duration = Duration::from_millis(20);
 const SLACK_PINGS_MAX: u32 = 24;
 
-/// A link is slow when its pings have lately taken this much longer than its quickest did.
-const SLOW: Duration = Duration::from_millis(30);
+/// A link is slow when its pings take this much longer than its quickest did.
+pub const SLOW: Duration = Duration::from_millis(30);
 /// A queue that empties within this time came from a stall, not from too much load.
 const QUEUE_STANDS_AFTER: Duration = Duration::from_millis(1500);
 
@@ -80,10 +80,6 @@ impl Pings {
     fn slack(&self) -> u32 {
         let slack = self.delay.saturating_sub(SLOW).div_duration_f64(DELAY_PER_PING);
         (slack as u32).min(SLACK_PINGS_MAX)
-    }
-
-    pub fn is_slow(&self) -> bool {
-        self.delay > SLOW || self.out.len() > 1
     }
 
     /// How much longer than the quickest the last ping took, or the next has taken so far.

@@ -118,10 +118,9 @@ impl Linker {
             return;
         }
         let (sequences, lanes) = (self.env.may_sequence(), self.lanes.running().len());
-        let waits = link.pings.lock().is_slow();
         let wait = link.pings.lock().wait();
         link.pings.lock().sent();
-        link.send(ToLane::Ping(Presence { sequences, lanes, isolated, waits, wait }));
+        link.send(ToLane::Ping(Presence { sequences, lanes, isolated, wait }));
         if Instant::now() >= *prove_at {
             *prove_at = Instant::now() + PROVE_GAP;
             link.ask_for_proof();

@@ -1,7 +1,7 @@
 //! What travels between nodes, beside the sequencer's own requests and replies.
 
 use bytes::Bytes;
-use fencepost_core::{Lane, Shard};
+use fencepost_core::{Lane, Lsn, PageNo, Shard, VolumeName};
 use fencepost_log::{Claim, Epoch, Manifest};
 use fencepost_sequencer::{Load, Reply, Request};
 use fencepost_service::Member;
@@ -49,9 +49,7 @@ pub struct Presence {
     pub lanes: usize,
     /// Whether it found no peer at all when it last looked for this lane.
     pub isolated: bool,
-    /// Whether its pings to this lane are being kept waiting.
-    pub waits: bool,
-    /// For how long the latest were.
+    /// For how long its latest pings to this lane were kept waiting.
     pub wait: std::time::Duration,
 }
 
@@ -118,4 +116,6 @@ pub enum Call {
     Receive(Lane),
     /// A question for the node's history, and answered by it.
     History(Bytes),
+    /// Copy these pages of a volume from your cache, as of this LSN or the last that you have.
+    Pages(VolumeName, Lsn, Vec<PageNo>),
 }

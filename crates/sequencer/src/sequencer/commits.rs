@@ -127,6 +127,7 @@ impl Sequencer {
         volume.recent.push(commit.clone());
         volume.queued_bytes += weight_bytes;
         volume.accepted += 1;
+        volume.note_writer(asker.link);
         shard.units += load::units(weight_bytes, volume.followers.len());
         let slots_needed = self.pipeline.push((name, commit)) + 1;
         volume.slots_needed = slots_needed;

@@ -65,6 +65,7 @@ pub struct Sequencer {
     time_of_day: Timestamp,
     pipeline: Pipeline,
     shards: BTreeMap<Shard, Carried>,
+    addresses: BTreeMap<LinkId, String>,
     /// The volumes that have turns held or waited for.
     contended: BTreeSet<VolumeName>,
     /// Answers by the number of slots that must be durable first.
@@ -92,7 +93,7 @@ impl Sequencer {
             Request::Follow(name, have) => self.follow(link, name, have),
             Request::Unfollow(name) => {
                 if let Some(volume) = self.volume_mut(&name) {
-                    volume.followers.retain(|follower| *follower != link);
+                    volume.unfollow(link);
                 }
             }
             Request::Renew(name, turn) => {
@@ -110,10 +111,16 @@ impl Sequencer {
         }
     }
 
+    /// Notes the address of a node that others can probably reach too.
+    pub fn link_is_near(&mut self, link: LinkId, address: String) {
+        self.addresses.insert(link, address);
+    }
+
     /// Forgets a node whose link has closed.
     pub fn link_closed(&mut self, link: LinkId) {
+        self.addresses.remove(&link);
         for volume in self.shards.values_mut().flat_map(|shard| shard.volumes.values_mut()) {
-            volume.followers.retain(|follower| *follower != link);
+            volume.unfollow(link);
             volume.turns.forget_link(link);
         }
         self.lapse_turns();
@@ -210,6 +217,7 @@ impl Sequencer {
                 self.enqueue(&name, pages, Waiter::Node(asker, id, lapse));
             }
             Question::Tenure(_) => self.answer(asker, Ok(Answer::Tenure(tenure))),
+            Question::Writers(name) => self.answer(asker, Ok(self.writers(&name, asker.link))),
             Question::Locate(locate) if !locate.fresh => {
                 self.answer(asker, Ok(self.locate(&locate)))
             }

@@ -61,6 +61,13 @@ impl Sequencer {
         Answer::Located(Located { history, compacted, commits, through })
     }
 
+    pub(super) fn writers(&self, name: &VolumeName, except: LinkId) -> Answer {
+        let volume = self.shards[&name.shard()].volumes.get(name);
+        let links = volume.into_iter().flat_map(|volume| &volume.writers);
+        let others = links.filter(|link| **link != except);
+        Answer::Writers(others.filter_map(|link| self.addresses.get(link).cloned()).collect())
+    }
+
     pub(super) fn follow(&mut self, link: LinkId, name: VolumeName, have: Option<Lsn>) {
         let Ok(shard) = self.open_shard(name.shard()) else { return };
         let volume = shard.volume(&name);

@@ -10,4 +10,5 @@ mod retention;
 mod seeds;
 mod stage;
 mod uploads;
+mod warming;
 mod writers;

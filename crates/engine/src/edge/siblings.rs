@@ -1,0 +1,116 @@
+//! Copies missing pages from a *sibling*: another node whose clients write the same volume.
+//!
+//! When clients move to another node, thousands of volumes are cold there at once. A sibling's
+//! image costs one hop and a copy, where building it from segments would decode every patch.
+
+use std::{sync::Arc, time::Duration};
+
+use fencepost_core::{Lsn, Page, PageNo, VolumeName};
+use fencepost_sequencer::{Answer, Question};
+use tokio::time::{Instant, timeout};
+
+use super::{Edge, replica::Replica};
+use crate::transport::{Call, decode};
+
+/// A sibling has about as long as the bucket would take.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// When no sibling had what was wanted, misses go to the bucket for this long.
+const ASK_AGAIN: Duration = Duration::from_secs(5);
+/// Other uncached pages come along: this many at first, and twice as many each time up to a limit.
+/// So a volume is warmed at the pace of its use.
+const ALONG_FIRST: usize = 8;
+const ALONG_MAX: usize = 64;
+
+/// The state at or before the LSN asked for, and those of the pages that are cached.
+type Copies = Option<(Lsn, Vec<Option<Page>>)>;
+
+/// What a replica knows of its siblings.
+#[derive(Default)]
+pub struct Siblings {
+    /// Those that have not failed yet, the likeliest to have pages first.
+    addresses: Vec<String>,
+    listed_at: Option<Instant>,
+    along: usize,
+}
+
+impl Edge {
+    /// The pages as of `at`, if a sibling has them all.
+    pub(super) async fn copy_from_sibling(
+        &self,
+        replica: &Arc<Replica>,
+        at: Lsn,
+        pages: &[PageNo],
+    ) -> Option<Vec<Page>> {
+        replica.state_at(at)?;
+        for address in self.siblings(replica).await? {
+            if let Some(copied) = self.copy_from(&address, replica, at, pages).await {
+                return Some(copied);
+            }
+            replica.siblings.lock().addresses.retain(|known| *known != address);
+        }
+        None
+    }
+
+    /// Answers [`Call::Pages`].
+    pub fn cached_pages(&self, volume: &VolumeName, at: Lsn, pages: &[PageNo]) -> Copies {
+        let replica = self.replicas.get(volume)?;
+        // The asker may have heard of a commit a moment sooner.
+        let at = at.min(replica.head()?.lsn);
+        Some((at, replica.read(at, pages)))
+    }
+
+    async fn siblings(&self, replica: &Replica) -> Option<Vec<String>> {
+        {
+            let known = replica.siblings.lock();
+            let is_recent = known.listed_at.is_some_and(|at| at.elapsed() < ASK_AGAIN);
+            if is_recent || !known.addresses.is_empty() {
+                return Some(known.addresses.clone());
+            }
+        }
+        let link = self.routes.link(replica.volume.shard()).await.ok()?;
+        // A node that cannot reach the sequencer probably reaches no sibling either.
+        let asked =
+            link.hears_directly().then(|| link.ask(Question::Writers(replica.volume.clone())));
+        let Answer::Writers(addresses) = asked?.answer().await?.ok()? else { return None };
+        let listed_at = Some(Instant::now());
+        *replica.siblings.lock() =
+            Siblings { addresses: addresses.clone(), listed_at, along: ALONG_FIRST };
+        Some(addresses)
+    }
+
+    async fn copy_from(
+        &self,
+        address: &str,
+        replica: &Replica,
+        at: Lsn,
+        pages: &[PageNo],
+    ) -> Option<Vec<Page>> {
+        let _turn = self.copying.acquire().await;
+        if self.env.favours.is_silent(address) {
+            return None;
+        }
+        let asked = [pages, &self.pages_along(replica, pages)].concat();
+        let call = Call::Pages(replica.volume.clone(), at, asked.clone());
+        let answer = timeout(PATIENCE, self.env.favours.ask(address, &call)).await.ok()??;
+        let (copied_at, copies) = decode::<Copies>(&answer)??;
+        let found =
+            asked.into_iter().zip(&copies).filter_map(|(page, copy)| Some((page, copy.clone()?)));
+        let (found, contents): (Vec<_>, Vec<_>) = found.unzip();
+        replica.admit(copied_at, &found, &contents);
+        let wanted = copies.into_iter().take(pages.len()).collect::<Option<_>>()?;
+        self.roll_on(replica, copied_at..=at, pages, wanted).await
+    }
+
+    fn pages_along(&self, replica: &Replica, wanted: &[PageNo]) -> Vec<PageNo> {
+        if !self.replicas.may_warm() {
+            return Vec::new();
+        }
+        let count = {
+            let along = &mut replica.siblings.lock().along;
+            std::mem::replace(along, ALONG_MAX.min(2 * *along))
+        };
+        let mut pages = replica.uncached(count);
+        pages.retain(|page| !wanted.contains(page));
+        pages
+    }
+}
