@@ -11,8 +11,9 @@ use http::{Uri, uri::Authority};
 
 use crate::commands::store_options::StoreOptions;
 
-/// Further threads mostly wake each other, unless a node serves over 15,000 commits a second.
-const THREADS_DEFAULT_MAX: usize = 3;
+/// A node at its share of a peak keeps two busy. The others are for a failed node's lane and
+/// clients. Further ones mostly wake each other.
+const THREADS_DEFAULT_MAX: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,7 +53,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_MIN_LANES", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub min_lanes: u8,
 
-    /// Threads that serve requests [default: one for each core, up to 3].
+    /// Threads that serve requests [default: one for each core, up to 5].
     #[arg(long, env = "FENCEPOST_THREADS")]
     threads: Option<NonZeroUsize>,
 
