@@ -46,7 +46,7 @@ impl Edge {
     }
 
     /// Refuses new work on a volume whose sequencer is behind.
-    pub(super) fn check_load(&self, volume: &VolumeName) -> Result<()> {
+    fn check_load(&self, volume: &VolumeName) -> Result<()> {
         let link = self.routes.link_now(volume.shard());
         link.map_or(Ok(()), |link| self.admission.check(volume, link.queue()))
     }

@@ -36,19 +36,24 @@ pub struct Siblings {
 impl Edge {
     /// The pages as of `at`, if a sibling has them all.
     pub(super) async fn copy_from_sibling(
-        &self,
+        self: &Arc<Self>,
         replica: &Arc<Replica>,
         at: Lsn,
         pages: &[PageNo],
     ) -> Option<Vec<Page>> {
         replica.state_at(at)?;
-        for address in self.siblings(replica).await? {
-            if let Some(copied) = self.copy_from(&address, replica, at, pages).await {
-                return Some(copied);
+        let (edge, replica, pages) = (self.clone(), replica.clone(), pages.to_vec());
+        let copy = async move {
+            for address in edge.siblings(&replica).await? {
+                if let Some(copied) = edge.copy_from(&address, &replica, at, &pages).await {
+                    return Some(copied);
+                }
+                replica.siblings.lock().addresses.retain(|known| *known != address);
             }
-            replica.siblings.lock().addresses.retain(|known| *known != address);
-        }
-        None
+            None
+        };
+        // All calls of a session share one task, and would wait while this one fills new memory.
+        self.env.host.run(copy).await
     }
 
     /// Answers [`Call::Pages`].

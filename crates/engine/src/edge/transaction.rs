@@ -11,12 +11,17 @@ use fencepost_core::{
 use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::{Outcome, Transaction};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::commits::{Sending, Sent};
 use super::foresight;
 use super::table::{Seat, Wish};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
+use crate::links::Link;
+
+/// Starts that have waited for a lane go on this far apart, and all within the second time.
+const BACKLOG_GAP: Duration = Duration::from_micros(1250);
+const BACKLOG_TIME_MAX: Duration = Duration::from_millis(800);
 
 /// The state that an attempt sees.
 #[derive(Clone)]
@@ -48,14 +53,21 @@ impl Edge {
     ) -> Result<Box<dyn Transaction>> {
         let began = Instant::now();
         let deadline = began + REQUEST_TIME_MAX;
-        self.check_load(volume)?;
-        let (replica, head) = in_time(self.replica(volume)).await?;
+        let (link, (replica, head)) = in_time(async {
+            let link = match self.routes.link_now(volume.shard()).filter(|link| link.is_trusted()) {
+                Some(link) => link,
+                None => Box::pin(self.await_lane(volume)).await?,
+            };
+            self.admission.check(volume, link.queue())?;
+            Ok((link, self.replica(volume).await?))
+        })
+        .await?;
         if replica.waiting.lock().is_crowded() {
             return Err(crowded());
         }
         // On a detour a turn costs more than the attempt that it would save.
-        let is_near = || self.routes.link_now(volume.shard()).is_some_and(|l| l.hears_directly());
-        let is_doomed = replica.foresight.lock().expects_conflict(first_pages) && is_near();
+        let is_doomed =
+            replica.foresight.lock().expects_conflict(first_pages) && link.hears_directly();
         let (base, durable, page_count) = (head.lsn.into(), head.lsn, head.page_count);
         let view = View { base, durable, provisional: Arc::default(), page_count };
         let attempt =
@@ -68,6 +80,17 @@ impl Edge {
             None => Ok(attempt),
             Some(hold) => attempt.in_turn(PageSet::all(), PageSet::all(), hold, deadline).await,
         }
+    }
+
+    /// Holds a start back while its lane is away, as the state here would be stale by the commit.
+    /// The backlog then starts in order and at a pace, or other lanes' volumes would queue behind it.
+    async fn await_lane(&self, volume: &VolumeName) -> Result<Arc<Link>> {
+        let waiting = self.backlog.clone();
+        let place = Arc::strong_count(&waiting) as u32;
+        let link = self.routes.link(volume.shard()).await?;
+        drop(waiting);
+        sleep(BACKLOG_TIME_MAX.min(BACKLOG_GAP * place)).await;
+        Ok(link)
     }
 }
 

@@ -77,7 +77,7 @@ impl Link {
         self.open.lock().is_some()
     }
 
-    pub(super) fn is_trusted(&self) -> bool {
+    pub fn is_trusted(&self) -> bool {
         !self.doubted.load(Relaxed)
     }
 
