@@ -4,6 +4,10 @@ use std::time::Duration;
 
 /// How many requests make one estimate.
 const SAMPLES: usize = 128;
+const LATE_AFTER_MIN: Duration = Duration::from_millis(25);
+/// One estimate is at most this many times the last. Requests that spanned a pause of this process
+/// would otherwise make a lost one wait for as long as the pause.
+const RISE_MAX: u32 = 4;
 /// Early repeats are rationed to this share of the answers, with this many saved up at most.
 const REPEATS_PER_ANSWER: f64 = 0.1;
 const REPEATS_MAX: f64 = 24.0;
@@ -33,7 +37,7 @@ impl Lateness {
         if self.samples.len() == SAMPLES {
             // The 90th percentile stays clear of the late requests themselves.
             let (_, usual, _) = self.samples.select_nth_unstable(SAMPLES * 9 / 10);
-            self.late_after = usual.mul_f64(1.2).max(Duration::from_millis(25));
+            self.late_after = usual.mul_f64(1.2).clamp(LATE_AFTER_MIN, self.late_after * RISE_MAX);
             self.samples.clear();
         }
     }
@@ -54,4 +58,20 @@ impl Lateness {
 
 fn transfer_time(size_bytes: usize) -> Duration {
     Duration::from_secs_f64(size_bytes as f64 / BYTES_PER_S)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_store_is_learned_but_one_pause_is_not() {
+        let mut lateness = Lateness::default();
+        let mut estimate = |took_ms| {
+            (0..SAMPLES).for_each(|_| lateness.record(Duration::from_millis(took_ms), 0));
+            lateness.late_after(0).as_millis()
+        };
+        assert_eq!([100, 140_000, 100].map(&mut estimate), [120, 480, 120]);
+        assert_eq!([1000, 1000].map(&mut estimate), [480, 1200]);
+    }
 }
