@@ -35,7 +35,8 @@ pub struct Transaction {
     note: Option<String>,
     /// A failed read spoils the run, whatever the closure makes of the error.
     spoiled: Option<Error>,
-    /// Whether its start was refused as overloaded, after tries of its own.
+    /// Whether its start was refused as overloaded, after tries of its own. A start is retried
+    /// inside the read that needs it, so that the closure does not run again for each refusal.
     is_shed: bool,
 }
 
