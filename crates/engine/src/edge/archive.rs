@@ -11,7 +11,10 @@ use fencepost_core::{
 use fencepost_history::{History, Priority, ShardHistory};
 use fencepost_sequencer::{Answer, Locate, Located, Question};
 
-use super::{Edge, unexpected};
+use super::{Edge, replica::Replica, unexpected};
+
+/// The commits asked for at once for a feed that is behind.
+const MISSED_COMMITS_MAX: u64 = 16_384;
 
 impl Edge {
     /// Pages as of `at`, which must be durable.
@@ -49,19 +52,17 @@ impl Edge {
         Ok(images)
     }
 
-    /// [`Edge::archived_log`] for a feed, when its turn comes.
-    pub(super) async fn archived_commits(
+    /// Some commits that follow `after` and have left the window, when the feed's turn comes.
+    pub(super) async fn missed_commits(
         self: &Arc<Self>,
-        volume: &VolumeName,
+        replica: &Replica,
         after: Lsn,
-        upto: Lsn,
     ) -> Result<Vec<Arc<Commit>>> {
-        // A feed's start asks for one, to learn whether its cursor has expired.
-        if upto > after.next() {
-            let (history, volume) = (self.env.history.clone(), volume.clone());
-            self.env.host.run(async move { history.pace(&volume, after, upto).await }).await;
-        }
-        self.archived_log(volume, after, upto).await
+        let upto = move || replica.well_inside_window().min(Lsn(after.0 + MISSED_COMMITS_MAX));
+        let (history, volume, wanted) = (self.env.history.clone(), replica.volume.clone(), upto());
+        self.env.host.run(async move { history.pace(&volume, after, wanted).await }).await;
+        // The window has moved on meanwhile.
+        self.archived_log(&replica.volume, after, upto()).await
     }
 
     /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.

@@ -25,8 +25,7 @@ const UNPROVEN_MAX: Duration = Duration::from_secs(5);
 /// The commits of one item, so that the volumes of a feed take turns.
 const ITEM_COMMITS_MAX: usize = 1024;
 const ITEM_BYTES_MAX: usize = 512 << 10;
-/// The commits asked of the archive at once for one volume, and the volumes asked for at once.
-const FETCH_COMMITS_MAX: u64 = 16_384;
+/// The volumes asked of the archive at once.
 const FETCHES_MAX: usize = 8;
 /// A read of the archive that takes longer, waiting for its share included, ends the feed.
 const FETCH_PATIENCE: Duration = Duration::from_secs(60);
@@ -51,8 +50,8 @@ struct Cursors {
     names: BTreeSet<VolumeName>,
     shards: BTreeSet<Shard>,
     alerts: Arc<Alerts>,
-    /// Volumes that wait for their turn to read the archive, each with the LSN to read up to.
-    behind: VecDeque<(usize, Lsn)>,
+    /// Volumes that wait for their turn to read the archive.
+    behind: VecDeque<usize>,
     fetches: FuturesUnordered<BoxFuture<'static, Fetched>>,
     /// The prefix, and the version of the catalog in which it was last looked up.
     prefix: Option<(String, u64)>,
@@ -141,8 +140,8 @@ impl Cursors {
     /// Lets a single volume's feed fail before it starts, when it can still have a status code.
     async fn refuse_if_expired(&mut self) -> Result<()> {
         if let [Followed { replica, cursor, .. }] = &self.volumes[..]
-            && let After::Gap(_) = replica.after(*cursor, 0, 0)
-            && let first = self.edge.archived_commits(&replica.volume, *cursor, cursor.next())
+            && let After::Gap = replica.after(*cursor, 0, 0)
+            && let first = self.edge.archived_log(&replica.volume, *cursor, cursor.next())
             && let Ok(Err(expired @ Error::Expired { .. })) = timeout(EXPIRY_PATIENCE, first).await
         {
             return Err(expired);
@@ -185,9 +184,9 @@ impl Cursors {
             After::Commits(commits, reaches_head) => {
                 self.deliver(number, commits, reaches_head).map(Some)
             }
-            After::Gap(window_start) => {
+            After::Gap => {
                 volume.is_behind = true;
-                self.behind.push_back((number, window_start));
+                self.behind.push_back(number);
                 Ok(None)
             }
         }
@@ -220,14 +219,12 @@ impl Cursors {
 
     fn start_fetches(&mut self) {
         while self.fetches.len() < FETCHES_MAX
-            && let Some((number, window_start)) = self.behind.pop_front()
+            && let Some(number) = self.behind.pop_front()
         {
             let Followed { replica, cursor, .. } = &self.volumes[number];
-            let (edge, volume, after) = (self.edge.clone(), replica.volume.clone(), *cursor);
-            let upto = window_start.min(Lsn(after.0 + FETCH_COMMITS_MAX));
+            let (edge, replica, after) = (self.edge.clone(), replica.clone(), *cursor);
             let fetch = async move {
-                let fetched =
-                    timeout(FETCH_PATIENCE, edge.archived_commits(&volume, after, upto)).await;
+                let fetched = timeout(FETCH_PATIENCE, edge.missed_commits(&replica, after)).await;
                 (number, fetched.unwrap_or_else(|_| Err(super::out_of_time())))
             };
             self.fetches.push(fetch.boxed());

@@ -51,8 +51,8 @@ struct State {
 pub enum After {
     /// The next commits, and whether they reach the replica's head. Empty if the cursor does.
     Commits(Vec<Arc<Commit>>, bool),
-    /// Nothing: its window starts later, at this LSN.
-    Gap(Lsn),
+    /// Nothing: its window starts later.
+    Gap,
 }
 
 /// What a replica made of a commit.
@@ -153,7 +153,7 @@ impl Replica {
         let state = self.state.lock();
         let Some(window) = &state.window else { return After::Commits(Vec::new(), false) };
         if cursor < window.start() {
-            return After::Gap(window.start());
+            return After::Gap;
         }
         let (head, mut bytes) = (window.end().lsn, 0);
         let has_room = |commit: &&Arc<Commit>| {
@@ -165,6 +165,12 @@ impl Replica {
             window.between(cursor, head).take(limit).take_while(has_room).cloned().collect();
         let reaches_head = commits.last().is_none_or(|last| last.lsn() == head);
         After::Commits(commits, reaches_head)
+    }
+
+    /// An LSN that the window has now, and should still have after a read of the archive.
+    pub fn well_inside_window(&self) -> Lsn {
+        let inside = |w: &Stretch| Lsn(w.start().0 + w.end().lsn.since(w.start()).div_ceil(4));
+        self.state.lock().window.as_ref().map(inside).unwrap_or_default()
     }
 
     pub fn watch(&self, alerts: &Arc<Alerts>, number: usize) {

@@ -6,6 +6,7 @@ mod disk;
 mod loader;
 mod pace;
 mod relay;
+mod rounds;
 mod source;
 mod span;
 mod young;
