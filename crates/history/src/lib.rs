@@ -31,7 +31,6 @@ use fencepost_bucket::Store;
 pub use fetch::{DiskCache, Priority, Relay, open_disk_cache};
 #[doc(hidden)]
 pub use format::decode_as_every_block;
-pub use read::{Warming, Warmings};
 pub use state::{Edit, ShardHistory};
 pub use tuning::Tuning;
 pub use write::Horizon;
@@ -44,7 +43,6 @@ pub use write::Horizon;
 pub struct History {
     loader: Arc<fetch::Loader>,
     scans: Arc<read::Scans>,
-    warmings: Arc<Warmings>,
     tuning: Tuning,
 }
 
@@ -59,7 +57,6 @@ impl History {
         Self {
             loader: Arc::new(fetch::Loader::new(store, cache_bytes, disk, relay)),
             scans: Arc::new(read::Scans::default()),
-            warmings: Arc::default(),
             tuning: Tuning::default(),
         }
     }
@@ -82,11 +79,6 @@ impl History {
     /// Leaves this much of what was lent unused, until the result is dropped.
     pub fn set_aside(&self, bytes: usize) -> impl Sized + use<> {
         self.loader.source.young.set_aside(bytes as u64)
-    }
-
-    /// The volumes that this node is reading whole.
-    pub fn warmings(&self) -> &Warmings {
-        &self.warmings
     }
 
     /// Answers a question that another node put to its [`Relay`].

@@ -33,6 +33,7 @@ impl Edge {
         match proposal.base.tip.zip(self.replicas.get(&proposal.volume)) {
             // It belongs to a turn, but goes past the turn's chain.
             Some((tip, replica)) => replica.waiting.lock().spoil(tip),
+            None if proposal.changes.bulk().is_some() => {}
             None => self.check_load(&proposal.volume)?,
         }
         // An upload serves one tenure. If that ends first, the writes are uploaded again.
@@ -164,6 +165,12 @@ impl Edge {
                         return Ok(Sent::Saved(lsn));
                     }
                     Some(Ok(Answer::Stale)) => return Ok(Sent::Stale),
+                    // Its writer would upload it again, and leave this upload behind.
+                    Some(Err(Error::Overloaded(_)))
+                        if !is_first && proposal.changes.bulk().is_some() =>
+                    {
+                        sleep(RESEND_GAP).await
+                    }
                     Some(Err(error)) if !in_doubt || matches!(error, Error::Conflict { .. }) => {
                         return Err(error);
                     }

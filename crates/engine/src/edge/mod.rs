@@ -14,6 +14,7 @@ mod siblings;
 mod table;
 mod transaction;
 mod turns;
+mod warming;
 
 use std::sync::Arc;
 
@@ -39,8 +40,6 @@ pub struct Edge {
     warming_small: Semaphore,
     warming_larger: Semaphore,
     copying: Semaphore,
-    /// Each start holds a clone while it waits for its lane.
-    backlog: Arc<()>,
 }
 
 impl Edge {
@@ -48,16 +47,7 @@ impl Edge {
         let admission = admission::Admission::new();
         let [warming_small, warming_larger, copying] =
             [WARMING_SMALL_MAX, WARMING_LARGER_MAX, COPYING_MAX].map(Semaphore::new);
-        Arc::new(Self {
-            env,
-            routes,
-            replicas,
-            admission,
-            warming_small,
-            warming_larger,
-            copying,
-            backlog: Arc::default(),
-        })
+        Arc::new(Self { env, routes, replicas, admission, warming_small, warming_larger, copying })
     }
 }
 

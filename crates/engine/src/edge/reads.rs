@@ -3,20 +3,18 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use fencepost_core::{
-    Commit, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, Shard, VolumeName, zero_page,
+    Commit, Error, Head, Lsn, Page, PageNo, Result, Shard, VolumeName, zero_page,
 };
-use fencepost_history::{Priority, Warming};
+use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::At;
-use futures::{channel::oneshot, future::try_join_all};
+use futures::future::try_join_all;
 
-use super::replica::{After, Replica, SMALL_PAGES};
-use super::{Edge, in_time, unexpected};
+use super::replica::{After, Replica};
+use super::{Edge, unexpected};
 
 /// A read of this many pages is part of a scan: it waits its turn, and does not fill the cache.
 const SCAN_PAGES: usize = 256;
-/// Warmed pages enter the cache this many at a time, and other work goes on in between.
-const ADMIT_PAGES: usize = 128;
 /// The commits in one answer.
 const COMMITS_BYTES_MAX: usize = 4 << 20;
 
@@ -164,64 +162,12 @@ impl Edge {
         if let Some(contents) = self.copy_from_sibling(replica, at, pages).await {
             return Ok(contents);
         }
-        if self.replicas.may_warm() && replica.missed(at) {
-            self.start_warming(replica, at);
-        }
-        if let Some(contents) = self.share_warming(replica, at, pages).await {
+        if let Some(contents) = self.warm_and_read(replica, at, pages).await {
             return Ok(contents);
         }
         let contents = self.archived_pages(&replica.volume, at, pages, Priority::Live).await?;
         replica.admit(at, pages, &contents);
         Ok(contents)
-    }
-
-    /// Fetches the rest of a volume that clients are using, as of `at`.
-    fn start_warming(self: &Arc<Self>, replica: &Arc<Replica>, at: Lsn) {
-        let pages = replica.uncached(usize::MAX);
-        if pages.is_empty() {
-            return replica.warmed();
-        }
-        let (warming, done) = self.env.history.warmings().begin(&replica.volume, at, pages);
-        let (edge, replica) = (self.clone(), replica.clone());
-        self.env.host.detach(async move {
-            edge.warm(&replica, &warming, done).await;
-            edge.env.history.warmings().end(&replica.volume);
-            replica.warmed();
-        });
-    }
-
-    async fn warm(
-        self: &Arc<Self>,
-        replica: &Replica,
-        Warming { at, pages, .. }: &Warming,
-        done: oneshot::Sender<Arc<[Page]>>,
-    ) {
-        let is_small = pages.len() <= SMALL_PAGES as usize;
-        let queue = if is_small { &self.warming_small } else { &self.warming_larger };
-        let _permit = queue.acquire().await;
-        if !self.replicas.may_warm() || replica.state_at(*at).is_none() {
-            return;
-        }
-        let fetch = in_time(self.archived_pages(&replica.volume, *at, pages, Priority::Live));
-        let Ok(contents) = fetch.await.map(Arc::<[Page]>::from) else { return };
-        drop(done.send(contents.clone()));
-        for (pages, contents) in pages.chunks(ADMIT_PAGES).zip(contents.chunks(ADMIT_PAGES)) {
-            self.env.history.reclaim(pages.len() * PAGE_BYTES);
-            replica.admit(*at, pages, contents);
-            tokio::task::yield_now().await;
-        }
-    }
-
-    /// The pages from a warming that is under way, if it brings them. Each miss would otherwise
-    /// ask the sequencer and decode the same blocks again.
-    async fn share_warming(
-        &self,
-        replica: &Replica,
-        at: Lsn,
-        pages: &[PageNo],
-    ) -> Option<Vec<Page>> {
-        let warming = self.env.history.warmings().of(&replica.volume).filter(|w| w.at <= at)?;
-        self.roll_on(replica, warming.at..=at, pages, warming.contents_of(pages).await?).await
     }
 
     /// Takes images from the first of `lsns` to the last, if the window has the commits between.

@@ -11,22 +11,19 @@ use super::foresight::Foresight;
 use super::images::{Budget, Images};
 use super::siblings::Siblings;
 use super::turns::Waiting;
+use super::warming::{MEDIUM_PAGES, Warmth};
 
 /// A commit can be undone for this long, which covers the transactions that began before it.
 const UNDO_MICROS: u64 = 1_000_000;
 /// For a turn, this many times the usual number of commits can be.
 const PINNED_UNDOS_FACTOR: u64 = 32;
-/// A volume this small is fetched whole at its first miss: that costs about as much as one page.
-pub const SMALL_PAGES: u32 = 256;
-/// A volume up to this size is fetched whole once it has missed this often.
-const MEDIUM_PAGES: u32 = 8192;
-const MEDIUM_MISSES: u32 = 3;
 
 pub struct Replica {
     pub volume: VolumeName,
     pub waiting: Mutex<Waiting>,
     pub foresight: Mutex<Foresight>,
     pub siblings: Mutex<Siblings>,
+    pub warmth: Mutex<Warmth>,
     state: Mutex<State>,
 }
 
@@ -41,8 +38,6 @@ struct State {
     /// Whether the feeds are about to be alerted.
     has_news: bool,
     is_read: bool,
-    /// Reads that missed since the volume was last warmed, or `None` while it is being warmed.
-    misses: Option<u32>,
     /// Sweeps since a client last used the replica.
     idle_sweeps: u32,
 }
@@ -73,12 +68,11 @@ impl Replica {
             pinned: None,
             has_news: false,
             is_read: false,
-            misses: Some(0),
             idle_sweeps: 0,
         };
         let state = Mutex::new(state);
-        let (waiting, foresight, siblings) = Default::default();
-        Self { volume, waiting, foresight, siblings, state }
+        let (waiting, foresight, siblings, warmth) = Default::default();
+        Self { volume, waiting, foresight, siblings, warmth, state }
     }
 
     /// The latest state known here, which may be behind.
@@ -202,29 +196,12 @@ impl Replica {
         self.state.lock().images.shed(bytes);
     }
 
-    /// Counts a miss at `at`. If that makes it worth fetching the whole volume, says so once;
-    /// [`Replica::warmed`] must follow.
-    pub fn missed(&self, at: Lsn) -> bool {
-        let state = &mut *self.state.lock();
-        let Some(head) = state.window.as_ref().and_then(|window| window.state_at(at)) else {
-            return false;
-        };
-        let Some(misses) = &mut state.misses else { return false };
-        *misses += 1;
-        let limit = if *misses >= MEDIUM_MISSES { MEDIUM_PAGES } else { SMALL_PAGES };
-        state.misses.take_if(|_| head.page_count <= limit).is_some()
-    }
-
     /// The first pages that are not cached, of a volume that is small enough to be cached whole.
     pub fn uncached(&self, limit: usize) -> Vec<PageNo> {
         let state = self.state.lock();
         let head = state.window.as_ref().map(Stretch::end).unwrap_or_default();
         let pages = 0..if head.page_count <= MEDIUM_PAGES { head.page_count } else { 0 };
         pages.filter(|page| !state.images.has(*page)).take(limit).collect()
-    }
-
-    pub fn warmed(&self) {
-        self.state.lock().misses = Some(0);
     }
 }
 

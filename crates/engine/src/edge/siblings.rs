@@ -14,6 +14,8 @@ use crate::transport::{Call, decode};
 
 /// A sibling has about as long as the bucket would take.
 const PATIENCE: Duration = Duration::from_millis(200);
+/// A miss waits this long behind others. Giving up sooner would add to a busy node's work.
+const QUEUE_PATIENCE: Duration = Duration::from_millis(600);
 /// When no sibling had what was wanted, misses go to the bucket for this long.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
 /// Other uncached pages come along: this many at first, and twice as many each time up to a limit.
@@ -90,7 +92,7 @@ impl Edge {
         at: Lsn,
         pages: &[PageNo],
     ) -> Option<Vec<Page>> {
-        let _turn = self.copying.acquire().await;
+        let _turn = timeout(QUEUE_PATIENCE, self.copying.acquire()).await.ok()?;
         if self.env.favours.is_silent(address) {
             return None;
         }

@@ -19,9 +19,9 @@ use super::table::{Seat, Wish};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
 use crate::links::Link;
 
-/// Starts that have waited for a lane go on this far apart, and all within the second time.
+/// Starts that have waited for a lane go on this far apart. A longer backlog shares the places.
 const BACKLOG_GAP: Duration = Duration::from_micros(1250);
-const BACKLOG_TIME_MAX: Duration = Duration::from_millis(800);
+const BACKLOG_PLACES: u32 = 640;
 
 /// The state that an attempt sees.
 #[derive(Clone)]
@@ -83,13 +83,11 @@ impl Edge {
     }
 
     /// Holds a start back while its lane is away, as the state here would be stale by the commit.
-    /// The backlog then starts in order and at a pace, or other lanes' volumes would queue behind it.
+    /// The backlog then starts at a pace, or other lanes' volumes would queue behind it.
     async fn await_lane(&self, volume: &VolumeName) -> Result<Arc<Link>> {
-        let waiting = self.backlog.clone();
-        let place = Arc::strong_count(&waiting) as u32;
+        let place = self.routes.join_backlog(volume.shard());
         let link = self.routes.link(volume.shard()).await?;
-        drop(waiting);
-        sleep(BACKLOG_TIME_MAX.min(BACKLOG_GAP * place)).await;
+        sleep(BACKLOG_GAP * (place % BACKLOG_PLACES)).await;
         Ok(link)
     }
 }
@@ -172,18 +170,24 @@ impl Transaction for Attempt {
         if let Some(tip) = proposal.base.tip.filter(|_| !matches!(outcome, Ok(Sent::Saved(_)))) {
             self.replica.waiting.lock().spoil(tip);
         }
+        let is_refused = match &outcome {
+            // Unless this very copy is about to be settled.
+            Ok(Sent::Stale) => retry.is_some() || unuploaded.is_some(),
+            other => matches!(other, Err(Error::Conflict { .. } | Error::Overloaded(_))),
+        };
+        if is_refused {
+            self.edge.discard_upload(&proposal);
+        }
         match (outcome, retry) {
             (Ok(Sent::Saved(lsn)), _) => Ok(Outcome::Done(lsn)),
             // The upload may have outlived its tenure. A plain commit makes as many as it takes.
             (Ok(Sent::Stale), None) if let Some(unuploaded) = unuploaded => {
-                self.edge.discard_upload(&proposal);
                 Box::pin(self.edge.commit(unuploaded, deadline)).await.map(Outcome::Done)
             }
             (Ok(Sent::Stale), None) => {
                 Box::pin(self.edge.settle(&proposal, deadline)).await.map(Outcome::Done)
             }
             (Ok(Sent::Stale) | Err(Error::Conflict { .. }), Some(hold)) => {
-                self.edge.discard_upload(&proposal);
                 self.replica.foresight.lock().lost(ran_for);
                 let writes =
                     if proposal.is_strict() { PageSet::all() } else { proposal.changes.pages() };

@@ -40,6 +40,8 @@ impl Gifts {
             }
             .await;
             // Nodes repeat the order for as long as the shards are not served.
+            let loaded = loaded
+                .inspect_err(|error| tracing::warn!(%from, "a gift will be read again: {error}"));
             drop(report.send((from, loaded.unwrap_or_default())));
         });
     }

@@ -42,6 +42,8 @@ pub struct Routes {
     links: Mutex<BTreeMap<Lane, Arc<Link>>>,
     /// Why a lane cannot be reached or taken.
     troubles: Mutex<BTreeMap<Lane, Error>>,
+    /// How many starts have waited for each lane since its last report.
+    backlogs: Mutex<BTreeMap<Lane, u32>>,
     changed: Notify,
     /// Rises whenever there may be a new volume.
     pub catalog_version: AtomicU64,
@@ -63,6 +65,7 @@ impl Routes {
             shards: std::array::from_fn(|_| Mutex::new(first())),
             links: Mutex::default(),
             troubles: Mutex::default(),
+            backlogs: Mutex::default(),
             changed: Notify::new(),
             catalog_version: AtomicU64::new(0),
             members: Mutex::default(),
@@ -102,6 +105,14 @@ impl Routes {
                 return found;
             }
         }
+    }
+
+    /// Counts one more start that waits for the shard's lane, and gives its place among them.
+    pub fn join_backlog(&self, shard: Shard) -> u32 {
+        let lane = self.shards[shard.index()].lock().lane;
+        let mut backlogs = self.backlogs.lock();
+        let count = backlogs.entry(lane).or_default();
+        std::mem::replace(count, count.wrapping_add(1))
     }
 
     pub fn link_now(&self, shard: Shard) -> Option<Arc<Link>> {
@@ -157,6 +168,7 @@ impl Routes {
     pub(super) fn update(&self, link: &Arc<Link>, serving: &[Shard]) -> Vec<Shard> {
         self.links.lock().insert(link.lane, link.clone());
         self.set_trouble(link.lane, None);
+        self.backlogs.lock().remove(&link.lane);
         let mut new = Vec::new();
         for shard in Shard::all() {
             let mut route = self.shards[shard.index()].lock();

@@ -8,11 +8,9 @@ mod index;
 mod pages;
 mod scans;
 mod uploaded;
-mod warming;
 
 pub use scans::Scans;
 pub use uploaded::Uploaded;
-pub use warming::{Warming, Warmings};
 
 use std::sync::Arc;
 

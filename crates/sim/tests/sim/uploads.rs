@@ -1,9 +1,10 @@
 //! Large commits, whose writes lie apart from the log.
 
-use fencepost_core::{Error, Lsn};
+use fencepost_core::{Error, Lsn, Proposal};
 use fencepost_service::{At, Service};
 use fencepost_sim::world::{Kind, ms};
 use fencepost_sim::{Setup, compact_briskly, script};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -93,5 +94,31 @@ fn a_large_commit_that_is_sent_twice_keeps_one_upload() {
         uploads.dedup();
         assert_eq!((uploads.len(), &stored[..]), (2, &uploads[..1]));
         verify(cluster).await;
+    });
+}
+
+#[test]
+fn an_upload_waits_for_room_in_a_full_lane() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+        let (node, slots) = (cluster.node(others[0]), Trap::hold(cluster, puts_commits));
+        let filling = whole_pages(&clients, 0..240);
+        let fill = |number| {
+            let volume = format!("filling-{number}").parse().unwrap();
+            node.wait(node.engine.commit(Proposal {
+                volume,
+                base: Lsn::EMPTY.into(),
+                ..filling.clone()
+            }))
+        };
+        let large = whole_pages(&clients, 0..260);
+        let make_room = async {
+            sleep(ms(600)).await;
+            slots.release().await;
+        };
+        let (filled, answer, ()) =
+            futures::join!(join_all((0..110).map(fill)), clients.commit(&node, &large), make_room);
+        assert!(matches!(filled.last(), Some(Some(Err(Error::Overloaded(_))))));
+        assert_eq!(answer, Some(Ok(large.base.lsn.next())));
     });
 }
