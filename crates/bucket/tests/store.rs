@@ -24,6 +24,9 @@ enum Fate {
     Slow,
 }
 
+/// The time that a read of a range takes.
+const RANGE_TIME: Duration = Duration::from_millis(20);
+
 /// Puts meet these fates in order, and then work.
 struct Scripted(MemoryBucket, Mutex<VecDeque<Fate>>);
 
@@ -34,6 +37,9 @@ impl Bucket for Scripted {
         key: &str,
         part: Option<Range<u64>>,
     ) -> Result<Option<Object>, BucketError> {
+        if part.is_some() {
+            sleep(RANGE_TIME).await;
+        }
         self.0.get(key, part).await
     }
 
@@ -118,4 +124,21 @@ async fn a_large_put_is_not_repeated_for_being_slow() {
     let race = store.create("key", vec![7; 8 << 20].into()).await;
     assert!(matches!(race, Ok(Race::Won(_))));
     assert_eq!(store.counts().repeats, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_ranges_takes_turns_and_holds_up_nothing_else() {
+    let ((store, _), began) = (store(&[]), Instant::now());
+    store.create("key", "ours".into()).await.unwrap();
+    let ranges = join_all((0..1000).map(|_| store.get_range("key", 1..3)));
+    let others = async {
+        sleep(RANGE_TIME / 2).await;
+        assert_eq!(store.counts().reads, 384);
+        store.create("slot", "ours".into()).await.unwrap();
+        store.get("slot").await.unwrap().unwrap();
+        assert!(began.elapsed() < RANGE_TIME);
+    };
+    let (ranges, ()) = tokio::join!(ranges, others);
+    assert!(ranges.into_iter().all(|range| range.unwrap().unwrap() == "ur"));
+    assert_eq!(store.counts().reads, 1001);
 }
