@@ -79,9 +79,9 @@ impl Audit<'_> {
         let loader = &self.history.loader;
         for &extent in &self.history.root(self.segment, Claim::LIVE).await?.leaves {
             let leaf = loader.one::<Leaf>(extent, Claim::LIVE).await?;
-            let blocks = leaf.0.iter().flat_map(|run| &run.blocks).map(|entry| entry.extent);
+            let blocks = leaf.runs.iter().flat_map(|run| &run.blocks).map(|entry| entry.extent);
             let frames = loader.source.frames_once(blocks.collect()).await?;
-            for run in &leaf.0 {
+            for run in &leaf.runs {
                 for entry in &run.blocks {
                     self.block(run, entry, &frames[&entry.extent]).await?;
                 }

@@ -11,10 +11,13 @@ use fencepost_core::{
 use fencepost_history::{History, Priority, ShardHistory};
 use fencepost_sequencer::{Answer, Locate, Located, Question};
 
-use super::{Edge, replica::Replica, unexpected};
+use super::{Edge, in_time, replica::Replica, unexpected};
 
 /// The commits asked for at once for a feed that is behind.
 const MISSED_COMMITS_MAX: u64 = 16_384;
+/// This far from the end of an upload, a feed that is behind looks for more in this many commits.
+const LOOK_AHEAD_PAGES: PageNo = 8192;
+const LOOK_AHEAD_COMMITS: usize = 32;
 
 impl Edge {
     /// Pages as of `at`, which must be durable.
@@ -83,12 +86,16 @@ impl Edge {
 
     /// Some writes of the commit at `lsn`, which were uploaded.
     pub async fn uploaded_writes(
-        &self,
+        self: &Arc<Self>,
         volume: &VolumeName,
         lsn: Lsn,
         bulk: &Bulk,
         pages: &PageSet,
     ) -> Result<Vec<Write>> {
+        let first = bulk.pages.iter().next().unwrap_or_default();
+        if pages.contains(first.max(bulk.pages.end().saturating_sub(LOOK_AHEAD_PAGES))) {
+            self.read_uploads_ahead(volume, lsn);
+        }
         let (history, name, bulk, pages) =
             (self.env.history.clone(), volume.clone(), bulk.clone(), pages.clone());
         let read = async move { history.bulk_writes(&name, &bulk, &pages).await };
@@ -102,6 +109,18 @@ impl Edge {
             self.locate(Locate { fresh: true, ..between(volume, before, lsn) }, read).await?;
         }
         writes
+    }
+
+    /// Otherwise each upload of a series would begin with a wait for the bucket.
+    fn read_uploads_ahead(self: &Arc<Self>, volume: &VolumeName, after: Lsn) {
+        let head = self.replicas.get(volume).and_then(|replica| replica.head());
+        if head.is_some_and(|head| head.lsn > after) {
+            let (edge, volume) = (self.clone(), volume.clone());
+            self.env.host.detach(async move {
+                let commits = in_time(edge.commits(&volume, after, LOOK_AHEAD_COMMITS)).await;
+                edge.env.history.read_uploads_ahead(&volume, &commits.unwrap_or_default());
+            });
+        }
     }
 
     /// The state at `at`, which must be durable and not 0.

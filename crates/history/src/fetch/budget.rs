@@ -10,12 +10,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::pace::Pace;
 use crate::format::Extent;
 
-/// Catch-up reads in flight. Further ones wait in order of arrival.
+/// Catch-up reads in flight from one queue. Further ones wait in order of arrival.
 const READS_MAX: usize = 96;
-/// Of those, the most that one volume may hold or queue for, so that volumes take turns.
-const SHARE_READS_MAX: u32 = 24;
-/// A large read counts once more for each of these, which bounds the bytes in flight.
-const READ_BYTES: u32 = 1 << 20;
+const FEEDS: Limits = Limits { share_reads_max: 24, read_bytes: 1 << 20 };
+/// An export makes a small read of every segment for each stretch of pages.
+const SCANS: Limits = Limits { share_reads_max: 64, read_bytes: 512 << 10 };
 /// Volumes are hashed to this many shares.
 const SHARES: usize = 509;
 /// Below the host's number of threads, so that one is free for a flush or a large live read.
@@ -38,32 +37,43 @@ pub enum Priority {
 #[derive(Clone, Copy)]
 pub struct Claim {
     pub priority: Priority,
+    /// Whether it is a large scan, whose bytes nobody else is about to want.
+    pub is_solitary: bool,
     share: usize,
 }
 
 impl Claim {
-    pub const LIVE: Self = Self { priority: Priority::Live, share: 0 };
+    pub const LIVE: Self = Self { priority: Priority::Live, is_solitary: false, share: 0 };
 
     pub fn new(priority: Priority, owner: &impl Hash) -> Self {
-        Self { priority, share: (FxBuildHasher.hash_one(owner) % SHARES as u64) as usize }
+        let share = (FxBuildHasher.hash_one(owner) % SHARES as u64) as usize;
+        Self { priority, is_solitary: false, share }
     }
+}
+
+struct Limits {
+    /// The most reads that one volume may hold or queue for, so that volumes take turns.
+    share_reads_max: u32,
+    /// A large read counts once more for each of these, which bounds the bytes in flight.
+    read_bytes: u32,
 }
 
 /// Catch-up reads that wait for their turn.
 pub struct Queue {
+    limits: Limits,
     all: Semaphore,
     shares: Vec<Semaphore>,
 }
 
 impl Queue {
-    fn new() -> Self {
-        let shares = (0..SHARES).map(|_| Semaphore::new(SHARE_READS_MAX as usize)).collect();
-        Self { all: Semaphore::new(READS_MAX), shares }
+    fn new(limits: Limits) -> Self {
+        let shares = (0..SHARES).map(|_| Semaphore::new(limits.share_reads_max as usize)).collect();
+        Self { limits, all: Semaphore::new(READS_MAX), shares }
     }
 
     /// Runs a read of `extent` when its turn comes.
     pub async fn run<T>(&self, claim: Claim, extent: Extent, read: impl Future<Output = T>) -> T {
-        self.admit(claim, cost(extent), cost(extent), read).await
+        self.admit(claim, self.cost(extent), self.cost(extent), read).await
     }
 
     /// Like [`Queue::run`], but one at a time: for reads that the first will make needless.
@@ -73,7 +83,11 @@ impl Queue {
         extent: Extent,
         read: impl Future<Output = T>,
     ) -> T {
-        self.admit(claim, SHARE_READS_MAX, cost(extent), read).await
+        self.admit(claim, self.limits.share_reads_max, self.cost(extent), read).await
+    }
+
+    fn cost(&self, extent: Extent) -> u32 {
+        extent.len.div_ceil(self.limits.read_bytes).clamp(1, self.limits.share_reads_max)
     }
 
     async fn admit<T>(
@@ -95,6 +109,8 @@ impl Queue {
 pub struct Budget {
     /// Reads of the bucket.
     pub reads: Queue,
+    /// The same, for solitary scans.
+    pub scans: Queue,
     /// Questions to other nodes. If they held turns at `reads`, which an answer needs, two nodes
     /// that ask each other would deadlock.
     pub questions: Queue,
@@ -108,8 +124,9 @@ pub struct Budget {
 impl Budget {
     pub fn new(host: Arc<dyn Host>) -> Self {
         Self {
-            reads: Queue::new(),
-            questions: Queue::new(),
+            reads: Queue::new(FEEDS),
+            scans: Queue::new(SCANS),
+            questions: Queue::new(FEEDS),
             feeds: Pace::default(),
             host,
             computing: Semaphore::new(COMPUTING_MAX),
@@ -146,8 +163,4 @@ impl Budget {
     pub async fn upload_part(&self) -> OwnedSemaphorePermit {
         self.upload_parts.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
-}
-
-fn cost(extent: Extent) -> u32 {
-    extent.len.div_ceil(READ_BYTES).clamp(1, SHARE_READS_MAX)
 }

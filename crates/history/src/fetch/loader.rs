@@ -195,7 +195,8 @@ impl Loader {
             .map(|&at| self.cached::<B>(at).or_else(|| joined(&flights, at)))
             .collect();
         let missing = extents.iter().zip(&found).filter(|(_, found)| found.is_none());
-        let spans = Span::cover(missing.map(|(extent, _)| *extent).collect(), Reach::of);
+        let reach = |role| if claim.is_solitary { Reach::BUCKET } else { Reach::of(role) };
+        let spans = Span::cover(missing.map(|(extent, _)| *extent).collect(), reach);
         let _held: Vec<_> =
             spans.into_iter().map(|span| self.launch::<B>(&mut flights, span, claim)).collect();
         let launched = |at| joined(&flights, at).expect("every missing block has a flight");

@@ -165,7 +165,9 @@ pub async fn answer(young: &Young, question: &[u8]) -> Bytes {
             if (1..=CALL_RANGES_MAX).contains(&extents.len())
                 && bytes_of(&extents) <= CHUNK_BYTES.into() =>
         {
-            let reads = extents.iter().map(|extent| young.read(*extent, priority));
+            let declined = || Error::Unavailable("read it from the bucket".into());
+            let read = async |extent| young.read(extent, priority).await?.ok_or_else(declined);
+            let reads = extents.iter().copied().map(read);
             (Ok(join_all(reads).await), bytes_of(&extents) as usize + 8 * extents.len())
         }
         _ => (Err(Error::Invalid("the question is malformed, or asks for too much".into())), 0),

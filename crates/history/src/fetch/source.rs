@@ -2,7 +2,8 @@
 //!
 //! Old segments and uploads come from the disk cache or the bucket. Young segments are what every
 //! node wants after a restart, so one node, the shard's *reader*, reads them once, and hands
-//! out the ranges asked for. Bytes that fail their checksum are read again from the bucket.
+//! out the ranges asked for. An export does without it, or the reader would keep all that it passes.
+//! Bytes that fail their checksum are read again from the bucket.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -48,7 +49,8 @@ impl Source {
         if let Some(frames) = nearby {
             return Ok(frames);
         }
-        let read = self.budget.reads.run(claim, span.whole, get(&self.store, span.whole));
+        let queue = if claim.is_solitary { &self.budget.scans } else { &self.budget.reads };
+        let read = queue.run(claim, span.whole, get(&self.store, span.whole));
         let frames = span.split(&read.await?)?;
         if let Some(disk) = self.disk.as_ref().filter(|_| !young) {
             for (block, frame) in span.blocks.iter().zip(&frames) {
@@ -77,9 +79,12 @@ impl Source {
         if let Some(bytes) = self.young.cached(extent) {
             return Ok(Some(bytes));
         }
+        if claim.is_solitary {
+            return Ok(None);
+        }
         let Some(asker) = self.asker.as_ref().filter(|a| !a.relay.is_here(extent.object.shard))
         else {
-            return self.young.read(extent, claim.priority).await.map(Some);
+            return self.young.read(extent, claim.priority).await;
         };
         match self.budget.questions.run(claim, extent, asker.ask(extent, claim.priority)).await {
             Some(answer @ (Ok(_) | Err(Error::Damaged { .. }))) => answer.map(Some),

@@ -126,20 +126,21 @@ impl Young {
         Some(cut(extent, slices.collect::<Option<_>>()?))
     }
 
-    /// As much of `extent` as its object has.
-    pub async fn read(&self, extent: Extent, priority: Priority) -> Result<Bytes> {
+    /// As much of `extent` as its object has. `None` for a lone read, which its asker should make:
+    /// ranges that are answered together would each wait for the slowest.
+    pub async fn read(&self, extent: Extent, priority: Priority) -> Result<Option<Bytes>> {
         if let Some(bytes) = self.cached(extent) {
-            return Ok(bytes);
+            return Ok(Some(bytes));
         }
         let lone = |chunk| self.crowd(chunk).live_misses.fetch_add(1, Relaxed) < LONE_READS_MAX;
         if priority == Priority::Live
             && !self.joins_rush()
             && aligned(extent, CHUNK_BYTES).all(lone)
         {
-            return get(&self.store, extent).await;
+            return Ok(None);
         }
         let slices = aligned(extent, SLICE_BYTES).map(|slice| self.slice(slice, priority));
-        Ok(cut(extent, try_join_all(slices).await?))
+        Ok(Some(cut(extent, try_join_all(slices).await?)))
     }
 
     /// A read becomes the one that others wait for only once it has left the budget's queue.

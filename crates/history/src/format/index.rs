@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fencepost_core::{Head, Lsn, VolumeName};
 use serde::{Deserialize, Serialize};
 
-use super::{Block, Extent, ObjectId};
+use super::{Block, Extent, ObjectId, Shortcuts};
 
 /// What a volume's name costs in memory, roughly.
 const NAME_BYTES: usize = 64;
@@ -64,12 +64,16 @@ pub struct Run<B> {
 }
 
 /// The index of one part. It is stored first, with each block's length, and the blocks follow.
-pub struct Leaf(pub Vec<Run<Entry>>);
+pub struct Leaf {
+    pub runs: Vec<Run<Entry>>,
+    /// Stored after the runs, if there are any.
+    pub shortcuts: Shortcuts,
+}
 
 impl Leaf {
     pub fn run(&self, section: Section, volume: &VolumeName) -> &[Entry] {
-        let found = self.0.binary_search_by_key(&(section, volume), |r| (r.section, &r.volume));
-        found.map_or(&[], |index| &self.0[index].blocks)
+        let found = self.runs.binary_search_by_key(&(section, volume), |r| (r.section, &r.volume));
+        found.map_or(&[], |index| &self.runs[index].blocks)
     }
 }
 
@@ -77,7 +81,9 @@ impl Block for Leaf {
     const KIND: u8 = b'I';
 
     fn decode(plain: &Bytes, at: Extent) -> Option<Self> {
-        let stored: Vec<Run<(About, u32)>> = postcard::from_bytes(plain).ok()?;
+        let (stored, rest): (Vec<Run<(About, u32)>>, _) = postcard::take_from_bytes(plain).ok()?;
+        let shortcuts =
+            if rest.is_empty() { Shortcuts::default() } else { postcard::from_bytes(rest).ok()? };
         let mut extent = at;
         let mut place = |(about, len)| {
             extent = extent.next(len);
@@ -88,11 +94,12 @@ impl Block for Leaf {
             volume,
             blocks: blocks.into_iter().map(&mut place).collect(),
         });
-        Some(Self(runs.collect()))
+        Some(Self { runs: runs.collect(), shortcuts })
     }
 
     fn weight_bytes(&self) -> usize {
-        self.0.iter().map(|run| 2 * NAME_BYTES + size_of_val(&run.blocks[..])).sum()
+        let runs = self.runs.iter().map(|run| 2 * NAME_BYTES + size_of_val(&run.blocks[..]));
+        runs.sum::<usize>() + self.shortcuts.weight_bytes()
     }
 }
 

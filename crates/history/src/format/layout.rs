@@ -56,6 +56,11 @@ impl Layout {
         self.0[start..].iter().map(|(_, extent, _)| *extent)
     }
 
+    /// All its blocks.
+    pub fn into_blocks(self) -> impl Iterator<Item = Extent> {
+        self.0.into_iter().map(|(_, extent, _)| extent)
+    }
+
     /// The upload's objects.
     pub fn parts(&self) -> impl Iterator<Item = ObjectId> {
         self.0

@@ -8,6 +8,7 @@ mod layout;
 mod log;
 mod object;
 mod rows;
+mod shortcut;
 
 pub use chain::{fold, needed};
 pub use cuts::{Cut, Cuts};
@@ -17,6 +18,7 @@ pub use layout::{Layout, Piece};
 pub use log::{LogBlock, Logged};
 pub use object::{Extent, ObjectId, Role};
 pub use rows::{Content, Row, RowBlock};
+pub use shortcut::Shortcuts;
 
 use bytes::Bytes;
 use fencepost_core::{Bulk, Checksum, PageSet, Tenure, VolumeName};

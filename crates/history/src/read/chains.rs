@@ -35,7 +35,9 @@ impl Reader<'_> {
     ) -> Result<Vec<Vec<Row>>> {
         let mut chains: Vec<Chain> = pages.iter().map(|_| Chain::default()).collect();
         let search = |segment| async move {
-            let found = self.search(self.locate(segment, at, pages).await?, at, pages).await;
+            let shortcuts = self.take_shortcuts(segment, at, pages);
+            let (located, ()) = try_join(self.locate(segment, at, pages), shortcuts).await?;
+            let found = self.search(located, at, pages).await;
             let rows = found.iter().flatten().flat_map(|chain| &chain.rows);
             self.history.loader.prefetch::<RowBlock>(&uploads_of(rows), self.claim);
             found

@@ -2,11 +2,11 @@
 
 use std::{cmp::Ordering, ops::RangeInclusive, sync::Arc};
 
-use fencepost_core::{Head, Lsn, Result, VolumeName};
+use fencepost_core::{Head, Lsn, PageNo, Result, VolumeName};
 
 use super::Reader;
 use crate::fetch::{Claim, Form};
-use crate::format::{Entry, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, Section};
+use crate::format::{Entry, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, RowBlock, Section};
 use crate::state::{Index, Segment};
 use crate::{History, ShardHistory};
 
@@ -73,6 +73,23 @@ impl Reader<'_> {
             run[..run.partition_point(|entry| entry.about.first <= *target)].last().copied()
         };
         Ok(targets.iter().map(entry).collect())
+    }
+
+    /// Starts to fetch the uploaded images that the leaves expect a few pages to have at `at`.
+    pub async fn take_shortcuts(self, segment: &Segment, at: Lsn, pages: &[PageNo]) -> Result<()> {
+        if segment.ledger.is_none() {
+            return Ok(());
+        }
+        let root = self.history.root(segment, self.claim).await?;
+        let leaf_of = |&page: &PageNo| {
+            let target = Point { place: page.into(), lsn: at };
+            root.leaves[self.part(&root, Section::Pages, |point| point <= target)]
+        };
+        let leaves = self.load::<Leaf>(&Vec::from_iter(pages.iter().map(leaf_of))).await?;
+        let block = |(leaf, &page): (&Arc<Leaf>, _)| leaf.shortcuts.find(self.volume, page, at);
+        let blocks: Vec<_> = leaves.iter().zip(pages).filter_map(block).collect();
+        self.history.loader.prefetch::<RowBlock>(&blocks, self.claim);
+        Ok(())
     }
 
     /// The blocks of the log or of the cuts that meet `lsns`.

@@ -14,6 +14,8 @@ use crate::{History, Priority, ShardHistory};
 const BATCH_PAGES: usize = 2048;
 /// Batches of one call that are read at once.
 const BATCHES_MAX: usize = 4;
+/// A catch-up read of this many pages, or reading ahead as far, is a scan's own business.
+const SOLITARY_PAGES: usize = 256;
 /// An export that has gone this far drops blocks behind it, and so leaves the cache as it was.
 const LONG_SCAN_PAGES: u64 = 4096;
 
@@ -31,7 +33,7 @@ impl History {
         if at == Lsn::EMPTY {
             return Ok(vec![zero_page(); pages.len()]);
         }
-        let mut reader = self.reader(volume, priority);
+        let mut reader = self.page_reader(volume, priority, pages);
         let consecutive = pages.windows(2).all(|pair| pair[1].checked_sub(pair[0]) == Some(1));
         if let Some(&first) = pages.first().filter(|_| consecutive) {
             let read = u64::from(first)..u64::from(first) + pages.len() as u64;
@@ -87,9 +89,22 @@ impl History {
                 }
             }
         }
-        self.reader(volume, priority).apply(&chains, &mut rolled).await?;
+        let mut reader = self.page_reader(volume, priority, pages);
+        reader.discards = reader.claim.is_solitary;
+        reader.apply(&chains, &mut rolled).await?;
         images.swap_with_slice(&mut rolled);
         Ok(())
+    }
+
+    fn page_reader<'a>(
+        &'a self,
+        volume: &'a VolumeName,
+        priority: Priority,
+        pages: &[PageNo],
+    ) -> Reader<'a> {
+        let mut reader = self.reader(volume, priority);
+        reader.claim.is_solitary = priority == Priority::CatchUp && pages.len() >= SOLITARY_PAGES;
+        reader
     }
 
     fn read_pages_ahead(
@@ -108,10 +123,9 @@ impl History {
             let (history, segment, volume) = (self.clone(), segment.clone(), volume.clone());
             let pages = pages.clone();
             self.store().host().detach(async move {
+                let reader = history.page_reader(&volume, Priority::CatchUp, &pages);
                 // The read that needs these pages reports any error.
-                drop(
-                    history.reader(&volume, Priority::CatchUp).prefetch(&segment, at, &pages).await,
-                );
+                drop(reader.prefetch(&segment, at, &pages).await);
             });
         }
     }

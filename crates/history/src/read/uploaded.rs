@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use fencepost_core::{Bulk, Lsn, PageSet, Result, VolumeName, Write};
+use fencepost_core::{Bulk, Commit, Lsn, PageSet, Result, VolumeName, Write};
 
 use super::Reader;
 use crate::fetch::Packed;
@@ -64,20 +64,42 @@ impl History {
             let ahead: Vec<_> = layout.blocks_from(start).take(count).collect();
             self.loader.prefetch::<Packed>(&ahead, reader.claim);
         }
-        let blocks = reader.load(&extents).await?;
-        let uploaded = reader.compute(move || Uploaded::open(&extents, &blocks)).await?;
+        let uploaded = reader.uploaded_in_passing(extents).await?;
         let mut writes = Vec::with_capacity(rows.len());
         for row in &rows {
             writes.extend(uploaded.writes(row)?);
         }
         Ok(writes)
     }
+
+    /// Starts to fetch the first of what these commits uploaded, for a feed that will reach them.
+    pub fn read_uploads_ahead(&self, volume: &VolumeName, commits: &[Arc<Commit>]) {
+        let bulks = commits.iter().filter_map(|commit| commit.changes.bulk());
+        // The read that needs an upload reports any error.
+        let blocks = bulks.flat_map(|bulk| Layout::of(volume, bulk)).flat_map(Layout::into_blocks);
+        let mut bytes = 0;
+        let fits = |block: &Extent| {
+            bytes += block.len as usize;
+            bytes <= self.loader.ahead_bytes() / 2
+        };
+        let claim = self.reader(volume, Priority::CatchUp).claim;
+        self.loader.prefetch::<Packed>(&Vec::from_iter(blocks.take_while(fits)), claim);
+    }
 }
 
 impl Reader<'_> {
     pub async fn uploaded(self, mut extents: Vec<Extent>) -> Result<Uploaded> {
         extents.dedup();
+        if self.claim.is_solitary && !extents.is_empty() {
+            return self.uploaded_in_passing(extents).await;
+        }
         let blocks = self.load(&extents).await?;
         Ok(Uploaded(extents.into_iter().zip(blocks).collect()))
+    }
+
+    /// The same, and no decoded block stays in the cache.
+    async fn uploaded_in_passing(self, extents: Vec<Extent>) -> Result<Uploaded> {
+        let blocks = self.load(&extents).await?;
+        self.compute(move || Uploaded::open(&extents, &blocks)).await
     }
 }

@@ -8,7 +8,7 @@ use fencepost_core::{Result, Timestamp, VolumeName};
 use crate::Tuning;
 use crate::format::{
     About, Block, Cut, Cuts, Extent, Heads, Key, Layout, Leaf, Ledger, LogBlock, Logged, ObjectId,
-    Root, Row, RowBlock, Run, Section, fold, frame,
+    Root, Row, RowBlock, Run, Section, Shortcuts, fold, frame,
 };
 use crate::state::{Index, Segment, Trim};
 
@@ -17,6 +17,7 @@ pub struct PartWriter {
     tuning: Tuning,
     runs: Vec<Run<(About, u32)>>,
     frames: Vec<Bytes>,
+    shortcuts: Shortcuts,
     uploads: BTreeSet<ObjectId>,
     weight_bytes: u64,
 }
@@ -40,6 +41,7 @@ impl PartWriter {
             tuning,
             runs: Default::default(),
             frames: Default::default(),
+            shortcuts: Default::default(),
             uploads: Default::default(),
             weight_bytes: 0,
         }
@@ -92,6 +94,9 @@ impl PartWriter {
     /// Adds rows, sorted by page and LSN. `earlier` is the chain so far of the page at which the
     /// part before this one ended, and `cuts` are all of the segment's.
     pub fn rows(&mut self, volume: &VolumeName, rows: &[Row], mut earlier: Vec<Row>, cuts: &Cuts) {
+        let continued =
+            earlier.iter().filter(|row| rows.first().is_some_and(|r| r.page == row.page));
+        self.shortcuts.add(volume, continued.chain(rows));
         let mut rest = rows;
         while let Some(first) = rest.first() {
             earlier.retain(|row| row.page == first.page);
@@ -131,7 +136,10 @@ impl PartWriter {
         let has_cuts = has_cuts || self.runs.iter().any(|run| run.section == Section::Cuts);
         let blocks_bytes: usize = self.frames.iter().map(Bytes::len).sum();
         let mut bytes = Vec::with_capacity(blocks_bytes + blocks_bytes / 16);
-        let leaf = append::<Leaf>(&mut bytes, object, &self.runs);
+        let leaf = match self.shortcuts.are_worth_storing() {
+            true => append::<Leaf>(&mut bytes, object, &(&self.runs, &self.shortcuts)),
+            false => append::<Leaf>(&mut bytes, object, &self.runs),
+        };
         self.frames.drain(..).for_each(|frame| bytes.extend_from_slice(&frame));
         if root.leaves.is_empty() {
             root.leaves.push(leaf);

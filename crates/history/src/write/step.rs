@@ -78,7 +78,7 @@ impl History {
         let end = root.leaves.len().min(start + 2);
         let leaves = self.loader.load::<Leaf>(&root.leaves[start..end], Claim::LIVE).await?;
         let mut candidates = Vec::new();
-        for run in leaves.iter().flat_map(|leaf| &leaf.0) {
+        for run in leaves.iter().flat_map(|leaf| &leaf.runs) {
             let key = |point| Key { section: run.section, volume: run.volume.clone(), point };
             let ahead = run.blocks.iter().filter(|entry| Some(&key(entry.about.last)) >= resume);
             candidates.extend(ahead.map(|&entry| Candidate {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use fencepost_core::{Lsn, Resize, Shard};
+use fencepost_bucket::Store;
+use fencepost_core::{Lsn, Resize, Shard, zero_page};
 use fencepost_history::{History, Priority, Relay, Tuning};
 use futures::future::join_all;
 use rand::RngExt;
@@ -80,7 +81,7 @@ async fn a_flush_is_one_put_and_a_catalog_is_one_round_trip() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cold_read_takes_four_round_trips_however_long_the_history() {
+async fn a_cold_read_takes_three_round_trips_however_long_the_history() {
     let mut world = World::new(2, 1, Tuning::tiny());
     let writes = (0..40).map(|page| world.whole(page)).collect();
     world.commit_uploaded(0, writes).await;
@@ -89,7 +90,7 @@ async fn a_cold_read_takes_four_round_trips_however_long_the_history() {
         for _ in 0..50 {
             let at = Lsn(world.random.random_range(1..=world.flushed(0).0));
             let page = [world.random.random_range(0..40)];
-            assert!(round_trips(world.assert_pages(&world.cold(), 0, at, &page)).await <= 4);
+            assert!(round_trips(world.assert_pages(&world.cold(), 0, at, &page)).await <= 3);
         }
     }
     assert!(postcard::to_stdvec(&world.state).unwrap().len() < 1024);
@@ -149,6 +150,22 @@ async fn questions_that_wait_together_leave_in_one_call() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lone_read_and_an_export_spare_the_node_that_reads_for_all() {
+    let mut world = World::new(13, 1, Tuning::default());
+    world.trade(3, 200, 256).await;
+    let store = Store::new(world.bucket.clone(), world.store.host().clone());
+    let link = || Link::To(History::new(store.clone(), CACHE_BYTES, None, None));
+    let (name, at, pages) = (&world.names[0], world.flushed(0), Vec::from_iter(0..256));
+    world.assert_pages(&edge(&world, link()), 0, at, &[7]).await;
+    let exporter = edge(&world, link());
+    let exported = exporter.pages(&world.state, name, at, &pages, Priority::CatchUp).await;
+    assert!(exported.unwrap() == world.volumes[name].pages(at, &pages));
+    assert_eq!(store.counts().reads, 0);
+    world.assert_feed(&edge(&world, link()), 0, Lsn(0), 100).await;
+    assert!(store.counts().reads > 0, "a feed does use it");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_frozen_or_garbling_sequencer_only_costs_time() {
     let mut world = World::new(5, 1, Tuning::default());
     world.trade(3, 20, 4).await;
@@ -175,20 +192,30 @@ async fn objects_larger_than_a_chunk_read_back_through_the_sequencer() {
 
 #[tokio::test(start_paused = true)]
 async fn one_greedy_volume_delays_neither_live_reads_nor_other_catch_up() {
-    let mut world = World::new(7, 2, Tuning::tiny());
-    let writes = (0..6000).map(|page| world.whole(page)).collect();
-    world.commit_uploaded(0, writes).await;
-    world.trade(4, 10, 4).await;
-    let node = world.cold();
-    let (all, state) = (Vec::from_iter(0..6000), &world.state);
-    let greedy = round_trips(node.pages(state, &world.names[0], Lsn(1), &all, Priority::CatchUp));
-    let others = async {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        let live = round_trips(world.assert_pages(&node, 0, Lsn(1), &[5700])).await;
-        (live, round_trips(world.assert_feed(&node, 1, Lsn(0), 100)).await)
-    };
-    let (greedy, (live, feed)) = tokio::join!(greedy, others);
-    assert!(greedy > 50 && live <= 4 && feed <= 3, "{greedy}, {live}, {feed} round trips");
+    // An export and a feed have a queue each, and an export's is the faster.
+    for (is_export, count) in [(false, 6000), (true, 18_000)] {
+        let mut world = World::new(7, 2, Tuning::tiny());
+        let writes = (0..count).map(|page| world.whole(page)).collect();
+        world.commit_uploaded(0, writes).await;
+        world.trade(4, 10, 4).await;
+        let (node, name) = (world.cold(), &world.names[0]);
+        let bulk = world.volumes[name].commits[0].changes.bulk().unwrap();
+        let greedy = round_trips(async {
+            let all = Vec::from_iter(0..count);
+            if is_export {
+                node.pages(&world.state, name, Lsn(1), &all, Priority::CatchUp).await.unwrap();
+            } else {
+                node.bulk_writes(name, bulk, &bulk.pages).await.unwrap();
+            }
+        });
+        let others = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let live = round_trips(world.assert_pages(&node, 0, Lsn(1), &[count - 300])).await;
+            (live, round_trips(world.assert_feed(&node, 1, Lsn(0), 100)).await)
+        };
+        let (greedy, (live, feed)) = tokio::join!(greedy, others);
+        assert!(greedy > 50 && live <= 4 && feed <= 3, "{greedy}, {live}, {feed} round trips");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -224,6 +251,40 @@ async fn a_feed_of_an_upload_is_read_ahead() {
     };
     // One for each of its 64 reads otherwise.
     assert!(round_trips(feed).await <= 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_of_uploads_is_read_ahead() {
+    let mut world = World::new(14, 1, Tuning::default());
+    for _ in 0..8 {
+        let writes = (0..64).map(|page| world.whole(page)).collect();
+        world.commit_uploaded(0, writes).await;
+    }
+    let (node, name) = (world.cold(), &world.names[0]);
+    let commits = &world.volumes[name].commits;
+    node.read_uploads_ahead(name, commits);
+    let feed = async {
+        for bulk in commits.iter().filter_map(|commit| commit.changes.bulk()) {
+            assert_eq!(node.bulk_writes(name, bulk, &bulk.pages).await.unwrap().len(), 64);
+        }
+    };
+    assert_eq!(round_trips(feed).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_of_an_upload_that_is_not_compacted_leaves_the_cache_empty() {
+    let mut world = World::new(15, 1, Tuning::default());
+    let writes = (0..256).map(|page| world.whole(page)).collect();
+    world.commit_uploaded(0, writes).await;
+    let (node, name) = (world.cold(), &world.names[0]);
+    let volume = &world.volumes[name];
+    for (count, priority) in [(256, Priority::CatchUp), (1, Priority::Live)] {
+        let (pages, mut images) = (Vec::from_iter(0..count), vec![zero_page(); count as usize]);
+        let before = world.reads();
+        node.roll_forward(name, &pages, &mut images, &volume.commits, priority).await.unwrap();
+        assert!(images == volume.pages(Lsn(1), &pages));
+        assert_eq!(world.reads() - before, 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]
