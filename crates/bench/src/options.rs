@@ -197,7 +197,7 @@ pub(crate) struct Knobs {
     /// contended: the round trip from the writers' nodes to the sequencer.
     #[arg(long, env = "FENCEPOST_BENCH_ROUND_TRIP_MS", default_value_t = 10.0, value_parser = between(0.0, 1000.0))]
     pub round_trip_ms: f64,
-    /// kill, freeze, cut, stop: how many faults. --seconds is not used.
+    /// kill, freeze, cut, stop: how many faults. --seconds is not used. history: tens of restarts.
     #[arg(long, env = "FENCEPOST_BENCH_TRIALS", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub trials: u16,
     /// stampede: the seconds for which subscribers are away.

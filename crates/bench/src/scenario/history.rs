@@ -1,6 +1,6 @@
 //! One large volume with a long history, and a node that knows nothing of it.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use fencepost_check::{Attempt, Detail, Subscription};
@@ -23,9 +23,13 @@ use crate::{Options, Report};
 /// Commits in flight while the history is written. Each is checked against all the others, so more
 /// make it slower.
 const COMMITS_AT_ONCE: usize = 1024;
-/// How often all nodes start afresh, and how many pages it reads each time.
-const STARTS: usize = 20;
+/// What a request takes meanwhile. At the usual latency ten million commits take over ten minutes.
+const WRITING_MS: u32 = 10;
+/// How often all nodes start afresh for each trial, and how many pages are read each time.
+const STARTS_PER_TRIAL: u16 = 10;
 const READS_PER_START: usize = 10;
+/// Lets the lane compact between trials. Each start walks all epochs that ended before it could.
+const TRIAL_GAP: Duration = Duration::from_secs(4);
 /// How often round trips are counted, and the time that each then takes.
 const EVEN_STARTS: usize = 5;
 const EVEN_MS: u32 = 120;
@@ -38,8 +42,10 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     eprintln!("loading {pages} pages, and committing {commits} times, with seed {}", rig.seed);
     ledger.fill(&rig.client(0)?, pages, options.content()).await?;
     let first = ledger.last();
+    set_latency(&mut rig, Some(WRITING_MS)).await?;
     let (span, written) = timed(write_history(&rig, &ledger, pages, commits)).await;
     written?;
+    set_latency(&mut rig, None).await?;
     report.put("seed", rig.seed);
     report.put("pages", pages);
     report.put("commits", commits);
@@ -61,6 +67,15 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     checks.audit(&rig, vec![ledger], 1).await?;
     report.checks(checks);
     Ok(())
+}
+
+/// Makes every request to the store take the same time, or as long as the options say.
+async fn set_latency(rig: &mut Rig, even_ms: Option<u32>) -> Result<()> {
+    let delay = match even_ms {
+        Some(ms) => Delay { latency: Latency { min_ms: ms, max_ms: ms }, tail: false },
+        None => Delay { latency: rig.options.own.latency, tail: rig.options.own.tail },
+    };
+    rig.cluster_mut().control().set_delay(delay).await
 }
 
 fn shape(ledger: &Ledger, pages: PageNo) -> Volume {
@@ -148,7 +163,10 @@ async fn read_cold(
 ) -> Result<()> {
     let [mut starts, mut firsts, mut all] = [(); 3].map(|()| Latencies::default());
     let mut store_reads = 0;
-    for _ in 0..STARTS {
+    for start in 0..STARTS_PER_TRIAL * rig.options.knobs.trials {
+        if start.is_multiple_of(STARTS_PER_TRIAL) {
+            tokio::time::sleep(TRIAL_GAP).await;
+        }
         restart_cluster(rig, ledger).await?;
         let began = clock::now();
         let client = restart_reader(rig).await?;
@@ -168,6 +186,7 @@ async fn read_cold(
     report.figure("node_start_worst_s", starts.ms(1.0) / 1000.0);
     report.percentiles("cold_read", &all);
     report.figure("first_cold_read_median_ms", firsts.ms(0.5));
+    report.figure("first_cold_read_p99_ms", firsts.ms(0.99));
     report.figure("first_cold_read_worst_ms", firsts.ms(1.0));
     report.figure("store_reads_per_cold_read", store_reads as f64 / all.count() as f64);
     Ok(())
@@ -181,16 +200,14 @@ async fn count_round_trips(
     draws: &mut Draws,
     report: &mut Report,
 ) -> Result<()> {
-    let usual = Delay { latency: rig.options.own.latency, tail: rig.options.own.tail };
-    let even = Delay { latency: Latency { min_ms: EVEN_MS, max_ms: EVEN_MS }, tail: false };
     let mut reads = Latencies::default();
     for _ in 0..EVEN_STARTS {
         restart_cluster(rig, ledger).await?;
         let client = rig.client(rig.urls.len() - 1)?;
         persist(|| ledger.head(&client)).await?;
-        rig.cluster_mut().control().set_delay(even).await?;
+        set_latency(rig, Some(EVEN_MS)).await?;
         reads.add(draws.read(ledger, &client).await?);
-        rig.cluster_mut().control().set_delay(usual).await?;
+        set_latency(rig, None).await?;
     }
     report.put("cold_read_round_trips", (reads.ms(1.0) / f64::from(EVEN_MS)) as u64);
     Ok(())

@@ -1,14 +1,15 @@
 //! A large volume goes in as one commit, and comes out through a node that has none of it.
+//! Then that node fills its cache, and takes a second import.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use fencepost_check::Rule;
-use fencepost_client::At;
+use fencepost_client::{At, Snapshot};
 use fencepost_cluster::Disk;
 use fencepost_core::{PAGE_BYTES, Page, PageNo};
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio_util::io::StreamReader;
 
@@ -21,6 +22,8 @@ use crate::usage::Meter;
 use crate::{Options, Report};
 
 const SAMPLE_GAP: Duration = Duration::from_millis(50);
+const KEPT_READ_PAGES: usize = 128;
+const KEPT_READS_AT_ONCE: usize = 64;
 
 pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     let mut rig = Rig::any(options).await?;
@@ -33,9 +36,9 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     report.put("pages", pages);
 
     let file =
-        StreamReader::new(stream::iter((0..pages).map(page).map(Ok::<Bytes, std::io::Error>)));
+        || StreamReader::new(stream::iter((0..pages).map(page).map(Ok::<Bytes, std::io::Error>)));
     let client = rig.client(0)?;
-    let lsn = measure(&rig, "import", client.import(name.as_str(), pages, file), report).await?;
+    let lsn = measure(&rig, "import", client.import(name.as_str(), pages, file()), report).await?;
     if rig.cluster().is_some() {
         rig.cluster_mut().restart_all(Disk::Empty).await?;
     }
@@ -60,6 +63,19 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     }
     checks.verdict.answers = exported.into();
     report.checks(checks);
+
+    fill_cache(&snapshot).await?;
+    let second = volume_name(seed, "transfer", 1);
+    measure(&rig, "warm_import", client.import(second.as_str(), pages, file()), report).await?;
+    Ok(())
+}
+
+/// Reads every page, in reads so small that the node keeps them as far as it has room.
+async fn fill_cache(snapshot: &Snapshot) -> Result<()> {
+    let pages = Vec::from_iter(0..snapshot.page_count());
+    let reads = stream::iter(pages.chunks(KEPT_READ_PAGES)).map(|pages| snapshot.read_many(pages));
+    let mut reads = reads.buffer_unordered(KEPT_READS_AT_ONCE);
+    while reads.try_next().await?.is_some() {}
     Ok(())
 }
 
@@ -70,7 +86,7 @@ pub async fn measure<T>(
     transfer: impl Future<Output = fencepost_client::Result<T>>,
     report: &mut Report,
 ) -> Result<T> {
-    eprintln!("{name}ing {} pages", rig.options.large_pages());
+    eprintln!("{name} of {} pages", rig.options.large_pages());
     let mut meter = Meter::default();
     let mut transfer = std::pin::pin!(clock::timed(transfer));
     let (span, result) = loop {
