@@ -32,6 +32,27 @@ the largest cost of a cold node on these VMs. So the delay stays, and a thread p
 On a 32-core VM with eight nodes, the worst node had 1,429 MiB at `--scale 0.25` before the last step, and 1,411
 after it. With 14,000 volumes (`--scale 1 --rate 0.1`) it had 1,489.
 
+## An export
+
+An export straight after an import held 1,039 MiB. The commit was not compacted yet, and on that path decoded blocks
+filled their cache. They now stay packed.
+
+After 3 million commits an export still had 550 MiB resident, with 130 live. One run each on 8 cores, or four for the default:
+
+| change | peak |
+|---|---|
+| none | 533-577 MiB |
+| a purge after 1 s | 506 |
+| requests of at most 512 KiB | 543 |
+| half the reads in flight and half the threads, at three quarters of the speed | 465 |
+| no transparent huge pages | 448 |
+| **mimalloc built without its large pages**, two runs | 341-382 |
+
+A purge cannot help, as the memory is not free: each thread holds a page of 4 MiB for each size from 84 to 512 KiB. Without those pages,
+anything over 64 KiB is rounded up to a multiple of that. So the cache of blocks counts the rounded size, and a young
+slice is 252 KiB. At the peak it took 0.265-0.277 CPU seconds for 1,000 commits in four short runs, against 0.262 in one without.
+One of the four, on a host that withheld CPU, failed 1.7% of its sales. We did not find out why.
+
 ## What is not bounded by the sum
 
 Pages do not make room for a lane's commits, so a burst on a node whose page cache is full can add up to 192 MiB

@@ -43,7 +43,7 @@ no I/O, and puts once. Retention is the same merge, with rows dropped.
 | 1 million commits | 18 | 213 ms | 291 ms | 31 | 93,000 commits/s; 249,000 to 485,000 in three earlier runs |
 | 10 million | 17 | 181 ms | 280 ms | 26 | 512,000 commits/s |
 
-Four requests in series have a p99 of 277 ms by themselves, so there is no slack. When each segment's
+These reads made four requests in series, which have a p99 of 277 ms by themselves. When each segment's
 blocks waited for the newer segments' indexes, to bound memory, p50 was 235 ms and p99 301 ms. Small
 reads now search every segment on its own. Decoding for a replay runs at low priority, which is why its
 rate falls on a busy machine.
@@ -53,13 +53,28 @@ Smaller blocks did not make a cold read smaller, as the index grows: 0.85 MiB at
 
 ## Through nodes
 
-`fencepost bench --scenario history --nodes 1` on an 8-core VM, one run each. Both nodes restart empty before each
-ten reads. Round trips are counted by making every request take 120 ms.
+`fencepost bench --scenario history --nodes 1` on 8 cores. Both nodes restart empty before each ten reads. With
+1 million commits the p99 of 200 reads was 308 ms, and the median first read took 266.
 
-| history | p50; p99 of 200 reads | median; worst of the 20 first reads | round trips | export |
-|---|---|---|---|---|
-| 1 million commits | 134; 308 ms | 266; 344 ms | 4 | 375 MiB/s |
-| 10 million | 144; 259 ms | 231; 311 ms | 4 | 205 MiB/s |
+The fourth request is the uploaded page, which only a row could name.
 
-The export had made 86 MiB/s in `targets volume`. Reading ahead kept decoded blocks, several times the size that it
+| way to three requests | |
+|---|---|
+| Roots in the manifest | Not built. They grow with the history, and travel with every miss. |
+| Merges copy uploaded pages in | Not built. Every tier would write the whole volume again. |
+| **The leaf names the uploaded blocks** | Chosen. It holds at any size of segment, and a wrong hint costs only time. |
+
+We expected that to be enough, but the median first read still took 258 ms. The ranges of young segments went to their
+reader in one call, so each step waited for the slowest of about twenty requests. The reader now declines a lone read that
+it has no bytes for. The median fell to 176-182 ms, and the p99 of all reads to 215-221 (two runs of 1,000).
+
+## Exports and replays
+
+An export had made 86 MiB/s in `targets volume`. Reading ahead kept decoded blocks, several times the size that it
 had allowed for, and did each batch's work twice. It now keeps them packed, and asks each segment for a whole stretch.
+
+It also went through the reader of young segments, which kept all that passed. Going to the bucket instead made it
+wait for its volume's 24 reads in flight: 13.1 s after 3 million commits, against 6.0 s with a queue that allows 64.
+
+A replay waited for the bucket at the start of each of the 64 uploads that load the volume. Reading ahead from one into
+the next took it from 93,000 commits a second to 112,000-167,000 (three runs).
