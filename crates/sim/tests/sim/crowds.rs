@@ -20,6 +20,11 @@ fn only_a_small_cluster_reads_young_segments_through_the_sequencer() {
                 sleep(ms(10_000)).await;
                 let sequencer = sequencer(cluster).await;
                 let reader = cluster.numbers().rfind(|node| *node != sequencer).unwrap();
+                // The first few to miss read the bucket themselves, in a cluster of any size.
+                for other in cluster.numbers().filter(|node| *node != reader) {
+                    let node = cluster.node(other);
+                    clients.read(&node, &shop(), At::Lsn(Lsn(1)), &[0]).await.unwrap().unwrap();
+                }
                 let own_reads = Trap::watch(cluster, move |request| {
                     request.node == reader && touches_a_segment(Kind::Get, request)
                 });
