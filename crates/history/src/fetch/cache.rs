@@ -11,6 +11,8 @@ use crate::format::Extent;
 
 /// What an entry costs beyond its content.
 const ENTRY_BYTES: usize = 192;
+/// The allocator gives anything larger than this a whole number of such units.
+const UNIT_BYTES: usize = 64 << 10;
 const TYPICAL_ENTRY_BYTES: usize = 64 << 10;
 
 /// A decoded block of any kind.
@@ -28,7 +30,8 @@ pub struct ByBytes;
 
 impl Weighter<Extent, (AnyBlock, usize)> for ByBytes {
     fn weight(&self, _: &Extent, (_, weight_bytes): &(AnyBlock, usize)) -> u64 {
-        (ENTRY_BYTES + weight_bytes) as u64
+        let unit_bytes = if *weight_bytes > UNIT_BYTES { UNIT_BYTES } else { 1 };
+        (ENTRY_BYTES + weight_bytes.next_multiple_of(unit_bytes)) as u64
     }
 }
 

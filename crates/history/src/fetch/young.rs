@@ -19,10 +19,11 @@ use super::cache::{self, ByteCache, Memo};
 use super::{Budget, Claim, Priority, get};
 use crate::format::{Extent, ObjectId};
 
-pub const CHUNK_BYTES: u32 = 4 << 20;
+pub const CHUNK_BYTES: u32 = 16 * SLICE_BYTES;
 /// Chunks on their way into the copy. This bounds live reads too, as a cold cluster wants hundreds.
 const CHUNKS_MAX: usize = 40;
-const SLICE_BYTES: u32 = 256 << 10;
+/// With the allocator's header, it fills four of its units.
+const SLICE_BYTES: u32 = 252 << 10;
 /// A lone live read fetches just its own bytes: of one segment, a leaf and a block each of the log,
 /// the cuts and the rows. Past this many misses, the chunk is worth having.
 const LONE_READS_MAX: u32 = 4;
