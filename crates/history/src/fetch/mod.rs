@@ -6,7 +6,6 @@ mod disk;
 mod loader;
 mod pace;
 mod relay;
-mod rounds;
 mod source;
 mod span;
 mod young;

@@ -9,8 +9,6 @@ use fencepost_core::{Lsn, VolumeName};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::rounds::Rounds;
-
 /// Commits a second. The least is also the first, and catches up however busy the node is:
 /// it must be well above the rate at which a node's feeds get new commits.
 const RATE_MIN: f64 = 64_000.0;
@@ -26,11 +24,7 @@ const FALL: f64 = 0.8;
 const MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct Pace {
-    rounds: Rounds,
-    /// Only the reader whose turn it is takes this.
-    state: Mutex<State>,
-}
+pub struct Pace(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -40,10 +34,9 @@ struct State {
 }
 
 impl Pace {
-    /// Waits until `commits` that follow `after` may be read.
+    /// Waits, in order of arrival, until `commits` that follow `after` may be read.
     pub async fn admit(&self, volume: &VolumeName, after: Lsn, commits: u64) {
-        let _turn = self.rounds.turn(volume.shard()).await;
-        let mut state = self.state.lock().await;
+        let mut state = self.0.lock().await;
         let last_read = state.last_read.replace((volume.clone(), after));
         // A feed that nobody else reads beside takes one thread at most.
         if last_read.is_some_and(|(last, lsn)| last == *volume && lsn < after) {
