@@ -183,7 +183,7 @@ impl Place {
     }
 
     fn failed(&self, fault: Fault) -> Error {
-        self.client.nodes.blame(self.node, &fault);
+        self.client.nodes.blame(self.node, self.volume.shard().index(), &fault);
         fault.into_kind().into()
     }
 

@@ -5,33 +5,41 @@
 
 use fencepost_core::Shard;
 
+const _: () = assert!(Shard::COUNT == u64::BITS as usize);
+
 pub struct Choice {
-    /// The shards below this number are with the first node.
-    at_home: usize,
+    /// A bit for each shard that is not with the first node.
+    away: u64,
     /// For each of the other nodes, whether it has failed since the first did.
     has_failed: Vec<bool>,
 }
 
 impl Choice {
     pub fn new(nodes: usize) -> Self {
-        Self { at_home: Shard::COUNT, has_failed: vec![false; nodes - 1] }
+        Self { away: 0, has_failed: vec![false; nodes - 1] }
     }
 
     pub fn node_for(&self, shard: usize) -> usize {
         let spares = self.has_failed.len();
         let mut order = (shard..shard + spares).map(|place| place % spares);
-        let spare = (shard >= self.at_home).then(|| order.find(|spare| !self.has_failed[*spare]));
+        let spare =
+            (self.away >> shard & 1 == 1).then(|| order.find(|spare| !self.has_failed[*spare]));
         spare.flatten().map_or(0, |spare| 1 + spare)
     }
 
     pub fn is_away(&self) -> bool {
-        self.at_home < Shard::COUNT
+        self.away != 0
+    }
+
+    /// The first node has failed for this shard only.
+    pub fn send_away(&mut self, shard: usize) {
+        self.away |= u64::from(!self.has_failed.is_empty()) << shard;
     }
 
     /// Once every node has failed, a new round begins.
     pub fn failed(&mut self, node: usize) {
         match node.checked_sub(1) {
-            None => self.at_home = 0,
+            None => self.away = u64::MAX,
             Some(spare) => self.has_failed[spare] = self.is_away(),
         }
         if self.has_failed.iter().all(|has_failed| *has_failed) {
@@ -42,7 +50,7 @@ impl Choice {
     /// Gives the first node one shard back. If others have failed too it gets them all, as the few
     /// that are left are probably overloaded.
     pub fn return_shard(&mut self) {
-        self.at_home += 1;
+        self.away &= self.away.wrapping_sub(1);
         if !self.is_away() || self.has_failed.contains(&true) {
             *self = Self::new(1 + self.has_failed.len());
         }
@@ -73,6 +81,15 @@ mod tests {
         assert_eq!(shares(&choice), [64, 0, 0, 0, 0]);
         choice.failed(0);
         assert_eq!(shares(&choice), [0, 16, 16, 16, 16]);
+    }
+
+    #[test]
+    fn one_shard_can_be_away_alone() {
+        let mut choice = Choice::new(5);
+        choice.send_away(6);
+        assert_eq!((shares(&choice), choice.node_for(6)), ([63, 0, 0, 1, 0], 3));
+        choice.return_shard();
+        assert!(!choice.is_away());
     }
 
     #[test]

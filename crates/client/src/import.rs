@@ -28,12 +28,13 @@ impl Client {
             }
             Ok(Some((read_part(&mut from, first..end, &before).await?, (from, end))))
         });
-        let this = self.nodes.tries_on(&volume.parse()?).next(&self.nodes);
+        let volume = volume.parse()?;
+        let this = self.nodes.tries_on(&volume).next(&self.nodes);
         let fault = match send_streamed(this, commit.request()?, parts).await {
             Ok(lsn) => return Ok(lsn),
             Err(fault) => fault,
         };
-        self.nodes.blame(this.index, &fault);
+        self.nodes.blame(this.index, volume.shard().index(), &fault);
         let unsaved = Unsaved { in_doubt: fault.leaves_doubt(), last_failure: fault.into_kind() };
         if unsaved.in_doubt
             && let Some(outcome) = self.outcome_in_log(&commit).await

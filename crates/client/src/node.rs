@@ -130,6 +130,11 @@ impl Node {
         within(&self.url, by, opened).await.map_err(Fault::before_sending)
     }
 
+    /// See [`Session::is_committing`].
+    pub fn is_committing(&self) -> bool {
+        matches!(self.session.lock().get(), Some(Ok(session)) if session.is_committing())
+    }
+
     /// Room for one more stream.
     pub fn seat(&self) -> Seat {
         let mut connections = self.connections.lock();

@@ -64,16 +64,23 @@ impl Nodes {
         }
     }
 
-    /// Moves on from a node that failed.
-    pub fn blame(self: &Arc<Self>, index: usize, fault: &Fault) {
+    /// Moves on from a node that failed a call about `shard`.
+    pub fn blame(self: &Arc<Self>, index: usize, shard: usize, fault: &Fault) {
         if let Fault::Answered(kind) = fault {
             self.note_answer();
             if !kind.is_transient() || matches!(kind, ErrorKind::Overloaded(_)) {
                 return;
             }
         }
+        // One slow volume must not send all to nodes where they are cold: under load, those would
+        // then be slow too.
+        let is_alone = index == 0 && self.get(index).is_committing();
         let mut choice = self.choice.lock();
-        choice.failed(index);
+        if is_alone {
+            choice.send_away(shard)
+        } else {
+            choice.failed(index)
+        }
         if choice.is_away() {
             self.probing.call_once(|| drop(tokio::spawn(return_to_first(Arc::downgrade(self)))));
         }
@@ -214,7 +221,7 @@ impl Tries {
         if matches!(fault, Fault::Shed) {
             return Err(fault.into_kind());
         }
-        nodes.blame(index, &fault);
+        nodes.blame(index, self.shard, &fault);
         // The deadline often cuts the last try short, and its silence would hide the cause.
         match (&mut fault, &self.cause) {
             (Fault::Answered(ErrorKind::Unavailable(cause)), _) => self.cause = Some(cause.clone()),

@@ -7,7 +7,7 @@ use fencepost_proto::{self as proto, Answers, Call, Calls, answer, call};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Duration, Instant};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
@@ -17,6 +17,10 @@ use crate::{VolumeName, error::Fault};
 
 /// A batch takes no further call once it is this large.
 const BATCH_BYTES_MAX: usize = 1 << 20;
+
+/// Shorter than a node takes to give up on a request, so one that has lost the store is not
+/// vouched for by its last commit.
+const COMMITTING_FOR: Duration = Duration::from_millis(500);
 
 /// A call with its rough size on the wire.
 type Queued = (Call, usize);
@@ -38,6 +42,7 @@ struct Waiting {
     /// Set once a call has waited in vain with no answer to any other. Pings do not show that, as
     /// a proxy may answer them.
     is_mute: bool,
+    committed_at: Option<Instant>,
     ended: Option<Fault>,
     starts: Starts<Queued>,
 }
@@ -95,6 +100,12 @@ impl Session {
     pub fn is_open(&self) -> bool {
         let waiting = self.waiting.lock();
         waiting.ended.is_none() && !waiting.is_mute
+    }
+
+    /// Whether the node has just acknowledged a commit here, and so is working.
+    pub fn is_committing(&self) -> bool {
+        let committed_at = self.waiting.lock().committed_at;
+        self.is_open() && committed_at.is_some_and(|at| at.elapsed() < COMMITTING_FOR)
     }
 
     /// Sends a call, and waits for its answer until `by`.
@@ -242,6 +253,9 @@ impl Router {
         let caller = {
             let mut waiting = self.waiting.lock();
             waiting.last_number_at_answer = waiting.last_number;
+            if matches!(reply, Ok(Reply::Commit(_))) {
+                waiting.committed_at = Some(Instant::now());
+            }
             waiting.callers.remove(&number)
         };
         if let Some(caller) = caller {

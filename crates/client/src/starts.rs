@@ -77,12 +77,13 @@ impl<T> Starts<T> {
 
     /// The next start whose wait is over.
     pub fn poll(&mut self, now: Instant) -> Option<Next<T>> {
-        let volume = self.has_room().then(|| self.rotation.pop_front())??;
+        let (since, _) = self.waiting[self.rotation.front()?][0];
+        let is_late = now - since > if self.is_overloaded { WAIT_OVERLOADED } else { WAIT_MAX };
+        let volume = (is_late || self.has_room()).then(|| self.rotation.pop_front())??;
         let Entry::Occupied(mut queue) = self.waiting.entry(volume.clone()) else {
             unreachable!("a volume is in the rotation while it has a queue")
         };
-        let (since, start) = queue.get_mut().pop_front().expect("an empty queue is removed");
-        let is_late = now - since > if self.is_overloaded { WAIT_OVERLOADED } else { WAIT_MAX };
+        let (_, start) = queue.get_mut().pop_front().expect("an empty queue is removed");
         match queue.get().is_empty() {
             true => drop(queue.remove()),
             // A refusal does not use up the volume's go.
@@ -152,6 +153,13 @@ mod tests {
         assert_eq!(offer(&mut starts, 'd', 2, now), 1);
         starts.reached(4, now);
         assert_eq!(poll(&mut starts, now + WAIT_MAX), ("d".into(), "".into()));
+    }
+
+    #[test]
+    fn a_late_start_is_refused_although_the_node_reaches_none() {
+        let (mut starts, began) = (Starts::default(), Instant::now());
+        offer(&mut starts, 'a', WINDOW + 2, began);
+        assert_eq!(poll(&mut starts, began + WAIT_MAX + MS), ("".into(), "aa".into()));
     }
 
     #[test]

@@ -9,14 +9,18 @@ use fencepost_core::{Lsn, VolumeName};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// Commits a second. The least is also the first, and catches up however busy the node is:
-/// it must be well above the rate at which a node's feeds get new commits.
+/// Commits a second. This is the first rate, and a busy node's: it must be well above the rate at
+/// which a node's feeds get new commits.
 const RATE_MIN: f64 = 64_000.0;
+/// On a node that is overloaded, feeds fall further behind rather than commits.
+const RATE_OVERLOADED: f64 = 8_000.0;
 const RATE_MAX: f64 = 4_000_000.0;
 /// Readers pass together until they are this far ahead of the rate.
 const STEP: Duration = Duration::from_millis(4);
 /// A timer may fire this late on a node that has time to spare.
 const LATE_MAX: Duration = Duration::from_millis(3);
+/// One that fires this late shows an overloaded node.
+const LATE_OVERLOADED: Duration = Duration::from_millis(25);
 /// The rate is multiplied by this for each second of punctual waiting, and by that for a late timer.
 const RISE_PER_S: f64 = 3.0;
 const FALL: f64 = 0.8;
@@ -48,8 +52,12 @@ impl Pace {
         if paid_at > now + STEP {
             sleep_until(paid_at).await;
             let rise = RISE_PER_S.powf((paid_at - now).as_secs_f64());
-            rate *= if paid_at.elapsed() > LATE_MAX { FALL } else { rise };
-            rate = rate.clamp(RATE_MIN, RATE_MAX);
+            rate = match paid_at.elapsed() {
+                late if late > LATE_OVERLOADED => RATE_OVERLOADED.max(rate * FALL),
+                late if late > LATE_MAX && rate >= RATE_MIN => RATE_MIN.max(rate * FALL),
+                late if late > LATE_MAX => rate,
+                _ => RATE_MAX.min(rate * rise),
+            };
         }
         state.account =
             Some((rate, paid_at.max(now) + Duration::from_secs_f64(commits as f64 / rate)));
@@ -93,5 +101,11 @@ mod tests {
         let slowest = 1e6 / RATE_MIN;
         assert!(idle < slowest / 5.0, "{idle} s");
         assert!((0.9 * slowest..1.3 * slowest).contains(&busy), "{busy} s");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overloaded_node_slows_feeds_down_further() {
+        let took = catch_up(LATE_OVERLOADED * 8).await;
+        assert!(took > 3.0 * 1e6 / RATE_MIN, "{took} s");
     }
 }
