@@ -13,7 +13,7 @@ use crate::commands::store_options::StoreOptions;
 
 /// A node at its share of a peak keeps two busy. The others are for a failed node's lane and
 /// clients. Further ones mostly wake each other.
-const THREADS_DEFAULT_MAX: usize = 5;
+const THREADS_DEFAULT_MAX: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,7 +53,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_MIN_LANES", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub min_lanes: u8,
 
-    /// Threads that serve requests [default: one for each core, up to 5].
+    /// Threads that serve requests [default: one for each core, up to 4].
     #[arg(long, env = "FENCEPOST_THREADS")]
     threads: Option<NonZeroUsize>,
 
