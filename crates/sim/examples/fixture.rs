@@ -27,7 +27,7 @@ const OLDEST: Lsn = Lsn(7);
 const RETENTION: Duration = Duration::from_secs(1000 * 365 * 24 * 3600);
 
 /// What the keys, the manifests and the slots must show, in their `Debug` form.
-const WANTED: [&str; 18] = [
+const WANTED: [&str; 19] = [
     "lanes/01/manifest",
     "moves: 1",
     "level: 0",
@@ -44,6 +44,7 @@ const WANTED: [&str; 18] = [
     "log of two epochs: true",
     "lease_released: true",
     ".upload1",
+    "expiry/",
     "/inbox/",
     "/mail/",
 ];
