@@ -10,6 +10,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Lanes: how commits reach the bucket](lanes.md)
 - [Turns: 300 commits a second on one page](turns.md)
 - [Staying up at the peak, and past it](overload.md)
+- [A failure that other volumes do not feel](failover.md)
 - [Thin networks](congestion.md)
 - [Whole pages or changed bytes](whole-pages-or-changed-bytes.md)
 - [The shape of the tiers](tiers.md)

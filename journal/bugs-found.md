@@ -17,6 +17,7 @@ None of these lost, repeated or reordered a commit.
 | Seeds 2866, 1784 | `damaged`, and after a first fix `unavailable`, for a read in a turn. | An earlier commit of the turn was refused, and its upload deleted under those who built on it. | The delete waits 8 s. A later read is told to run again. |
 | Seed 1184 | `damaged` for a commit, after a pause. | A deposed sequencer missed a segment that its successor had merged, and judged its own freshness as of the question, before the pause. | Damage needs a proof from after it was seen. |
 | Seed 79099, the one failure in 64,000 at 905d732 | `unavailable` for 8 s after a restart of all nodes, on a slow store. | A node that was waiting for a dead sequencer to answer through the bucket did not read the manifest meanwhile, and so missed the successor. | It watches the manifest while it waits. cb770d6 had made this change before the seed was diagnosed. |
+| Seed 2984 at 7e78224 | A feed stood still after its node had been paused for 143 s. | Requests that spanned the pause were learned as the store's usual time, so a lost read was not repeated for minutes. | An estimate rises fourfold at most. `lateness::tests::a_slow_store_is_learned_but_one_pause_is_not` |
 | `writers::a_fence_that_lands_in_a_collected_slot_takes_nothing` | A working sequencer was deposed. | A contender that woke to find its fence under the floor fenced again. | It gives up, and looks for the sequencer anew. |
 | `recovery::with_the_store_unreachable_no_commit_is_acknowledged`, `compaction::a_node_backs_off_from_503_at_start_up_and_goes_on` | `unavailable` after the store was back. | The last failure was remembered and given to new requests, while repeats of a hung request had slowed to several seconds apart. | A remembered failure is given only after 1.5 s, and a small request is repeated at least every second. |
 | `recovery::a_sequencer_that_is_cut_off_from_the_store_hands_its_lane_on` | Commits paused for 2.3 s, against a limit of 2 s. | The sequencer waited 1.5 s or more for the store before it let go. | It waits 1 s. |
@@ -41,10 +42,11 @@ checker agreed with each other, and not with the interface. A deletion now only 
 
 ## By reading the code
 
-None of these lost, repeated or reordered a commit. Each test failed before its fix.
+None of these lost, repeated or reordered a commit. Each test failed before its fix, unless its row says otherwise.
 
 | what would be seen | cause | fix |
 |---|---|---|
+| Each refusal of a large commit as `overloaded` left its upload in the bucket until the next takeover. | Only a conflict deleted it. | It waits for room. `uploads::an_upload_waits_for_room_in_a_full_lane`, which was not run without the fix. |
 | A node's memory stayed high after a lane had left it. | The table of lanes kept the ended sequencer, with its recent commits, until the node took that lane again. | The table holds a weak reference. `recovery::a_node_that_has_lost_a_lane_frees_its_commits` |
 | A sequencer's memory grew without end while one node's link was slower than the commits that it followed. | The link broke only if pongs stopped, not if they came ever later. | It breaks at 128 unanswered pings. `pings::tests::a_link_that_falls_ever_further_behind_is_broken` |
 | A commit took 2.4 s when its sequencer lost every peer. | Probably: its new sequencer read the commits after its base through the node that was cut off, which had been dealt that shard. | A sequencer reads its own shards. |

@@ -156,3 +156,32 @@ million commits ran at 110,000 commits/s, and at 423,000 after the load.
 One cold read misses three times in a segment, and two misses made a crowd. So it fetched whole chunks:
 2.8 MB after 3,000 patches of 1,000 bytes. A crowd now takes five misses on a chunk, or 128 on the node.
 In the simulator the read costs 150 to 233 KB after 3,000 patches, and 152 to 229 KB after 12,000.
+
+## The full peak again
+
+With siblings and five threads, on 32 cores, one run each. The host was about an eighth slower than for the runs above.
+
+| design | return after | caught up | reads each | commit p99 |
+|---|---|---|---|---|
+| in order of arrival | 12 s | 52 s | 3.7 | 143 ms |
+| in rounds over the shards, and reading into the window (`22ac1ca`) | 14 s | 41 s | 3.2 | 2,769 |
+| the same | 20 s | 46 s | 3.0 | 235 |
+| the same, and a lost chunk is read again after 5 s; a busy machine | 20 s | 101 s | 65 | infinite |
+| in order of arrival again (`cc769d1`), with the two changes below | 20 s | 53 s | 2.9 | 658 |
+
+Rounds were meant to make all nodes want each segment at one time. They saved no reads, and were removed. A log of every
+request showed why: 10,000 of 18,000 were single slices of chunks that the writers' warming had read, and the cache had lost,
+before any subscriber came. The merges' usual reads are another 3,200.
+
+A read used to end where the window had started before its wait for the pace. By then the window had moved on, and the feed queued again.
+It now ends a quarter of the way into the window as it is after the wait.
+
+**The time cannot be met on this machine.** In a profile an event of the backlog costs about 7 µs in nodes and the store, and 3.5 µs in the
+generator. So 25 million take some 260 CPU seconds, or 17 cores for 15 s, beside a peak that leaves 8. The high p99s are of the five contended pages,
+which fall behind first when threads wait for a core.
+
+**A collapse, and its cause.** The fourth row lost three quarters of its rate, as one earlier run had lost half. The contended pages were 15 s behind when
+the first calls timed out, and within four seconds store reads rose from 200 to 2,800 a second. A timeout made a client take its node for
+failed, and move all its volumes to nodes where they were cold. That made more calls time out. This is read from the timeline and
+the code, and the run was not repeated on a busy machine. Now a node that has just acknowledged a commit loses only the one shard, and the
+pace falls to 8,000 when timers are 25 ms late (`e73d8d7`).
