@@ -219,6 +219,29 @@ async fn one_greedy_volume_delays_neither_live_reads_nor_other_catch_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_greedy_export_does_not_delay_a_small_one() {
+    let mut world = World::new(7, 2, Tuning::tiny());
+    for (volume, count) in [(0, 18_000), (1, 1)] {
+        let writes = (0..count).map(|page| world.whole(page)).collect();
+        world.commit_uploaded(volume, writes).await;
+    }
+    world.compact().await;
+    let export = async |node: &History, volume: usize, count| {
+        let (name, all) = (&world.names[volume], Vec::from_iter(0..count));
+        let read = node.pages(&world.state, name, Lsn(1), &all, Priority::CatchUp);
+        round_trips(async { drop(read.await.unwrap()) }).await
+    };
+    let alone = export(&world.cold(), 1, 256).await;
+    let node = world.cold();
+    let small = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        export(&node, 1, 256).await
+    };
+    let (greedy, beside) = tokio::join!(export(&node, 0, 18_000), small);
+    assert!(greedy > 50 && beside <= alone, "{greedy}, {beside}, {alone} round trips");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_scan_of_single_pages_is_read_ahead() {
     let mut world = World::new(8, 1, Tuning::default());
     let writes = (0..4000).map(|page| world.whole(page)).collect();

@@ -21,10 +21,15 @@ fn only_a_small_cluster_reads_young_segments_through_the_sequencer() {
                 let sequencer = sequencer(cluster).await;
                 let reader = cluster.numbers().rfind(|node| *node != sequencer).unwrap();
                 // The first few to miss read the bucket themselves, in a cluster of any size.
+                let early_reads = Trap::watch(cluster, move |request| {
+                    request.node != sequencer && touches_a_segment(Kind::Get, request)
+                });
                 for other in cluster.numbers().filter(|node| *node != reader) {
                     let node = cluster.node(other);
                     clients.read(&node, &shop(), At::Lsn(Lsn(1)), &[0]).await.unwrap().unwrap();
                 }
+                let early = early_reads.keys().len();
+                assert_eq!(early <= 20, is_relayed, "{early} early reads by {nodes} nodes");
                 let own_reads = Trap::watch(cluster, move |request| {
                     request.node == reader && touches_a_segment(Kind::Get, request)
                 });
