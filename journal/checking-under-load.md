@@ -68,5 +68,6 @@ the recorded log there, so every answer can be judged, and any `expired` past th
 
 | first try | what happened | now |
 |---|---|---|
-| Late consumers chose cursors next to the oldest LSN. | They held most history back: 2 `expired` in a run, which failed as too few to judge by. | They choose anywhere, and the audit waits for a pass. |
+| Late consumers chose cursors next to the oldest LSN. | They held most history back: 2 `expired` in a run, which failed as too few to judge by. | They choose anywhere. |
 | The audit waited for a read at LSN 0 to expire. | It never does: the empty state needs no history. | It reads at LSN 1. |
+| Ten `expired` answers counted as enough. | One trim gave 104, and the audit could supply them all with no client racing. | Two trims and a refused save must come before the audit. The clients, not the audit, wait for a pass. |

@@ -11,10 +11,14 @@ from pathlib import Path
 
 from . import record, recorder
 from .checks import CHECKS, tally
+from .clients import RECOVERY_S
 from .faults import Faults
 from .model import Model
 from .rig import STORE, Rig
 from .wire import Target
+
+# Under faults a trim may never come. A lane that is left in peace makes a pass each minute.
+RETENTION_WAIT_S = 60 + RECOVERY_S
 
 
 def record_cluster(args: argparse.Namespace) -> int:
@@ -67,8 +71,10 @@ def run_locally(args: argparse.Namespace) -> int:
         if args.bench:
             load = (f"--scale={args.bench}", f"--seconds={max(args.seconds, 45)}", "--warmup=0")
             bench = rig.spawn("bench", "bench", "--json", *load, "--patience=45", "--node", *urls)
-        with recorder.clients(target, args.seed, args.processes, args.transact):
+        with recorder.clients(target, args.seed, args.processes, args.transact) as met_retention:
             faults.run(args.seconds)
+            if args.retention:
+                met_retention.wait(RETENTION_WAIT_S)
         if args.bench:
             journal.add("bench", exit=bench.wait(), report=rig.result("bench"))
         # What the audit reads can then come from the bucket alone.

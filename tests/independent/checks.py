@@ -6,6 +6,7 @@ from datetime import datetime
 from itertools import pairwise, zip_longest
 
 from . import cursor_checks
+from .consumers import TRIMS_MIN
 from .cursor_checks import expiries, is_of_many
 from .model import Findings, Model, State, Volume, acknowledged, key_of, written
 from .record import Entry, content, digest
@@ -339,6 +340,7 @@ def tally(model: Model) -> Counter[str]:
     counts["tills"] = len(model.volumes) - len(model.run["volumes"])
     counts["expired"] = len(list(expiries(model)))
     counts["trims seen"] = len({(volume, oldest) for _, volume, _, oldest in expiries(model)})
+    counts.update(cursor_checks.retention_under_load(model))
     counts["faults"] = len(model.of("fault"))
     counts["most lanes"] = max((int(fault["lanes"]) for fault in model.of("fault")), default=0)
     for state in (state for volume in model.volumes.values() for state in volume.states[1:]):
@@ -356,8 +358,11 @@ def the_record_has_substance(model: Model) -> Findings:
     needed += ["transact 200"] if model.run["transact"] else []
     needed += ["save 200", "cursors 200"] if model.run["consumers"] else []
     needed += ["expired"] if model.run["retention"] else []
-    for name in needed:
-        if counts[name] < 10:
+    least = dict.fromkeys(needed, 10)
+    if model.run["retention"]:
+        least |= {"trims before the audit": TRIMS_MIN, "refused saves before the audit": 1}
+    for name, count in least.items():
+        if counts[name] < count:
             yield "too few to judge by", (name, counts[name])
 
 

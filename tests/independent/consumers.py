@@ -21,6 +21,7 @@ OPEN_GAP_S = 3
 # In every third till the guard goes no further than this.
 STUCK_AT = 12
 SAVED = (200, 410)
+TRIMS_MIN = 2
 
 
 def save(user: User, consumer: str, cursors: dict[str, int]) -> Entry:
@@ -60,8 +61,9 @@ def keep_whole(user: User) -> None:
 
 
 class Tills:
-    def __init__(self, wire: Wire, seed: int) -> None:
-        self.wire, self.seed = wire, seed
+    def __init__(self, wire: Wire, seed: int, met_retention: Event) -> None:
+        self.wire, self.seed, self.met_retention = wire, seed, met_retention
+        self._refusals: set[tuple[str, int]] = set()
         self.names: list[str] = []
         self.logged: dict[str, int] = {}
         self.guarded: dict[str, int] = {}
@@ -135,7 +137,12 @@ class Tills:
         """A new consumer, whose first cursor races with retention. If saved, it must hold."""
         volume, name = self._pick(user), user.key()
         lsn = user.rng.randint(0, self.head(volume))
-        if insist(lambda: save(user, name, {volume: lsn}))["status"] in SAVED:
+        saved = insist(lambda: save(user, name, {volume: lsn}))
+        if saved["status"] == 410:
+            self._refusals.add((volume, saved["answer"]["oldest"]))
+            if len(self._refusals) >= TRIMS_MIN:
+                self.met_retention.set()
+        if saved["status"] in SAVED:
             positions(user, user.node(), name)
             for _ in range(user.rng.choice((1, 10))):
                 time.sleep(0.3)
@@ -166,13 +173,6 @@ class Tills:
         time.sleep(0.1)
 
 
-def await_expiry(user: User, volume: str) -> None:
-    """Nodes look at the retention only once a minute, so a run may end before any pass."""
-    deadline = time.monotonic() + 60 + RECOVERY_S
-    while not read_around(user, volume, 1) and time.monotonic() < deadline:
-        time.sleep(0.5)
-
-
 def audit(user: User) -> None:
     """Reads each till from the guard's cursor on, and lets the reader finish from its own."""
     for node in user.wire.target.nodes:
@@ -183,8 +183,6 @@ def audit(user: User) -> None:
         insist(partial(get, "export", tail="/export", lsn=lsn))
         insist(partial(get, "export", tail="/export"))
         read_whole_log(user.wire, user.node(), volume, lsn)
-    if user.wire.target.retention:
-        await_expiry(user, min(guarded))
     consumer = Consumer(user.wire, user.name)
     consumer.stays_s = PrefixFollower.stays_s
     follow_to_head(consumer, user, list(guarded))

@@ -97,6 +97,16 @@ def expiries(model: Model) -> Iterator[tuple[Entry, str, float, int]]:
         yield entry | {"events": None}, volume, asked, error["oldest"]
 
 
+def retention_under_load(model: Model) -> dict[str, int]:
+    """How often clients met retention while they still ran, and so could race with it."""
+    audit = min((entry["t0"] for entry in model.of("audit")), default=math.inf)
+    met = [(entry, (v, oldest)) for entry, v, _, oldest in expiries(model) if entry["t1"] < audit]
+    return {
+        "trims before the audit": len({trim for _, trim in met}),
+        "refused saves before the audit": sum(entry["kind"] == "save" for entry, _ in met),
+    }
+
+
 def retention_passes_no_cursor(model: Model) -> Findings:
     cursors = Cursors(model)
     for entry, volume, _, oldest in expiries(model):

@@ -30,9 +30,9 @@ def run_all(jobs: Sequence[Callable[[], None]]) -> None:
             job.result()
 
 
-def work_tills(target: Target, seed: int, stop: Event) -> None:
+def work_tills(target: Target, seed: int, stop: Event, met_retention: Event) -> None:
     wire = Wire(target, "tills")
-    tills = consumers.Tills(wire, seed)
+    tills = consumers.Tills(wire, seed, met_retention)
     actions = enumerate(tills.actions())
     jobs = [partial(repeat, User(wire, f"c{n}", seed), action, stop) for n, action in actions]
     run_all([*jobs, partial(tills.keep_opening, stop), partial(tills.consume, stop), tills.follow])
@@ -63,26 +63,27 @@ def work(target: Target, index: int, seed: int, transact: bool, stop: Event) -> 
 
 
 @contextmanager
-def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterator[None]:
-    """Clients run for as long as the block does."""
+def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterator[Event]:
+    """Clients run for as long as the block does. The event says that they have met retention."""
     target.folder.mkdir(parents=True)
     wire = Wire(target, "run")
     clock = time.time() - time.monotonic()
     options = {"transact": transact, "consumers": target.consumers, "retention": target.retention}
     wire.journal.add("run", nodes=target.nodes, volumes=target.volumes, clock=clock, **options)
     spawn = multiprocessing.get_context("spawn")
-    stop = spawn.Event()
+    stop, met_retention = spawn.Event(), spawn.Event()
     workers = [
         spawn.Process(target=work, args=(target, index, seed, transact, stop), daemon=True)
         for index in range(processes)
     ]
     if target.consumers:
         consumers.keep_whole(User(wire, "keeper", seed))
-        workers.append(spawn.Process(target=work_tills, args=(target, seed, stop), daemon=True))
+        args = (target, seed, stop, met_retention)
+        workers.append(spawn.Process(target=work_tills, args=args, daemon=True))
     for worker in workers:
         worker.start()
     try:
-        yield
+        yield met_retention
     finally:
         stop.set()
     for worker in workers:
@@ -111,6 +112,7 @@ def read_back(wire: Wire, node: str, volume: str, seed: int) -> None:
 
 def audit(target: Target, seed: int) -> None:
     wire = Wire(target, "audit")
+    wire.journal.add("audit", t0=time.monotonic())
 
     def audit_volume(index: int, volume: str) -> None:
         user = User(wire, f"audit{index}", seed)

@@ -3,6 +3,8 @@
 import json
 from typing import Any
 
+import pytest
+
 from . import checks, cursor_checks, record
 from .model import Model, acknowledged, key_of
 from .test_promises import step
@@ -418,6 +420,26 @@ def no_event_ever_came(model):
 def no_turn_ever_committed(model):
     for entry in model.of("commit"):
         entry["plan"].pop("turn", None)
+
+
+@pytest.mark.parametrize(
+    ("refusals", "lacking"),
+    [
+        ([("head", 5, 1), ("save", 6, 2)], set()),
+        ([("head", 5, 1), ("save", 5, 2)], {"trims"}),
+        ([("head", 5, 1), ("head", 6, 2)], {"refused"}),
+        ([("head", 5, 11), ("save", 6, 12)], {"trims", "refused"}),
+    ],
+)
+def test_retention_must_be_met_before_the_audit(refusals, lacking):
+    options = {"transact": False, "consumers": True, "retention": 2}
+    entries = [{"kind": "run", "volumes": [], **options}, {"kind": "audit", "t0": 10}]
+    for kind, oldest, at in refusals:
+        asked = {"cursors": {"a": 1}} if kind == "save" else {"volume": "a", "query": {"lsn": 1}}
+        answer = {"error": "expired", "oldest": oldest}
+        entries.append({"kind": kind, "t1": at, "status": 410, "answer": answer, **asked})
+    few = [str(evidence) for _, evidence in checks.the_record_has_substance(Model(entries))]
+    assert {word for word in ("trims", "refused") if word in " ".join(few)} == lacking
 
 
 def test_every_check_has_a_doctored_record():
