@@ -71,3 +71,16 @@ the recorded log there, so every answer can be judged, and any `expired` past th
 | Late consumers chose cursors next to the oldest LSN. | They held most history back: 2 `expired` in a run, which failed as too few to judge by. | They choose anywhere. |
 | The audit waited for a read at LSN 0 to expire. | It never does: the empty state needs no history. | It reads at LSN 1. |
 | Ten `expired` answers counted as enough. | One trim gave 104, and the audit could supply them all with no client racing. | Two trims and a refused save must come before the audit. The clients, not the audit, wait for a pass. |
+
+## When is a request's last byte sent?
+
+A run on six virtual machines, with power losses and partitions, broke the limit of 10 s once: a commit
+of 6.5 MB got `unavailable` 13.6 s after the recorder's last write had returned. Its node had one core,
+and writing had already taken 3.8 s. The record cannot show when the body arrived.
+
+So we sent 178 such bodies under the same load, each refused as soon as it was parsed. When the write
+returned, about 3 MB were still in the sender's own buffer, and took up to 2.5 s to leave. After that the
+node never needed more than 0.3 s. The recorder's clock was starting early, by up to about as long as the write took.
+
+The recorder now keeps at most about 16 KiB unsent. With the same seed, load and faults, the run then had no
+violation, and the slowest of 27 such commits took 8.4 s. We did not reproduce the 5 s that the first one needs.
