@@ -82,5 +82,7 @@ So we sent 178 such bodies under the same load, each refused as soon as it was p
 returned, about 3 MB were still in the sender's own buffer, and took up to 2.5 s to leave. After that the
 node never needed more than 0.3 s. The recorder's clock was starting early, by up to about as long as the write took.
 
-The recorder now keeps at most about 16 KiB unsent. With the same seed, load and faults, the run then had no
-violation, and the slowest of 27 such commits took 8.4 s. We did not reproduce the 5 s that the first one needs.
+With at most 16 KiB unsent (`7929a42`), the same seed, load and faults gave no violation. But 2.5 s does not explain the 5 s
+that the first run needs, and a node that read slowly could then have put its own clock off. So that change was taken
+back, and the node was changed: it had started its 9 s only after reading and decoding the body, and now starts them when the
+request arrives.

@@ -2,7 +2,6 @@
 
 import base64
 import json
-import socket
 import ssl
 import time
 from collections.abc import Iterator
@@ -69,9 +68,6 @@ class Wire:
         )
         token = {"Authorization": f"Bearer {self.target.token}"} if self.target.token else {}
         with closing(link):
-            link.connect()
-            # Otherwise a write returns while megabytes of the body still wait in our own buffer.
-            link.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 16 << 10)
             link.request(method, path, body, token | (headers or {}))
             times["sent"] = time.monotonic()
             with link.getresponse() as response:

@@ -19,7 +19,7 @@ use fencepost_core::{
 };
 use fencepost_service::{At, Service};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 pub use admission::{Budget, Ticket};
@@ -33,6 +33,8 @@ use crate::observe::{Observer, Operation};
 
 /// The engine answers sooner than this. The rest of 10 s is for sending the answer.
 pub const DEADLINE: Duration = Duration::from_secs(9);
+/// A commit whose body took most of that time gets this long, or a slow client could never commit.
+const AFTER_SLOW_BODY: Duration = Duration::from_secs(3);
 /// Volumes or commits in one answer. A larger limit is lowered to this.
 const ENTRIES_MAX: usize = 1000;
 /// Requests past this much memory in flight are refused as overloaded.
@@ -326,5 +328,15 @@ pub async fn since<T>(began: Instant, call: impl Future<Output = Result<T>>) -> 
 
 /// A commit that runs out of time may already be on its way to the bucket.
 async fn settle<T>(id: CommitId, commit: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(DEADLINE, commit).await.unwrap_or(Err(Error::OutcomeUnknown { id }))
+    settle_since(Instant::now(), id, commit).await
+}
+
+/// The same for a request that began to arrive earlier.
+pub async fn settle_since<T>(
+    began: Instant,
+    id: CommitId,
+    commit: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let deadline = (began + DEADLINE).max(Instant::now() + AFTER_SLOW_BODY);
+    timeout_at(deadline, commit).await.unwrap_or(Err(Error::OutcomeUnknown { id }))
 }

@@ -8,11 +8,12 @@ use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{CommitId, Error, Lsn, VolumeName};
 use fencepost_proto as proto;
 use serde::{Deserialize, Deserializer, Serialize};
+use tokio::time::Instant;
 
 use super::Answer;
 use super::request::{self, Params};
 use super::turns::{Token, Turns};
-use crate::api::{Caller, Restore, new_id};
+use crate::api::{Caller, Restore, new_id, settle_since};
 
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &alphabet::STANDARD,
@@ -61,7 +62,7 @@ pub async fn commit(
     params: Params,
     body: Body,
 ) -> Answer<Json<Saved>> {
-    let volume = writable(&caller, params)?;
+    let (began, volume) = (Instant::now(), writable(&caller, params)?);
     let body: CommitBody = request::json(&caller, body).await?;
     let turn = body.turn.map(|text| request::parse::<Token>("turn", &text)).transpose()?;
     let Some(base) = body.base.map(Into::into).xor(turn.map(|turn| turn.base)) else {
@@ -89,11 +90,14 @@ pub async fn commit(
         delete: body.delete.unwrap_or_default(),
     };
     let proposal = request.into_proposal(new_id)?;
-    let lsn = match turn {
-        Some(turn) => turns.commit(&caller, turn, proposal).await?,
-        None => caller.commit(proposal).await?,
+    let id = proposal.id.clone();
+    let commit = async {
+        match turn {
+            Some(turn) => turns.commit(&caller, turn, proposal).await,
+            None => caller.commit(proposal).await,
+        }
     };
-    Ok(Json(Saved { lsn }))
+    Ok(Json(Saved { lsn: settle_since(began, id, commit).await? }))
 }
 
 pub async fn delete(

@@ -94,3 +94,21 @@ async fn a_client_that_sends_all_before_it_reads_gets_its_refusal() {
     socket.read_exact(&mut status).await.unwrap();
     assert_eq!(&status, b"HTTP/1.1 413");
 }
+
+#[tokio::test]
+async fn the_time_that_a_body_takes_counts_towards_its_deadline() {
+    let node = Node::start("");
+    let (body, began) = (br#"{"base":0}"#, std::time::Instant::now());
+    let head = format!(
+        "POST /v1/volumes/hang/commits HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+         Content-Length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut socket = tokio::net::TcpStream::connect(&node.address).await.unwrap();
+    socket.write_all(head.as_bytes()).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    socket.write_all(body).await.unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.contains("outcome_unknown") && began.elapsed().as_secs() < 10, "{answer}");
+}
