@@ -185,3 +185,6 @@ the first calls timed out, and within four seconds store reads rose from 200 to 
 failed, and move all its volumes to nodes where they were cold. That made more calls time out. This is read from the timeline and
 the code, and the run was not repeated on a busy machine. Now a node that has just acknowledged a commit loses only the one shard, and the
 pace falls to 8,000 when timers are 25 ms late (`e73d8d7`).
+
+With four threads, on a host that gave a usual p99 of 101 ms, it was worse: 77 s, 5.2 reads each and a p99 of 8.6 s. So the lower pace does
+not protect commits when the whole machine is short of cores.

@@ -85,4 +85,5 @@ node never needed more than 0.3 s. The recorder's clock was starting early, by u
 With at most 16 KiB unsent (`7929a42`), the same seed, load and faults gave no violation. But 2.5 s does not explain the 5 s
 that the first run needs, and a node that read slowly could then have put its own clock off. So that change was taken
 back, and the node was changed: it had started its 9 s only after reading and decoding the body, and now starts them when the
-request arrives.
+request arrives. The next run on virtual machines was clean, with its slowest large commit at 8.2 s. Its faults were
+rebuilt from the logs, and its nodes were less overloaded, so the test of a slow body in `refusals.rs` is the firmer evidence.

@@ -23,6 +23,10 @@ A table of slow sales by node and by fifth of a second showed more than the prof
 
 The host's speed varied by an eighth over these two hours, so neighbouring rows do not compare well.
 
+**Four trials flattered it.** Ten trials of the last row's build on another machine gave 567 ms for `kill`, 662 for `stop` and 397 for
+`freeze`, with the generator 7 ms late. No pause was over its target, and 87 sales were refused in `kill` and none in `stop`. So the
+refusals are nearly gone, but the target for other volumes is not met.
+
 ## Where the work was
 
 **Cold volumes.** The dead node's clients bring 3,500 volumes to nodes that have none of their pages. Each was rebuilt
