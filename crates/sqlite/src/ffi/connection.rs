@@ -4,6 +4,8 @@ use std::ptr::null_mut;
 
 use libsqlite3_sys as sys;
 
+use super::api;
+
 /// SQLite's pointer to the connection that owns a file, which it hands over after opening it.
 #[derive(Clone, Copy, Default)]
 pub struct Connection(pub(super) *const *mut sys::sqlite3);
@@ -15,7 +17,7 @@ impl Connection {
 
     /// Whether it is between BEGIN and COMMIT.
     pub fn is_in_transaction(self) -> bool {
-        self.db().is_some_and(|db| unsafe { sys::sqlite3_get_autocommit(db) } == 0)
+        self.db().is_some_and(|db| unsafe { (api().sqlite3_get_autocommit)(db) } == 0)
     }
 
     /// Whether a running statement writes to some database. BEGIN IMMEDIATE counts as one.
@@ -30,16 +32,16 @@ impl Connection {
         let (Some(statement), None) = (running.next(), running.next()) else { return false };
         !self.is_in_transaction()
             && writes(statement)
-            && unsafe { sys::sqlite3_column_count(statement) } == 0
+            && unsafe { (api().sqlite3_column_count)(statement) } == 0
     }
 
     fn running(self) -> impl Iterator<Item = *mut sys::sqlite3_stmt> {
         let mut statement = null_mut();
         let all = std::iter::from_fn(move || {
-            statement = unsafe { sys::sqlite3_next_stmt(self.db()?, statement) };
+            statement = unsafe { (api().sqlite3_next_stmt)(self.db()?, statement) };
             (!statement.is_null()).then_some(statement)
         });
-        all.fuse().filter(|statement| unsafe { sys::sqlite3_stmt_busy(*statement) } != 0)
+        all.fuse().filter(|statement| unsafe { (api().sqlite3_stmt_busy)(*statement) } != 0)
     }
 
     fn db(self) -> Option<*mut sys::sqlite3> {
@@ -48,5 +50,5 @@ impl Connection {
 }
 
 fn writes(statement: *mut sys::sqlite3_stmt) -> bool {
-    unsafe { sys::sqlite3_stmt_readonly(statement) == 0 }
+    unsafe { (api().sqlite3_stmt_readonly)(statement) == 0 }
 }

@@ -1,7 +1,7 @@
 //! The SQL functions. Each takes a schema's name as an optional last argument.
 
 use std::{
-    ffi::{CStr, c_char, c_int, c_void},
+    ffi::{CStr, c_char, c_int},
     ptr::{null, null_mut},
     slice,
 };
@@ -9,7 +9,7 @@ use std::{
 use fencepost_client::Lsn;
 use libsqlite3_sys as sys;
 
-use super::{methods, text};
+use super::{api, methods, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -42,13 +42,9 @@ static FUNCTIONS: [Function; 4] = [
     },
 ];
 
-type EntryPoint = unsafe extern "C" fn(*mut sys::sqlite3, *mut *mut c_char, *const c_void) -> c_int;
-
 pub unsafe fn register_everywhere(db: *mut sys::sqlite3) -> c_int {
     unsafe {
-        // SQLite declares every automatic extension without arguments, and calls it with these.
-        let entry = std::mem::transmute::<EntryPoint, unsafe extern "C" fn()>(register);
-        match sys::sqlite3_auto_extension(Some(entry)) {
+        match (api().sqlite3_auto_extension)(register) {
             sys::SQLITE_OK => register(db, null_mut(), null()),
             failed => failed,
         }
@@ -58,17 +54,17 @@ pub unsafe fn register_everywhere(db: *mut sys::sqlite3) -> c_int {
 unsafe extern "C" fn register(
     db: *mut sys::sqlite3,
     _: *mut *mut c_char,
-    _: *const c_void,
+    _: *const sys::sqlite3_api_routines,
 ) -> c_int {
     let variants = FUNCTIONS.iter().flat_map(|function| [(function, 0), (function, 1)]);
     let mut codes = variants.map(|(function, schema)| unsafe {
-        sys::sqlite3_create_function_v2(
+        (api().sqlite3_create_function_v2)(
             db,
             function.name.as_ptr(),
             function.arguments as c_int + schema,
             sys::SQLITE_UTF8 | sys::SQLITE_DIRECTONLY,
             std::ptr::from_ref(function).cast_mut().cast(),
-            Some(call),
+            call,
             None,
             None,
             None,
@@ -85,22 +81,26 @@ unsafe extern "C" fn call(
     values: *mut *mut sys::sqlite3_value,
 ) {
     unsafe {
-        let function = &*sys::sqlite3_user_data(context).cast::<Function>();
+        let function = &*(api().sqlite3_user_data)(context).cast::<Function>();
         let values = if count == 0 { &[] } else { slice::from_raw_parts(values, count as usize) };
         let (arguments, schema) = values.split_at(function.arguments);
         let first =
-            |values: &[_]| values.first().map_or(null(), |v| sys::sqlite3_value_text(*v).cast());
-        let result = volume(sys::sqlite3_context_db_handle(context), first(schema))
+            |values: &[_]| values.first().map_or(null(), |v| (api().sqlite3_value_text)(*v).cast());
+        let result = volume((api().sqlite3_context_db_handle)(context), first(schema))
             .and_then(|database| (function.run)(database, text(first(arguments)).map(Into::into)));
         match result {
-            Ok(Value::Lsn(lsn)) => sys::sqlite3_result_int64(context, lsn.0 as i64),
-            Ok(Value::Text(None)) => sys::sqlite3_result_null(context),
+            Ok(Value::Lsn(lsn)) => (api().sqlite3_result_int64)(context, lsn.0 as i64),
+            Ok(Value::Text(None)) => (api().sqlite3_result_null)(context),
             Ok(Value::Text(Some(text))) => {
                 let (start, length) = (text.as_ptr().cast(), text.len() as c_int);
-                sys::sqlite3_result_text(context, start, length, sys::SQLITE_TRANSIENT());
+                (api().sqlite3_result_text)(context, start, length, sys::SQLITE_TRANSIENT());
             }
             Err(Fault { message, .. }) => {
-                sys::sqlite3_result_error(context, message.as_ptr().cast(), message.len() as c_int);
+                (api().sqlite3_result_error)(
+                    context,
+                    message.as_ptr().cast(),
+                    message.len() as c_int,
+                );
             }
         }
     }
@@ -111,7 +111,7 @@ unsafe fn volume<'a>(db: *mut sys::sqlite3, schema: *const c_char) -> Result<&'a
     unsafe {
         let mut handle: *mut sys::sqlite3_file = null_mut();
         let out = (&raw mut handle).cast();
-        sys::sqlite3_file_control(db, schema, sys::SQLITE_FCNTL_FILE_POINTER, out);
+        (api().sqlite3_file_control)(db, schema, sys::SQLITE_FCNTL_FILE_POINTER, out);
         methods::database(handle).ok_or_else(|| {
             let schema = text(schema).unwrap_or("main".into());
             Fault::refused(format!("the database {schema:?} is not a Fencepost volume"))

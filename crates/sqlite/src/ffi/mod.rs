@@ -6,6 +6,7 @@
 mod connection;
 mod functions;
 mod methods;
+mod routines;
 mod vfs;
 
 use std::{
@@ -13,16 +14,13 @@ use std::{
     ffi::{CStr, CString, c_char, c_int},
     io::Write,
     ptr::null_mut,
-    sync::OnceLock,
 };
 
 pub use connection::Connection;
 use libsqlite3_sys as sys;
+use routines::api;
 
 use crate::fault::Fault;
-
-/// The bindings leave out functions with variable arguments.
-static LOG: OnceLock<unsafe extern "C" fn(c_int, *const c_char, ...)> = OnceLock::new();
 
 /// Registers the VFS, and the SQL functions on this and every later connection.
 ///
@@ -32,14 +30,11 @@ static LOG: OnceLock<unsafe extern "C" fn(c_int, *const c_char, ...)> = OnceLock
 pub unsafe extern "C" fn sqlite3_fencepostsqlite_init(
     db: *mut sys::sqlite3,
     _error: *mut *mut c_char,
-    api: *mut sys::sqlite3_api_routines,
+    table: *const sys::sqlite3_api_routines,
 ) -> c_int {
     unsafe {
-        if let Err(error) = sys::rusqlite_extension_init2(api) {
-            return report("loading", &Fault::refused(error.to_string()));
-        }
-        if let Some(log) = (*api).log {
-            LOG.get_or_init(|| log);
+        if let Err(fault) = routines::load(table) {
+            return report("loading", &fault);
         }
         let codes = [vfs::register(), functions::register_everywhere(db)];
         let failed = codes.into_iter().find(|code| *code != sys::SQLITE_OK);
@@ -67,8 +62,8 @@ fn report(subject: &str, fault: &Fault) -> c_int {
         // A closed standard error is no reason to fail differently.
         let _ = writeln!(std::io::stderr(), "{line}");
     }
-    if let (Some(log), Ok(line)) = (LOG.get(), CString::new(line)) {
-        unsafe { log(fault.code, c"%s".as_ptr(), line.as_ptr()) };
+    if let (Some(api), Ok(line)) = (routines::loaded(), CString::new(line)) {
+        unsafe { (api.sqlite3_log)(fault.code, c"%s".as_ptr(), line.as_ptr()) };
     }
     fault.code
 }
@@ -80,7 +75,7 @@ unsafe fn text<'a>(pointer: *const c_char) -> Option<Cow<'a, str>> {
 /// A copy for SQLite to free, or null if there is no memory.
 unsafe fn give(text: &str) -> *mut c_char {
     unsafe {
-        let copy = sys::sqlite3_malloc64(text.len() as u64 + 1).cast::<u8>();
+        let copy = (api().sqlite3_malloc64)(text.len() as u64 + 1).cast::<u8>();
         if !copy.is_null() {
             copy.copy_from(text.as_ptr(), text.len());
             copy.add(text.len()).write(0);

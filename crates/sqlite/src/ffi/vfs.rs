@@ -8,7 +8,7 @@ use std::{
 
 use libsqlite3_sys as sys;
 
-use super::{methods, report, text};
+use super::{api, methods, report, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -21,10 +21,10 @@ const NAME: &CStr = c"fencepost";
 
 pub unsafe fn register() -> c_int {
     unsafe {
-        if !sys::sqlite3_vfs_find(NAME.as_ptr()).is_null() {
+        if !(api().sqlite3_vfs_find)(NAME.as_ptr()).is_null() {
             return sys::SQLITE_OK;
         }
-        let local = sys::sqlite3_vfs_find(null());
+        let local = (api().sqlite3_vfs_find)(null());
         let Some(&default) = local.as_ref() else { return sys::SQLITE_ERROR };
         // The clock, sleep, randomness and library loading stay the default's.
         let vfs = sys::sqlite3_vfs {
@@ -38,7 +38,7 @@ pub unsafe fn register() -> c_int {
             xFullPathname: Some(full_pathname),
             ..default
         };
-        sys::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0)
+        (api().sqlite3_vfs_register)(Box::leak(Box::new(vfs)), 0)
     }
 }
 
@@ -64,7 +64,7 @@ unsafe extern "C" fn open(
     unsafe {
         (*file).pMethods = null();
         let is_database = flags & sys::SQLITE_OPEN_MAIN_DB != 0;
-        let asks_for_vfs = || !sys::sqlite3_uri_parameter(name, c"vfs".as_ptr()).is_null();
+        let asks_for_vfs = || !(api().sqlite3_uri_parameter)(name, c"vfs".as_ptr()).is_null();
         if is_local(name) && !(is_database && asks_for_vfs()) {
             return local!(vfs.xOpen(name, file, flags, out_flags));
         }
@@ -97,8 +97,8 @@ unsafe fn open_database(
     flags: c_int,
 ) -> Result<c_int> {
     let parameter = |index| unsafe {
-        let key = sys::sqlite3_uri_key(name, index);
-        Some((text(key)?.into(), text(sys::sqlite3_uri_parameter(name, key))?.into()))
+        let key = (api().sqlite3_uri_key)(name, index);
+        Some((text(key)?.into(), text((api().sqlite3_uri_parameter)(name, key))?.into()))
     };
     let parameters = (0..).map_while(parameter).collect();
     let options = Options::parse(&unsafe { text(name) }.unwrap_or_default(), parameters)?;
