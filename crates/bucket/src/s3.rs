@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::{
     ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
     path::Path,
@@ -106,7 +106,9 @@ impl Server {
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "60s")
             // Give idle connections up before a server or a router drops them unannounced.
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout), "15s")
-            // Objects carry checksums of their own, and hashing each body again costs a put time.
+            // The store refuses a body that was damaged on the way. The signature covers this
+            // header, so the far slower SHA-256 of the body is not needed.
+            .with_checksum_algorithm(Checksum::CRC64NVME)
             .with_unsigned_payload(true);
         if let Some(endpoint) = endpoint {
             let endpoint = endpoint.as_str().trim_end_matches('/');

@@ -3,6 +3,7 @@
 use std::ops::Bound;
 
 use hyper::{StatusCode, header::AUTHORIZATION};
+use s3s::checksum::ChecksumHasher;
 use s3s::dto::{self, ETag, ETagCondition};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -85,6 +86,13 @@ fn find(objects: &Objects, bucket: &str, key: &str) -> S3Result<Object> {
     Ok(objects.index.read().objects.get(&key).cloned().ok_or(Refusal::Missing)?)
 }
 
+/// The checksum in the form that its header has.
+fn crc64nvme(body: &[u8]) -> Option<String> {
+    let mut hasher = ChecksumHasher { crc64nvme: Some(Default::default()), ..Default::default() };
+    hasher.update(body);
+    hasher.finalize().checksum_crc64nvme
+}
+
 fn etag(object: &Object) -> Option<ETag> {
     Some(ETag::Strong(object.etag()))
 }
@@ -118,7 +126,11 @@ impl s3s::S3 for Objects {
         };
         let mut body = input.body.map(s3s::Body::from).unwrap_or_default();
         let bytes = body.store_all_limited(BODY_BYTES_MAX as usize).await;
-        let object = Object::new(bytes.map_err(|error| s3_error!(IncompleteBody, "{error}"))?);
+        let bytes = bytes.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        if input.checksum_crc64nvme.is_some_and(|sent| Some(sent) != crc64nvme(&bytes)) {
+            return Err(s3_error!(BadDigest, "The body does not match its CRC64NVME."));
+        }
+        let object = Object::new(bytes);
         let output = dto::PutObjectOutput { e_tag: etag(&object), ..Default::default() };
         let key = full_key(&input.bucket, &input.key)?;
         self.apply(Change::Put { key, object, condition }).await?;

@@ -1,5 +1,6 @@
 //! The stand-in store and the S3 client, over real sockets.
 
+mod checksums;
 mod command;
 mod contract;
 mod durability;
