@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use fencepost_cluster::Stats;
+use fencepost_cluster::{Delay, Latency, Stats};
 use fencepost_core::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ pub struct Measured {
     pub volumes: usize,
     pub subscribers: usize,
     pub lanes: Option<usize>,
+    /// In the timed part.
+    pub takeovers: Option<u32>,
     /// Of the sales that were due in the timed part, by kind, and of other calls.
     pub waits: BTreeMap<String, Latencies>,
     /// Of the sales that were due in each second.
@@ -69,7 +71,7 @@ pub struct Setting {
 pub struct StoreUse {
     during: Stats,
     seconds: f64,
-    /// The p99 that the store was told to have, unless it has a late tail.
+    /// The p99 that the store was told to have, if its times are even.
     told_ms: Option<u32>,
 }
 
@@ -79,7 +81,12 @@ impl StoreUse {
         (ended, end): &(Micros, Stats),
         options: &Options,
     ) -> Self {
-        let told_ms = (!options.own.tail).then_some(options.own.latency.max_ms);
+        let told_ms = match options.own.delay() {
+            Delay { latency: Latency::Even { max_ms, .. }, tail: false, spells: false } => {
+                Some(max_ms)
+            }
+            _ => None,
+        };
         Self { during: end.since(start), seconds: clock::seconds(ended - began), told_ms }
     }
 }
@@ -96,6 +103,7 @@ impl Measured {
             volumes: volumes.len(),
             subscribers: 0,
             lanes: None,
+            takeovers: None,
             waits: BTreeMap::new(),
             each_second: vec![Latencies::default(); length.div_ceil(SECOND) as usize],
             worst: BTreeMap::new(),
@@ -192,6 +200,7 @@ impl Measured {
         self.volumes += part.volumes;
         self.subscribers += part.subscribers;
         self.lanes = self.lanes.max(part.lanes);
+        self.takeovers = self.takeovers.max(part.takeovers);
         part.waits.iter().for_each(|(kind, waits)| self.waits(kind).absorb(waits));
         self.each_second
             .iter_mut()
@@ -232,6 +241,7 @@ impl Measured {
         report.put("volumes", self.volumes);
         report.put("subscribers", self.subscribers);
         report.figure("lanes", self.lanes.map_or(f64::NAN, |lanes| lanes as f64));
+        report.figure("takeovers", self.takeovers.map_or(f64::NAN, f64::from));
         report.figure("offered_per_s", sales.count() as f64 / seconds);
         report.figure("commits_per_s", commits / seconds);
         for (class, min) in &self.commits_min {

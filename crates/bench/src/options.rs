@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
-use fencepost_cluster::Latency;
+use fencepost_cluster::{Delay, Latency};
 use fencepost_core::limits::PAGES_MAX;
 
 use crate::traffic::{Census, Content, HOT_PAGES_FACTOR, PAGES_USUAL, Part, Sale};
@@ -88,12 +88,18 @@ pub(crate) struct OwnCluster {
     /// How many nodes to start.
     #[arg(long, env = "FENCEPOST_BENCH_NODES", default_value_t = 8, conflicts_with = "node", value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub nodes: u16,
-    /// The milliseconds that a store request takes.
+    /// The milliseconds that a store request takes, or s3 for times like Amazon S3's.
     #[arg(long, env = "FENCEPOST_BENCH_LATENCY", default_value = "20-80")]
     pub latency: Latency,
     /// Makes 1% of store requests 200-800 ms late.
     #[arg(long, env = "FENCEPOST_BENCH_TAIL", conflicts_with = "node", value_parser = BoolishValueParser::new())]
     pub tail: bool,
+    /// Makes all store requests 200 ms late, for 250 ms in every 5 s.
+    #[arg(long, env = "FENCEPOST_BENCH_SPELLS", conflicts_with = "node", value_parser = BoolishValueParser::new())]
+    pub spells: bool,
+    /// The store answers this share of requests with 503, such as 0.1.
+    #[arg(long, env = "FENCEPOST_BENCH_THROTTLE", conflicts_with = "node", value_parser = between(0.0, 1.0))]
+    pub throttle: Option<f64>,
     /// How many processes share the store's keys.
     #[arg(long, env = "FENCEPOST_BENCH_STORE_PROCESSES", default_value_t = 1, conflicts_with = "node", value_parser = clap::value_parser!(u16).range(1..=64))]
     pub store_processes: u16,
@@ -117,6 +123,12 @@ pub(crate) struct OwnCluster {
     /// The `fencepost` binary that runs the nodes and the store. [default: this one]
     #[arg(long, env = "FENCEPOST_BENCH_BINARY", conflicts_with = "node")]
     pub binary: Option<PathBuf>,
+}
+
+impl OwnCluster {
+    pub fn delay(&self) -> Delay {
+        Delay { latency: self.latency, tail: self.tail, spells: self.spells }
+    }
 }
 
 #[derive(Clone, Debug, clap::Args)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fencepost_client::Client;
-use fencepost_cluster::{Cluster, Control, Stats, StoreKind};
+use fencepost_cluster::{Cluster, Control, Fault, FaultKind, Stats, StoreKind};
 use fencepost_core::Shard;
 use rand::{SeedableRng, rngs::SmallRng};
 use serde::Deserialize;
@@ -38,6 +38,9 @@ pub struct Needs {
 
 #[derive(Deserialize)]
 pub struct Lane {
+    #[serde(rename = "lane")]
+    pub number: u8,
+    pub epoch: u32,
     pub sequencer: String,
     pub commits_per_s: f64,
     #[serde(default)]
@@ -102,6 +105,9 @@ impl Rig {
             cluster.spawn_node(if node < sequencers { &[] } else { &["--no-lanes"] })?;
         }
         cluster.wait_for_all().await?;
+        cluster.control().set_delay(own.delay()).await?;
+        let throttle = own.throttle.map(|share| Fault::new(FaultKind::SlowDown).share(share));
+        cluster.control().set_faults(throttle.as_slice()).await?;
         let (mut urls, store, mut access) =
             (cluster.urls(), cluster.control().clone(), Access::default());
         if own.tls {

@@ -1,9 +1,10 @@
 //! Gives each S3 request its delay and its fault, and counts it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use hyper::StatusCode;
+use hyper::body::Body;
 use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -73,7 +74,9 @@ impl Front {
         fault: Option<Fault>,
         began: Instant,
     ) -> Option<Reply> {
-        let delay = self.delay.lock().draw();
+        let setting = *self.delay.lock();
+        let upload = setting.latency.transfer_time(request.body().len() as u64);
+        let delay = setting.draw(SystemTime::now()) + upload;
         wait_until(began + delay.saturating_sub(WORK_TIME).mul_f64(rand::random())).await;
         let reply = match fault.as_ref().map(|fault| (fault, fault.kind)) {
             None => self.origin.answer(request).await,
@@ -102,7 +105,8 @@ impl Front {
                 self.origin.answer(request).await
             }
         };
-        wait_until(began + delay).await;
+        let reply_bytes = reply.as_ref().map_or(0, |reply| reply.body().size_hint().lower());
+        wait_until(began + delay + setting.latency.transfer_time(reply_bytes)).await;
         reply
     }
 }

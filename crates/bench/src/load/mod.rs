@@ -23,7 +23,7 @@ use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
 use crate::clock::{self, Micros};
 use crate::ledger::{Ledger, STALL_MAX, has_stalled};
 use crate::measured::{Measured, StoreUse};
-use crate::rig::Rig;
+use crate::rig::{Lane, Rig};
 use crate::traffic::{Arrivals, Census, Pace, Placement, Plan, Volume};
 use extras::Extras;
 use neighbours::Counter;
@@ -82,8 +82,9 @@ pub struct Load {
     _threads: DropGuard,
     timeline: Timeline,
     store_at_start: Option<(Micros, Stats)>,
-    /// The store's counts and the number of lanes, as the timed part ended.
-    ended: Option<(Option<StoreUse>, Option<usize>)>,
+    lanes_at_start: Option<Vec<Lane>>,
+    /// The store's counts and the lanes, as the timed part ended.
+    ended: Option<(Option<StoreUse>, Option<Vec<Lane>>)>,
 }
 
 /// The thread that starts sales. It ends when this is dropped, if not before.
@@ -150,11 +151,13 @@ impl Load {
             _threads,
             timeline,
             store_at_start: None,
+            lanes_at_start: None,
             ended: None,
         };
         load.watch_until(rig, start).await;
         load.timeline.meter.reset(rig.cluster());
         load.store_at_start = store_now(rig).await;
+        load.lanes_at_start = rig.lanes().await.ok();
         Ok(load)
     }
 
@@ -186,7 +189,7 @@ impl Load {
         self.chain.timed_end.fetch_min(clock::now(), Relaxed);
         self.timeline.meter.sample(rig.cluster());
         let store = self.store_at_start.take().zip(store_now(rig).await);
-        let lanes = rig.lanes().await.ok().map(|lanes| lanes.len());
+        let lanes = rig.lanes().await.ok();
         let store = store.map(|(start, end)| StoreUse::between(&start, &end, &rig.options));
         self.ended = Some((store, lanes));
         (&mut self.pacer.1).await?;
@@ -214,7 +217,8 @@ impl Load {
         let volumes: Vec<_> = chain.plan.volumes.iter().cloned().zip(samples).collect();
         let mut measured = Measured {
             subscribers: chain.plan.subscribers.len(),
-            lanes,
+            lanes: lanes.as_ref().map(Vec::len),
+            takeovers: self.lanes_at_start.zip(lanes).map(|(start, end)| takeovers(&start, &end)),
             errors: self.writers.errors.lock().clone(),
             store,
             used: self.timeline.meter.groups,
@@ -240,6 +244,16 @@ impl Load {
         );
         Ok(Run { measured, timed, volumes })
     }
+}
+
+/// How often the lanes that ran from `start` to `end` changed their sequencer. Each change begins
+/// an epoch.
+fn takeovers(start: &[Lane], end: &[Lane]) -> u32 {
+    let changes = |before: &Lane| {
+        let after = end.iter().find(|after| after.number == before.number)?;
+        after.epoch.checked_sub(before.epoch)
+    };
+    start.iter().filter_map(changes).sum()
 }
 
 /// A store that does not answer costs the run its counts, and nothing else.

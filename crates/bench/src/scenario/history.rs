@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use fencepost_check::{Attempt, Detail, Subscription};
 use fencepost_client::{At, Client, Commit};
-use fencepost_cluster::{Delay, Disk, Latency};
+use fencepost_cluster::{Disk, Latency};
 use fencepost_core::{Changes, Lsn, PageNo, Proposal, Resize, Write};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -72,8 +72,8 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
 /// Makes every request to the store take the same time, or as long as the options say.
 async fn set_latency(rig: &mut Rig, even_ms: Option<u32>) -> Result<()> {
     let delay = match even_ms {
-        Some(ms) => Delay { latency: Latency { min_ms: ms, max_ms: ms }, tail: false },
-        None => Delay { latency: rig.options.own.latency, tail: rig.options.own.tail },
+        Some(ms) => Latency::even(ms, ms).into(),
+        None => rig.options.own.delay(),
     };
     rig.cluster_mut().control().set_delay(delay).await
 }

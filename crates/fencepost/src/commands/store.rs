@@ -13,12 +13,15 @@ pub struct Args {
     listen: String,
     #[command(flatten)]
     place: Place,
-    /// Makes each request take this many milliseconds, such as 20-80.
+    /// Makes each request take this many milliseconds, such as 20-80, or as long as on Amazon S3: s3.
     #[arg(long, env = "FENCEPOST_LATENCY", default_value = "0")]
     latency: Latency,
     /// Makes 1% of requests take 200-800 ms more.
     #[arg(long, env = "FENCEPOST_TAIL", value_parser = clap::builder::BoolishValueParser::new())]
     tail: bool,
+    /// Makes all requests take 200 ms more, for 250 ms in every 5 s.
+    #[arg(long, env = "FENCEPOST_SPELLS", value_parser = clap::builder::BoolishValueParser::new())]
+    spells: bool,
     /// Demands this secret key, with any access key id. Needed beyond loopback.
     #[arg(long, env = "FENCEPOST_STORE_SECRET_KEY", hide_env_values = true)]
     secret_key: Option<String>,
@@ -49,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Place { memory: true, .. } => Backend::Memory,
         _ => anyhow::bail!("pass one of --dir, --memory and --upstream"),
     };
-    let delay = Delay { latency: args.latency, tail: args.tail };
+    let delay = Delay { latency: args.latency, tail: args.tail, spells: args.spells };
     let server = Server::bind(Config { listen, backend, delay, secret: args.secret_key })?;
     println!("The store listens on {}", server.url());
     server.run().await;

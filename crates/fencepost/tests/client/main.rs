@@ -34,7 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Some latency keeps commits in flight while others begin.
 async fn start(store: StoreKind, nodes: usize) -> Cluster {
-    let latency = Latency { min_ms: 5, max_ms: 20 };
+    let latency = Latency::even(5, 20);
     let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), nodes);
     Cluster::start(Options { store, latency, ..options }).await.unwrap()
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use fencepost_bucket::{Bucket, BucketError};
-use fencepost_cluster::{Counts, Delay, Fault, FaultKind, Latency, StoreKind};
+use fencepost_cluster::{Counts, Fault, FaultKind, Latency, StoreKind};
 use futures::future::join_all;
 
 use crate::{client, create, eventually, read, start};
@@ -67,7 +67,7 @@ async fn an_interval_has_exact_counts_and_the_delay() {
     let (cluster, bucket) = start(StoreKind::Memory, 1).await;
     let control = cluster.control();
     create(&bucket, "before", b"12345").await.unwrap();
-    control.set_delay(Delay { latency: Latency::TYPICAL, tail: false }).await.unwrap();
+    control.set_delay(Latency::TYPICAL.into()).await.unwrap();
     let before = control.stats().await.unwrap();
     let keys: Vec<_> = (0..100).map(|n| format!("slots/7/{n}")).collect();
     join_all(keys.iter().map(async |key| create(&bucket, key, b"xy").await.unwrap())).await;
