@@ -93,12 +93,13 @@ pub async fn answer(front: Option<&Front>, request: Request, client: Client) -> 
         && !request.uri().path().starts_with("/v1/");
     let request =
         if is_grpc { request } else { request.map(|body| Body::new(http::Lingering(body))) };
+    let event_source = http::EventSource::behind(&request);
     let routed = match front {
         Some(front) => front.route(request, client, is_grpc).await,
         None => Err(Error::Unavailable("this node is waiting for its object store".into())),
     };
     let code = match &routed {
-        Ok(response) => response.extensions().get().map(|http::ErrorCode(code)| *code),
+        Ok(response) => response.extensions().get().map(|http::Refusal(error)| error.code()),
         Err(error) => Some(error.code()),
     };
     if let Some((front, code)) = front.zip(code) {
@@ -108,6 +109,9 @@ pub async fn answer(front: Option<&Front>, request: Request, client: Client) -> 
         true => status_of(error).into_http::<Body>(),
         false => http::Refusal(error).into_response(),
     });
+    if let Some(event_source) = event_source {
+        response = event_source.adapt(response);
+    }
     if !is_grpc {
         let headers = response.headers_mut();
         headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));

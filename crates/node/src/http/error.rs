@@ -8,12 +8,9 @@ use serde_json::{Value, json};
 /// What a handler returns.
 pub type Answer<T = Response> = Result<T, Refusal>;
 
-/// An error that can be sent.
-pub struct Refusal(pub Error);
-
-/// Marks an answer as an error, so that it can be counted.
+/// An error that can be sent. The answer keeps it among its extensions, so that it can be counted.
 #[derive(Clone)]
-pub struct ErrorCode(pub &'static str);
+pub struct Refusal(pub Error);
 
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
@@ -57,7 +54,6 @@ impl IntoResponse for Refusal {
             Error::Damaged { .. } => StatusCode::INTERNAL_SERVER_ERROR,
         };
         let mut response = (status, Json(body(&self.0))).into_response();
-        response.extensions_mut().insert(ErrorCode(self.0.code()));
         let headers = response.headers_mut();
         if matches!(self.0, Error::Overloaded(_) | Error::Unavailable(_)) {
             headers.insert(header::RETRY_AFTER, 1.into());
@@ -68,6 +64,7 @@ impl IntoResponse for Refusal {
                 headers.append(header::WWW_AUTHENTICATE, HeaderValue::from_static(scheme));
             }
         }
+        response.extensions_mut().insert(self);
         response
     }
 }

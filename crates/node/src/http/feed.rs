@@ -14,11 +14,10 @@ use futures::stream::{BoxStream, StreamExt};
 use serde::Serialize;
 use serde_json::json;
 
+use super::Answer;
+use super::event_source::{EVENT_STREAM, LAST_EVENT_ID, error_event};
 use super::request::{self, Params};
-use super::{Answer, error};
 use crate::api::{Caller, Detail, Part, Step};
-
-const LAST_EVENT_ID: &str = "last-event-id";
 
 /// A commit without its pages.
 #[derive(Serialize)]
@@ -118,7 +117,7 @@ fn respond(mut encoder: Encoder, mut batches: BoxStream<'static, Vec<Step>>) -> 
         }
     };
     let headers = [
-        (header::CONTENT_TYPE.as_str(), "text/event-stream"),
+        (header::CONTENT_TYPE.as_str(), EVENT_STREAM),
         // Or nginx holds events back.
         ("x-accel-buffering", "no"),
     ];
@@ -153,11 +152,11 @@ impl Encoder {
             Step::Heartbeat => self.text.push_str(": heartbeat\n\n"),
             Step::Failed(cause) => {
                 self.last = None;
-                // An event's last `event` and `id` count, so this takes back half a commit.
+                // An event's last `event` line counts, so this takes back half a commit.
                 if let Some(open) = self.open.take() {
                     let _ = write!(self.text, "\nevent: aborted\nid: {}\n\n", open.id_before);
                 }
-                let _ = write!(self.text, "event: error\ndata: {}\n\n", error::body(&cause));
+                self.text.push_str(&error_event(&cause));
             }
         }
     }
@@ -194,18 +193,24 @@ impl Encoder {
             self.text.push_str("\"}");
         }
         if !part.more {
-            self.text.push_str("]}\n\n");
+            // The id comes last. Some clients keep an id as soon as they have read its line, and
+            // would resume after a commit whose data a broken connection took from them.
+            let id = self.id(&part.volume, part.commit.lsn());
+            let _ = write!(self.text, "]}}\nid: {id}\n\n");
             (self.open, self.last) = (None, Some((part.volume, part.commit.lsn())));
         }
     }
 
+    fn id(&self, volume: &VolumeName, lsn: Lsn) -> String {
+        if self.single { lsn.to_string() } else { format!("{volume}:{lsn}") }
+    }
+
     fn open(&mut self, volume: &VolumeName, commit: &Commit) {
-        let id = |lsn: Lsn| if self.single { lsn.to_string() } else { format!("{volume}:{lsn}") };
-        let (id, id_before) = (id(commit.lsn()), id(commit.lsn().previous()));
+        let id_before = self.id(volume, commit.lsn().previous());
         let summary = serde_json::to_string(&Summary::new(volume, commit));
         let summary = summary.expect("a summary is text and numbers");
         let unclosed = &summary[..summary.len() - 1];
-        let _ = write!(self.text, "event: commit\nid: {id}\ndata: {unclosed},\"pages\":[");
+        let _ = write!(self.text, "event: commit\ndata: {unclosed},\"pages\":[");
         self.open = Some(Open { id_before, has_entries: false });
     }
 

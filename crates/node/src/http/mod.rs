@@ -3,6 +3,7 @@
 mod commits;
 mod consumers;
 mod error;
+mod event_source;
 mod feed;
 mod linger;
 mod reads;
@@ -15,7 +16,8 @@ use axum::routing::{get, post};
 use axum::{Router, response::IntoResponse};
 use fencepost_core::Error;
 
-pub use error::{Answer, ErrorCode, Refusal};
+pub use error::{Answer, Refusal};
+pub use event_source::EventSource;
 pub use linger::Lingering;
 
 /// The LSN of the snapshot that an answer shows.

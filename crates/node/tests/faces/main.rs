@@ -1,6 +1,7 @@
 //! The faces and the peer transport over real sockets, in front of an engine that misbehaves on cue.
 
 mod engine;
+mod event_source;
 mod peers;
 mod pressure;
 mod refusals;

@@ -74,9 +74,7 @@ async fn a_stream_that_fails_part_way_cannot_pass_for_whole() {
     let node = Node::start("");
     let feed = node.get("torn/feed?after=0&pages=true").await.text().await.unwrap();
     let [_, torn, error] = feed.split_terminator("\n\n").collect::<Vec<_>>()[..] else { panic!() };
-    assert!(
-        torn.starts_with("event: commit\nid: 1\n") && torn.ends_with("\nevent: aborted\nid: 0")
-    );
+    assert!(torn.starts_with("event: commit\ndata: ") && torn.ends_with("\nevent: aborted\nid: 0"));
     assert!(error.starts_with("event: error\ndata: {\"error\":\"damaged\""), "{error}");
     let export = node.http(Method::GET, "torn/export").send().await;
     assert!(async { export?.bytes().await }.await.is_err());
