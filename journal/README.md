@@ -14,6 +14,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Thin networks](congestion.md)
 - [Whole pages or changed bytes](whole-pages-or-changed-bytes.md)
 - [The shape of the tiers](tiers.md)
+- [A damaged shard must not hold its lane](quarantine.md)
 - [How catch-up reads are shared](catch-up-reads.md)
 - [Where a node's memory was](memory.md)
 - [Named consumers in the bucket](consumers.md)

@@ -11,7 +11,7 @@
 //! | `format` | The stored bytes. No I/O. |
 //! | `fetch` | Brings blocks from the caches, another node or the bucket. |
 //! | `read` | Finds commits, heads and pages. |
-//! | `write` | Flushes, merges, retention, uploads and sweeping. |
+//! | `write` | Flushes, merges, retention, uploads, quarantine and sweeping. |
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -31,7 +31,7 @@ use fencepost_bucket::Store;
 pub use fetch::{DiskCache, Priority, Relay, open_disk_cache};
 #[doc(hidden)]
 pub use format::decode_as_every_block;
-pub use state::{Edit, ShardHistory};
+pub use state::{Edit, ShardHistory, stored_history};
 pub use tuning::Tuning;
 pub use write::Horizon;
 

@@ -14,6 +14,55 @@ pub struct ShardHistory {
     pub(crate) segments: Vec<Segment>,
     /// Merges that need more steps. Readers use their inputs.
     pub(crate) merges: Vec<Merge>,
+    /// Blocks of commits that came after the segments, and could not join them for damage.
+    pub(crate) quarantine: Vec<Extent>,
+}
+
+/// How a manifest stores an optional history, for `#[serde(with)]`.
+pub mod stored_history {
+    use std::{borrow::Cow, sync::Arc};
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Merge, Segment, ShardHistory};
+
+    /// Format 1 has the first two choices.
+    #[derive(Serialize, Deserialize)]
+    enum Stored<'a> {
+        Absent,
+        Sound { segments: Cow<'a, [Segment]>, merges: Cow<'a, [Merge]> },
+        WithQuarantine(Cow<'a, ShardHistory>),
+    }
+
+    /// Writes the shortest choice that holds the history.
+    pub fn serialize<S: Serializer>(
+        history: &Option<Arc<ShardHistory>>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        let stored = match history.as_deref() {
+            None => Stored::Absent,
+            Some(ShardHistory { segments, merges, quarantine }) if quarantine.is_empty() => {
+                Stored::Sound { segments: segments.into(), merges: merges.into() }
+            }
+            Some(history) => Stored::WithQuarantine(Cow::Borrowed(history)),
+        };
+        stored.serialize(to)
+    }
+
+    /// Reads any of the choices.
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Option<Arc<ShardHistory>>, D::Error> {
+        Ok(match Stored::deserialize(from)? {
+            Stored::Absent => None,
+            Stored::Sound { segments, merges } => Some(Arc::new(ShardHistory {
+                segments: segments.into(),
+                merges: merges.into(),
+                quarantine: Vec::new(),
+            })),
+            Stored::WithQuarantine(history) => Some(Arc::new(history.into_owned())),
+        })
+    }
 }
 
 /// The commits of a stretch of time, in one object or several parts.
@@ -97,6 +146,8 @@ pub(crate) enum Change {
     Advance(Merge),
     Replace(Inputs, Segment),
     Abandon(Inputs),
+    Quarantine(Vec<Extent>),
+    EndQuarantine,
 }
 
 impl ShardHistory {
@@ -117,6 +168,8 @@ impl ShardHistory {
                 self.segments.splice(range, [output.clone()]);
             }
             Change::Abandon(inputs) => self.forget_merge(*inputs),
+            Change::Quarantine(blocks) => self.quarantine.extend(blocks),
+            Change::EndQuarantine => self.quarantine.clear(),
         }
         edit.garbage.iter().map(ObjectId::key).collect()
     }
@@ -124,6 +177,11 @@ impl ShardHistory {
     /// How many segments a read may have to consult. It grows only if merges fall behind.
     pub fn segment_count(&self) -> usize {
         self.segments.len()
+    }
+
+    /// Whether any commits are in quarantine.
+    pub fn has_quarantine(&self) -> bool {
+        !self.quarantine.is_empty()
     }
 
     pub(crate) fn position(&self, inputs: Inputs) -> Option<Range<usize>> {

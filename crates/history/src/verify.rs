@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use fencepost_core::{Commit, ContentHasher, Head, Lsn, PageSet, Result, VolumeName, Write};
+use fencepost_core::{Commit, ContentHasher, Error, Head, Lsn, PageSet, Result, VolumeName, Write};
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -59,6 +59,16 @@ impl History {
                 .await?;
             if self.heads(&shard.segments[..=position]).await?.0 != heads.0 {
                 return Err(segment.id().damaged("its heads are not those of its commits"));
+            }
+        }
+        for (key, (volume, commit)) in self.quarantined(shard).await? {
+            let head = heads.0.entry(volume.clone()).or_default();
+            if commit.follows(head) {
+                *head = commit.head;
+            } else if commit.lsn() > head.lsn {
+                let reason =
+                    format!("LSN {} of {volume} does not follow {}", commit.lsn(), head.lsn);
+                return Err(Error::damaged(key, reason));
             }
         }
         Ok(heads.0.into_iter().collect())

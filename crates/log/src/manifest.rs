@@ -43,6 +43,7 @@ pub struct Claim {
     /// The manifest's own lane if it carries the shard, else the lane that it gave the shard to.
     pub lane: Lane,
     /// The shard's segments. A giver drops them once the receiver has them.
+    #[serde(with = "fencepost_history::stored_history")]
     pub history: Option<Arc<ShardHistory>>,
 }
 

@@ -6,12 +6,12 @@ use fencepost_core::{Error, Lsn, Result, Shard, Tenure, VolumeCommits, VolumeNam
 use fencepost_history::Edit;
 use fencepost_log::{Manifest, Position, Save};
 use fencepost_sequencer::Cut;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::chores::{Chores, Done, Holding};
-use super::{Departure, Retention, Running, gifts::Gifts};
+use super::{Departure, Retention, Running, gifts::Gifts, start::DamagedShards};
 use crate::transport::{Order, placements};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -45,8 +45,8 @@ pub struct Keeper {
     pub(super) manifest: Manifest,
     /// The fences above the floor.
     fences: Vec<Position>,
-    /// Set when slots hold commits that fit no history. They are kept as evidence.
-    pub(super) keeps_slots: bool,
+    /// The floor passes their commits only once those are in quarantine.
+    pub(super) damaged: DamagedShards,
     /// Keys that the next write of the manifest frees.
     garbage: Vec<String>,
     unsaved: bool,
@@ -60,7 +60,7 @@ impl Keeper {
         retention: Arc<Retention>,
         manifest: Manifest,
         fences: Vec<Position>,
-        keeps_slots: bool,
+        damaged: DamagedShards,
     ) -> Self {
         Self {
             chores: Chores::new(lane.clone(), retention),
@@ -68,7 +68,7 @@ impl Keeper {
             lane,
             manifest,
             fences,
-            keeps_slots,
+            damaged,
             garbage: Vec::new(),
             unsaved: false,
             saved_at: Instant::now(),
@@ -128,7 +128,7 @@ impl Keeper {
             self.lane.with(|core| (core.sequencer.uncompacted_bytes(), core.inbox));
         let gap =
             tuning.flush_gap.max(tuning.flush_gap_per_shard * self.manifest.held().count() as u32);
-        let inherited = !self.fences.is_empty() && !self.keeps_slots;
+        let inherited = !self.fences.is_empty();
         if waiting_bytes == 0 && !inherited {
             self.flushed_at = Instant::now();
         }
@@ -138,6 +138,10 @@ impl Keeper {
             self.forget_adopted_gifts().await;
             let flushed = self.flush().await;
             self.save(flushed.reached).await?;
+            // No later flush would do better. A takeover puts the commit in quarantine.
+            if let Some(damage @ Error::Damaged { .. }) = flushed.failure {
+                return Err(damage.into());
+            }
             if waiting_bytes > KEPT_BYTES_MAX {
                 self.cut();
             }
@@ -174,11 +178,13 @@ impl Keeper {
                 Err(error) => failure = Some(error),
             }
         }
+        if failure.is_none() {
+            failure = self.update_quarantines().await.err();
+        }
         match &failure {
             Some(error) => {
                 tracing::warn!(lane = %self.lane.lane, "compaction will be tried again: {error}")
             }
-            None if self.keeps_slots => {}
             None => self.raise_floor(cut.slots),
         }
         tracing::debug!(lane = %self.lane.lane, shards = reached.len(), "flushed");
@@ -195,6 +201,33 @@ impl Keeper {
         let last = |(name, commits): &VolumeCommits| Some((name.clone(), commits.last()?.lsn()));
         let upto = runs.iter().filter_map(last).collect();
         Ok((shard, self.lane.env.history.flush(shard, tenure, &history, runs).await?, upto))
+    }
+
+    /// Adds to the quarantine of each damaged shard, and ends those of the others, whose commits
+    /// have just been flushed. The floor must rise in the same write of the manifest, or a
+    /// successor would replay commits from both the quarantine and the log.
+    async fn update_quarantines(&mut self) -> Result<()> {
+        let history = &self.lane.env.history;
+        let mut edits = Vec::new();
+        for held in Shard::all().filter_map(|shard| self.holding(shard)) {
+            let unrecovered = self.damaged.get(&held.shard);
+            if unrecovered.map_or(held.history.has_quarantine(), |commits| !commits.is_empty()) {
+                edits.push(async move {
+                    let edit = match unrecovered {
+                        Some(commits) => {
+                            history.quarantine(held.shard, held.tenure, commits).await?
+                        }
+                        None => held.history.end_quarantine(),
+                    };
+                    Result::Ok((held.shard, edit))
+                });
+            }
+        }
+        for (shard, edit) in try_join_all(edits).await? {
+            self.apply(shard, &edit);
+        }
+        self.damaged.values_mut().for_each(Vec::clear);
+        Ok(())
     }
 
     fn raise_floor(&mut self, slots: u64) {

@@ -48,7 +48,7 @@ impl Keeper {
             |(shard, to): &(Shard, Lane)| *to != here && self.holding(*shard).is_some();
         let moves: BTreeMap<_, _> = moves.into_iter().filter(is_possible).collect();
         let empties_first = here == Lane::FIRST && moves.len() == self.manifest.held().count();
-        if moves.is_empty() || empties_first || self.keeps_slots {
+        if moves.is_empty() || empties_first {
             return Ok(());
         }
         self.lane.drained(self.close(moves.keys().copied(), None)).await;
@@ -60,6 +60,7 @@ impl Keeper {
             let claim = self.manifest.shards.get_mut(shard).expect("only held shards are given");
             (claim.moves, claim.lane) = (claim.moves + 1, *to);
             self.chores.forget(*shard);
+            self.damaged.remove(shard);
         }
         self.save(reached).await?;
         self.lane.with(|core| {
@@ -83,9 +84,9 @@ impl Keeper {
         self.save(BTreeMap::new()).await?;
         tracing::info!(lane = %here, shards = arrivals.len(), "adopted shards");
         self.lane.with(|core| {
-            arrivals
-                .into_iter()
-                .for_each(|new| new.join(&mut core.sequencer, self.lane.epoch.number));
+            arrivals.into_iter().for_each(|new| {
+                new.join(&mut core.sequencer, self.lane.epoch.number, &mut self.damaged)
+            });
             self.lane.announce(core);
         });
         Ok(())

@@ -7,6 +7,7 @@ mod index;
 mod layout;
 mod log;
 mod object;
+mod quarantine;
 mod rows;
 mod shortcut;
 
@@ -17,6 +18,7 @@ pub use index::{About, Entry, Heads, Key, Leaf, Ledger, Point, Root, Run, Sectio
 pub use layout::{Layout, Piece};
 pub use log::{LogBlock, Logged};
 pub use object::{Extent, ObjectId, Role};
+pub use quarantine::QuarantineBlock;
 pub use rows::{Content, Row, RowBlock};
 pub use shortcut::Shortcuts;
 
@@ -47,6 +49,7 @@ pub fn decode_as_every_block(bytes: &[u8]) -> usize {
         accepts::<Root>(&bytes, at),
         accepts::<Heads>(&bytes, at),
         accepts::<Ledger>(&bytes, at),
+        accepts::<QuarantineBlock>(&bytes, at),
         Layout::of(&volume, &bulk).is_ok(),
         postcard::from_bytes::<crate::ShardHistory>(&bytes).is_ok(),
     ];

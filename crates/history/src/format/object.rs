@@ -14,6 +14,8 @@ pub enum Role {
     Old,
     /// An upload, with the number of the part.
     Upload(u32),
+    /// Commits that wait for their shard to be repaired.
+    Quarantine,
 }
 
 /// An object under `shards/`. No id is used twice.
@@ -38,6 +40,7 @@ impl ObjectId {
             Role::Young => format!("{stem}.young"),
             Role::Old => format!("{stem}.old"),
             Role::Upload(part) => format!("{stem}.upload{part}"),
+            Role::Quarantine => format!("{stem}.quarantine"),
         }
     }
 
@@ -49,6 +52,7 @@ impl ObjectId {
         let role = match suffix {
             "young" => Role::Young,
             "old" => Role::Old,
+            "quarantine" => Role::Quarantine,
             _ => Role::Upload(suffix.strip_prefix("upload")?.parse().ok()?),
         };
         let tenure = Tenure { moves: moves.parse().ok()?, epoch: epoch.parse().ok()? };

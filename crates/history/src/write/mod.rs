@@ -4,6 +4,7 @@ mod flush;
 mod merge;
 mod part;
 mod plan;
+mod quarantine;
 mod retention;
 mod rewrite;
 mod step;

@@ -6,7 +6,7 @@ use fencepost_core::{Bulk, Result, Shard, Tenure};
 use futures::future::try_join;
 
 use super::few_at_once;
-use crate::format::{ObjectId, Role};
+use crate::format::{Layout, ObjectId, Role};
 use crate::{History, ShardHistory};
 
 impl History {
@@ -46,6 +46,12 @@ impl History {
         let mut objects = BTreeSet::new();
         for (parts, ledger) in few_at_once(reads.collect()).await? {
             objects.extend(parts.iter().chain(&ledger.uploads));
+        }
+        objects.extend(history.quarantine.iter().map(|block| block.object));
+        for (_, (volume, commit)) in self.quarantined(history).await? {
+            if let Some(bulk) = commit.changes.bulk() {
+                objects.extend(Layout::of(&volume, bulk)?.parts());
+            }
         }
         Ok(objects)
     }

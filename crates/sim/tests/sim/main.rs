@@ -2,6 +2,7 @@
 
 mod compaction;
 mod crowds;
+mod damage;
 mod feeds;
 mod inbox;
 mod planted;

@@ -1,0 +1,62 @@
+//! Keeps the commits of a damaged shard, so that its lane can delete the slots that held them.
+//!
+//! A segment must follow on from the shard's heads, which damage hides. So these commits are stored
+//! as they are, and whoever carries the shard next tries again to replay them.
+
+use fencepost_core::{Commit, Result, Shard, Tenure, VolumeCommit, VolumeName};
+
+use crate::format::{Extent, Layout, QuarantineBlock, Role, frame};
+use crate::state::Change;
+use crate::{Edit, History, ShardHistory};
+
+impl History {
+    /// Adds commits to the shard's quarantine, after those that it has.
+    pub async fn quarantine(
+        &self,
+        shard: Shard,
+        tenure: Tenure,
+        mut commits: &[VolumeCommit],
+    ) -> Result<Edit> {
+        let mut blocks = Vec::new();
+        while !commits.is_empty() {
+            let mut weight_bytes = 0;
+            let has_room = |(_, commit): &&VolumeCommit| {
+                let has_room = weight_bytes < self.tuning.upload_part_bytes;
+                weight_bytes += commit.weight_bytes();
+                has_room
+            };
+            let block: Vec<_> = commits.iter().take_while(has_room).cloned().collect();
+            commits = &commits[block.len()..];
+            let seal = move || frame::seal::<QuarantineBlock>(&block, []);
+            let bytes = self.store().host().compute(seal).await;
+            let object = self.new_object(shard, tenure, Role::Quarantine);
+            blocks.push(Extent::start_of(object).next(bytes.len() as u32));
+            self.put(object, bytes).await?;
+        }
+        Ok(Edit { change: Change::Quarantine(blocks), garbage: Vec::new() })
+    }
+
+    /// The commits in quarantine, oldest first, each with the key of its object.
+    pub async fn quarantined(&self, shard: &ShardHistory) -> Result<Vec<(String, VolumeCommit)>> {
+        let mut commits = Vec::new();
+        for &at in &shard.quarantine {
+            let frames = self.loader.source.frames_once(vec![at]).await?;
+            let QuarantineBlock(block) = frame::open(at, &frames[&at])?;
+            commits.extend(block.into_iter().map(|commit| (at.object.key(), commit)));
+        }
+        Ok(commits)
+    }
+
+    /// Fails with the damage that [`History::flush`] would meet in this commit.
+    pub fn check_flushable(volume: &VolumeName, commit: &Commit) -> Result<()> {
+        commit.changes.bulk().map_or(Ok(()), |bulk| Layout::of(volume, bulk).map(drop))
+    }
+}
+
+impl ShardHistory {
+    /// The edit that empties the quarantine, for when segments hold all of its commits.
+    pub fn end_quarantine(&self) -> Edit {
+        let garbage = self.quarantine.iter().map(|block| block.object).collect();
+        Edit { change: Change::EndQuarantine, garbage }
+    }
+}
