@@ -165,8 +165,9 @@ impl Edge {
         if let Some(contents) = self.warm_and_read(replica, at, pages).await {
             return Ok(contents);
         }
+        let state = replica.state_at(at);
         let contents = self.archived_pages(&replica.volume, at, pages, Priority::Live).await?;
-        replica.admit(at, pages, &contents);
+        state.inspect(|state| replica.admit(*state, pages, &contents));
         Ok(contents)
     }
 

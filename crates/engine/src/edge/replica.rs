@@ -58,6 +58,11 @@ pub enum Pushed {
     Added { needs_alert: bool },
 }
 
+/// What the sequencer sent does not continue the replica's history, as when the bucket was put back
+/// from a copy. The replica has dropped all that it had, and must be followed anew.
+#[derive(Debug)]
+pub struct Diverged;
+
 impl Replica {
     pub fn new(volume: VolumeName, budget: Arc<Budget>) -> Self {
         let (images, watchers) = (Images::new(budget), Vec::new());
@@ -99,21 +104,30 @@ impl Replica {
         self.state.lock().window.as_ref()?.state_at(lsn)
     }
 
-    /// Starts the window anew at `from`, unless it already reaches that far.
-    pub fn resume(&self, from: Head) {
+    /// Starts the window anew at `from`, unless it already reaches that far. The sequencer's head
+    /// is at `head`.
+    pub fn resume(&self, from: Head, head: Lsn) -> Result<(), Diverged> {
         let state = &mut *self.state.lock();
-        if state.window.as_ref().is_none_or(|window| window.end().lsn < from.lsn) {
-            state.window = Some(Stretch::new(from));
-            state.images.restart();
-            state.alert();
+        match &state.window {
+            Some(window) if head < window.end().lsn || contradicts(window, from) => {
+                return Err(state.diverge());
+            }
+            Some(window) if from.lsn <= window.end().lsn => {}
+            _ => state.restart(Some(from)),
         }
+        Ok(())
     }
 
     /// Adds a commit if it is the next one.
-    pub fn push(&self, commit: Arc<Commit>, undos_max: u64) -> Pushed {
+    pub fn push(&self, commit: Arc<Commit>, undos_max: u64) -> Result<Pushed, Diverged> {
         let state = &mut *self.state.lock();
-        let window = state.window.as_mut().filter(|w| w.end().lsn.next() == commit.lsn());
-        let Some(window) = window else { return Pushed::Ignored };
+        let Some(window) = &mut state.window else { return Ok(Pushed::Ignored) };
+        let is_next = commit.lsn() == window.end().lsn.next();
+        if contradicts(window, commit.head) || (is_next && !commit.follows(&window.end())) {
+            return Err(state.diverge());
+        } else if !is_next {
+            return Ok(Pushed::Ignored);
+        }
         let Head { lsn, time, .. } = commit.head;
         let by_page = commit.changes.inline().chunk_by(|one, next| one.page == next.page);
         self.foresight.lock().saw(by_page.map(|writes| writes[0].page));
@@ -125,7 +139,7 @@ impl Replica {
             false => count > undos_max || made.0 + UNDO_MICROS < time.0,
         });
         let needs_alert = !state.watchers.is_empty() && !mem::replace(&mut state.has_news, true);
-        Pushed::Added { needs_alert }
+        Ok(Pushed::Added { needs_alert })
     }
 
     /// Keeps the pages readable as of `lsn`. In a long turn each read would otherwise go to the
@@ -185,10 +199,11 @@ impl Replica {
         }
     }
 
-    pub fn admit(&self, at: Lsn, pages: &[PageNo], contents: &[Page]) {
+    /// Caches pages of the state `at`, if the window still has that very state.
+    pub fn admit(&self, at: Head, pages: &[PageNo], contents: &[Page]) {
         let state = &mut *self.state.lock();
-        if let Some(window) = state.window.as_ref().filter(|window| window.state_at(at).is_some()) {
-            state.images.admit(window, at, pages, contents);
+        if let Some(window) = state.window.as_ref().filter(|w| w.state_at(at.lsn) == Some(at)) {
+            state.images.admit(window, at.lsn, pages, contents);
         }
     }
 
@@ -205,13 +220,104 @@ impl Replica {
     }
 }
 
+/// Whether the window has another state at the same LSN.
+fn contradicts(window: &Stretch, state: Head) -> bool {
+    window.state_at(state.lsn).is_some_and(|own| own != state)
+}
+
 impl State {
+    fn restart(&mut self, from: Option<Head>) {
+        self.window = from.map(Stretch::new);
+        self.images.restart();
+        self.alert();
+    }
+
+    fn diverge(&mut self) -> Diverged {
+        self.restart(None);
+        Diverged
+    }
+
     fn alert(&mut self) {
         self.has_news = false;
         for (alerts, number) in &self.watchers {
             if let Some(alerts) = alerts.upgrade() {
                 alerts.raise(*number);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_core::{Changes, CommitId, PAGE_BYTES, Proposal, Resize, Timestamp, Write};
+
+    use super::*;
+
+    /// The commit after `before` that fills page 0.
+    fn commit(before: Head, filler: u8) -> Commit {
+        let proposal = Proposal {
+            volume: "shop".parse().unwrap(),
+            id: CommitId::from_random(0),
+            base: before.lsn.into(),
+            reads: None,
+            changes: Changes::Inline(vec![Write::whole(0, vec![filler; PAGE_BYTES].into())]),
+            resize: Resize::Fit,
+            note: String::new(),
+        };
+        proposal.into_commit(&before, Timestamp(0))
+    }
+
+    /// A replica with two commits and page 0 cached, and its states from LSN 0 on.
+    fn replica() -> (Replica, [Head; 3]) {
+        let replica = Replica::new("shop".parse().unwrap(), Arc::new(Budget::new(usize::MAX)));
+        replica.resume(Head::default(), Lsn::EMPTY).unwrap();
+        replica.read(Lsn::EMPTY, &[]);
+        let first = commit(Head::default(), 1);
+        let second = commit(first.head, 2);
+        let states = [Head::default(), first.head, second.head];
+        for commit in [first, second] {
+            replica.push(Arc::new(commit), 8).unwrap();
+        }
+        assert!(replica.read(Lsn(2), &[0])[0].is_some());
+        (replica, states)
+    }
+
+    #[test]
+    fn a_commit_that_does_not_follow_empties_the_replica() {
+        let (_, [empty, first, second]) = replica();
+        let past_its_page = Write { page: 0, offset: 4095, data: vec![0; 2].into() };
+        let altered = |changes| Commit { changes, ..commit(second, 3) };
+        for wrong in [
+            altered(commit(second, 4).changes),
+            altered(Changes::Inline(vec![past_its_page])),
+            commit(commit(first, 9).head, 3),
+            commit(empty, 9),
+        ] {
+            let (replica, _) = replica();
+            assert!(replica.push(Arc::new(wrong), 8).is_err());
+            assert_eq!((replica.head(), replica.read(Lsn(2), &[0])), (None, vec![None]));
+        }
+    }
+
+    #[test]
+    fn a_repeat_changes_nothing() {
+        let (replica, [_, first, second]) = replica();
+        replica.resume(first, second.lsn).unwrap();
+        assert!(matches!(replica.push(Arc::new(commit(first, 2)), 8), Ok(Pushed::Ignored)));
+        assert!(replica.read(Lsn(2), &[0])[0].is_some());
+    }
+
+    #[test]
+    fn a_sequencer_with_a_shorter_or_another_history_empties_the_replica() {
+        let (_, [_, first, second]) = replica();
+        let other = commit(first, 9).head;
+        for from in [first, other] {
+            let (replica, _) = replica();
+            assert!(replica.resume(from, from.lsn).is_err());
+            replica.resume(other, other.lsn).unwrap();
+            // A read of the lost history ends late.
+            replica.admit(second, &[0], &[vec![2; PAGE_BYTES].into()]);
+            assert_eq!((replica.head(), replica.read(Lsn(2), &[0])), (Some(other), vec![None]));
         }
     }
 }

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::images::Budget;
-use super::replica::{Pushed, Replica};
+use super::replica::{Diverged, Pushed, Replica};
 use crate::config::Env;
 use crate::links::{Link, Routes};
 
@@ -104,8 +104,11 @@ impl Replicas {
 
     pub fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>) {
         if let Some(replica) = self.get(volume) {
-            replica.resume(from);
-            commits.into_iter().for_each(|commit| self.push_to(&replica, commit));
+            let head = commits.last().map_or(from.lsn, |last| last.lsn());
+            match replica.resume(from, head) {
+                Ok(()) => commits.into_iter().for_each(|commit| self.push_to(&replica, commit)),
+                Err(Diverged) => self.follow_anew(volume),
+            }
         }
     }
 
@@ -122,8 +125,11 @@ impl Replicas {
 
     fn push_to(&self, replica: &Arc<Replica>, commit: Arc<Commit>) {
         let (lsn, weight_bytes) = (commit.lsn(), commit.weight_bytes());
-        let pushed = replica.push(commit, self.env.config.tuning.undos_max);
-        let Pushed::Added { needs_alert } = pushed else { return };
+        let needs_alert = match replica.push(commit, self.env.config.tuning.undos_max) {
+            Ok(Pushed::Added { needs_alert }) => needs_alert,
+            Ok(Pushed::Ignored) => return,
+            Err(Diverged) => return self.follow_anew(&replica.volume),
+        };
         if needs_alert {
             // The receiver lasts as long as the node.
             drop(self.news.send(replica.clone()));
@@ -138,6 +144,14 @@ impl Replicas {
             parking_lot::MutexGuard::unlocked(&mut arrivals, || {
                 oldest.upgrade().inspect(|oldest| oldest.forget_through(lsn))
             });
+        }
+    }
+
+    fn follow_anew(&self, volume: &VolumeName) {
+        tracing::warn!(%volume, "the sequencer's history is not the cached one; starting afresh");
+        let shard = self.shards[volume.shard().index()].lock();
+        if shard.contains_key(volume) {
+            self.request(volume.shard(), Request::Follow(volume.clone(), None));
         }
     }
 

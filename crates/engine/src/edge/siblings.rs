@@ -5,8 +5,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Lsn, Page, PageNo, VolumeName};
+use fencepost_core::limits::READ_PAGES_MAX;
+use fencepost_core::{
+    Checksum, ContentHasher, Head, Lsn, PAGE_BYTES, Page, PageNo, VolumeName, Write,
+};
 use fencepost_sequencer::{Answer, Question};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::{Edge, replica::Replica};
@@ -23,8 +27,37 @@ const ASK_AGAIN: Duration = Duration::from_secs(5);
 const ALONG_FIRST: usize = 8;
 const ALONG_MAX: usize = 64;
 
-/// The state at or before the LSN asked for, and those of the pages that are cached.
-type Copies = Option<(Lsn, Vec<Option<Page>>)>;
+/// What a sibling has of the pages asked for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Copies {
+    /// The state that they are of: at or before the LSN asked for.
+    state: Head,
+    pages: Vec<Option<Page>>,
+    /// Of the pages and their numbers.
+    checksum: Checksum,
+}
+
+impl Copies {
+    fn new(state: Head, asked: &[PageNo], pages: Vec<Option<Page>>) -> Self {
+        Self { state, checksum: checksum(asked, &pages), pages }
+    }
+
+    /// Whether these are the pages asked for, undamaged, and of a state that the asker has too.
+    fn are_sound(&self, asked: &[PageNo], own: Option<Head>) -> bool {
+        own == Some(self.state)
+            && self.pages.len() == asked.len()
+            && self.pages.iter().flatten().all(|page| page.len() == PAGE_BYTES)
+            && self.checksum == checksum(asked, &self.pages)
+    }
+}
+
+fn checksum(numbers: &[PageNo], pages: &[Option<Page>]) -> Checksum {
+    let mut hasher = ContentHasher::default();
+    for (number, page) in numbers.iter().zip(pages) {
+        hasher.add(&Write::whole(*number, page.clone().unwrap_or_default()));
+    }
+    hasher.finish()
+}
 
 /// What a replica knows of its siblings.
 #[derive(Default)]
@@ -59,11 +92,11 @@ impl Edge {
     }
 
     /// Answers [`Call::Pages`].
-    pub fn cached_pages(&self, volume: &VolumeName, at: Lsn, pages: &[PageNo]) -> Copies {
-        let replica = self.replicas.get(volume)?;
+    pub fn cached_pages(&self, volume: &VolumeName, at: Lsn, pages: &[PageNo]) -> Option<Copies> {
+        let replica = self.replicas.get(volume).filter(|_| pages.len() <= READ_PAGES_MAX)?;
         // The asker may have heard of a commit a moment sooner.
         let at = at.min(replica.head()?.lsn);
-        Some((at, replica.read(at, pages)))
+        Some(Copies::new(replica.state_at(at)?, pages, replica.read(at, pages)))
     }
 
     async fn siblings(&self, replica: &Replica) -> Option<Vec<String>> {
@@ -99,13 +132,16 @@ impl Edge {
         let asked = [pages, &self.pages_along(replica, pages)].concat();
         let call = Call::Pages(replica.volume.clone(), at, asked.clone());
         let answer = timeout(PATIENCE, self.env.favours.ask(address, &call)).await.ok()??;
-        let (copied_at, copies) = decode::<Copies>(&answer)??;
+        let copies = decode::<Option<Copies>>(&answer)??;
+        let own = replica.state_at(copies.state.lsn).filter(|own| own.lsn <= at);
+        let Copies { state, pages: copies, .. } =
+            copies.are_sound(&asked, own).then_some(copies)?;
         let found =
             asked.into_iter().zip(&copies).filter_map(|(page, copy)| Some((page, copy.clone()?)));
         let (found, contents): (Vec<_>, Vec<_>) = found.unzip();
-        replica.admit(copied_at, &found, &contents);
+        replica.admit(state, &found, &contents);
         let wanted = copies.into_iter().take(pages.len()).collect::<Option<_>>()?;
-        self.roll_on(replica, copied_at..=at, pages, wanted).await
+        self.roll_on(replica, state.lsn..=at, pages, wanted).await
     }
 
     fn pages_along(&self, replica: &Replica, wanted: &[PageNo]) -> Vec<PageNo> {
@@ -119,5 +155,27 @@ impl Edge {
         let mut pages = replica.uncached(count);
         pages.retain(|page| !wanted.contains(page));
         pages
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_must_be_whole_undamaged_and_of_the_askers_history() {
+        let (state, asked) = (Head { lsn: Lsn(3), ..Head::default() }, [4, 7]);
+        let page = |filler, bytes| Some(Page::from(vec![filler; bytes]));
+        let sound = Copies::new(state, &asked, vec![page(1, PAGE_BYTES), None]);
+        assert!(sound.are_sound(&asked, Some(state)));
+        assert!(!sound.are_sound(&asked, Some(Head { checksum: Checksum([1; 16]), ..state })));
+        assert!(!sound.are_sound(&[5, 7], Some(state)));
+        for wrong in [
+            Copies { pages: vec![page(2, PAGE_BYTES), None], ..sound.clone() },
+            Copies::new(state, &asked, vec![page(1, 100), None]),
+            Copies::new(state, &asked, vec![page(1, PAGE_BYTES)]),
+        ] {
+            assert!(!wrong.are_sound(&asked, Some(state)));
+        }
     }
 }

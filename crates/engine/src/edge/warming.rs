@@ -84,15 +84,15 @@ impl Edge {
         let is_small = pages.len() <= SMALL_PAGES as usize;
         let queue = if is_small { &self.warming_small } else { &self.warming_larger };
         let _permit = queue.acquire().await;
-        if !self.replicas.may_warm() || replica.state_at(*at).is_none() {
+        let Some(state) = replica.state_at(*at).filter(|_| self.replicas.may_warm()) else {
             return;
-        }
+        };
         let fetch = in_time(self.archived_pages(&replica.volume, *at, pages, Priority::Live));
         let Ok(contents) = fetch.await.map(Arc::<[Page]>::from) else { return };
         drop(done.send(contents.clone()));
         for (pages, contents) in pages.chunks(ADMIT_PAGES).zip(contents.chunks(ADMIT_PAGES)) {
             self.env.history.reclaim(pages.len() * PAGE_BYTES);
-            replica.admit(*at, pages, contents);
+            replica.admit(state, pages, contents);
             tokio::task::yield_now().await;
         }
     }

@@ -1,6 +1,8 @@
 //! The cache on local disk. It is disposable: any failure of it is a miss.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::fs::{self, DirBuilder, Permissions};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::{fmt::Display, io, path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -35,12 +37,14 @@ struct Foyer {
 /// Opens a cache of at most `bytes` under `dir`. It never returns what a store with another
 /// `identity` put there.
 pub async fn open_disk_cache(dir: &Path, bytes: u64, identity: u128) -> Result<Arc<dyn DiskCache>> {
-    let unusable = |error: foyer::Error| {
+    let unusable = |error: &dyn Display| {
         Error::Unavailable(format!("the cache in {} cannot be used: {error}", dir.display()))
     };
+    let folder = dir.join("blocks");
+    make_private(&folder).map_err(|error| unusable(&error))?;
     let bytes = (bytes as usize).max(4 * REGION_BYTES_MIN);
-    let device = FsDeviceBuilder::new(dir.join("blocks")).with_capacity(bytes).build();
-    let engine = BlockEngineConfig::new(device.map_err(unusable)?)
+    let device = FsDeviceBuilder::new(&folder).with_capacity(bytes).build();
+    let engine = BlockEngineConfig::new(device.map_err(|error| unusable(&error))?)
         .with_block_size((bytes / REGIONS / REGION_BYTES_MIN).max(1) * REGION_BYTES_MIN)
         .with_buffer_pool_size(QUEUE_BYTES)
         .with_submit_queue_size_threshold(QUEUE_BYTES)
@@ -55,7 +59,18 @@ pub async fn open_disk_cache(dir: &Path, bytes: u64, identity: u128) -> Result<A
         .with_engine_config(engine)
         .with_recover_mode(RecoverMode::Quiet)
         .build();
-    Ok(Arc::new(Foyer { cache: cache.await.map_err(unusable)?, identity }))
+    let cache = cache.await.map_err(|error| unusable(&error))?;
+    make_private(&folder).map_err(|error| unusable(&error))?;
+    Ok(Arc::new(Foyer { cache, identity }))
+}
+
+/// Makes the folder if need be, and closes it and its files to other users.
+fn make_private(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    fs::set_permissions(folder, Permissions::from_mode(0o700))?;
+    let close =
+        |file: fs::DirEntry| fs::set_permissions(file.path(), Permissions::from_mode(0o600));
+    fs::read_dir(folder)?.try_for_each(|file| close(file?))
 }
 
 #[async_trait]

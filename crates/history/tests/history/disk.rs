@@ -102,3 +102,25 @@ async fn the_disk_stays_within_its_size() {
         files(dir.path()).map(|file| file.metadata().unwrap().len()).sum::<u64>() <= DISK_BYTES
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn other_users_cannot_read_the_disk_even_if_they_could_before() {
+    use std::os::unix::fs::PermissionsExt;
+    let mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
+    let parent = tempfile::tempdir().unwrap();
+    let dir = parent.path().join("cache");
+    for _ in 0..2 {
+        open_disk_cache(&dir, DISK_BYTES, 1).await.unwrap();
+        assert_eq!((mode(&dir), mode(&dir.join("blocks"))), (0o700, 0o700));
+        assert!(files(&dir).count() > 0 && files(&dir).all(|file| mode(&file) == 0o600));
+        for path in files(&dir).chain([dir.join("blocks")]) {
+            std::fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_folder_that_cannot_be_made_is_an_error() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    assert!(open_disk_cache(&file.path().join("cache"), DISK_BYTES, 1).await.is_err());
+}
