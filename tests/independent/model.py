@@ -94,7 +94,9 @@ class Volume:
             return bool(plan["base"] != head)
         touched = written(plan) | set(plan["reads"])
         return any(
-            touched & state.changed or any(page in state.grown for page in plan["reads"])
+            not state.exists
+            or touched & state.changed
+            or any(page in state.grown for page in plan["reads"])
             for state in self.states[plan["base"] + 1 : head + 1]
         )
 

@@ -133,7 +133,7 @@ impl Answer {
     pub fn of(result: &Result<Lsn>) -> Self {
         match result {
             Ok(lsn) => Self::Saved(*lsn),
-            Err(Error::Conflict { head }) => Self::Conflict(*head),
+            Err(Error::Conflict { head } | Error::Identical { head, .. }) => Self::Conflict(*head),
             Err(Error::OutcomeUnknown { .. } | Error::Damaged { .. }) => Self::Unknown,
             Err(_) => Self::Refused,
         }

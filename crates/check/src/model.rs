@@ -24,6 +24,7 @@ pub struct Model {
     head: Head,
     pages: BTreeMap<PageNo, Written>,
     resizes: Vec<Resized>,
+    last_deletion: Lsn,
 }
 
 impl Model {
@@ -43,6 +44,9 @@ impl Model {
             let page = self.pages.entry(writes[0].page).or_insert_with(blank);
             writes.iter().for_each(|write| write.apply(&mut page.content[..]));
             (page.hash, page.lsn) = (page_hash(writes[0].page, &page.content[..]), lsn);
+        }
+        if head.deleted {
+            self.last_deletion = lsn;
         }
         self.head = head;
     }
@@ -67,7 +71,8 @@ impl Model {
         let footprint = reads.union(writes);
         let mut written = footprint.runs().iter().flat_map(|run| self.pages.range(run.clone()));
         let mut resizes = self.resizes.iter().rev().take_while(|resize| resize.lsn > *base);
-        written.any(|(_, page)| page.lsn > *base)
+        self.last_deletion > *base
+            || written.any(|(_, page)| page.lsn > *base)
             || resizes
                 .any(|size| footprint.meets(size.cut.clone()) || reads.meets(size.grown.clone()))
     }

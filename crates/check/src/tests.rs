@@ -177,9 +177,10 @@ fn the_conflict_rule_binds_both_ways() {
         (cut, proposal("x", 2, &[], &[(1, 9)]), true),
         (delete.clone(), proposal("x", 2, &[0], &[]), true),
         (delete.clone(), proposal("x", 2, &[], &[(1, 9)]), true),
-        (delete.clone(), proposal("x", 2, &[2], &[(5, 9)]), false),
+        (delete.clone(), proposal("x", 2, &[2], &[(5, 9)]), true),
+        (delete.clone(), proposal("x", 3, &[2], &[(5, 9)]), false),
         (delete.clone(), Proposal { reads: None, ..proposal("x", 2, &[], &[]) }, true),
-        (delete, proposal("x", 2, &[], &[]), false),
+        (delete, proposal("x", 2, &[], &[]), true),
         (proposal("c", 2, &[], &[(5, 3)]), proposal("x", 2, &[4], &[]), true),
         (proposal("c", 2, &[], &[(5, 3)]), proposal("x", 2, &[], &[(4, 9)]), false),
     ] {

@@ -216,7 +216,7 @@ impl Place {
         Ok(Attempt {
             place: self,
             ticket,
-            base: proto::base(attempt.base, attempt.tip),
+            base: proto::base(attempt.base, attempt.tip, &attempt.checksum)?,
             page_count: attempt.page_count,
             sent_along: asked.iter().copied().zip(pages).collect(),
         })

@@ -1,6 +1,6 @@
 //! A commit as an application puts it together.
 
-use fencepost_core::{Changes, Proposal, Resize};
+use fencepost_core::{Changes, Checksum, Proposal, Resize};
 use fencepost_proto::CommitRequest;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,12 @@ impl Commit {
     /// Replaces the random id. The same commit with the same id applies once.
     pub fn with_id(self, id: CommitId) -> Self {
         Self { id, ..self }
+    }
+
+    /// Gives the checksum of the state at the base. If the history has another there, as it can
+    /// after a bucket is put back from a copy, the commit conflicts.
+    pub fn base_checksum(self, checksum: Checksum) -> Self {
+        Self { base: Base { checksum: Some(checksum), ..self.base }, ..self }
     }
 
     /// Accepts later commits, unless they changed these pages or the ones written.

@@ -81,5 +81,5 @@ fn only(name: &str) -> Result<ConsumersRequest> {
 }
 
 pub(crate) fn cursor(volume: &VolumeName, after: Lsn) -> Cursor {
-    Cursor { volume: volume.as_str().into(), after: Some(after.0) }
+    Cursor { volume: volume.as_str().into(), after: Some(after.0), ..Default::default() }
 }

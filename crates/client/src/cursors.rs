@@ -28,7 +28,7 @@ impl Cursors {
 
     /// Takes the cursors that a node starts from. It may add volumes, but move none.
     pub fn start(&mut self, started: Vec<proto::Cursor>, first: bool) -> Result<(), ErrorKind> {
-        for proto::Cursor { volume, after } in started {
+        for proto::Cursor { volume, after, .. } in started {
             let after = Lsn(after.unwrap_or_default());
             let new =
                 || Cursor { after: if first { after } else { Lsn::EMPTY }, ..Cursor::default() };

@@ -50,7 +50,7 @@ impl Error {
     }
 
     pub(crate) fn is_conflict(&self) -> bool {
-        matches!(self.kind, ErrorKind::Conflict { .. })
+        self.kind.is_conflict()
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {

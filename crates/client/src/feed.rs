@@ -41,7 +41,11 @@ impl Follow {
     /// Adds a volume, from the commit after `after`. With `None` it starts from now, or from the
     /// [consumer](Follow::consumer)'s cursor.
     pub fn volume(mut self, name: &str, after: Option<Lsn>) -> Self {
-        self.0.cursors.push(proto::Cursor { volume: name.into(), after: after.map(|lsn| lsn.0) });
+        self.0.cursors.push(proto::Cursor {
+            volume: name.into(),
+            after: after.map(|lsn| lsn.0),
+            ..Default::default()
+        });
         self
     }
 

@@ -85,10 +85,8 @@ pub struct Unsaved {
 impl Unsaved {
     pub fn into_error(self, id: CommitId, commit: Option<Commit>) -> Error {
         // Only these speak for earlier sends too. A refusal, or an expired token, does not.
-        let is_verdict = matches!(
-            self.last_failure,
-            ErrorKind::Conflict { .. } | ErrorKind::Invalid(_) | ErrorKind::TooLarge(_)
-        );
+        let is_verdict = self.last_failure.is_conflict()
+            || matches!(self.last_failure, ErrorKind::Invalid(_) | ErrorKind::TooLarge(_));
         if self.in_doubt && !is_verdict {
             Error::unknown(id, self.last_failure, commit)
         } else {

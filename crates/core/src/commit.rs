@@ -196,6 +196,14 @@ impl Commit {
             && crate::check_writes(self.changes.inline()).is_ok()
     }
 
+    /// Whether the state just before this commit has that checksum.
+    pub fn follows_checksum(&self, checksum: Checksum) -> bool {
+        let Head { page_count, deleted, time, .. } = self.head;
+        let before = Head { checksum, ..Head::default() };
+        before.next(self.changes.content(), page_count, deleted, time).checksum
+            == self.head.checksum
+    }
+
     /// This commit's LSN.
     pub fn lsn(&self) -> Lsn {
         self.head.lsn

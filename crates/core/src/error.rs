@@ -33,6 +33,20 @@ pub enum Error {
     /// Not committed, by this or any earlier attempt.
     #[error("the volume changed after the commit's base; read at the head, {head}, and try again")]
     Conflict { head: Lsn },
+    /// A conflict for a commit without an id. It is not saved again, but the commit at `lsn` may be
+    /// an earlier sending of it, or another writer's that happens to be the same.
+    #[error(
+        "LSN {lsn} has the same base and content, and without an id nobody can tell whose it is. \
+         If you sent this commit before, it may be saved there; if not, read at the head, {head}, \
+         and try again"
+    )]
+    Identical { head: Lsn, lsn: Lsn },
+    /// A cursor or a snapshot names a state that the volume's history does not have.
+    #[error(
+        "LSN {lsn} of {volume} no longer has the checksum that it had, as happens when a bucket is \
+         put back from a copy; drop what you kept of the volume and read it afresh"
+    )]
+    Diverged { volume: VolumeName, lsn: Lsn },
     #[error("that is older than the retention; the oldest LSN kept is {oldest}")]
     Expired { oldest: Lsn },
     /// This request committed nothing and never will. Wait, then try again.
@@ -61,13 +75,19 @@ impl Error {
             Self::NoSuchVolume { .. } => "no_such_volume",
             Self::NoSuchPage { .. } => "no_such_page",
             Self::NoSuchLsn { .. } => "no_such_lsn",
-            Self::Conflict { .. } => "conflict",
+            Self::Conflict { .. } | Self::Identical { .. } => "conflict",
+            Self::Diverged { .. } => "diverged",
             Self::Expired { .. } => "expired",
             Self::Overloaded(_) => "overloaded",
             Self::Unavailable(_) => "unavailable",
             Self::OutcomeUnknown { .. } => "outcome_unknown",
             Self::Damaged { .. } => "damaged",
         }
+    }
+
+    /// Whether a commit was refused for good: no sending with its id has applied or ever will.
+    pub fn is_conflict(&self) -> bool {
+        matches!(self, Self::Conflict { .. } | Self::Identical { .. })
     }
 
     /// Whether the same request may succeed later or elsewhere.

@@ -18,5 +18,12 @@ pub const INLINE_BYTES_MAX: usize = 1 << 20;
 pub const REQUEST_BYTES_MAX: usize = 64 << 20;
 /// Pages in one read, which keeps an answer under gRPC's usual 4 MiB.
 pub const READ_PAGES_MAX: usize = 512;
+/// The commits after a base that are checked one by one. Past this much, only the page index is
+/// consulted, and a commit that the index cannot vouch for conflicts.
+///
+/// Whether a commit conflicts depends on this, so all releases that share a store must agree on it.
+pub const SCAN_BYTES_MAX: usize = 16 << 20;
+/// The pages, read and written, of a commit that the index can vouch for. The same holds for it.
+pub const INDEXED_PAGES_MAX: usize = 1024;
 /// A request is answered within 10 s. This leaves time to send the answer.
 pub const REQUEST_TIME_MAX: Duration = Duration::from_secs(8);

@@ -8,6 +8,8 @@ use smol_str::SmolStr;
 use crate::limits::{ID_CHARS_MAX, NAME_CHARS_MAX};
 use crate::{Error, Result, Shard};
 
+const RANDOM_ID_CHARS: usize = 22;
+
 macro_rules! checked_text {
     ($(#[$doc:meta])* $name:ident, $check:ident) => {
         $(#[$doc])*
@@ -87,7 +89,17 @@ impl CommitId {
     pub fn from_random(bits: u128) -> Self {
         const DIGITS: &[u8] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
         let digit = |place: u32| char::from(DIGITS[(bits >> (6 * place)) as usize % DIGITS.len()]);
-        Self((0..22).rev().map(digit).collect())
+        Self((0..RANDOM_ID_CHARS as u32).rev().map(digit).collect())
+    }
+
+    /// The id that a node gives to a commit that came without one: `~` and a random id.
+    pub fn stand_in(bits: u128) -> Self {
+        Self(smol_str::format_smolstr!("~{}", Self::from_random(bits)))
+    }
+
+    /// Whether a node chose this id, so that an earlier sending of the commit had another.
+    pub fn is_stand_in(&self) -> bool {
+        self.0.strip_prefix('~').is_some_and(|random| random.len() == RANDOM_ID_CHARS)
     }
 }
 

@@ -135,6 +135,25 @@ impl std::str::FromStr for Timestamp {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Checksum(pub [u8; 16]);
 
+impl std::str::FromStr for Checksum {
+    type Err = crate::Error;
+
+    fn from_str(text: &str) -> crate::Result<Self> {
+        let bits = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
+        bits.map(|bits| Self(bits.to_be_bytes()))
+            .ok_or_else(|| crate::Error::Invalid("a checksum has 32 hexadecimal digits".into()))
+    }
+}
+
+impl TryFrom<&[u8]> for Checksum {
+    type Error = crate::Error;
+
+    fn try_from(bytes: &[u8]) -> crate::Result<Self> {
+        let wrong_size = |_| crate::Error::Invalid("a checksum has 16 bytes".into());
+        bytes.try_into().map(Self).map_err(wrong_size)
+    }
+}
+
 impl fmt::Display for Checksum {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:032x}", u128::from_be_bytes(self.0))

@@ -5,8 +5,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::{NOTE_BYTES_MAX, PAGE_BYTES, PAGES_MAX};
 use crate::{
-    Changes, Commit, CommitId, Error, Head, Lsn, PageSet, Result, Tenure, Timestamp, VolumeName,
-    Write,
+    Changes, Checksum, Commit, CommitId, Error, Head, Lsn, PageSet, Result, Tenure, Timestamp,
+    VolumeName, Write,
 };
 
 /// The state that a transaction saw.
@@ -16,11 +16,21 @@ pub struct Base {
     pub lsn: Lsn,
     /// Set when that state was not yet durable.
     pub tip: Option<Tip>,
+    /// The state's checksum, if the writer knows it. After a bucket is put back from a copy, the
+    /// same LSN can hold another state, and the commit then conflicts.
+    #[serde(default)]
+    pub checksum: Option<Checksum>,
 }
 
 impl From<Lsn> for Base {
     fn from(lsn: Lsn) -> Self {
-        Self { lsn, tip: None }
+        Self { lsn, tip: None, checksum: None }
+    }
+}
+
+impl From<Head> for Base {
+    fn from(state: Head) -> Self {
+        Self { lsn: state.lsn, tip: None, checksum: Some(state.checksum) }
     }
 }
 
@@ -69,13 +79,18 @@ pub struct Proposal {
 impl Proposal {
     /// Sorts the writes, and refuses a proposal that no state of the volume could accept.
     pub fn checked(mut self) -> Result<Self> {
+        if let Changes::Inline(writes) = &mut self.changes {
+            writes.sort_by_key(|write| (write.page, write.offset));
+        }
+        self.check().map(|()| self)
+    }
+
+    /// Refuses a proposal that has not passed [`Proposal::checked`].
+    pub fn check(&self) -> Result<()> {
         if self.note.len() > NOTE_BYTES_MAX {
             return Err(Error::TooLarge(format!("a note is at most {NOTE_BYTES_MAX} bytes")));
         }
-        if let Changes::Inline(writes) = &mut self.changes {
-            writes.sort_by_key(|write| (write.page, write.offset));
-            check_writes(writes)?;
-        }
+        check_writes(self.changes.inline())?;
         let page_count = self.page_count_after(0);
         if page_count > PAGES_MAX {
             return Err(too_many_pages());
@@ -86,7 +101,7 @@ impl Proposal {
                 "page {page} is past the commit's own page_count of {page_count}"
             )));
         }
-        Ok(self)
+        Ok(())
     }
 
     /// Whether any commit after the base is a conflict.
@@ -106,6 +121,7 @@ impl Proposal {
     /// [`Proposal::footprint`], passed in so that a scan computes it once.
     pub fn conflicts_with(&self, footprint: &PageSet, later: &Commit) -> bool {
         self.is_strict()
+            || later.head.deleted
             || later.alters(footprint)
             || self.reads.as_ref().is_some_and(|reads| reads.meets(later.grown()))
     }

@@ -78,7 +78,7 @@ proptest! {
         let changed = |page| rival_writes.contains(page) || (size_after..size_before).contains(page);
         let grown_over = |page| (size_before..size_after).contains(page);
         let expected = match &reads {
-            Some(reads) if resize == Resize::Fit => {
+            Some(reads) if resize == Resize::Fit && rival_resize != Resize::Delete => {
                 reads.union(&writes).any(changed) || reads.iter().any(grown_over)
             }
             _ => true,

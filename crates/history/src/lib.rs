@@ -29,6 +29,7 @@ use bytes::Bytes;
 use fencepost_bucket::Store;
 
 pub use fetch::{DiskCache, Priority, Relay, open_disk_cache};
+pub use format::check_upload;
 #[doc(hidden)]
 pub use format::decode_as_every_block;
 pub use state::{Edit, ShardHistory, stored_history};

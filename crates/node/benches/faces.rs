@@ -120,7 +120,8 @@ async fn transact(mut rpc: FencepostClient<Channel>, per_s: f64) {
 }
 
 async fn follow(mut rpc: FencepostClient<Channel>, volume: &str) {
-    let cursors = vec![proto::Cursor { volume: volume.into(), after: Some(0) }];
+    let cursors =
+        vec![proto::Cursor { volume: volume.into(), after: Some(0), ..Default::default() }];
     let request = proto::FollowRequest {
         cursors,
         detail: proto::Detail::Changes.into(),

@@ -7,8 +7,8 @@ use fencepost_core::{Result, Tenure};
 use crate::{CommitRequest, Reads, Tip, Write};
 
 /// The base that an `Attempt` or a `CommitRequest` names.
-pub fn base(lsn: u64, tip: Option<Tip>) -> Base {
-    Base { lsn: Lsn(lsn), tip: tip.map(Into::into) }
+pub fn base(lsn: u64, tip: Option<Tip>, checksum: &[u8]) -> Result<Base> {
+    Ok(Base { lsn: Lsn(lsn), tip: tip.map(Into::into), checksum: crate::checksum(checksum)? })
 }
 
 /// Converts each write, or gives the first one's error.
@@ -76,6 +76,7 @@ impl From<Proposal> for CommitRequest {
             id: proposal.id.as_str().into(),
             base: proposal.base.lsn.0,
             tip: proposal.base.tip.map(Into::into),
+            base_checksum: crate::checksum_bytes(proposal.base.checksum),
             reads: proposal.reads.as_ref().map(Into::into),
             writes: match proposal.changes {
                 Changes::Inline(writes) => writes.into_iter().map(Into::into).collect(),
@@ -112,7 +113,7 @@ impl CommitRequest {
         Ok(Proposal {
             volume: self.volume.parse()?,
             id: if self.id.is_empty() { new_id() } else { self.id.parse()? },
-            base: base(self.base, self.tip),
+            base: base(self.base, self.tip, &self.base_checksum)?,
             reads: self.reads.map(Into::into),
             changes: Changes::Inline(writes),
             resize,
@@ -131,7 +132,7 @@ mod tests {
         let proposal = Proposal {
             volume: "store-7".parse().unwrap(),
             id: "sale".parse().unwrap(),
-            base: Base { lsn: Lsn(41), tip: Some(tip) },
+            base: Base { lsn: Lsn(41), tip: Some(tip), checksum: Some(core::Checksum([7; 16])) },
             reads: Some([3, 9].into_iter().collect()),
             changes: Changes::Inline(vec![
                 core::Write::whole(1, core::zero_page()),

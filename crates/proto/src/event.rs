@@ -9,6 +9,16 @@ pub fn state(state: Option<VolumeState>) -> Result<Head> {
     state.ok_or_else(|| Error::Invalid("the node's answer has no volume state".into()))?.try_into()
 }
 
+/// A checksum that may be left out.
+pub fn checksum(bytes: &[u8]) -> Result<Option<Checksum>> {
+    (!bytes.is_empty()).then(|| bytes.try_into()).transpose()
+}
+
+/// The reverse of [`checksum`].
+pub fn checksum_bytes(checksum: Option<Checksum>) -> bytes::Bytes {
+    checksum.map(|checksum| checksum.0.to_vec().into()).unwrap_or_default()
+}
+
 /// A set of pages as runs.
 pub fn page_runs(pages: &PageSet) -> Vec<PageRun> {
     pages.runs().iter().map(|run| PageRun { start: run.start, end: run.end }).collect()
@@ -35,12 +45,10 @@ impl TryFrom<VolumeState> for Head {
     type Error = Error;
 
     fn try_from(state: VolumeState) -> Result<Self> {
-        let checksum = state.checksum[..].try_into();
-        let checksum = checksum.map_err(|_| Error::Invalid("a checksum has 16 bytes".into()))?;
         Ok(Self {
             lsn: Lsn(state.lsn),
             page_count: state.page_count,
-            checksum: Checksum(checksum),
+            checksum: state.checksum[..].try_into()?,
             time: Timestamp(state.time_us),
             deleted: state.deleted,
         })

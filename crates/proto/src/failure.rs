@@ -20,7 +20,8 @@ pub fn status_of(error: Error) -> Status {
         Error::NoSuchVolume { .. } | Error::NoSuchPage { .. } | Error::NoSuchLsn { .. } => {
             Code::NotFound
         }
-        Error::Conflict { .. } => Code::Aborted,
+        Error::Conflict { .. } | Error::Identical { .. } => Code::Aborted,
+        Error::Diverged { .. } => Code::FailedPrecondition,
         Error::Expired { .. } => Code::OutOfRange,
         Error::Overloaded(_) => Code::ResourceExhausted,
         Error::Unavailable(_) => Code::Unavailable,
@@ -55,6 +56,10 @@ impl From<Error> for Failure {
             Error::NoSuchPage { page, page_count } => Self { page, page_count, ..plain },
             Error::NoSuchLsn { lsn, head } => Self { lsn: lsn.0, head: head.0, ..plain },
             Error::Conflict { head } => Self { head: head.0, ..plain },
+            Error::Identical { head, lsn } => Self { head: head.0, identical: lsn.0, ..plain },
+            Error::Diverged { volume, lsn } => {
+                Self { volume: volume.to_string(), lsn: lsn.0, ..plain }
+            }
             Error::Expired { oldest } => Self { oldest: oldest.0, ..plain },
             Error::OutcomeUnknown { id } => Self { id: id.to_string(), ..plain },
             Error::Damaged { object, reason } => Self { object, reason, ..plain },
@@ -74,7 +79,9 @@ impl From<Failure> for Error {
             ("no_such_volume", Ok(volume), _) => Self::NoSuchVolume { volume, head },
             ("no_such_page", ..) => Self::NoSuchPage { page, page_count },
             ("no_such_lsn", ..) => Self::NoSuchLsn { lsn: Lsn(failure.lsn), head },
-            ("conflict", ..) => Self::Conflict { head },
+            ("conflict", ..) if failure.identical == 0 => Self::Conflict { head },
+            ("conflict", ..) => Self::Identical { head, lsn: Lsn(failure.identical) },
+            ("diverged", Ok(volume), _) => Self::Diverged { volume, lsn: Lsn(failure.lsn) },
             ("expired", ..) => Self::Expired { oldest: Lsn(failure.oldest) },
             ("overloaded", ..) => Self::Overloaded(message),
             ("unavailable", ..) => Self::Unavailable(message),
@@ -101,6 +108,8 @@ mod tests {
             Error::NoSuchPage { page: 9, page_count: 4 },
             Error::NoSuchLsn { lsn: Lsn(8), head: Lsn(3) },
             Error::Conflict { head: Lsn(3) },
+            Error::Identical { head: Lsn(3), lsn: Lsn(2) },
+            Error::Diverged { volume: "v".parse().unwrap(), lsn: Lsn(3) },
             Error::Expired { oldest: Lsn(2) },
             Error::Overloaded(text()),
             Error::Unavailable(text()),

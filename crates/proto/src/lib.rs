@@ -12,6 +12,6 @@ mod generated {
 }
 
 pub use commit::{base, writes};
-pub use event::{page_runs, page_set, state};
+pub use event::{checksum, checksum_bytes, page_runs, page_set, state};
 pub use failure::{FAILURE_TRAILER, error_of, status_of};
 pub use generated::*;

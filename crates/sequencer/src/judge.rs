@@ -1,64 +1,8 @@
 //! Decides what becomes of one proposal.
 
-use std::sync::Arc;
+use fencepost_core::{Lsn, Proposal, Tenure};
 
-use fencepost_core::{Commit, Lsn, Proposal, Tenure};
-
-use crate::volume::Volume;
-
-/// How far past a conflict a scan still looks for a reused id.
-const REUSE_SCAN_COMMITS: u64 = 10_000;
-
-/// What the commits after a proposal's base, up to some LSN, say about it.
-#[derive(Clone, Copy, Debug)]
-pub struct Scan {
-    /// The last LSN looked at.
-    pub through: Lsn,
-    /// The first commit that conflicts.
-    conflict: Option<Lsn>,
-    /// The commit with the same id, and whether it has the same content.
-    twin: Option<(Lsn, bool)>,
-}
-
-impl Scan {
-    /// A scan that has seen nothing yet.
-    pub fn new(proposal: &Proposal) -> Self {
-        Self { through: proposal.base.lsn, conflict: None, twin: None }
-    }
-
-    /// Looks at the next commits. `seen` are those that the transaction itself built on.
-    pub fn extend<'a>(
-        &mut self,
-        proposal: &Proposal,
-        commits: impl IntoIterator<Item = &'a Arc<Commit>>,
-        seen: &[Lsn],
-    ) {
-        let mut footprint = None;
-        for commit in commits {
-            assert_eq!(commit.lsn(), self.through.next(), "a scan skips no commit");
-            self.through = commit.lsn();
-            if self.twin.is_none() && commit.id == proposal.id {
-                self.twin = Some((commit.lsn(), commit.digest == proposal.digest()));
-            }
-            let footprint = footprint.get_or_insert_with(|| proposal.footprint());
-            if self.conflict.is_none()
-                && proposal.conflicts_with(footprint, commit)
-                && !seen.contains(&commit.lsn())
-            {
-                self.conflict = Some(commit.lsn());
-            }
-        }
-    }
-
-    /// Whether later commits cannot change the verdict.
-    ///
-    /// A proposal is never accepted after a commit that conflicts with it, unless it built on that
-    /// commit in a turn. So only for such a one must the search for its id go on to the end.
-    pub fn is_settled(&self, proposal: &Proposal) -> bool {
-        let long_past = |conflict| self.through.since(conflict) > REUSE_SCAN_COMMITS;
-        self.twin.is_some() || (!is_chained(proposal) && self.conflict.is_some_and(long_past))
-    }
-}
+use crate::{scan::Scan, volume::Volume};
 
 pub(crate) enum Verdict {
     /// Nothing stands in its way.
@@ -67,12 +11,12 @@ pub(crate) enum Verdict {
     Duplicate(Lsn),
     /// Its id is taken by the commit at this LSN.
     IdReused(Lsn),
-    /// It conflicts with the commit at this LSN.
-    Conflict(Lsn),
-    /// It built on a state that this sequencer does not have.
-    BaseLost,
-    /// Its base is past the head.
-    BaseUnknown,
+    /// No copy of it is in the history, and none will be accepted once the history is durable up
+    /// to `cause`.
+    Conflict { cause: Lsn, identical: Option<Lsn> },
+    /// It names an LSN or a tenure that this sequencer has not reached. Either that is a mistake,
+    /// or this sequencer is deposed and its successor may have saved a copy.
+    Ahead,
     /// Commits that are only in segments must be scanned first.
     NeedsHistory(Scan),
 }
@@ -91,7 +35,8 @@ pub(crate) fn judge(
     upto: Lsn,
 ) -> Verdict {
     let seen = match proposal.base.tip {
-        None if proposal.base.lsn > volume.durable => return Verdict::BaseUnknown,
+        None if proposal.base.lsn > volume.durable => return Verdict::Ahead,
+        Some(tip) if tip.tenure > tenure => return Verdict::Ahead,
         None => Some(&[][..]),
         Some(tip) if tip.tenure != tenure || proposal.base.lsn > upto => None,
         Some(tip) if tip.position == 0 => Some(&[][..]),
@@ -99,6 +44,11 @@ pub(crate) fn judge(
             volume.turns.chain(tip.turn).and_then(|chain| chain.get(..tip.position as usize))
         }
     };
+    if let Some((named, state)) =
+        proposal.base.checksum.zip(volume.recent.state_at(proposal.base.lsn))
+    {
+        scan.base_differs = named != state.checksum;
+    }
     if !scan.is_settled(proposal) {
         if scan.through < volume.recent.start() {
             return Verdict::NeedsHistory(scan);
@@ -106,11 +56,14 @@ pub(crate) fn judge(
         scan.extend(proposal, volume.recent.between(scan.through, upto), seen.unwrap_or_default());
     }
     // The id comes first: a commit that was saved is not in conflict with what followed it.
-    match (scan.twin, seen, scan.conflict) {
-        (Some((lsn, true)), ..) => Verdict::Duplicate(lsn),
-        (Some((lsn, false)), ..) => Verdict::IdReused(lsn),
-        (None, None, _) => Verdict::BaseLost,
-        (None, Some(_), Some(lsn)) => Verdict::Conflict(lsn),
-        (None, Some(_), None) => Verdict::Clear,
+    let is_base_lost = seen.is_none() || scan.base_differs;
+    match (scan.twin, is_base_lost.then_some(Lsn::EMPTY).or(scan.conflict)) {
+        (Some((lsn, true)), _) => Verdict::Duplicate(lsn),
+        (Some((lsn, false)), _) => Verdict::IdReused(lsn),
+        (None, Some(cause)) => {
+            let cause = cause.max(scan.identical.unwrap_or_default());
+            Verdict::Conflict { cause, identical: scan.identical }
+        }
+        (None, None) => Verdict::Clear,
     }
 }

@@ -11,14 +11,15 @@ mod loans;
 mod messages;
 mod pipeline;
 mod plan;
+mod scan;
 mod sequencer;
 mod turns;
 mod volume;
 
-pub use judge::Scan;
 pub use load::Load;
 pub use loans::Borrowed;
 pub use messages::{Answer, Grant, LinkId, Locate, Located, Question, Reply, Request};
 pub use pipeline::{Batch, LEASE, Probe};
 pub use plan::{LaneLoad, Plan, Planner};
-pub use sequencer::{Cut, Errand, Sequencer};
+pub use scan::Wanted;
+pub use sequencer::{Cut, ScanStep, Sequencer};

@@ -32,7 +32,7 @@ pub enum Request {
 pub enum Question {
     /// Commit this.
     Commit {
-        /// It has passed [`Proposal::checked`].
+        /// It is refused unless it has passed [`Proposal::checked`].
         proposal: Arc<Proposal>,
         /// No other copy exists, so [`Answer::Stale`] is enough to be sure that it never applies.
         only_copy: bool,

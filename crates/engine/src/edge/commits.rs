@@ -116,7 +116,7 @@ impl Edge {
         deadline: Instant,
     ) -> Result<Sent> {
         let outcome = self.send(proposal, Sending::Final, deadline).await;
-        if let Err(Error::Conflict { .. }) = outcome {
+        if outcome.as_ref().is_err_and(Error::is_conflict) {
             self.discard_upload(proposal);
         }
         outcome
@@ -171,7 +171,7 @@ impl Edge {
                     {
                         sleep(RESEND_GAP).await
                     }
-                    Some(Err(error)) if !in_doubt || matches!(error, Error::Conflict { .. }) => {
+                    Some(Err(error)) if !in_doubt || error.is_conflict() => {
                         return Err(error);
                     }
                     Some(Err(error)) if !error.is_transient() => {

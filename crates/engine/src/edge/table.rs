@@ -137,7 +137,7 @@ struct Chain {
 impl Chain {
     fn new(Grant { tenure, head, queued, .. }: Grant, turn: u64) -> Self {
         let state = queued.last().map_or(head, |commit| commit.head);
-        let base = Base { lsn: state.lsn, tip: Some(Tip { tenure, turn, position: 0 }) };
+        let base = Base { tip: Some(Tip { tenure, turn, position: 0 }), ..state.into() };
         let view = View {
             base,
             durable: head.lsn,

@@ -68,7 +68,7 @@ impl Edge {
         // On a detour a turn costs more than the attempt that it would save.
         let is_doomed =
             replica.foresight.lock().expects_conflict(first_pages) && link.hears_directly();
-        let (base, durable, page_count) = (head.lsn.into(), head.lsn, head.page_count);
+        let (base, durable, page_count) = (head.into(), head.lsn, head.page_count);
         let view = View { base, durable, provisional: Arc::default(), page_count };
         let attempt =
             Box::new(Attempt { edge: self.clone(), replica, view, seat: None, losses: 0, began });
@@ -156,7 +156,9 @@ impl Transaction for Attempt {
         proposal: Proposal,
         retry: Option<Duration>,
     ) -> Result<Outcome> {
-        if proposal.base != self.view.base || proposal.volume != self.replica.volume {
+        // A client need not repeat the checksum.
+        let base = Base { checksum: proposal.base.checksum, ..self.view.base };
+        if proposal.base != base || proposal.volume != self.replica.volume {
             return Err(Error::Invalid(
                 "the commit must have its attempt's volume, base and tip".into(),
             ));
@@ -173,7 +175,10 @@ impl Transaction for Attempt {
         let is_refused = match &outcome {
             // Unless this very copy is about to be settled.
             Ok(Sent::Stale) => retry.is_some() || unuploaded.is_some(),
-            other => matches!(other, Err(Error::Conflict { .. } | Error::Overloaded(_))),
+            other => matches!(
+                other,
+                Err(Error::Conflict { .. } | Error::Identical { .. } | Error::Overloaded(_))
+            ),
         };
         if is_refused {
             self.edge.discard_upload(&proposal);
@@ -187,7 +192,10 @@ impl Transaction for Attempt {
             (Ok(Sent::Stale), None) => {
                 Box::pin(self.edge.settle(&proposal, deadline)).await.map(Outcome::Done)
             }
-            (Ok(Sent::Stale) | Err(Error::Conflict { .. }), Some(hold)) => {
+            (
+                Ok(Sent::Stale) | Err(Error::Conflict { .. } | Error::Identical { .. }),
+                Some(hold),
+            ) => {
                 self.replica.foresight.lock().lost(ran_for);
                 let writes =
                     if proposal.is_strict() { PageSet::all() } else { proposal.changes.pages() };

@@ -1,18 +1,14 @@
-//! Carries out what a lane's sequencer decides: replies, puts, probes and scans.
+//! Carries out what a lane's sequencer decides: replies, puts and probes.
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Result};
-use fencepost_history::Priority;
-use fencepost_log::{Content, Manifest, Slot};
-use fencepost_sequencer::{Batch, Errand, Probe};
+use fencepost_log::{Content, Slot};
+use fencepost_sequencer::{Batch, Probe};
 use tokio::time::timeout;
 
 use super::{Departure, Running, running::Core};
 use crate::transport::FromLane;
 
-/// The commits read at once when a base is older than the sequencer's memory.
-const SCAN_COMMITS: usize = 8192;
 /// How long the timer sleeps when nothing is due.
 const TIMER_IDLE: Duration = Duration::from_millis(100);
 
@@ -59,8 +55,8 @@ impl Running {
         if let Some(probe) = core.sequencer.poll_probe() {
             self.spawn(self.clone().probe(probe));
         }
-        while let Some(errand) = core.sequencer.poll_errand() {
-            self.spawn(self.clone().scan(errand));
+        while let Some(step) = core.sequencer.poll_scan() {
+            self.spawn(self.clone().scan(step));
         }
         outcome
     }
@@ -87,26 +83,5 @@ impl Running {
             // We have started that slot since, and its put will tell whose it is.
             Ok(Some(_)) | Err(_) => {}
         }
-    }
-
-    async fn scan(self: Arc<Self>, mut errand: Errand) {
-        let (segments, upto) = (errand.history.clone(), errand.upto);
-        let (proposal, scan) = errand.parts();
-        let scanned: Result<()> = async {
-            while scan.through < upto && !scan.is_settled(proposal) {
-                let (history, volume) = (&self.env.history, &proposal.volume);
-                let commits = history
-                    .commits(&segments, volume, scan.through, SCAN_COMMITS, Priority::Live)
-                    .await?;
-                if commits.is_empty() {
-                    let reason = format!("its segments end before LSN {upto} of {volume}");
-                    return Err(Error::damaged(Manifest::key(self.lane), reason));
-                }
-                scan.extend(proposal, &commits, &[]);
-            }
-            Ok(())
-        }
-        .await;
-        self.with(|core| core.sequencer.errand_done(errand, scanned));
     }
 }

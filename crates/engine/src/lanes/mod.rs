@@ -12,6 +12,7 @@ mod moves;
 mod retention;
 mod roster;
 mod running;
+mod scans;
 mod start;
 mod valve;
 mod watch;

@@ -136,7 +136,8 @@ async fn grpc_codes(mut rpc: FencepostClient<Channel>, token: &str) -> Vec<Optio
             rpc.$call(bearing(token, $message)).await.err().map(|status| error_of(&status).unwrap().code())
         };
     }
-    let cursors = || vec![proto::Cursor { volume: "v".into(), after: Some(1) }];
+    let cursors =
+        || vec![proto::Cursor { volume: "v".into(), after: Some(1), ..Default::default() }];
     let commit = proto::CommitRequest { volume: "v".into(), base: 2, ..Default::default() };
     let part = proto::CommitPart { commit: Some(commit), writes: Vec::new(), end: true };
     vec![

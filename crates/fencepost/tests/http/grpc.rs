@@ -119,7 +119,8 @@ async fn a_streamed_commit_is_exported_and_followed_in_parts(site: Site) {
     assert!(first.pages.iter().eq(expected.iter().map(|write| &write.data)));
 
     for detail in [proto::Detail::Changes, proto::Detail::Pages] {
-        let cursors = vec![proto::Cursor { volume: "v".into(), after: Some(0) }];
+        let cursors =
+            vec![proto::Cursor { volume: "v".into(), after: Some(0), ..Default::default() }];
         let request = proto::FollowRequest {
             cursors: cursors.clone(),
             detail: detail.into(),

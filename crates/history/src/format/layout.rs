@@ -1,7 +1,7 @@
 //! Where in an upload each page lies. The commit carries this, so an upload needs no index.
 
 use bytes::Bytes;
-use fencepost_core::{Bulk, Lsn, PageNo, Result, VolumeName};
+use fencepost_core::{Bulk, Error, Lsn, PageNo, Result, VolumeName};
 use serde::{Deserialize, Serialize};
 
 use super::{Content, Extent, ObjectId, Role, Row};
@@ -19,6 +19,13 @@ pub struct Piece {
 
 /// An upload's blocks, each with the number of the page after its last.
 pub struct Layout(Vec<(PageNo, Extent, bool)>);
+
+/// Refuses an upload whose layout does not cover its pages.
+pub fn check_upload(volume: &VolumeName, bulk: &Bulk) -> Result<()> {
+    let flaw =
+        |_| Error::Invalid("the layout of the commit's upload does not fit its pages".into());
+    Layout::of(volume, bulk).map(drop).map_err(flaw)
+}
 
 impl Layout {
     /// The value of [`Bulk::layout`] for these parts.

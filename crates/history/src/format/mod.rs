@@ -15,7 +15,7 @@ pub use chain::{fold, needed};
 pub use cuts::{Cut, Cuts};
 pub use frame::Block;
 pub use index::{About, Entry, Heads, Key, Leaf, Ledger, Point, Root, Run, Section};
-pub use layout::{Layout, Piece};
+pub use layout::{Layout, Piece, check_upload};
 pub use log::{LogBlock, Logged};
 pub use object::{Extent, ObjectId, Role};
 pub use quarantine::QuarantineBlock;

@@ -60,19 +60,50 @@ impl Reader<'_> {
         section: Section,
         targets: &[Point],
     ) -> Result<Vec<Option<Entry>>> {
+        let at_or_before =
+            |run: &[Entry], _: Option<&Key>, passed: usize| run[..passed].last().copied();
+        self.look_up(segment, section, targets, at_or_before).await
+    }
+
+    /// For each target, where the volume's first block that starts after it starts.
+    pub async fn starts_after(
+        self,
+        segment: &Segment,
+        section: Section,
+        targets: &[Point],
+    ) -> Result<Vec<Option<Point>>> {
+        let is_ours = |key: &&Key| (key.section, &key.volume) == (section, self.volume);
+        let start = |run: &[Entry], next_part: Option<&Key>, passed: usize| {
+            let in_this_part = run.get(passed).map(|entry| entry.about.first);
+            in_this_part.or(next_part.filter(is_ours).map(|key| key.point))
+        };
+        self.look_up(segment, section, targets, start).await
+    }
+
+    /// Finds each target's part. `pick` gets the volume's blocks in that part, the first key of the
+    /// next part, and how many of those blocks start at or before the target.
+    async fn look_up<T>(
+        self,
+        segment: &Segment,
+        section: Section,
+        targets: &[Point],
+        pick: impl Fn(&[Entry], Option<&Key>, usize) -> T,
+    ) -> Result<Vec<T>> {
         let root = self.history.root(segment, self.claim).await?;
-        let leaf_of = |target: &Point| root.leaves[self.part(&root, section, |p| p <= *target)];
-        let mut extents: Vec<_> = targets.iter().map(leaf_of).collect();
+        let part_of = |target: &Point| self.part(&root, section, |point| point <= *target);
+        let mut extents: Vec<_> = targets.iter().map(|to| root.leaves[part_of(to)]).collect();
         extents.dedup();
         let leaves = self.history.loader.load::<Leaf>(&extents, self.claim).await?;
         let runs: Vec<_> = leaves.iter().map(|leaf| leaf.run(section, self.volume)).collect();
         let mut current = 0;
-        let entry = |target: &Point| {
-            current += usize::from(extents[current] != leaf_of(target));
+        let found = |target: &Point| {
+            let part = part_of(target);
+            current += usize::from(extents[current] != root.leaves[part]);
             let run = runs[current];
-            run[..run.partition_point(|entry| entry.about.first <= *target)].last().copied()
+            let passed = run.partition_point(|entry| entry.about.first <= *target);
+            pick(run, root.bounds.get(part), passed)
         };
-        Ok(targets.iter().map(entry).collect())
+        Ok(targets.iter().map(found).collect())
     }
 
     /// Starts to fetch the uploaded images that the leaves expect a few pages to have at `at`.

@@ -3,6 +3,7 @@
 mod batch;
 mod canvas;
 mod chains;
+mod changes;
 mod commits;
 mod index;
 mod pages;

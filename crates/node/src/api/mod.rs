@@ -290,7 +290,7 @@ impl Caller {
 
 /// The id for a commit that came without one.
 pub fn new_id() -> CommitId {
-    CommitId::from_random(rand::random())
+    CommitId::stand_in(rand::random())
 }
 
 /// The state that a request names by an LSN, a time or neither.

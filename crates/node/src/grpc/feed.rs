@@ -36,6 +36,7 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
                 let started = cursors.into_iter().map(|(volume, after)| proto::Cursor {
                     volume: volume.to_string(),
                     after: Some(after.0),
+                    ..Default::default()
                 });
                 start = Some(FeedMessage { started: started.collect(), events: Vec::new() });
             }

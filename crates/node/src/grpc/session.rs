@@ -245,7 +245,8 @@ async fn offer(
 ) -> Result<(answer::Kind, Option<Attempt>)> {
     let (base, pages) = (attempt.base(), caller.read_in(&attempt, pages).await?);
     let (tip, page_count) = (base.tip.map(Into::into), attempt.page_count());
-    let offer = proto::Attempt { base: base.lsn.0, tip, page_count, pages };
+    let checksum = proto::checksum_bytes(base.checksum);
+    let offer = proto::Attempt { base: base.lsn.0, tip, page_count, pages, checksum };
     Ok((answer::Kind::Attempt(offer), Some(attempt)))
 }
 

@@ -5,7 +5,7 @@ use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use base64::{Engine, alphabet};
 use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
-use fencepost_core::{CommitId, Error, Lsn, VolumeName};
+use fencepost_core::{Base, CommitId, Error, Lsn, VolumeName};
 use fencepost_proto as proto;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::Instant;
@@ -26,6 +26,7 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
 struct CommitBody {
     id: Option<CommitId>,
     base: Option<Lsn>,
+    base_checksum: Option<String>,
     turn: Option<String>,
     reads: Option<Vec<u64>>,
     writes: Option<Vec<WriteBody>>,
@@ -65,10 +66,12 @@ pub async fn commit(
     let (began, volume) = (Instant::now(), writable(&caller, params)?);
     let body: CommitBody = request::json(&caller, body).await?;
     let turn = body.turn.map(|text| request::parse::<Token>("turn", &text)).transpose()?;
-    let Some(base) = body.base.map(Into::into).xor(turn.map(|turn| turn.base)) else {
+    let Some(base) = body.base.map(Base::from).xor(turn.map(|turn| turn.base)) else {
         let message = "a commit needs either `base`, the LSN that it saw, or `turn`";
         return Err(Error::Invalid(message.into()).into());
     };
+    let checksum = body.base_checksum.map(|text| request::parse("base_checksum", &text));
+    let checksum = base.checksum.or(checksum.transpose()?);
     // Every number past the limit means the same, and fails the same check.
     let page = |number: u64| number.min(u64::from(PAGES_MAX) + 1) as u32;
     let write = |write: WriteBody| proto::Write {
@@ -81,6 +84,7 @@ pub async fn commit(
         id: body.id.map(|id| id.to_string()).unwrap_or_default(),
         base: base.lsn.0,
         tip: base.tip.map(Into::into),
+        base_checksum: proto::checksum_bytes(checksum),
         reads: body
             .reads
             .map(|pages| proto::Reads { pages: pages.into_iter().map(page).collect() }),

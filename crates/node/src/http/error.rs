@@ -25,6 +25,8 @@ pub fn body(error: &Error) -> Value {
         | Error::NoSuchVolume { head, .. } => {
             json!({"head": head})
         }
+        Error::Identical { head, lsn } => json!({"head": head, "identical": lsn}),
+        Error::Diverged { volume, lsn } => json!({"volume": volume, "lsn": lsn}),
         Error::NoSuchPage { page_count, .. } => json!({"page_count": page_count}),
         Error::Expired { oldest } => json!({"oldest": oldest}),
         Error::OutcomeUnknown { id } => json!({"id": id}),
@@ -45,7 +47,9 @@ impl IntoResponse for Refusal {
             Error::NoSuchVolume { .. } | Error::NoSuchPage { .. } | Error::NoSuchLsn { .. } => {
                 StatusCode::NOT_FOUND
             }
-            Error::Conflict { .. } => StatusCode::CONFLICT,
+            Error::Conflict { .. } | Error::Identical { .. } | Error::Diverged { .. } => {
+                StatusCode::CONFLICT
+            }
             Error::Expired { .. } => StatusCode::GONE,
             Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,

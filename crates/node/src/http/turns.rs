@@ -77,7 +77,8 @@ impl fmt::Display for Token {
         let Tip { tenure: Tenure { moves, epoch }, turn, position } =
             self.base.tip.expect("a turn reads at the tip");
         let (lsn, nonce) = (self.base.lsn.0, self.nonce);
-        write!(f, "{lsn:x}-{moves:x}-{epoch:x}-{turn:x}-{position:x}-{nonce:x}")
+        write!(f, "{lsn:x}-{moves:x}-{epoch:x}-{turn:x}-{position:x}-{nonce:x}")?;
+        self.base.checksum.map_or(Ok(()), |checksum| write!(f, ".{checksum}"))
     }
 }
 
@@ -86,12 +87,18 @@ impl FromStr for Token {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         const WRONG: &str = "give the header Fencepost-Turn as it came";
-        let numbers = text.trim().split('-').map(|number| u64::from_str_radix(number, 16).ok());
+        let mut halves = text.trim().splitn(2, '.');
+        let numbers = halves
+            .next()
+            .unwrap_or_default()
+            .split('-')
+            .map(|number| u64::from_str_radix(number, 16).ok());
         let numbers: Vec<_> = numbers.collect::<Option<_>>().ok_or(WRONG)?;
         let [lsn, moves, epoch, turn, position, nonce] = numbers[..] else { return Err(WRONG) };
         let narrow = |number| u32::try_from(number).map_err(|_| WRONG);
         let tenure = Tenure { moves: narrow(moves)?, epoch: narrow(epoch)? };
         let tip = Tip { tenure, turn, position: narrow(position)? };
-        Ok(Self { base: Base { lsn: Lsn(lsn), tip: Some(tip) }, nonce })
+        let checksum = halves.next().map(str::parse).transpose().map_err(|_| WRONG)?;
+        Ok(Self { base: Base { lsn: Lsn(lsn), tip: Some(tip), checksum }, nonce })
     }
 }

@@ -50,7 +50,7 @@ async fn a_stream_that_is_not_read_stops_and_later_goes_on() {
     let _export = node.get("v/export").await;
     assert!(pages_at_rest(&node).await < STALLED_PAGES_MAX);
 
-    let cursors = vec![proto::Cursor { volume: "v".into(), after: Some(0) }];
+    let cursors = vec![proto::Cursor { volume: "v".into(), after: Some(0), ..Default::default() }];
     let request = proto::FollowRequest {
         cursors,
         detail: proto::Detail::Changes.into(),

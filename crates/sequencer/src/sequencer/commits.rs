@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Error, Lsn, PageSet, Proposal, Result, VolumeCommit, VolumeName};
-use fencepost_history::ShardHistory;
+use fencepost_core::{Error, Lsn, PageSet, Proposal, VolumeCommit, VolumeName};
 
 use super::{Asker, Deferred, Sequencer, Submission};
 use crate::judge::{Verdict, is_chained, judge};
-use crate::{Answer, Grant, Scan, load, turns::Waiter};
+use crate::{Answer, Grant, load, scan::Scan, turns::Waiter};
 
 /// With this much waiting for the store, commits are refused.
 const QUEUED_BYTES_MAX: usize = 96 << 20;
@@ -16,37 +15,23 @@ const QUEUED_VOLUME_BYTES: usize = 256 << 10;
 /// With this much waiting for compaction, commits are refused.
 const UNCOMPACTED_BYTES_MAX: usize = 192 << 20;
 
-/// A proposal whose base is older than the sequencer's memory. Extend its scan from the segments,
-/// and hand it to [`Sequencer::errand_done`].
-pub struct Errand {
-    submission: Submission,
-    /// The segments to read.
-    pub history: Arc<ShardHistory>,
-    /// The volume's last LSN in them.
-    pub upto: Lsn,
-}
-
-impl Errand {
-    /// The proposal, and its scan so far.
-    pub fn parts(&mut self) -> (&Proposal, &mut Scan) {
-        (&self.submission.proposal, &mut self.submission.scan)
-    }
-}
-
 impl Sequencer {
-    /// Goes on with a proposal whose scan has been extended, or has failed.
-    pub fn errand_done(&mut self, errand: Errand, outcome: Result<()>) {
-        let Errand { submission, history, .. } = errand;
-        let current = self.shards.get(&submission.proposal.volume.shard());
-        match outcome {
-            // If the segments have been merged meanwhile, the scan goes on in the new ones.
-            Err(error) if current.is_some_and(|shard| shard.history == history) => {
-                // A successor may have collected them since the question, so the proof must be new.
-                let asker = Asker { asked_at: self.now, ..submission.asker };
-                self.defer(asker, 0, Deferred::Fixed(Err(error)));
-            }
-            _ => self.submit(Submission { yields: true, ..submission }),
+    /// Takes a proposal from a node. A write past its page would be stored for good, and break
+    /// every reader of the volume, so the node's own check is not relied on.
+    pub(super) fn propose(
+        &mut self,
+        asker: Asker,
+        proposal: Arc<Proposal>,
+        only_copy: bool,
+        place: Option<u32>,
+    ) {
+        let check_upload = |bulk| fencepost_history::check_upload(&proposal.volume, bulk);
+        let checked = proposal.check().and(proposal.changes.bulk().map_or(Ok(()), check_upload));
+        if let Err(flaw) = checked {
+            return self.answer(asker, Err(flaw));
         }
+        let scan = Scan::new(&proposal);
+        self.submit(Submission { asker, proposal, only_copy, place, scan, yields: true });
     }
 
     /// Accepts, refuses or parks a proposal.
@@ -63,37 +48,44 @@ impl Sequencer {
         let (head, slots_for_tip) = (volume.durable, volume.slots_needed);
         let once_durable = |lsn| if lsn <= head { 0 } else { slots_for_tip };
         let invalid = |message| Deferred::Fixed(Err(Error::Invalid(message)));
+        let conflict = |identical| Deferred::Conflict { volume: name.clone(), identical };
+        let uploaded_for = proposal.changes.bulk().map_or(tenure, |bulk| bulk.tenure);
         let blocked = yields && volume.turns.blocks(&proposal);
         let verdict = judge(volume, tenure, &proposal, scan, volume.tip().lsn);
         // A conflict must hold for every copy, also one that arrives after the commits that it was
         // built on. Ending the turn sees to that.
         if let Some(tip) = proposal.base.tip.filter(|_| is_chained(&proposal) && !only_copy)
-            && matches!(verdict, Verdict::Conflict(_) | Verdict::BaseLost)
+            && matches!(verdict, Verdict::Conflict { .. })
         {
             volume.turns.release(tip.turn);
         }
         let (slots, answer) = match verdict {
             Verdict::Duplicate(lsn) => (once_durable(lsn), Deferred::Saved(lsn)),
-            Verdict::Conflict(_) | Verdict::BaseLost if only_copy => {
+            // A base with a tip or a checksum was read from a history that has been lost. A bare
+            // LSN is more likely a mistake.
+            Verdict::Ahead if proposal.base == proposal.base.lsn.into() => {
+                let message = format!("base {} is past the head, {head}", proposal.base.lsn);
+                return self.defer_without_lease(asker, invalid(message));
+            }
+            Verdict::Conflict { .. } | Verdict::Ahead if only_copy => {
                 return self.answer(asker, Ok(Answer::Stale));
             }
             // If the cause were lost, another copy could still be accepted.
-            Verdict::Conflict(cause) => (once_durable(cause), Deferred::Conflict(name.clone())),
-            Verdict::BaseLost => (0, Deferred::Conflict(name.clone())),
+            Verdict::Conflict { cause, identical } => (once_durable(cause), conflict(identical)),
+            Verdict::Ahead => return self.defer_without_lease(asker, conflict(None)),
             Verdict::IdReused(lsn) => {
                 let message = format!("LSN {lsn} has this id and other content; use a new id");
                 (once_durable(lsn), invalid(message))
             }
-            Verdict::BaseUnknown => {
-                (0, invalid(format!("base {} is past the head, {head}", proposal.base.lsn)))
-            }
             Verdict::NeedsHistory(scan) => {
                 let (submission, upto) = (Submission { scan, ..submission }, volume.compacted);
-                return self.errands.push(Errand { submission, history, upto });
+                return self.scans.join(submission, history, upto);
             }
-            Verdict::Clear if proposal.changes.bulk().is_some_and(|bulk| bulk.tenure != tenure) => {
-                (0, Deferred::Fixed(Ok(Answer::Stale)))
+            // If the upload is for a later tenure, a successor may have saved it.
+            Verdict::Clear if uploaded_for > tenure => {
+                return self.defer_without_lease(asker, Deferred::Fixed(Ok(Answer::Stale)));
             }
+            Verdict::Clear if uploaded_for < tenure => (0, Deferred::Fixed(Ok(Answer::Stale))),
             Verdict::Clear if blocked && only_copy => return self.answer(asker, Ok(Answer::Stale)),
             Verdict::Clear if blocked => {
                 return self.enqueue(name, proposal.footprint(), Waiter::Commit(submission));
@@ -157,7 +149,7 @@ impl Sequencer {
             None => (volume.durable, 0),
             Some(_) => (volume.tip().lsn, volume.slots_needed),
         };
-        match judge(volume, tenure, proposal, Scan::new(proposal), upto) {
+        match judge(volume, tenure, proposal, Scan::in_memory(proposal), upto) {
             Verdict::Clear => self.defer(asker, slots, Deferred::Fixed(Ok(Answer::Saved(upto)))),
             _ => self.answer(asker, Ok(Answer::Stale)),
         }

@@ -3,13 +3,16 @@
 use fencepost_core::{Error, Lsn, Result, VolumeName};
 
 use super::{Asker, Sequencer};
-use crate::{Answer, Locate, Reply};
+use crate::{Answer, LEASE, Locate, Reply};
 
 pub(super) enum Deferred {
     /// The only answer that needs no proof: a durable slot is true whoever sequences now.
     Saved(Lsn),
     Fixed(Result<Answer>),
-    Conflict(VolumeName),
+    Conflict {
+        volume: VolumeName,
+        identical: Option<Lsn>,
+    },
     Head(VolumeName),
     Locate(Locate),
     Proof,
@@ -28,6 +31,14 @@ impl Sequencer {
         }
     }
 
+    /// Sends an answer once a request to the store, sent from now on, has shown that there is no
+    /// successor. This is for answers that a successor could prove wrong, and not merely stale: a
+    /// clock that stood still during a pause makes a lease look valid when it is long out.
+    pub(super) fn defer_without_lease(&mut self, asker: Asker, deferred: Deferred) {
+        // No lease that is held now reaches this far.
+        self.defer(Asker { asked_at: self.now + LEASE, ..asker }, 0, deferred);
+    }
+
     pub(super) fn release_deferred(&mut self) {
         let mut due: Vec<_> = self.awaiting_proof.drain(..).collect();
         while let Some(first) = self.awaiting_slots.first_entry()
@@ -44,9 +55,10 @@ impl Sequencer {
         let answer = match deferred {
             Deferred::Saved(lsn) => Ok(Answer::Saved(lsn)),
             Deferred::Fixed(answer) => answer,
-            Deferred::Conflict(name) => match self.head(&name) {
-                Some(head) => Err(Error::Conflict { head: head.lsn }),
-                None => Ok(Answer::NotHere),
+            Deferred::Conflict { volume, identical } => match (self.head(&volume), identical) {
+                (Some(head), None) => Err(Error::Conflict { head: head.lsn }),
+                (Some(head), Some(lsn)) => Err(Error::Identical { head: head.lsn, lsn }),
+                (None, _) => Ok(Answer::NotHere),
             },
             Deferred::Head(name) => Ok(self.head(&name).map_or(Answer::NotHere, Answer::Head)),
             Deferred::Locate(locate) => Ok(self.locate(&locate)),

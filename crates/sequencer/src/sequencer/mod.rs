@@ -4,6 +4,7 @@
 mod commits;
 mod deferred;
 mod reads;
+mod scans;
 mod shards;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,9 +15,10 @@ use fencepost_history::ShardHistory;
 use rustc_hash::FxHashMap;
 
 use crate::pipeline::{Batch, Pipeline, Probe};
-use crate::{Answer, LinkId, Question, Reply, Request, Scan, turns::Waiter, volume::Volume};
-pub use commits::Errand;
+use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
 use deferred::Deferred;
+pub use scans::ScanStep;
+use scans::Scans;
 pub use shards::Cut;
 
 /// Who asked a question, and when it arrived.
@@ -74,7 +76,7 @@ pub struct Sequencer {
     uncompacted_bytes: usize,
     volumes_made: u64,
     replies: Vec<(LinkId, Reply)>,
-    errands: Vec<Errand>,
+    scans: Scans,
 }
 
 impl Sequencer {
@@ -119,6 +121,7 @@ impl Sequencer {
     /// Forgets a node whose link has closed.
     pub fn link_closed(&mut self, link: LinkId) {
         self.addresses.remove(&link);
+        self.scans.forget_link(link);
         for volume in self.shards.values_mut().flat_map(|shard| shard.volumes.values_mut()) {
             volume.unfollow(link);
             volume.turns.forget_link(link);
@@ -155,11 +158,6 @@ impl Sequencer {
     /// What to send to nodes, in order. None may be sent until earlier sequencers' leases are out.
     pub fn poll_replies(&mut self) -> impl Iterator<Item = (LinkId, Reply)> {
         self.replies.drain(..)
-    }
-
-    /// The next scan of segments to run.
-    pub fn poll_errand(&mut self) -> Option<Errand> {
-        self.errands.pop()
     }
 
     /// The slot is in the bucket with our bytes.
@@ -209,8 +207,7 @@ impl Sequencer {
         };
         match question {
             Question::Commit { proposal, only_copy, place } => {
-                let scan = Scan::new(&proposal);
-                self.submit(Submission { asker, proposal, only_copy, place, scan, yields: true });
+                self.propose(asker, proposal, only_copy, place);
             }
             Question::Confirm(proposal) => self.confirm(asker, &proposal),
             Question::Turn(name, id, pages, lapse) => {

@@ -1,6 +1,7 @@
 //! What becomes of a proposal, and when that may be said.
 
-use fencepost_core::{Base, Lsn, Tenure, Tip};
+use fencepost_core::{Base, Bulk, Changes, Checksum, CommitId, Head, Lsn, Proposal, Resize};
+use fencepost_core::{Tenure, Timestamp, Tip, Write};
 use fencepost_sequencer::{LEASE, Question};
 
 use crate::rig::*;
@@ -46,9 +47,106 @@ fn a_base_that_this_sequencer_never_showed_is_refused() {
     let mut rig = Rig::new();
     rig.commit(sale("a", Lsn(1), 0));
     let tip = Tip { tenure: Tenure { epoch: 1, ..TENURE }, turn: 7, position: 0 };
-    let bases = [Lsn(2).into(), Base { lsn: Lsn(2), tip: Some(tip) }, in_turn(3, 7, 0)];
+    let bases = [Lsn(2).into(), Base { tip: Some(tip), ..Lsn(2).into() }, in_turn(3, 7, 0)];
     let sent = bases.map(|base| rig.commit(sale("b", base, 1)));
+    rig.store();
     assert_eq!(rig.answers(sent), ["invalid", "conflict", "conflict"]);
+}
+
+#[test]
+fn what_a_successor_may_have_saved_is_not_refused_under_the_lease() {
+    let mut rig = Rig::new();
+    let later = Tenure { epoch: TENURE.epoch + 1, ..TENURE };
+    let on_its_tip =
+        Base { tip: Some(Tip { tenure: later, turn: 7, position: 0 }), ..Lsn(1).into() };
+    let on_its_head = Base { checksum: Some(Checksum([1; 16])), ..Lsn(2).into() };
+    let proposals = [
+        sale("a", on_its_tip, 0),
+        sale("b", on_its_head, 0),
+        sale("c", Lsn(2), 0),
+        Proposal { changes: upload(later, &[0]), ..sale("d", Lsn(1), 0) },
+    ];
+    rig.wait(LEASE / 2);
+    let earlier_probe = rig.sequencer.poll_probe().unwrap();
+    let sent = proposals.map(|proposal| rig.commit(proposal));
+    rig.sequencer.probe_found_nothing(earlier_probe);
+    assert_eq!(rig.answers(sent), ["waits"; 4]);
+
+    rig.wait(LEASE / 2);
+    let probe = rig.sequencer.poll_probe().unwrap();
+    rig.sequencer.probe_found_nothing(probe);
+    assert_eq!(rig.answers(sent), ["conflict", "conflict", "invalid", "Stale"]);
+}
+
+/// An upload of no pages. `[0]` is the layout of one without parts.
+fn upload(tenure: Tenure, layout: &'static [u8]) -> Changes {
+    let (pages, content) = Default::default();
+    Changes::Bulk(Box::new(Bulk { tenure, nonce: 1, pages, content, layout: layout.into() }))
+}
+
+#[test]
+fn a_base_with_another_checksum_conflicts() {
+    let mut rig = Rig::new();
+    let opened = sale("opening", Lsn::EMPTY, 9).into_commit(&Head::default(), Timestamp(1)).head;
+    let lost = Head { checksum: Checksum([1; 16]), ..opened };
+    let sent = [rig.commit(sale("a", lost, 0)), rig.commit(sale("b", opened, 0))];
+    rig.store();
+    assert_eq!(rig.answers(sent), ["conflict", "saved 2"]);
+}
+
+#[test]
+fn a_base_from_before_a_deletion_conflicts_whatever_its_pages() {
+    let mut rig = Rig::new();
+    let changes = Changes::Inline(Vec::new());
+    rig.commit(Proposal { changes, resize: Resize::Delete, ..sale("closing", Lsn(1), 0) });
+    let sent = [rig.commit(sale("a", Lsn(1), 50))];
+    rig.store();
+    let reopening = rig.commit(sale("b", Lsn(2), 0));
+    let into_successor = rig.commit(sale("c", Lsn(1), 50));
+    rig.store();
+    assert_eq!(
+        rig.answers([sent[0], reopening, into_successor]),
+        ["conflict", "saved 3", "conflict"]
+    );
+}
+
+#[test]
+fn a_commit_without_an_id_is_told_of_its_like_and_never_that_it_was_saved() {
+    let mut rig = Rig::new();
+    let unnamed = |bits, page| Proposal { id: CommitId::stand_in(bits), ..sale("-", Lsn(1), page) };
+    rig.commit(sale("elsewhere", Lsn(1), 5));
+    let sent = [
+        unnamed(1, 0),
+        unnamed(2, 0),
+        Proposal { note: "other".into(), ..unnamed(3, 0) },
+        sale("named", Lsn(1), 0),
+    ];
+    let sent = sent.map(|proposal| rig.commit(proposal));
+    assert_eq!(rig.answers(sent), ["waits"; 4]);
+    rig.store();
+    assert_eq!(rig.answers(sent), ["saved 3", "identical to 3", "conflict", "conflict"]);
+}
+
+#[test]
+fn a_peer_cannot_have_malformed_writes_stored() {
+    let mut rig = Rig::new();
+    let write = |page, offset, size| Write { page, offset, data: vec![1; size].into() };
+    let with = |changes, resize| Proposal { changes, resize, ..sale("a", Lsn(1), 0) };
+    let writing = |writes: &[Write]| with(Changes::Inline(writes.into()), Resize::Fit);
+    let proposals = [
+        writing(&[write(0, 4095, 2)]),
+        writing(&[write(0, 0, 0)]),
+        writing(&[write(0, 0, 2), write(0, 1, 1)]),
+        writing(&[write(1, 0, 1), write(0, 0, 1)]),
+        with(Changes::Inline(vec![write(3, 0, 1)]), Resize::To(3)),
+        with(Changes::Inline(vec![write(0, 0, 1)]), Resize::Delete),
+        with(upload(TENURE, &[9]), Resize::Fit),
+    ];
+    let sent = proposals.map(|proposal| rig.commit(proposal));
+    let past_the_last_page = rig.commit(writing(&[write(u32::MAX, 0, 1)]));
+    assert_eq!(rig.answers(sent), ["invalid"; 7]);
+    assert_eq!(rig.answers([past_the_last_page]), ["too_large"]);
+    assert_eq!(rig.sequencer.slots_needed(), rig.sequencer.slots_durable());
 }
 
 #[test]

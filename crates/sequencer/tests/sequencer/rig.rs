@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Base, Changes, Lsn, PageNo, Proposal, Resize, Result, Tenure, Timestamp, Tip, VolumeName, Write,
+    Base, Changes, Error, Lsn, PageNo, Proposal, Resize, Result, Tenure, Timestamp, Tip,
+    VolumeName, Write,
 };
 use fencepost_sequencer::{Answer, LinkId, Question, Reply, Request, Sequencer};
 
@@ -35,7 +36,7 @@ pub fn sale(id: &str, base: impl Into<Base>, page: PageNo) -> Proposal {
 }
 
 pub fn in_turn(lsn: u64, turn: u64, position: u32) -> Base {
-    Base { lsn: Lsn(lsn), tip: Some(Tip { tenure: TENURE, turn, position }) }
+    Base { tip: Some(Tip { tenure: TENURE, turn, position }), ..Lsn(lsn).into() }
 }
 
 impl Rig {
@@ -104,6 +105,7 @@ impl Rig {
             Some(Ok(Answer::Head(head))) => format!("head {}", head.lsn),
             Some(Ok(Answer::Turn(_))) => "turn".into(),
             Some(Ok(other)) => format!("{other:?}"),
+            Some(Err(Error::Identical { lsn, .. })) => format!("identical to {lsn}"),
             Some(Err(error)) => error.code().into(),
         })
     }

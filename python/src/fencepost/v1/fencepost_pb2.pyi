@@ -20,7 +20,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Failure(_message.Message):
-    __slots__ = ("code", "message", "head", "oldest", "id", "volume", "lsn", "page", "page_count", "object", "reason")
+    __slots__ = ("code", "message", "head", "oldest", "id", "volume", "lsn", "page", "page_count", "object", "reason", "identical")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     HEAD_FIELD_NUMBER: _ClassVar[int]
@@ -32,6 +32,7 @@ class Failure(_message.Message):
     PAGE_COUNT_FIELD_NUMBER: _ClassVar[int]
     OBJECT_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    IDENTICAL_FIELD_NUMBER: _ClassVar[int]
     code: str
     message: str
     head: int
@@ -43,7 +44,8 @@ class Failure(_message.Message):
     page_count: int
     object: str
     reason: str
-    def __init__(self, code: _Optional[str] = ..., message: _Optional[str] = ..., head: _Optional[int] = ..., oldest: _Optional[int] = ..., id: _Optional[str] = ..., volume: _Optional[str] = ..., lsn: _Optional[int] = ..., page: _Optional[int] = ..., page_count: _Optional[int] = ..., object: _Optional[str] = ..., reason: _Optional[str] = ...) -> None: ...
+    identical: int
+    def __init__(self, code: _Optional[str] = ..., message: _Optional[str] = ..., head: _Optional[int] = ..., oldest: _Optional[int] = ..., id: _Optional[str] = ..., volume: _Optional[str] = ..., lsn: _Optional[int] = ..., page: _Optional[int] = ..., page_count: _Optional[int] = ..., object: _Optional[str] = ..., reason: _Optional[str] = ..., identical: _Optional[int] = ...) -> None: ...
 
 class VolumeState(_message.Message):
     __slots__ = ("lsn", "page_count", "checksum", "time_us", "deleted")
@@ -149,7 +151,7 @@ class Tip(_message.Message):
     def __init__(self, moves: _Optional[int] = ..., epoch: _Optional[int] = ..., turn: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("volume", "id", "base", "tip", "reads", "writes", "page_count", "note", "delete")
+    __slots__ = ("volume", "id", "base", "tip", "reads", "writes", "page_count", "note", "delete", "base_checksum")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     BASE_FIELD_NUMBER: _ClassVar[int]
@@ -159,6 +161,7 @@ class CommitRequest(_message.Message):
     PAGE_COUNT_FIELD_NUMBER: _ClassVar[int]
     NOTE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
+    BASE_CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     volume: str
     id: str
     base: int
@@ -168,7 +171,8 @@ class CommitRequest(_message.Message):
     page_count: int
     note: str
     delete: bool
-    def __init__(self, volume: _Optional[str] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., reads: _Optional[_Union[Reads, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., page_count: _Optional[int] = ..., note: _Optional[str] = ..., delete: bool = ...) -> None: ...
+    base_checksum: bytes
+    def __init__(self, volume: _Optional[str] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., reads: _Optional[_Union[Reads, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., page_count: _Optional[int] = ..., note: _Optional[str] = ..., delete: bool = ..., base_checksum: _Optional[bytes] = ...) -> None: ...
 
 class CommitPart(_message.Message):
     __slots__ = ("commit", "writes", "end")
@@ -245,16 +249,18 @@ class Finish(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., confirm: _Optional[_Union[Reads, _Mapping]] = ..., retry_ms: _Optional[int] = ..., retry_pages: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Attempt(_message.Message):
-    __slots__ = ("base", "tip", "page_count", "pages")
+    __slots__ = ("base", "tip", "page_count", "pages", "checksum")
     BASE_FIELD_NUMBER: _ClassVar[int]
     TIP_FIELD_NUMBER: _ClassVar[int]
     PAGE_COUNT_FIELD_NUMBER: _ClassVar[int]
     PAGES_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     base: int
     tip: Tip
     page_count: int
     pages: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., page_count: _Optional[int] = ..., pages: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    checksum: bytes
+    def __init__(self, base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., page_count: _Optional[int] = ..., pages: _Optional[_Iterable[bytes]] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class Answers(_message.Message):
     __slots__ = ("answers", "begun")
@@ -281,12 +287,14 @@ class Answer(_message.Message):
     def __init__(self, number: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., head: _Optional[_Union[VolumeState, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., commit: _Optional[_Union[CommitReply, _Mapping]] = ..., attempt: _Optional[_Union[Attempt, _Mapping]] = ...) -> None: ...
 
 class Cursor(_message.Message):
-    __slots__ = ("volume", "after")
+    __slots__ = ("volume", "after", "checksum")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     volume: str
     after: int
-    def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ...) -> None: ...
+    checksum: bytes
+    def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class FollowRequest(_message.Message):
     __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "consumer")
