@@ -32,6 +32,7 @@ pub use fetch::{DiskCache, Priority, Relay, open_disk_cache};
 pub use format::check_upload;
 #[doc(hidden)]
 pub use format::decode_as_every_block;
+pub use read::upload_stretches;
 pub use state::{Edit, ShardHistory, stored_history};
 pub use tuning::Tuning;
 pub use write::Horizon;

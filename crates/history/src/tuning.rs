@@ -54,4 +54,10 @@ impl Tuning {
     pub(crate) fn long_block_bytes(&self) -> usize {
         4 * self.block_bytes
     }
+
+    /// How much of decoded rows, or of compressed uploads, one stage of a flush, a merge or a read
+    /// takes in before it works them off.
+    pub(crate) fn decoded_bytes(&self) -> usize {
+        self.step_bytes / 8
+    }
 }

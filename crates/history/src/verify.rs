@@ -15,12 +15,13 @@ use crate::format::{
     Block, Cut, Cuts, Entry, Extent, Heads, Leaf, Ledger, LogBlock, ObjectId, Row, RowBlock, Run,
     Section, fold, frame,
 };
+use crate::read::{Visit, upload_stretches};
 use crate::state::Segment;
 use crate::{History, Priority, ShardHistory};
 
 const OBJECTS_AT_ONCE: usize = 4;
-/// Pages of uploads that are held at once.
-const UPLOADED_PAGES_MAX: usize = 8192;
+/// Blocks of an upload whose writes are held at once.
+const UPLOADED_BLOCKS_MAX: usize = 64;
 
 /// What the log says that the other sections of a segment hold for one volume.
 #[derive(Default)]
@@ -173,8 +174,8 @@ impl Audit<'_> {
         };
         commit.changes.inline().iter().for_each(&mut add);
         if let Some(bulk) = commit.changes.bulk() {
-            for pages in bulk.pages.iter().collect::<Vec<_>>().chunks(UPLOADED_PAGES_MAX) {
-                let pages: PageSet = pages.iter().copied().collect();
+            for pages in upload_stretches(volume, bulk, UPLOADED_BLOCKS_MAX) {
+                let pages: PageSet = pages.into_iter().collect();
                 self.history.bulk_writes(volume, bulk, &pages).await?.iter().for_each(&mut add);
             }
         }
@@ -193,13 +194,17 @@ impl Audit<'_> {
         let carried = same_effect(&fold(&account.chain, cut), &fold(&block.carry, None));
 
         let reader = self.history.reader(volume, Priority::Live);
-        let uploaded = reader.uploaded(block.rows.iter().filter_map(Row::upload).collect()).await?;
         let oldest = self.ledger.oldest(volume).lsn;
-        for row in block.rows.iter().filter(|row| row.lsn > oldest) {
-            for write in uploaded.writes(row)? {
-                account.balance = account.balance.wrapping_sub(hash(row.lsn, &write));
+        let mut kept: Vec<_> = block.rows.iter().filter(|row| row.lsn > oldest).cloned().collect();
+        kept.sort_by_key(|row| row.lsn);
+        let lsns = kept.iter().map(|row| row.lsn).collect();
+        let subtract: Visit<(Vec<Lsn>, u128)> = |(lsns, balance), position, rows| {
+            for write in rows.iter().filter_map(Row::to_write) {
+                *balance = balance.wrapping_sub(hash(lsns[position], &write));
             }
-        }
+        };
+        let kept = kept.into_iter().enumerate().collect();
+        (_, account.balance) = reader.visit(kept, (lsns, account.balance), subtract).await?;
         account.chain =
             block.chain(block.rows[block.rows.len() - 1].page, Lsn(u64::MAX)).cloned().collect();
         let listed =

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Head, Lane, Result, Shard, VolumeName};
-use fencepost_history::History;
+use fencepost_history::{History, upload_stretches};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
 
@@ -12,6 +12,8 @@ use crate::{Content, Manifest, Slot, walk::Walk};
 
 /// Shards checked at once.
 const SHARDS_AT_ONCE: usize = 8;
+/// Blocks of an upload whose writes are held at once.
+const UPLOADED_BLOCKS_MAX: usize = 64;
 const CACHE_BYTES: usize = 256 << 20;
 
 /// What a bucket holds, all of it whole.
@@ -81,8 +83,8 @@ async fn verify_log(
         }
         *head = commit.head;
         if let Some(bulk) = commit.changes.bulk() {
-            for pages in bulk.pages.iter().collect::<Vec<_>>().chunks(4096) {
-                history.bulk_writes(volume, bulk, &pages.iter().copied().collect()).await?;
+            for pages in upload_stretches(volume, bulk, UPLOADED_BLOCKS_MAX) {
+                history.bulk_writes(volume, bulk, &pages.into_iter().collect()).await?;
             }
         }
     }

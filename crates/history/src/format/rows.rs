@@ -1,7 +1,7 @@
 //! Blocks of writes, sorted by page and LSN. Uploads are made of the same blocks.
 
 use bytes::Bytes;
-use fencepost_core::{Lsn, PAGE_BYTES, PageNo, Write};
+use fencepost_core::{Lsn, PAGE_BYTES, PageNo, Result, Write};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Data};
@@ -63,10 +63,14 @@ impl Row {
         Point { place: self.page.into(), lsn: self.lsn }
     }
 
-    /// Its memory during a merge, which copies uploaded patches in.
+    /// Its memory.
     pub fn weight_bytes(&self) -> usize {
-        let copied = if self.refers_to_patches() { PAGE_BYTES } else { 0 };
-        Self::OVERHEAD_BYTES + self.data().map_or(copied, Bytes::len)
+        Self::OVERHEAD_BYTES + self.data().map_or(0, Bytes::len)
+    }
+
+    /// Its memory during a merge, which also holds the uploaded patches, compressed.
+    pub fn merge_weight_bytes(&self) -> usize {
+        self.weight_bytes() + if self.refers_to_patches() { PAGE_BYTES } else { 0 }
     }
 
     fn data(&self) -> Option<&Bytes> {
@@ -106,6 +110,15 @@ impl RowBlock {
         &rest[..rest.partition_point(|row| row.page <= page)]
     }
 
+    /// The writes to `page` in this block of an upload, which was stored at `at`. They have no LSN.
+    pub fn uploaded(&self, at: Extent, page: PageNo) -> Result<&[Row]> {
+        let rows = self.rows_of(page);
+        if rows.is_empty() || rows.iter().any(|row| row.upload().is_some()) {
+            return Err(at.object.damaged(format!("it lacks page {page}")));
+        }
+        Ok(rows)
+    }
+
     /// All that the segment wrote to `page` up to `at`, if the index points here for them.
     pub fn chain(&self, page: PageNo, at: Lsn) -> impl DoubleEndedIterator<Item = &Row> {
         let carry = self.carry.iter().filter(move |row| row.page == page);
@@ -132,7 +145,7 @@ impl RowBlock {
             first: rows[0].point(),
             last: rows[rows.len() - 1].point(),
             earliest: rows.iter().map(|row| row.lsn).fold(lsn, Lsn::min),
-            weight_bytes: all().map(Row::weight_bytes).sum::<usize>() as u32,
+            weight_bytes: all().map(Row::merge_weight_bytes).sum::<usize>() as u32,
             refers_to_patches: rows.iter().any(Row::refers_to_patches),
         };
         (about, frame::seal::<Self>(&columns, all().filter_map(Row::data)))

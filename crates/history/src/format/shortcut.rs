@@ -37,7 +37,7 @@ impl Shortcuts {
         fitting.max_by_key(|one| one.lsn).map(|one| one.block)
     }
 
-    /// Adds a volume's rows, which ascend by page. All of them come in one call.
+    /// Adds a volume's rows, which ascend by page. So do the calls for one volume.
     pub fn add<'r>(&mut self, volume: &VolumeName, rows: impl Iterator<Item = &'r Row>) {
         let (mut added, mut positions) = (Vec::new(), BTreeMap::new());
         for &Row { page, lsn, ref content } in rows {
@@ -50,7 +50,7 @@ impl Shortcuts {
             }
         }
         if !added.is_empty() {
-            self.0.insert(volume.clone(), added);
+            self.0.entry(volume.clone()).or_default().extend(added);
         }
     }
 

@@ -3,20 +3,18 @@
 //! Blocks stay packed until a background thread paints their rows onto the pages, and are dropped
 //! at once. So a read holds little more than its pages, however many patches they have had.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result};
 use futures::future::{try_join, try_join_all};
 
-use super::{Reader, Uploaded, canvas::Canvas, chains::Located, uploaded::uploads_of};
+use super::{Reader, Visit, canvas::Canvas, chains::Located, uploaded::uploads_of};
 use crate::fetch::Packed;
 use crate::format::{Cuts, Entry, Extent, RowBlock};
 use crate::state::Segment;
 
 /// Segments are read together, newest first, until their packed blocks have this much for each page.
 const WAVE_BYTES_PER_PAGE: usize = 2 * PAGE_BYTES;
-/// The pages whose uploaded blocks are decoded together.
-const FINISH_PAGES: usize = 128;
 
 /// What one segment has for a read.
 struct Layer {
@@ -79,21 +77,16 @@ impl Reader<'_> {
     }
 
     async fn finish(self, mut canvases: Vec<Canvas>) -> Result<Vec<Page>> {
-        let extents = awaited(&canvases);
-        let (has_uploads, blocks) = (!extents.is_empty(), self.load::<Packed>(&extents).await?);
-        let mut finish = move || {
-            let mut images = Vec::with_capacity(canvases.len());
-            for canvases in canvases.chunks_mut(FINISH_PAGES) {
-                let wanted = awaited(canvases);
-                let block = |extent| blocks[extents.partition_point(|at| at < extent)].clone();
-                let uploaded = Uploaded::open(&wanted, &Vec::from_iter(wanted.iter().map(block)))?;
-                for canvas in canvases {
-                    images.push(canvas.finish(&uploaded)?);
-                }
-            }
-            Ok(images)
-        };
-        if has_uploads { self.compute(finish).await } else { finish() }
+        let mut waiting = Vec::new();
+        for (position, canvas) in canvases.iter_mut().enumerate() {
+            waiting.extend(canvas.waiting.drain(..).map(|row| (position, row)));
+        }
+        // Commit by commit, so that each block of an upload is needed once.
+        waiting.sort_by_key(|(_, row)| Reverse(row.lsn));
+        let paint: Visit<Vec<Canvas>> =
+            |canvases, position, rows| rows.iter().for_each(|row| canvases[position].paint(row));
+        let canvases = self.visit_in_passing(waiting, canvases, paint).await?;
+        Ok(canvases.into_iter().map(Canvas::finish).collect())
     }
 }
 

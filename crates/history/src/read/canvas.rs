@@ -1,10 +1,7 @@
 //! Builds a page from its newest row backwards, so that no row is kept once it has been seen.
 
-use std::mem;
+use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, zero_page};
 
-use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result, zero_page};
-
-use super::Uploaded;
 use crate::format::{Content, Row};
 
 const WORD_BITS: usize = u64::BITS as usize;
@@ -42,16 +39,13 @@ impl Canvas {
         self.is_complete = cut.is_some();
     }
 
-    /// The page, given the uploads that it waits for.
-    pub fn finish(&mut self, uploaded: &Uploaded) -> Result<Page> {
-        for row in mem::take(&mut self.waiting) {
-            uploaded.resolve(&row)?.iter().rev().for_each(|row| self.paint(row));
-        }
-        Ok(if self.image.is_empty() { zero_page() } else { mem::take(&mut self.image).into() })
+    /// The page, once the rows that waited have been painted.
+    pub fn finish(self) -> Page {
+        if self.image.is_empty() { zero_page() } else { self.image.into() }
     }
 
     /// Copies those of the row's bytes that no newer row has written.
-    fn paint(&mut self, row: &Row) {
+    pub fn paint(&mut self, row: &Row) {
         let Content::Bytes { offset, data } = &row.content else { return };
         self.image.resize(PAGE_BYTES, 0);
         let (start, mut at) = (usize::from(*offset), usize::from(*offset));

@@ -4,7 +4,8 @@ use fencepost_core::{Lsn, PageNo, Result};
 use futures::future::try_join;
 use futures::stream::{FuturesOrdered, StreamExt};
 
-use super::{Reader, uploaded::uploads_of};
+use super::Reader;
+use super::uploaded::{DECODED_BLOCKS_MAX, uploads_of};
 use crate::format::{Cuts, Entry, Point, Row, RowBlock, Section, needed};
 use crate::state::Segment;
 
@@ -39,7 +40,10 @@ impl Reader<'_> {
             let (located, ()) = try_join(self.locate(segment, at, pages), shortcuts).await?;
             let found = self.search(located, at, pages).await;
             let rows = found.iter().flatten().flat_map(|chain| &chain.rows);
-            self.history.loader.prefetch::<RowBlock>(&uploads_of(rows), self.claim);
+            let uploads = uploads_of(rows);
+            if uploads.len() <= DECODED_BLOCKS_MAX {
+                self.history.loader.prefetch::<RowBlock>(&uploads, self.claim);
+            }
             found
         };
         let mut searches: FuturesOrdered<_> = segments.iter().rev().map(search).collect();

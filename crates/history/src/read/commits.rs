@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use fencepost_core::{Changes, Commit, Error, Head, Lsn, Result, Timestamp, VolumeName};
+use fencepost_core::{Changes, Commit, Error, Head, Lsn, Result, Timestamp, VolumeName, Write};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -193,13 +193,26 @@ impl Reader<'_> {
         let lsn = logged.commit.lsn();
         let points: Vec<_> = paged.pages.iter().map(|p| Point { place: p.into(), lsn }).collect();
         let entries = self.entries_at(segment, Section::Pages, &points).await?;
-        let entries: Vec<_> = entries.into_iter().flatten().collect();
-        let blocks = self.blocks::<RowBlock>(&entries).await?;
-        let rows = paged.pages.iter().zip(&blocks).flat_map(|(page, block)| block.rows_of(page));
-        let mut writes: Vec<_> =
-            rows.filter(|row| row.lsn == lsn).filter_map(Row::to_write).collect();
-        // A slice would keep its whole block of other commits' rows alive.
-        writes.iter_mut().for_each(|write| write.data = write.data.to_vec().into());
+        let mut entries: Vec<_> = entries.into_iter().flatten().collect();
+        entries.dedup_by_key(|entry| entry.extent);
+        // Each page may lie in a block full of other commits' rows, so blocks come in waves.
+        let (mut writes, mut rest) = (Vec::new(), &entries[..]);
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let overflows = |entry: &Entry| {
+                let is_full = bytes > 2 * self.history.tuning.decoded_bytes();
+                bytes += entry.about.weight_bytes as usize;
+                is_full
+            };
+            let (wave, later) =
+                rest.split_at(rest.iter().position(overflows).unwrap_or(rest.len()));
+            let blocks = self.blocks::<RowBlock>(wave).await?;
+            let rows = blocks.iter().flat_map(|block| &block.rows).filter(|row| row.lsn == lsn);
+            // A slice would keep its whole block alive.
+            let own = |write: Write| Write { data: write.data.to_vec().into(), ..write };
+            writes.extend(rows.filter_map(Row::to_write).map(own));
+            rest = later;
+        }
         let changes = Changes::Inline(writes);
         if changes.content() != paged.content {
             let reason = format!("the writes of {} at LSN {lsn} are wrong", self.volume);

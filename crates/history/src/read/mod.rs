@@ -11,7 +11,7 @@ mod scans;
 mod uploaded;
 
 pub use scans::Scans;
-pub use uploaded::Uploaded;
+pub use uploaded::{Visit, upload_stretches};
 
 use std::sync::Arc;
 

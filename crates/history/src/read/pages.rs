@@ -6,7 +6,7 @@ use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName, zero_page};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Reader;
+use super::{Reader, Visit};
 use crate::format::{Content, Layout, Row, Section, needed};
 use crate::{History, Priority, ShardHistory};
 
@@ -134,20 +134,29 @@ impl History {
 impl Reader<'_> {
     /// Applies each chain to its image. An image that changes gets a buffer of its own.
     async fn apply(self, chains: &[Vec<Row>], images: &mut [Page]) -> Result<()> {
-        let chains: Vec<_> = chains.iter().map(|chain| needed(chain, None).0).collect();
-        let uploaded =
-            self.uploaded(chains.iter().copied().flatten().filter_map(Row::upload).collect());
-        let uploaded = uploaded.await?;
-        for (chain, image) in chains.iter().zip(images).filter(|(chain, _)| !chain.is_empty()) {
-            let mut bytes = image.to_vec();
-            for row in *chain {
-                for row in uploaded.resolve(row)? {
-                    if let Content::Bytes { offset, data } = &row.content {
-                        bytes[usize::from(*offset)..][..data.len()].copy_from_slice(data);
-                    }
+        let numbered = chains.iter().enumerate().flat_map(|(position, chain)| {
+            needed(chain, None).0.iter().map(move |row| (position, row.clone()))
+        });
+        let mut rows: Vec<_> = numbered.collect();
+        if rows.iter().any(|(_, row)| row.upload().is_some()) {
+            // Commit by commit, so that each block of an upload is needed once.
+            rows.sort_by_key(|(_, row)| (row.lsn, row.page));
+        }
+        let buffer = |(chain, image): (&Vec<Row>, &Page)| match chain.is_empty() {
+            true => Vec::new(),
+            false => image.to_vec(),
+        };
+        let buffers = chains.iter().zip(&*images).map(buffer).collect();
+        let patch: Visit<Vec<Vec<u8>>> = |buffers, position, rows| {
+            for row in rows {
+                if let Content::Bytes { offset, data } = &row.content {
+                    buffers[position][usize::from(*offset)..][..data.len()].copy_from_slice(data);
                 }
             }
-            *image = bytes.into();
+        };
+        let buffers = self.visit(rows, buffers, patch).await?;
+        for (buffer, image) in buffers.into_iter().zip(images).filter(|(b, _)| !b.is_empty()) {
+            *image = buffer.into();
         }
         Ok(())
     }

@@ -1,51 +1,39 @@
 //! Follows rows to the uploads that they refer to.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use fencepost_core::{Bulk, Commit, Lsn, PageSet, Result, VolumeName, Write};
+use fencepost_core::{Bulk, Commit, Lsn, PageNo, PageSet, Result, VolumeName, Write};
+use itertools::Itertools;
 
 use super::Reader;
 use crate::fetch::Packed;
 use crate::format::{Extent, Layout, Row, RowBlock};
 use crate::{History, Priority};
 
-/// Blocks of uploads, loaded.
-#[derive(Default)]
-pub struct Uploaded(BTreeMap<Extent, Arc<RowBlock>>);
+/// A read that needs more blocks of uploads than this keeps them compressed, and decodes one at a
+/// time. A block of tiny writes takes up to 400 KiB once decoded.
+pub const DECODED_BLOCKS_MAX: usize = 32;
+
+/// Takes the writes of one row, with the number that the caller gave that row.
+pub type Visit<S> = fn(&mut S, usize, &[Row]);
 
 /// The blocks that `rows` refer to, in their order.
 pub fn uploads_of<'r>(rows: impl IntoIterator<Item = &'r Row>) -> Vec<Extent> {
-    let mut extents: Vec<_> = rows.into_iter().filter_map(Row::upload).collect();
-    extents.dedup();
-    extents
+    rows.into_iter().filter_map(Row::upload).dedup().collect()
 }
 
-impl Uploaded {
-    /// Decodes the blocks at `extents`.
-    pub fn open(extents: &[Extent], blocks: &[Arc<Packed>]) -> Result<Self> {
-        let open =
-            |(extent, block): (&Extent, &Arc<Packed>)| Ok((*extent, Arc::new(block.open()?)));
-        extents.iter().zip(blocks).map(open).collect::<Result<_>>().map(Self)
-    }
-
-    /// The rows that carry the bytes of `row`: itself, or those of its upload, which have no LSN.
-    pub fn resolve<'a>(&'a self, row: &'a Row) -> Result<&'a [Row]> {
-        let Some(extent) = row.upload() else { return Ok(std::slice::from_ref(row)) };
-        let rows = self.0.get(&extent).map_or(&[][..], |block| block.rows_of(row.page));
-        if rows.is_empty() || rows.iter().any(|row| row.upload().is_some()) {
-            return Err(extent.object.damaged(format!("it lacks page {}", row.page)));
-        }
-        Ok(rows)
-    }
-
-    /// The writes that `row` stands for.
-    pub fn writes<'a>(&'a self, row: &'a Row) -> Result<impl Iterator<Item = Write> + 'a> {
-        Ok(self.resolve(row)?.iter().filter_map(Row::to_write))
-    }
+/// An upload's pages, in stretches of `blocks` blocks. A block's writes take at most 300 KiB,
+/// while a number of pages says little of their size.
+pub fn upload_stretches(volume: &VolumeName, bulk: &Bulk, blocks: usize) -> Vec<Vec<PageNo>> {
+    // The read of a stretch reports a layout that is wrong.
+    let Ok(layout) = Layout::of(volume, bulk) else { return vec![bulk.pages.iter().collect()] };
+    let by_block = bulk.pages.iter().chunk_by(|page| layout.row(*page, Lsn::EMPTY).upload());
+    let stretches = by_block.into_iter().map(|(_, pages)| Vec::from_iter(pages)).chunks(blocks);
+    stretches.into_iter().map(Itertools::concat).collect()
 }
 
 impl History {
-    /// An upload's writes to `pages`, by page and offset.
+    /// An upload's writes to `pages`, by page and offset. See [`upload_stretches`] for their size.
     pub async fn bulk_writes(
         &self,
         volume: &VolumeName,
@@ -64,12 +52,9 @@ impl History {
             let ahead: Vec<_> = layout.blocks_from(start).take(count).collect();
             self.loader.prefetch::<Packed>(&ahead, reader.claim);
         }
-        let uploaded = reader.uploaded_in_passing(extents).await?;
-        let mut writes = Vec::with_capacity(rows.len());
-        for row in &rows {
-            writes.extend(uploaded.writes(row)?);
-        }
-        Ok(writes)
+        let add: Visit<Vec<Write>> =
+            |writes, _, rows| writes.extend(rows.iter().filter_map(Row::to_write));
+        reader.visit_in_passing(rows.into_iter().enumerate().collect(), Vec::new(), add).await
     }
 
     /// Starts to fetch the first of what these commits uploaded, for a feed that will reach them.
@@ -88,18 +73,68 @@ impl History {
 }
 
 impl Reader<'_> {
-    pub async fn uploaded(self, mut extents: Vec<Extent>) -> Result<Uploaded> {
-        extents.dedup();
-        if self.claim.is_solitary && !extents.is_empty() {
-            return self.uploaded_in_passing(extents).await;
+    /// Calls `visit` for each of the numbered rows in turn, with the row itself or with the
+    /// uploaded writes that it refers to. Rows of one block should come together.
+    pub async fn visit<S: Send + 'static>(
+        self,
+        rows: Vec<(usize, Row)>,
+        mut state: S,
+        visit: Visit<S>,
+    ) -> Result<S> {
+        let extents = uploads_of(rows.iter().map(|(_, row)| row));
+        if extents.len() > if self.claim.is_solitary { 0 } else { DECODED_BLOCKS_MAX } {
+            return self.visit_in_passing(rows, state, visit).await;
         }
-        let blocks = self.load(&extents).await?;
-        Ok(Uploaded(extents.into_iter().zip(blocks).collect()))
+        let blocks = self.load::<RowBlock>(&extents).await?;
+        visit_rows(&rows, blocks.into_iter().map(Ok), &mut state, visit).map(|()| state)
     }
 
-    /// The same, and no decoded block stays in the cache.
-    async fn uploaded_in_passing(self, extents: Vec<Extent>) -> Result<Uploaded> {
-        let blocks = self.load(&extents).await?;
-        self.compute(move || Uploaded::open(&extents, &blocks)).await
+    /// The same, and no decoded block stays in the cache. However many blocks there are, it holds
+    /// one of them decoded and a few MiB of them compressed.
+    pub async fn visit_in_passing<S: Send + 'static>(
+        self,
+        rows: Vec<(usize, Row)>,
+        mut state: S,
+        visit: Visit<S>,
+    ) -> Result<S> {
+        let mut rows = rows.into_iter().peekable();
+        while rows.peek().is_some() {
+            let (mut wave, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
+            let bytes_max = 2 * self.history.tuning.decoded_bytes();
+            while let Some(numbered) = rows.next_if(|_| bytes <= bytes_max) {
+                if let Some(extent) = numbered.1.upload().filter(|at| extents.last() != Some(at)) {
+                    bytes += extent.len as usize;
+                    extents.push(extent);
+                }
+                wave.push(numbered);
+            }
+            let blocks = self.load::<Packed>(&extents).await?;
+            let decoded = blocks.into_iter().map(|block| block.open().map(Arc::new));
+            let work = move || visit_rows(&wave, decoded, &mut state, visit).map(|()| state);
+            state = self.compute(work).await?;
+        }
+        Ok(state)
     }
+}
+
+/// `blocks` are the [`uploads_of`] the rows.
+fn visit_rows<S>(
+    rows: &[(usize, Row)],
+    mut blocks: impl Iterator<Item = Result<Arc<RowBlock>>>,
+    state: &mut S,
+    visit: Visit<S>,
+) -> Result<()> {
+    let mut open: Option<(Extent, Arc<RowBlock>)> = None;
+    for (number, row) in rows {
+        let Some(extent) = row.upload() else {
+            visit(state, *number, std::slice::from_ref(row));
+            continue;
+        };
+        let (_, block) = match &open {
+            Some(open) if open.0 == extent => open,
+            _ => open.insert((extent, blocks.next().expect("each upload has its block")?)),
+        };
+        visit(state, *number, block.uploaded(extent, row.page)?);
+    }
+    Ok(())
 }

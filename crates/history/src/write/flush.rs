@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fencepost_core::{Changes, Commit, Result, Shard, Tenure, VolumeCommits, VolumeName};
+use itertools::Itertools;
 
 use super::part::{Draft, PartWriter};
 use crate::format::{Cut, Cuts, Layout, Logged, ObjectId, Role, Row};
@@ -57,23 +58,31 @@ fn build(
         writer.cuts(volume, &cuts_of(commits).0);
     }
     for (volume, commits) in all {
-        writer.rows(volume, &rows(volume, commits)?, Vec::new(), &cuts_of(commits));
+        let cuts = cuts_of(commits);
+        let mut blocks = writer.rows(volume, Vec::new(), &cuts);
+        rows(volume, commits)?.for_each(|row| blocks.push(row));
+        blocks.finish();
     }
     Ok(writer.finish(object, draft))
 }
 
-fn rows(volume: &VolumeName, commits: &[Arc<Commit>]) -> Result<Vec<Row>> {
-    let mut rows = Vec::new();
+/// The commits' rows, by page and LSN. Those of uploads are made as they are taken, because a small
+/// commit can stand for half a million of them.
+fn rows(volume: &VolumeName, commits: &[Arc<Commit>]) -> Result<impl Iterator<Item = Row>> {
+    let (mut inline, mut uploads) = (Vec::new(), Vec::new());
     for commit in commits {
         let lsn = commit.lsn();
         match &commit.changes {
-            Changes::Inline(writes) => rows.extend(writes.iter().map(|w| Row::new(lsn, w.clone()))),
+            Changes::Inline(writes) => {
+                inline.extend(writes.iter().map(|write| Row::new(lsn, write.clone())));
+            }
             Changes::Bulk(bulk) => {
                 let layout = Layout::of(volume, bulk)?;
-                rows.extend(bulk.pages.iter().map(|page| layout.row(page, lsn)));
+                uploads.push(bulk.pages.iter().map(move |page| layout.row(page, lsn)));
             }
         }
     }
-    rows.sort_by_key(|row| row.page);
-    Ok(rows)
+    inline.sort_by_key(|row| row.page);
+    let precedes = |a: &Row, b: &Row| a.point() < b.point();
+    Ok(inline.into_iter().merge_by(uploads.into_iter().kmerge_by(precedes), precedes))
 }

@@ -3,6 +3,7 @@
 mod flush;
 mod merge;
 mod part;
+mod patches;
 mod plan;
 mod quarantine;
 mod retention;

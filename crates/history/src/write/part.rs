@@ -1,6 +1,6 @@
 //! Builds one object of a segment in memory: the leaf, the blocks, then what describes the segment.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem};
 
 use bytes::Bytes;
 use fencepost_core::{Result, Timestamp, VolumeName};
@@ -91,42 +91,15 @@ impl PartWriter {
         }
     }
 
-    /// Adds rows, sorted by page and LSN. `earlier` is the chain so far of the page at which the
-    /// part before this one ended, and `cuts` are all of the segment's.
-    pub fn rows(&mut self, volume: &VolumeName, rows: &[Row], mut earlier: Vec<Row>, cuts: &Cuts) {
-        let continued =
-            earlier.iter().filter(|row| rows.first().is_some_and(|r| r.page == row.page));
-        self.shortcuts.add(volume, continued.chain(rows));
-        let mut rest = rows;
-        while let Some(first) = rest.first() {
-            earlier.retain(|row| row.page == first.page);
-            let since = earlier.first().map_or(first.lsn, |row| row.lsn);
-            let carry = fold(&earlier, cuts.between(since, first.lsn).last_cut(first.page));
-            let closing = last_commit(rest).filter(|_| !carry.is_empty());
-            let (block, later) =
-                rest.split_at(self.block_end(rest).min(closing.unwrap_or(rest.len())));
-            let uploads = carry.iter().chain(block).filter_map(Row::upload);
-            self.uploads.extend(uploads.map(|extent| extent.object));
-            self.block(Section::Pages, volume, RowBlock::seal(&carry, block));
-            let unfinished = |row: &&Row| later.first().is_some_and(|next| next.page == row.page);
-            earlier = carry.iter().chain(block).filter(unfinished).cloned().collect();
-            rest = later;
-        }
-    }
-
-    /// A block ends between pages if it can, since an end within a page costs a carry.
-    fn block_end(&self, rows: &[Row]) -> usize {
-        let (mut block_bytes, mut page_bytes) = (0, 0);
-        let full_after = |pair: &[Row]| {
-            block_bytes += pair[0].weight_bytes();
-            page_bytes += pair[0].weight_bytes();
-            if pair[0].page != pair[1].page {
-                page_bytes = 0;
-                return block_bytes >= self.tuning.block_bytes;
-            }
-            pair[0].lsn != pair[1].lsn && page_bytes >= self.tuning.block_bytes
-        };
-        rows.windows(2).position(full_after).map_or(rows.len(), |last| last + 1)
+    /// Starts on a volume's rows. `earlier` is the chain so far of the page at which the part
+    /// before this one ended, and `cuts` are all of the segment's.
+    pub fn rows<'a>(
+        &'a mut self,
+        volume: &'a VolumeName,
+        earlier: Vec<Row>,
+        cuts: &'a Cuts,
+    ) -> RowWriter<'a> {
+        RowWriter { part: self, volume, cuts, earlier, waiting: Vec::new(), waiting_bytes: 0 }
     }
 
     /// The object's bytes, and the segment that ends with it.
@@ -157,6 +130,73 @@ impl PartWriter {
             .then(|| append::<Ledger>(&mut bytes, object, &ledger));
         let weight_bytes = weight_bytes + self.weight_bytes;
         (bytes.into(), Segment { level, time, weight_bytes, index, has_cuts, heads, ledger, trim })
+    }
+}
+
+/// Takes one volume's rows by page and LSN, and compresses them as they come.
+pub struct RowWriter<'a> {
+    part: &'a mut PartWriter,
+    volume: &'a VolumeName,
+    cuts: &'a Cuts,
+    /// The chain so far of the page at which the last block ended.
+    earlier: Vec<Row>,
+    waiting: Vec<Row>,
+    waiting_bytes: usize,
+}
+
+impl RowWriter<'_> {
+    pub fn push(&mut self, row: Row) {
+        // No block ends among one commit's writes to a page.
+        if self.waiting_bytes >= self.part.tuning.decoded_bytes()
+            && self.waiting.last().is_some_and(|last| last.point() != row.point())
+        {
+            self.seal();
+        }
+        self.waiting_bytes += row.weight_bytes();
+        self.waiting.push(row);
+    }
+
+    pub fn finish(mut self) {
+        self.seal();
+    }
+
+    /// Makes blocks of the rows that wait.
+    fn seal(&mut self) {
+        let (rows, mut earlier) = (mem::take(&mut self.waiting), mem::take(&mut self.earlier));
+        let continued =
+            earlier.iter().filter(|row| rows.first().is_some_and(|r| r.page == row.page));
+        self.part.shortcuts.add(self.volume, continued.chain(&rows));
+        let mut rest = &rows[..];
+        while let Some(first) = rest.first() {
+            earlier.retain(|row| row.page == first.page);
+            let since = earlier.first().map_or(first.lsn, |row| row.lsn);
+            let carry = fold(&earlier, self.cuts.between(since, first.lsn).last_cut(first.page));
+            let closing = last_commit(rest).filter(|_| !carry.is_empty());
+            let (block, later) =
+                rest.split_at(self.block_end(rest).min(closing.unwrap_or(rest.len())));
+            let uploads = carry.iter().chain(block).filter_map(Row::upload);
+            self.part.uploads.extend(uploads.map(|extent| extent.object));
+            self.part.block(Section::Pages, self.volume, RowBlock::seal(&carry, block));
+            let next_page = later.first().unwrap_or(&block[block.len() - 1]).page;
+            earlier = carry.iter().chain(block).filter(|r| r.page == next_page).cloned().collect();
+            rest = later;
+        }
+        (self.earlier, self.waiting_bytes) = (earlier, 0);
+    }
+
+    /// A block ends between pages if it can, since an end within a page costs a carry.
+    fn block_end(&self, rows: &[Row]) -> usize {
+        let (mut block_bytes, mut page_bytes) = (0, 0);
+        let full_after = |pair: &[Row]| {
+            block_bytes += pair[0].weight_bytes();
+            page_bytes += pair[0].weight_bytes();
+            if pair[0].page != pair[1].page {
+                page_bytes = 0;
+                return block_bytes >= self.part.tuning.block_bytes;
+            }
+            pair[0].lsn != pair[1].lsn && page_bytes >= self.part.tuning.block_bytes
+        };
+        rows.windows(2).position(full_after).map_or(rows.len(), |last| last + 1)
     }
 }
 

@@ -5,12 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use fencepost_core::{Lsn, Result, VolumeName};
 
-use super::part::PartWriter;
+use super::{part::PartWriter, patches::Patches};
 use crate::Tuning;
-use crate::format::{
-    Block, Cuts, Entry, Extent, LogBlock, Point, Row, RowBlock, Section, fold, frame,
-};
-use crate::read::Uploaded;
+use crate::format::{Block, Cuts, Entry, Extent, LogBlock, Point, Row, RowBlock, Section, frame};
 
 type Frames = BTreeMap<Extent, Bytes>;
 
@@ -41,7 +38,7 @@ pub struct Context {
     /// The chain of the page at `from`, up to that point.
     pub earlier: Vec<Row>,
     /// The uploaded patches that any of the rows refer to.
-    pub uploaded: Uploaded,
+    pub patches: Patches,
 }
 
 pub fn rewrite(Work { runs, frames }: Work, tuning: Tuning) -> Result<PartWriter> {
@@ -90,50 +87,34 @@ impl RunWork {
     }
 
     fn pages(self, frames: &Frames, writer: &mut PartWriter) -> Result<()> {
-        let Context { cuts, earlier, uploaded } = self.context;
-        let in_step = |row: &Row| {
-            Some(row.point()) >= self.from && self.until.is_none_or(|until| row.point() < until)
-        };
+        let Context { cuts, earlier, mut patches } = self.context;
+        let step = (self.from, self.until);
         let mut rows = Vec::new();
         for entry in &self.entries {
             let block = open::<RowBlock>(frames, entry)?.rows.into_iter();
-            copy_patches_in(block.filter(in_step), &uploaded, &mut rows)?;
+            rows.extend(block.filter(|row| is_within(row, step)));
         }
         rows.sort_by_key(|row| row.page);
-        if let Some(oldest) = self.oldest {
-            rows = trim(&rows, &cuts, oldest);
+        let mut blocks = writer.rows(&self.volume, patches.fold(&earlier, None)?, &cuts);
+        // Retention leaves of the rows up to `oldest` only what shows there.
+        let stairs = cuts.between(Lsn::EMPTY, self.oldest.unwrap_or_default());
+        let mut copied = Vec::new();
+        for chain in rows.chunk_by(|a, b| a.page == b.page) {
+            let (expired, kept) =
+                chain.split_at(chain.partition_point(|row| Some(row.lsn) <= self.oldest));
+            let folded = patches.fold(expired, stairs.last_cut(chain[0].page))?;
+            folded.into_iter().for_each(|row| blocks.push(row));
+            for row in kept {
+                patches.copy_in(row.clone(), &mut copied)?;
+                copied.drain(..).for_each(|row| blocks.push(row));
+            }
         }
-        let mut chain = Vec::new();
-        copy_patches_in(earlier.into_iter(), &uploaded, &mut chain)?;
-        writer.rows(&self.volume, &rows, chain, &cuts);
+        blocks.finish();
         Ok(())
     }
 }
 
-/// A chain of references could grow without bound, and a chain of bytes can be folded.
-fn copy_patches_in(
-    rows: impl Iterator<Item = Row>,
-    uploaded: &Uploaded,
-    to: &mut Vec<Row>,
-) -> Result<()> {
-    for row in rows {
-        if row.refers_to_patches() {
-            to.extend(uploaded.writes(&row)?.map(|write| Row::new(row.lsn, write)));
-        } else {
-            to.push(row);
-        }
-    }
-    Ok(())
-}
-
-/// Leaves of the rows up to `oldest` only what shows there.
-fn trim(rows: &[Row], cuts: &Cuts, oldest: Lsn) -> Vec<Row> {
-    let stairs = cuts.between(Lsn::EMPTY, oldest);
-    let mut kept = Vec::new();
-    for chain in rows.chunk_by(|a, b| a.page == b.page) {
-        let (expired, later) = chain.split_at(chain.partition_point(|row| row.lsn <= oldest));
-        kept.extend(fold(expired, stairs.last_cut(chain[0].page)));
-        kept.extend_from_slice(later);
-    }
-    kept
+/// Whether a row belongs to the step with these bounds.
+pub fn is_within(row: &Row, (from, until): (Option<Point>, Option<Point>)) -> bool {
+    Some(row.point()) >= from && until.is_none_or(|until| row.point() < until)
 }

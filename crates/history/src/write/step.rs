@@ -1,10 +1,12 @@
 //! Chooses the range of keys for one step of a merge, and loads all that the step needs.
 
+use std::collections::BTreeSet;
+
 use fencepost_core::{Lsn, PageNo, Result, VolumeName};
 use futures::future::{try_join, try_join_all};
 
-use super::few_at_once;
-use super::rewrite::{Context, RunWork, Work};
+use super::rewrite::{Context, RunWork, Work, is_within};
+use super::{few_at_once, patches::Patches};
 use crate::fetch::Claim;
 use crate::format::{Cuts, Entry, Key, Leaf, Ledger, Point, Row, RowBlock, Section};
 use crate::state::Segment;
@@ -50,7 +52,7 @@ impl History {
             let entries: Vec<_> = blocks.iter().map(|block| block.entry).collect();
             async move {
                 let context = match section {
-                    Section::Pages => self.context(inputs, &volume, &entries, from).await?,
+                    Section::Pages => self.context(inputs, &volume, &entries, from, until).await?,
                     Section::Log | Section::Cuts => Context::default(),
                 };
                 Ok(RunWork { section, volume, entries, from, until, oldest, context })
@@ -97,6 +99,7 @@ impl History {
         volume: &VolumeName,
         entries: &[Entry],
         from: Option<Point>,
+        until: Option<Point>,
     ) -> Result<Context> {
         let reader = self.reader(volume, Priority::Live);
         let cuts = inputs.iter().map(|input| reader.cut_entries(input, Lsn(u64::MAX)));
@@ -110,10 +113,13 @@ impl History {
         let referring: Vec<_> =
             entries.iter().filter(|e| e.about.refers_to_patches).copied().collect();
         let blocks = reader.blocks::<RowBlock>(&referring).await?;
-        let rows = blocks.iter().flat_map(|block| &block.rows).chain(&earlier);
-        let patches = rows.filter(|row| row.refers_to_patches()).filter_map(Row::upload).collect();
-        let uploaded = reader.uploaded(patches).await?;
-        Ok(Context { cuts, earlier, uploaded })
+        let rows = blocks.iter().flat_map(|block| &block.rows);
+        let rows = rows.filter(|row| is_within(row, (from, until))).chain(&earlier);
+        let extents = rows.filter(|row| row.refers_to_patches()).filter_map(Row::upload);
+        let extents = Vec::from_iter(BTreeSet::from_iter(extents));
+        let packed = self.loader.load(&extents, Claim::LIVE).await?;
+        let packed = extents.into_iter().zip(packed).collect();
+        Ok(Context { cuts, earlier, patches: Patches::new(packed, self.tuning.decoded_bytes()) })
     }
 }
 

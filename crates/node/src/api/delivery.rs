@@ -4,6 +4,7 @@ use std::task::{Context, Poll, ready};
 use std::{collections::VecDeque, pin::Pin, sync::Arc};
 
 use fencepost_core::{Commit, PageNo, Result, VolumeName, Write};
+use fencepost_history::upload_stretches;
 use fencepost_service::{Feed, FeedItem, Service};
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, StreamExt};
@@ -17,6 +18,8 @@ pub const NUMBERS_AT_ONCE: usize = 1 << 16;
 /// Pages loaded for one part, and parts loaded ahead: a stalled feed holds 4 MiB of them at most.
 const PAGES_AT_ONCE: usize = 64;
 const PARTS_AHEAD: usize = 16;
+/// Blocks of an upload in one part: as much as those pages, or twice that in tiny writes.
+const BLOCKS_AT_ONCE: usize = 2;
 /// Writes in one part, however small they are.
 const WRITES_AT_ONCE: usize = 256;
 /// Steps that are ready leave together, up to about this size. A batch never waits for more.
@@ -145,8 +148,12 @@ impl Delivery {
         if changes.bulk().is_none() && changes.inline().iter().all(suits) {
             return self.planned.extend(split(whole));
         }
-        let size = if detail == Detail::Numbers { NUMBERS_AT_ONCE } else { PAGES_AT_ONCE };
-        let mut chunks = chunks(changes.pages(), size).peekable();
+        let chunks = match (detail, changes.bulk()) {
+            (Detail::Changes, Some(bulk)) => upload_stretches(volume, bulk, BLOCKS_AT_ONCE),
+            (Detail::Numbers, _) => chunks(changes.pages(), NUMBERS_AT_ONCE).collect(),
+            _ => chunks(changes.pages(), PAGES_AT_ONCE).collect(),
+        };
+        let mut chunks = chunks.into_iter().peekable();
         loop {
             let (pages, more) = (chunks.next().unwrap_or_default(), chunks.peek().is_some());
             self.planned.push_back(match detail {
