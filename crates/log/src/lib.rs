@@ -8,6 +8,7 @@
 
 mod collect;
 mod manifest;
+pub mod overlap;
 mod slot;
 mod takeover;
 mod verify;

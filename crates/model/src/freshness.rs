@@ -1,11 +1,15 @@
 //! A sequencer that may be deposed is asked for a fresh head.
 //!
 //! Process 0 is that sequencer, and process 1 is whoever comes after it. Time passes in ticks, as
-//! a step of its own.
+//! a step of its own. A slot may carry the batch before its own.
+
+use fencepost_log::overlap::{Holds, Standing, is_stored, standing};
 
 use crate::{Protocol, Rules, Steps};
 
-const SLOTS: usize = 3;
+const BATCHES: usize = 2;
+const REACH: usize = 1;
+const SLOTS: usize = BATCHES + 1 + REACH;
 const LEASE_TICKS: u8 = 2;
 const TIME: usize = 2;
 
@@ -20,7 +24,7 @@ pub enum Rule {
     GetInFlightProvesNothing,
     /// A GET is proof only if every started slot was acknowledged when it was sent.
     GetNeedsAllAcknowledged,
-    /// A slot is proof only once all before it are known to be the sequencer's own.
+    /// A slot is proof only once its batch and all before it are known to be stored.
     SlotProvesInOrder,
     /// A lease dates from the first send, not from the answer.
     LeaseDatesFromFirstSend,
@@ -30,6 +34,8 @@ pub enum Rule {
     SuccessorWaits,
     /// That wait starts after the fence counts, not when it is placed ahead.
     WaitStartsAtTheClaim,
+    /// Nor does it start when the first fence of a run is reached: a later slot may still carry.
+    WaitNeedsTheWholeRun,
     /// It also waits before it gives a shard away or hands the lane over.
     WaitsBeforePassingOn,
     /// A sequencer gives its lease up before it writes its own fence.
@@ -38,17 +44,11 @@ pub enum Rule {
     GivesLeaseUpForGood,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Slot {
-    #[default]
-    Missing,
-    Data,
-    Fence,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Request {
     slot: usize,
+    /// A put's first batch.
+    first: usize,
     after_question: bool,
     /// What is left of the lease that a good answer gives.
     lease: u8,
@@ -68,7 +68,7 @@ enum Successor {
 /// One epoch's slots, its sequencer, a successor and a question.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Freshness {
-    slots: [Slot; SLOTS],
+    slots: [Option<Holds>; SLOTS],
     puts: Vec<Request>,
     get: Option<Request>,
     acknowledged: usize,
@@ -76,6 +76,7 @@ pub struct Freshness {
     handed_over: bool,
     successor: Successor,
     wait: u8,
+    waits_early: bool,
     /// Whether the successor had acknowledged a commit when the question was asked.
     question: Option<bool>,
     proved: bool,
@@ -84,7 +85,19 @@ pub struct Freshness {
 
 impl Freshness {
     fn request(&self, slot: usize) -> Request {
-        Request { slot, after_question: self.question.is_some(), lease: LEASE_TICKS, good: false }
+        let after_question = self.question.is_some();
+        Request { slot, first: slot, after_question, lease: LEASE_TICKS, good: false }
+    }
+
+    fn is_fence(&self, slot: usize) -> bool {
+        matches!(self.slots[slot], Some(Holds::Fence { .. }))
+    }
+
+    /// The first batch that no slot holds, and whether it is shut out.
+    fn end(&self) -> (usize, bool) {
+        let of = |batch| standing(batch, REACH as u64, |slot| *self.slots.get(slot as usize)?);
+        let end = (0..).find(|batch| !matches!(of(*batch), Standing::HeldBy(_))).unwrap_or(0);
+        (end as usize, of(end) == Standing::ShutOut)
     }
 
     fn learn(&mut self, request: Request, proves: bool, rules: Rules<Rule>) {
@@ -96,21 +109,27 @@ impl Freshness {
     }
 
     fn put(&self, rules: Rules<Rule>, steps: &mut Steps<Self>) {
-        if self.puts.len() < SLOTS - 1 && !self.handed_over {
-            steps.add(0, "starts a slot", |next| next.puts.push(self.request(self.puts.len())));
+        let slot = self.puts.len();
+        if slot < BATCHES && !self.handed_over {
+            for first in slot.saturating_sub(REACH)..=slot {
+                let put = Request { first, ..self.request(slot) };
+                steps.add(0, "starts a slot", |next| next.puts.push(put));
+            }
         }
+        let own = |slot| self.puts.get(slot as usize).filter(|p| p.good).map(|p| p.first as u64);
         for put in &self.puts[self.acknowledged..] {
-            if self.slots[put.slot] != Slot::Fence {
+            if !self.is_fence(put.slot) {
                 steps.add(0, "has a slot land", |next| {
-                    next.slots[put.slot] = Slot::Data;
+                    next.slots[put.slot] = Some(Holds::BatchesFrom(put.first as u64));
                     next.puts[put.slot].good = true;
                 });
             }
             if rules.lack(Rule::ResendProvesNothing) && self.question.is_some() {
                 steps.add(0, "resends a slot", |next| next.puts[put.slot].after_question = true);
             }
-            if put.good && (put.slot == self.acknowledged || rules.lack(Rule::SlotProvesInOrder)) {
-                steps.add(0, "learns that a slot is its own", |next| {
+            let in_order = put.slot == self.acknowledged || rules.lack(Rule::SlotProvesInOrder);
+            if in_order && is_stored(put.slot as u64, REACH as u64, own) {
+                steps.add(0, "learns that a batch is stored", |next| {
                     next.acknowledged = put.slot + 1;
                     next.learn(*put, put.after_question, rules);
                 });
@@ -126,7 +145,7 @@ impl Freshness {
         }
         let Some(get) = self.get else { return };
         // A slot of data may have been collected by the time that the GET arrives.
-        if self.slots[get.slot] != Slot::Fence {
+        if !self.is_fence(get.slot) {
             steps.add(0, "has its GET miss", |next| next.get = Some(Request { good: true, ..get }));
         }
         if get.good {
@@ -139,23 +158,29 @@ impl Freshness {
     }
 
     fn succeed(&self, rules: Rules<Rule>, steps: &mut Steps<Self>) {
-        let first_not_data = self.slots.iter().find(|slot| **slot != Slot::Data);
+        let (end, is_shut_out) = self.end();
         match self.successor {
             Successor::Absent | Successor::Fenced => {
-                for place in (0..SLOTS).filter(|place| self.slots[*place] == Slot::Missing) {
+                for place in (0..SLOTS).filter(|place| self.slots[*place].is_none()) {
                     steps.add(1, "places a fence", |next| {
-                        next.slots[place] = Slot::Fence;
+                        next.slots[place] = Some(Holds::Fence { stands_alone: false });
                         if self.successor == Successor::Absent {
                             (next.successor, next.wait) = (Successor::Fenced, LEASE_TICKS);
                         }
                     });
                 }
-                if first_not_data == Some(&Slot::Fence) {
+                if self.is_fence(end) && !self.waits_early && rules.lack(Rule::WaitNeedsTheWholeRun)
+                {
+                    steps.add(1, "reaches a fence and starts to wait", |next| {
+                        (next.waits_early, next.wait) = (true, LEASE_TICKS);
+                    });
+                }
+                if is_shut_out {
                     steps.add(1, "claims the lane", |next| {
                         next.successor = Successor::Claimed;
                         if self.handed_over {
                             next.wait = 0;
-                        } else if rules.keep(Rule::WaitStartsAtTheClaim) {
+                        } else if rules.keep(Rule::WaitStartsAtTheClaim) && !self.waits_early {
                             next.wait = LEASE_TICKS;
                         }
                     });
@@ -198,9 +223,10 @@ impl Protocol for Freshness {
         if rules.lack(Rule::ClockCountsSuspension) {
             steps.add(TIME, "ticks while the sequencer is suspended", |next| next.tick(false));
         }
-        if self.acknowledged == self.puts.len() && self.slots[self.acknowledged] == Slot::Missing {
+        if self.acknowledged == self.puts.len() && self.slots[self.acknowledged].is_none() {
             steps.add(0, "writes its own fence", |next| {
-                (next.slots[self.acknowledged], next.handed_over) = (Slot::Fence, true);
+                next.slots[self.acknowledged] = Some(Holds::Fence { stands_alone: true });
+                next.handed_over = true;
                 next.lease *= u8::from(rules.lack(Rule::GivesLeaseUp));
             });
         }

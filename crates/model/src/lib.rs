@@ -8,6 +8,7 @@ pub mod commits;
 pub mod fencing;
 pub mod freshness;
 pub mod moves;
+pub mod overlap;
 mod protocol;
 pub mod segments;
 

@@ -1,8 +1,8 @@
 //! One shard moves between two lanes through their manifests, while both lanes are taken over.
 //!
-//! A lane's log is reduced to what [`fencing`](crate::fencing) proves of it: an append lands only
-//! until its epoch is fenced. A manifest write is sent, lands at any later time, and its writer
-//! may never learn which.
+//! A lane's log is reduced to what [`fencing`](crate::fencing) and [`overlap`](crate::overlap)
+//! prove of it: an append lands only until its epoch is fenced. Each slot carries the one before.
+//! A manifest write is sent, lands at any later time, and its writer may never learn which.
 
 use crate::{Protocol, Rules, Steps};
 
@@ -16,6 +16,9 @@ pub enum Rule {
     StopsAnswering,
     /// It waits for the shard's commits in flight before it gives.
     Drains,
+    /// A successor skips what a slot above the floor carries from under it. That may belong to a
+    /// shard that has left, and perhaps come back.
+    SkipsCarriedBatches,
     /// The write that gives the shard lists all of its durable commits.
     Flushes,
     /// It does not resume when that write times out.
@@ -132,7 +135,11 @@ impl Moves {
                 let this = &mut next.sequencers[me];
                 let source =
                     if rules.keep(Rule::ClaimsWhatItRead) { &lane.manifest } else { &this.view };
-                this.shard = lane.history(source);
+                let mut source = source.clone();
+                if rules.lack(Rule::SkipsCarriedBatches) && source.floor < lane.log.len() {
+                    source.floor = source.floor.saturating_sub(1);
+                }
+                this.shard = lane.history(&source);
                 next.lanes[me % 2].manifest.counter += 1;
                 this.view = next.lanes[me % 2].manifest.clone();
                 this.phase = Phase::Running;
@@ -265,7 +272,8 @@ impl Protocol for Moves {
     }
 
     fn broken(&self) -> Option<&'static str> {
-        if self.forked {
+        let repeats = |history: &History| history.windows(2).any(|pair| pair[0] >= pair[1]);
+        if self.forked || self.sequencers.iter().flat_map(|each| &each.shard).any(repeats) {
             Some("a volume has one history")
         } else if self.lanes.iter().all(|lane| lane.manifest.held().is_some()) {
             Some("one lane holds a shard")

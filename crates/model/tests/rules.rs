@@ -54,6 +54,21 @@ model! {
 }
 
 model! {
+    overlap::Overlap,
+    needs_carries_within_reach: CarriesWithinReach,
+    needs_slot_never_changes: SlotNeverChanges,
+    needs_acknowledges_without_gap: AcknowledgesWithoutGap,
+    needs_own_fence_is_last: OwnFenceIsLast,
+    needs_fence_needs_its_run: FenceNeedsItsRun,
+    needs_fence_yields_to_carrier: FenceYieldsToCarrier,
+    needs_first_fence_names_successor: FirstFenceNamesSuccessor,
+    needs_takes_each_batch_once: TakesEachBatchOnce,
+    needs_claim_confirms_the_walk: ClaimConfirmsTheWalk,
+    needs_collects_by_own_batch: CollectsByOwnBatch,
+    needs_keeps_the_whole_run: KeepsTheWholeRun,
+}
+
+model! {
     freshness::Freshness,
     needs_needs_proof: NeedsProof,
     needs_resend_proves_nothing: ResendProvesNothing,
@@ -64,6 +79,7 @@ model! {
     needs_clock_counts_suspension: ClockCountsSuspension,
     needs_successor_waits: SuccessorWaits,
     needs_wait_starts_at_the_claim: WaitStartsAtTheClaim,
+    needs_wait_needs_the_whole_run: WaitNeedsTheWholeRun,
     needs_waits_before_passing_on: WaitsBeforePassingOn,
     needs_gives_lease_up: GivesLeaseUp,
     needs_gives_lease_up_for_good: GivesLeaseUpForGood,
@@ -100,6 +116,7 @@ model! {
     moves::Moves,
     needs_stops_answering: StopsAnswering,
     needs_drains: Drains,
+    needs_skips_carried_batches: SkipsCarriedBatches,
     needs_flushes: Flushes,
     needs_never_resumes: NeverResumes,
     needs_holds_before_serving: HoldsBeforeServing,
@@ -107,4 +124,10 @@ model! {
     needs_keeps_given_entries: KeepsGivenEntries,
     needs_claims_what_it_read: ClaimsWhatItRead,
     needs_loser_stops: LoserStops,
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn overlap_keeps_its_promises_with_a_longer_reach() {
+    holds::<fencepost_model::overlap::Overlap<2>>();
 }
