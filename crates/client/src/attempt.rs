@@ -2,18 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::limits::READ_PAGES_MAX;
+use fencepost_cache::{self as cache, Held};
+use fencepost_core::{Proposal, limits::READ_PAGES_MAX};
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
 use futures::{StreamExt, TryStreamExt, stream};
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-#[cfg(doc)]
-use crate::ErrorKind;
 use crate::session::{Reply, Session, Ticket};
-use crate::{Base, Client, Commit, Error, Lsn, Page, PageNo, PageSet, Result};
+use crate::{
+    Base, Client, Commit, Error, ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Result,
+};
 use crate::{VolumeName, error::Fault, route::Tries, settle::fits_a_message};
-use crate::{snapshot::READS_IN_FLIGHT_MAX, snapshot::check_pages};
+use crate::{snapshot::READS_IN_FLIGHT_MAX, snapshot::check_pages, view::View, view::fill};
 
 /// A view of a volume to build one commit on. What it reads is provisional until it is
 /// [`Outcome::Done`]. Dropping it gives up its turn.
@@ -23,8 +23,7 @@ pub struct Attempt {
     place: Place,
     ticket: Ticket,
     base: Base,
-    page_count: u32,
-    sent_along: FxHashMap<PageNo, Page>,
+    pages: cache::View,
 }
 
 /// What to ask for if an attempt conflicts.
@@ -37,6 +36,7 @@ pub struct Retry {
 }
 
 /// How an attempt ended.
+#[expect(clippy::large_enum_variant, reason = "callers match on it, and keep none for long")]
 pub enum Outcome {
     /// Saved at this LSN; for a confirmation, the reads hold at this LSN.
     Done(Lsn),
@@ -74,12 +74,23 @@ impl Client {
     ) -> Result<Attempt> {
         let (pages, tries) = (along(pages), Tries::of_transaction(self.nodes.timeout).on(volume));
         let turn_ms = turn.map_or(0, milliseconds);
+        let mut held = self.cache.held(volume, pages);
+        if self.upkeep.starts_behind(volume, &held) {
+            match Box::pin(self.sync(volume, &[])).await {
+                Err(error) if !matches!(error.kind(), ErrorKind::NoSuchVolume { .. }) => {
+                    return Err(error);
+                }
+                _ => held = self.cache.held(volume, pages),
+            }
+        }
+        let held = &held;
         let begun = self.nodes.ask_within(tries, |this| async move {
             let session = this.node.session(this.by).await?;
-            let begin = Begin { volume: volume.as_str().into(), pages: pages.to_vec(), turn_ms };
+            let (name, have) = (volume.as_str().into(), Some(have(held)));
+            let begin = Begin { volume: name, pages: pages.to_vec(), turn_ms, have };
             let reply = session.begin(volume, begin, this.by).await?;
             Place { client: self.clone(), node: this.index, session, volume: volume.clone() }
-                .attempt(reply, pages)
+                .attempt(reply, pages, held)
         });
         begun.await
     }
@@ -91,91 +102,73 @@ impl Attempt {
         self.base
     }
 
+    /// The same with the commits that its turn has made so far. Its time is only a guess.
+    pub fn head(&self) -> Head {
+        self.pages.head()
+    }
+
     /// The volume's size as this attempt sees it.
     pub fn page_count(&self) -> u32 {
-        self.page_count
+        self.head().page_count
+    }
+
+    /// The page, if that costs no request.
+    pub fn cached(&self, page: PageNo) -> Option<Page> {
+        self.pages.page(page)
     }
 
     /// Pages, in the order asked for. Those past the end are zeros.
     pub async fn read(&mut self, pages: &[PageNo]) -> Result<Vec<Page>> {
-        let at_hand = |page: &PageNo| {
-            let past_the_end = || (*page >= self.page_count).then(fencepost_core::zero_page);
-            self.sent_along.get(page).cloned().or_else(past_the_end)
-        };
-        let found: Vec<_> = pages.iter().map(at_hand).collect();
-        let missing = pages.iter().zip(&found).filter(|(_, found)| found.is_none());
-        let missing: Vec<_> = missing.map(|(page, _)| *page).collect();
-        let mut fetched = match missing.is_empty() {
-            true => Vec::new().into_iter(),
-            false => Box::pin(self.fetch(&missing)).await?.into_iter(),
-        };
-        Ok(found.into_iter().filter_map(|found| found.or_else(|| fetched.next())).collect())
-    }
-
-    async fn fetch(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
-        let batches: Vec<_> = pages.chunks(READ_PAGES_MAX).map(<[_]>::to_vec).collect();
-        let reads = stream::iter(batches).map(|pages| async move {
-            let count = pages.len();
-            let read =
-                call::Kind::AttemptRead(AttemptRead { attempt: self.ticket.number(), pages });
-            match self.place.session.call(read, self.place.answer_by()).await? {
-                Reply::Read(reply) => check_pages(reply.pages, count),
-                _ => Err(Fault::misfit()),
-            }
-        });
-        let fetched = reads.buffered(READS_IN_FLIGHT_MAX).try_concat().await;
-        fetched.map_err(|fault| self.place.failed(fault))
+        let (place, number, rivals) = (&self.place, self.ticket.number(), self.pages.provisional());
+        fill(&mut self.pages, pages, |missing| async move {
+            let began = Instant::now();
+            let fetched = place.fetch(number, &missing).await?;
+            place.client.note_miss(&place.volume, began.elapsed(), rivals);
+            Ok(fetched)
+        })
+        .await
     }
 
     /// Commits on what this attempt saw: its volume and base replace those of `commit`.
     ///
     /// It settles an unknown outcome as [`Client::commit`] does. Without `retry`, a conflict is
     /// [`ErrorKind::Conflict`].
-    pub async fn commit(self, mut commit: Commit, retry: Option<Retry>) -> Result<Outcome> {
-        (commit.volume, commit.base) = (self.place.volume.clone(), self.base);
-        let (place, ticket) = self.end();
-        let request = commit.request()?;
-        let outcome = if fits_a_message(&request) {
-            let reply = place.finish(ticket, finish::Kind::Commit(request), retry.as_ref()).await;
-            match reply {
-                Ok(reply @ (Reply::Commit(_) | Reply::Attempt(..))) => {
-                    return place.outcome(reply, retry);
-                }
-                Err(fault) if !fault.leaves_doubt() => return Err(place.failed(fault)),
-                in_doubt => drop(place.failed(in_doubt.err().unwrap_or_else(Fault::misfit))),
-            }
-            Box::pin(place.client.settle(commit)).await
-        } else {
-            // The turn is kept while the commit uploads.
-            let outcome = Box::pin(place.client.commit(commit)).await;
-            drop(ticket);
-            outcome
-        };
-        match (outcome, retry) {
-            (Err(error), Some(retry)) if error.is_conflict() => {
-                let again = place.client.begin_on(&place.volume, &retry.pages, Some(retry.turn));
-                Ok(Outcome::Again(Box::pin(again).await?))
-            }
-            (outcome, _) => outcome.map(Outcome::Done),
+    pub async fn commit(self, commit: Commit, retry: Option<Retry>) -> Result<Outcome> {
+        let Self { place, ticket, base, mut pages } = self;
+        place.commit(ticket, base, &mut pages, commit, retry).await
+    }
+
+    /// Commits only if nothing else has been since the attempt began, whatever it read, and gives
+    /// the state that the commit made.
+    pub async fn commit_alone(self, mut commit: Commit) -> Result<View> {
+        let Self { place, ticket, base, mut pages } = self;
+        let (client, volume, id) = (place.client.clone(), place.volume.clone(), commit.id.clone());
+        commit.reads = None;
+        match place.commit(ticket, base, &mut pages, commit, None).await? {
+            Outcome::Done(lsn) if lsn == pages.head().lsn => Ok(client.view_of(volume, pages)),
+            _ => Err(ErrorKind::OutcomeUnknown { id }.into()),
         }
     }
 
     /// Ends an attempt that writes nothing. It is done once `reads` are known to be durable, and to
     /// have been current at some moment since the attempt began.
     pub async fn confirm(self, reads: PageSet, retry: Option<Retry>) -> Result<Outcome> {
-        let (place, ticket) = self.end();
-        match place.finish(ticket, finish::Kind::Confirm((&reads).into()), retry.as_ref()).await {
-            Ok(reply) => place.outcome(reply, retry),
-            // A confirmation saves nothing, so it cannot be in doubt.
-            Err(fault) => Err(place.failed(fault.before_sending())),
+        let Self { place, ticket, mut pages, .. } = self;
+        let next = place.next(retry);
+        let kind = finish::Kind::Confirm((&reads).into());
+        // A confirmation saves nothing, so it cannot be in doubt.
+        let reply = place.finish(ticket, kind, &next).await.map_err(Fault::before_sending);
+        let reply = reply.map_err(|fault| place.failed(fault))?;
+        let outcome = place.outcome(reply, &next)?;
+        if matches!(outcome, Outcome::Done(lsn) if lsn == pages.head().lsn) {
+            pages.settle(None);
         }
-    }
-
-    /// Lets the pages go before the wait for the bucket: each pins the buffer that it arrived in.
-    fn end(self) -> (Place, Ticket) {
-        (self.place, self.ticket)
+        Ok(outcome)
     }
 }
+
+/// What to ask for after a conflict, and what the cache has of it.
+type Next = Option<(Retry, Held)>;
 
 impl Place {
     fn answer_by(&self) -> Instant {
@@ -187,40 +180,120 @@ impl Place {
         fault.into_kind().into()
     }
 
+    async fn fetch(&self, attempt: u64, pages: &[PageNo]) -> Result<Vec<Page>> {
+        let batches: Vec<_> = pages.chunks(READ_PAGES_MAX).map(<[_]>::to_vec).collect();
+        let reads = stream::iter(batches).map(|pages| async move {
+            let count = pages.len();
+            let read = call::Kind::AttemptRead(AttemptRead { attempt, pages });
+            match self.session.call(read, self.answer_by()).await? {
+                Reply::Read(reply) => check_pages(reply.pages, count),
+                _ => Err(Fault::misfit()),
+            }
+        });
+        let fetched = reads.buffered(READS_IN_FLIGHT_MAX).try_concat().await;
+        fetched.map_err(|fault| self.failed(fault))
+    }
+
+    /// If the commit is saved right after what the attempt saw, `pages` moves on to it.
+    async fn commit(
+        self,
+        ticket: Ticket,
+        base: Base,
+        pages: &mut cache::View,
+        mut commit: Commit,
+        retry: Option<Retry>,
+    ) -> Result<Outcome> {
+        (commit.volume, commit.base) = (self.volume.clone(), base);
+        let proposal = commit.proposal()?;
+        let outcome = self.send(ticket, commit, proposal.clone(), retry).await?;
+        let seen = pages.head();
+        if matches!(outcome, Outcome::Done(lsn) if lsn == seen.lsn.next()) {
+            pages.settle(Some(proposal.into_commit(&seen, seen.time).into()));
+        }
+        Ok(outcome)
+    }
+
+    async fn send(
+        self,
+        ticket: Ticket,
+        commit: Commit,
+        proposal: Proposal,
+        retry: Option<Retry>,
+    ) -> Result<Outcome> {
+        let (request, next) = (proposal.into(), self.next(retry));
+        let outcome = if fits_a_message(&request) {
+            match self.finish(ticket, finish::Kind::Commit(request), &next).await {
+                Ok(reply @ (Reply::Commit(_) | Reply::Attempt(..))) => {
+                    return self.outcome(reply, &next);
+                }
+                Err(fault) if !fault.leaves_doubt() => return Err(self.failed(fault)),
+                in_doubt => drop(self.failed(in_doubt.err().unwrap_or_else(Fault::misfit))),
+            }
+            Box::pin(self.client.settle(commit)).await
+        } else {
+            // The turn is kept while the commit uploads.
+            let outcome = Box::pin(self.client.commit(commit)).await;
+            drop(ticket);
+            outcome
+        };
+        match (outcome, next) {
+            (Err(error), Some((retry, _))) if error.is_conflict() => {
+                let again = self.client.begin_on(&self.volume, &retry.pages, Some(retry.turn));
+                Ok(Outcome::Again(Box::pin(again).await?))
+            }
+            (outcome, _) => outcome.map(Outcome::Done),
+        }
+    }
+
+    fn next(&self, retry: Option<Retry>) -> Next {
+        let mut retry = retry?;
+        retry.pages.truncate(READ_PAGES_MAX);
+        let held = self.client.cache.held(&self.volume, &retry.pages);
+        Some((retry, held))
+    }
+
     async fn finish(
         &self,
         ticket: Ticket,
         kind: finish::Kind,
-        retry: Option<&Retry>,
+        next: &Next,
     ) -> Result<Reply, Fault> {
-        let finish = Finish {
-            attempt: ticket.spend(),
-            kind: Some(kind),
-            retry_ms: retry.map_or(0, |retry| milliseconds(retry.turn)),
-            retry_pages: retry.map_or_else(Vec::new, |retry| along(&retry.pages).to_vec()),
-        };
+        let mut finish = Finish { attempt: ticket.spend(), kind: Some(kind), ..Finish::default() };
+        if let Some((retry, held)) = next {
+            (finish.retry_ms, finish.retry_pages) = (milliseconds(retry.turn), retry.pages.clone());
+            finish.retry_have = Some(have(held));
+        }
         self.session.call(call::Kind::Finish(finish), self.answer_by()).await
     }
 
-    fn outcome(self, reply: Reply, retry: Option<Retry>) -> Result<Outcome> {
-        if let Reply::Commit(reply) = reply {
-            return Ok(Outcome::Done(Lsn(reply.lsn)));
-        }
-        let pages = retry.map(|retry| retry.pages).unwrap_or_default();
-        Ok(Outcome::Again(self.attempt(reply, along(&pages)).map_err(Fault::into_kind)?))
+    fn outcome(self, reply: Reply, next: &Next) -> Result<Outcome> {
+        let again = match (reply, next) {
+            (Reply::Commit(reply), _) => return Ok(Outcome::Done(Lsn(reply.lsn))),
+            (reply, Some((retry, held))) => self.attempt(reply, &retry.pages, held),
+            (_, None) => Err(Fault::misfit()),
+        };
+        Ok(Outcome::Again(again.map_err(Fault::into_kind)?))
     }
 
-    fn attempt(self, reply: Reply, asked: &[PageNo]) -> Result<Attempt, Fault> {
+    fn attempt(self, reply: Reply, asked: &[PageNo], held: &Held) -> Result<Attempt, Fault> {
         let Reply::Attempt(ticket, attempt) = reply else { return Err(Fault::misfit()) };
-        let pages = check_pages(attempt.pages, asked.len())?;
-        Ok(Attempt {
-            place: self,
-            ticket,
-            base: proto::base(attempt.base, attempt.tip, &attempt.checksum)?,
-            page_count: attempt.page_count,
-            sent_along: asked.iter().copied().zip(pages).collect(),
-        })
+        let (Client { cache, upkeep, .. }, volume) = (&self.client, &self.volume);
+        let base = proto::base(attempt.base, attempt.tip, &attempt.checksum)?;
+        let update = attempt.update.ok_or_else(Fault::misfit)?;
+        let mut pages = cache.update(volume, held, update.try_into()?);
+        upkeep.note_current(volume, held);
+        // Those that the cache has come empty.
+        for (page, content) in asked.iter().zip(attempt.pages) {
+            if content.len() == PAGE_BYTES {
+                pages.keep(*page, &content);
+            }
+        }
+        Ok(Attempt { place: self, ticket, base, pages })
     }
+}
+
+fn have(held: &Held) -> proto::Have {
+    proto::Have::new(held.have, held.pages.clone())
 }
 
 /// As many of the pages as one answer holds.

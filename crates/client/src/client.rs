@@ -2,7 +2,11 @@
 
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
-use crate::{Result, node::Node, node_urls, route::Nodes};
+use fencepost_cache::PageCache;
+
+use crate::{Result, node::Node, node_urls, route::Nodes, upkeep::Upkeep};
+
+const PAGE_CACHE_BYTES: u64 = 256 << 20;
 
 /// How to reach the nodes.
 #[derive(Clone)]
@@ -26,6 +30,8 @@ impl Default for Options {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) nodes: Arc<Nodes>,
+    pub(crate) cache: PageCache,
+    pub(crate) upkeep: Arc<Upkeep>,
 }
 
 impl Client {
@@ -39,7 +45,15 @@ impl Client {
     /// Like [`Client::new`], with a token, a CA file or another timeout.
     pub fn with_options(nodes: &str, options: Options) -> Result<Self> {
         let nodes = node_urls(nodes)?.into_iter().map(|url| Node::new(url, &options));
-        Ok(Self { nodes: Arc::new(Nodes::new(nodes.collect::<Result<_>>()?, options.timeout)) })
+        let nodes = Arc::new(Nodes::new(nodes.collect::<Result<_>>()?, options.timeout));
+        Ok(Self { nodes, cache: PageCache::new(PAGE_CACHE_BYTES), upkeep: Arc::default() })
+    }
+
+    /// The same client with an empty page cache of this size, for all its volumes. By default it
+    /// has 256 MiB, and the least is 2 MiB.
+    #[must_use]
+    pub fn with_page_cache(self, bytes: u64) -> Self {
+        Self { nodes: self.nodes, cache: PageCache::new(bytes), upkeep: Arc::default() }
     }
 
     /// The URL of the first node or, while that one fails, of one that stands in for it.
@@ -72,6 +86,7 @@ fn futures_are_send(
         client.begin(volume, pages, None).await?.commit(commit.clone(), None).await?;
         client.settle(commit).await?;
         client.read(volume, At::Head, pages).await?;
+        client.view(volume, pages).await?.read(pages).await?;
         client.list(volume).await?;
         client.diff(volume, Lsn(1), Lsn(2)).await?;
         client.restore(volume, Lsn(1)).await?;

@@ -94,10 +94,14 @@ impl Commit {
 
     /// The commit as it travels, unless no node would accept it.
     pub(crate) fn request(&self) -> Result<CommitRequest> {
+        Ok(self.proposal()?.into())
+    }
+
+    pub(crate) fn proposal(&self) -> Result<Proposal> {
         let Self { volume, id, base, reads, writes, resize, note, misfit } = self.clone();
         misfit.map_or(Ok(()), Err)?;
         let changes = Changes::Inline(writes);
-        Ok(Proposal { volume, id, base, reads, changes, resize, note }.checked()?.into())
+        Ok(Proposal { volume, id, base, reads, changes, resize, note }.checked()?)
     }
 }
 

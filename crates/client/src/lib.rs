@@ -22,7 +22,9 @@ mod settle;
 mod snapshot;
 mod starts;
 mod transaction;
+mod upkeep;
 mod urls;
+mod view;
 
 pub use attempt::{Attempt, Outcome, Retry};
 pub use bytes::Bytes;
@@ -40,3 +42,4 @@ pub use patches::changed_bytes;
 pub use snapshot::{At, Snapshot};
 pub use transaction::{Committed, Transaction};
 pub use urls::node_urls;
+pub use view::View;

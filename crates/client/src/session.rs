@@ -51,6 +51,7 @@ struct Waiting {
 pub enum Reply {
     Head(proto::VolumeState),
     Read(proto::ReadReply),
+    Synced(proto::SyncReply),
     Commit(proto::CommitReply),
     Attempt(Ticket, proto::Attempt),
 }
@@ -233,7 +234,9 @@ impl Router {
                     }
                 }
                 Next::Refuse((Call { number, .. }, _)) => {
-                    drop(callers.remove(&number).map(|caller| caller.send(Err(Fault::Shed))));
+                    if let Some(caller) = callers.remove(&number) {
+                        let _ = caller.send(Err(Fault::Shed));
+                    }
                 }
             }
         }
@@ -244,6 +247,7 @@ impl Router {
             Some(answer::Kind::Failure(failure)) => Err(Fault::Answered(failure.into())),
             Some(answer::Kind::Head(state)) => Ok(Reply::Head(state)),
             Some(answer::Kind::Read(read)) => Ok(Reply::Read(read)),
+            Some(answer::Kind::Synced(synced)) => Ok(Reply::Synced(synced)),
             Some(answer::Kind::Commit(commit)) => Ok(Reply::Commit(commit)),
             Some(answer::Kind::Attempt(attempt)) => {
                 Ok(Reply::Attempt(Ticket { number, queue: Some(self.queue.clone()) }, attempt))

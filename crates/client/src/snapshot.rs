@@ -13,7 +13,7 @@ use crate::{error::Fault, session::Reply};
 /// Reads of 2 MiB that one call keeps going, which hides the bucket's latency.
 pub const READS_IN_FLIGHT_MAX: usize = 24;
 /// A larger read stays off the session, where transactions would wait behind it.
-const SESSION_READ_PAGES_MAX: usize = 64;
+pub const SESSION_READ_PAGES_MAX: usize = 64;
 
 /// Which state of a volume to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +98,10 @@ impl Client {
 }
 
 impl Snapshot {
+    pub(crate) fn of(client: Client, volume: VolumeName, head: Head) -> Self {
+        Self { client, volume, head }
+    }
+
     /// The state's LSN, size, checksum and time.
     pub fn head(&self) -> &Head {
         &self.head

@@ -29,6 +29,11 @@ impl Head {
         self.lsn != Lsn::EMPTY && !self.deleted
     }
 
+    /// Whether both name one state. Their times may differ, as a writer can only guess its own.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.lsn == other.lsn && self.checksum == other.checksum
+    }
+
     /// The state after one more commit, whose writes hash to `content`.
     pub fn next(&self, content: Checksum, page_count: u32, deleted: bool, time: Timestamp) -> Self {
         let mut link = [0; 37];

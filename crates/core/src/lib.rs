@@ -12,6 +12,7 @@ mod numbers;
 mod pages;
 mod proposal;
 mod stretch;
+mod update;
 
 pub use commit::{Bulk, Changes, Commit, ContentHasher, Head, VolumeCommit, VolumeCommits};
 pub use error::{Error, Result};
@@ -21,3 +22,4 @@ pub use numbers::{Checksum, Lane, Lsn, Shard, Tenure, Timestamp};
 pub use pages::{Page, PageNo, PageSet, Write, zero_page};
 pub use proposal::{Base, Proposal, Resize, Tip, check_writes};
 pub use stretch::Stretch;
+pub use update::{Change, Have, Update};

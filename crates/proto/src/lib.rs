@@ -5,6 +5,7 @@
 mod commit;
 mod event;
 mod failure;
+mod update;
 
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated")]
 mod generated {
@@ -15,3 +16,4 @@ pub use commit::{base, writes};
 pub use event::{checksum, checksum_bytes, page_runs, page_set, state};
 pub use failure::{FAILURE_TRAILER, error_of, status_of};
 pub use generated::*;
+pub use update::{UPDATE_BYTES_MAX, change_bytes};

@@ -12,8 +12,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use fencepost_core::{
-    Base, Bulk, Changes, Commit, Head, Lsn, Page, PageNo, PageSet, Proposal, Result, Timestamp,
-    VolumeName, Write,
+    Base, Bulk, Changes, Commit, Have, Head, Lsn, Page, PageNo, PageSet, Proposal, Result,
+    Timestamp, VolumeName, Write,
 };
 use futures::stream::BoxStream;
 
@@ -116,6 +116,10 @@ pub trait Transaction: Send + Sync {
     /// The volume's size as this attempt sees it.
     fn page_count(&self) -> u32;
 
+    /// The commits that lead to the state that this attempt sees: from the one that a client has,
+    /// if that is a recent durable state, and otherwise from the last durable one.
+    fn commits_since(&self, have: Have) -> CommitsSince;
+
     /// Pages as this attempt sees them, in the order asked for. Those past the end are zeros.
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>>;
 
@@ -132,6 +136,17 @@ pub trait Transaction: Send + Sync {
     /// Ends an attempt that writes nothing. It is done once `reads` are known to be durable and
     /// to have been current at some moment since the transaction began.
     async fn confirm(self: Box<Self>, reads: PageSet, retry: Option<Duration>) -> Result<Outcome>;
+}
+
+/// The commits from a durable state to the one that an attempt sees.
+#[derive(Default)]
+pub struct CommitsSince {
+    /// The state before them.
+    pub from: Head,
+    /// In order.
+    pub commits: Vec<Arc<Commit>>,
+    /// The last durable LSN. The commits after it are provisional.
+    pub durable: Lsn,
 }
 
 /// How an attempt ended.

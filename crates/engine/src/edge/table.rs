@@ -138,12 +138,8 @@ impl Chain {
     fn new(Grant { tenure, head, queued, .. }: Grant, turn: u64) -> Self {
         let state = queued.last().map_or(head, |commit| commit.head);
         let base = Base { tip: Some(Tip { tenure, turn, position: 0 }), ..state.into() };
-        let view = View {
-            base,
-            durable: head.lsn,
-            provisional: queued.into(),
-            page_count: state.page_count,
-        };
+        let view =
+            View { base, durable: head, provisional: queued.into(), page_count: state.page_count };
         Self { view, state, sent: Vec::new() }
     }
 

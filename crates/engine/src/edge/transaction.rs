@@ -5,16 +5,17 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
-    Base, Changes, Commit, CommitId, Error, Lsn, Page, PageNo, PageSet, Proposal, Resize, Result,
-    VolumeName,
+    Base, Changes, Commit, CommitId, Error, Have, Head, Page, PageNo, PageSet, Proposal, Resize,
+    Result, VolumeName,
 };
 use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
-use fencepost_service::{Outcome, Transaction};
+use fencepost_service::{CommitsSince, Outcome, Transaction};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::commits::{Sending, Sent};
 use super::foresight;
+use super::replica::After;
 use super::table::{Seat, Wish};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
 use crate::links::Link;
@@ -22,13 +23,15 @@ use crate::links::Link;
 /// Starts that have waited for a lane go on this far apart. A longer backlog shares the places.
 const BACKLOG_GAP: Duration = Duration::from_micros(1250);
 const BACKLOG_PLACES: u32 = 640;
+/// A client that is further behind starts afresh, as its turn would wait while it catches up.
+const BEHIND_MAX: u64 = 4096;
 
 /// The state that an attempt sees.
 #[derive(Clone)]
 pub struct View {
     pub base: Base,
-    /// The last durable LSN in it.
-    pub durable: Lsn,
+    /// The last durable state in it.
+    pub durable: Head,
     /// The commits on top of that. They enter no cache.
     pub provisional: Arc<Vec<Arc<Commit>>>,
     pub page_count: u32,
@@ -68,8 +71,8 @@ impl Edge {
         // On a detour a turn costs more than the attempt that it would save.
         let is_doomed =
             replica.foresight.lock().expects_conflict(first_pages) && link.hears_directly();
-        let (base, durable, page_count) = (head.into(), head.lsn, head.page_count);
-        let view = View { base, durable, provisional: Arc::default(), page_count };
+        let (base, page_count) = (head.into(), head.page_count);
+        let view = View { base, durable: head, provisional: Arc::default(), page_count };
         let attempt =
             Box::new(Attempt { edge: self.clone(), replica, view, seat: None, losses: 0, began });
         match turn {
@@ -93,6 +96,21 @@ impl Edge {
 }
 
 impl Attempt {
+    /// The commits from a client's state to this attempt's durable one, if the window has them.
+    fn durable_since(&self, Have { state, behind_max }: Have) -> Option<Vec<Arc<Commit>>> {
+        let behind = self.view.durable.lsn.since(state.lsn);
+        if behind == 0 || behind > behind_max.min(BEHIND_MAX) {
+            return state.is_same(&self.view.durable).then(Vec::new);
+        }
+        let After::Commits(commits, _) = self.replica.after(state.lsn, behind as usize, usize::MAX)
+        else {
+            return None;
+        };
+        // Both ends are checked last, as the replica may have met another history meanwhile.
+        let starts = self.replica.state_at(state.lsn)?.is_same(&state);
+        (starts && commits.last()?.head.is_same(&self.view.durable)).then_some(commits)
+    }
+
     /// The next attempt, in a turn on `pages`.
     async fn in_turn(
         mut self: Box<Self>,
@@ -126,9 +144,18 @@ impl Transaction for Attempt {
         self.view.page_count
     }
 
+    fn commits_since(&self, have: Have) -> CommitsSince {
+        let (from, mut commits) = match self.durable_since(have) {
+            Some(commits) => (have.state, commits),
+            None => (self.view.durable, Vec::new()),
+        };
+        commits.extend_from_slice(&self.view.provisional);
+        CommitsSince { from, commits, durable: self.view.durable.lsn }
+    }
+
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
         in_time(async {
-            let mut images = self.edge.pages(&self.replica, self.view.durable, pages).await?;
+            let mut images = self.edge.pages(&self.replica, self.view.durable.lsn, pages).await?;
             if !self.view.provisional.is_empty() {
                 let history = &self.edge.env.history;
                 let rolled = history.roll_forward(

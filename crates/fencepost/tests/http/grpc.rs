@@ -39,7 +39,7 @@ fn part(first: bool, pages: impl IntoIterator<Item = u32>, end: bool) -> proto::
 }
 
 pub fn begin(volume: &str, turn_ms: u32) -> Call {
-    Call::Begin(proto::Begin { volume: volume.into(), pages: vec![0], turn_ms })
+    Call::Begin(proto::Begin { volume: volume.into(), pages: vec![0], turn_ms, have: None })
 }
 
 pub struct Session {
@@ -77,6 +77,7 @@ impl Session {
     pub async fn finish(&mut self, commit: proto::CommitRequest) -> Result<Answer, Error> {
         let (attempt, kind) = (self.number, Some(finish::Kind::Commit(commit)));
         self.call(Call::Finish(proto::Finish {
+            retry_have: None,
             attempt,
             kind,
             retry_ms: 5000,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use fencepost_core::{Base, Error, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName};
-use fencepost_service::{Outcome, Transaction};
+use fencepost_core::{Base, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName};
+use fencepost_service::{CommitsSince, Outcome, Transaction};
 use tokio::time::Instant;
 
 use super::{Caller, read_bytes, settle};
@@ -27,6 +27,10 @@ pub enum Ending {
 impl Attempt {
     pub fn base(&self) -> Base {
         self.transaction.base()
+    }
+
+    pub fn commits_since(&self, have: Have) -> CommitsSince {
+        self.transaction.commits_since(have)
     }
 
     pub fn page_count(&self) -> u32 {

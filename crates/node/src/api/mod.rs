@@ -8,6 +8,7 @@ mod delivery;
 mod feed;
 mod jobs;
 mod streams;
+mod sync;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 

@@ -20,6 +20,13 @@ pub async fn read(caller: &Caller, request: proto::ReadRequest) -> Result<proto:
     Ok(proto::ReadReply { state: Some(head.into()), pages })
 }
 
+pub async fn sync(caller: &Caller, request: proto::SyncRequest) -> Result<proto::SyncReply> {
+    let have = request.have.unwrap_or_default().checked()?;
+    let synced = caller.sync(&request.volume.parse()?, have, &request.pages).await?;
+    let (update, behind) = (Some(synced.update), synced.pages.is_none());
+    Ok(proto::SyncReply { update, pages: synced.pages.unwrap_or_default(), behind })
+}
+
 pub async fn commit(caller: &Caller, request: proto::CommitRequest) -> Result<proto::CommitReply> {
     Ok(proto::CommitReply { lsn: caller.commit(request.into_proposal(new_id)?).await?.0 })
 }

@@ -67,6 +67,10 @@ impl Fencepost for Face {
         serve(request, async |caller, request| calls::read(&caller, request).await).await
     }
 
+    async fn sync(&self, request: Request<proto::SyncRequest>) -> Reply<proto::SyncReply> {
+        serve(request, async |caller, request| calls::sync(&caller, request).await).await
+    }
+
     async fn export(&self, request: Request<proto::HeadRequest>) -> Reply<Self::ExportStream> {
         serve(request, async |caller, request| {
             let (head, batches) =

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, PAGE_BYTES, PageNo, Result};
 use fencepost_proto::{self as proto, answer, call, finish, status_of};
+use fencepost_service::CommitsSince;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use hyper::rt::Executor;
@@ -144,6 +145,9 @@ impl Session {
             Some(call::Kind::Read(request)) => Box::pin(async move {
                 Ok((answer::Kind::Read(calls::read(&caller, request).await?), None))
             }),
+            Some(call::Kind::Sync(request)) => Box::pin(async move {
+                Ok((answer::Kind::Synced(calls::sync(&caller, request).await?), None))
+            }),
             Some(call::Kind::Commit(request)) => Box::pin(async move {
                 Ok((answer::Kind::Commit(calls::commit(&caller, request).await?), None))
             }),
@@ -156,7 +160,7 @@ impl Session {
                         .begin(request.volume.parse()?, turn(request.turn_ms), &request.pages)
                         .await?;
                     let _fetching = fetching.upgrade();
-                    since(began, offer(&caller, attempt, &request.pages)).await
+                    since(began, offer(&caller, attempt, &request.pages, request.have)).await
                 })
             }
             Some(call::Kind::AttemptRead(request)) => {
@@ -234,7 +238,9 @@ async fn finish(
     };
     match ending {
         Ending::Done(lsn) => Ok((answer::Kind::Commit(proto::CommitReply { lsn: lsn.0 }), None)),
-        Ending::Again(attempt) => since(began, offer(&caller, attempt, &request.retry_pages)).await,
+        Ending::Again(attempt) => {
+            since(began, offer(&caller, attempt, &request.retry_pages, request.retry_have)).await
+        }
     }
 }
 
@@ -242,11 +248,24 @@ async fn offer(
     caller: &Caller,
     attempt: Attempt,
     pages: &[PageNo],
+    have: Option<proto::Have>,
 ) -> Result<(answer::Kind, Option<Attempt>)> {
-    let (base, pages) = (attempt.base(), caller.read_in(&attempt, pages).await?);
+    let (mut update, mut cached) = (None, Vec::new());
+    if let Some(have) = have {
+        let known = have.checked()?;
+        let CommitsSince { from, commits, durable } = attempt.commits_since(known);
+        update = Some(proto::Update::pack(from, &commits, durable));
+        cached = if from.is_same(&known.state) { have.pages } else { cached };
+        cached.sort_unstable();
+    }
+    let lacks = |page: &PageNo| cached.binary_search(page).is_err();
+    let lacking: Vec<_> = pages.iter().copied().filter(lacks).collect();
+    let mut read = caller.read_in(&attempt, &lacking).await?.into_iter();
+    let pages = pages.iter().map(|page| lacks(page).then(|| read.next()).flatten());
+    let (base, pages) = (attempt.base(), pages.map(Option::unwrap_or_default).collect());
     let (tip, page_count) = (base.tip.map(Into::into), attempt.page_count());
     let checksum = proto::checksum_bytes(base.checksum);
-    let offer = proto::Attempt { base: base.lsn.0, tip, page_count, pages, checksum };
+    let offer = proto::Attempt { base: base.lsn.0, tip, page_count, pages, update, checksum };
     Ok((answer::Kind::Attempt(offer), Some(attempt)))
 }
 
@@ -254,6 +273,7 @@ async fn offer(
 fn pages_wanted(call: &proto::Call) -> usize {
     let pages = match &call.kind {
         Some(call::Kind::Read(read)) => &read.pages,
+        Some(call::Kind::Sync(sync)) => &sync.pages,
         Some(call::Kind::Begin(begin)) => &begin.pages,
         Some(call::Kind::AttemptRead(read)) => &read.pages,
         Some(call::Kind::Finish(finish)) => &finish.retry_pages,

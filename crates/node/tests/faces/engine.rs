@@ -214,6 +214,11 @@ impl Transaction for Attempt {
         PAGES_MAX
     }
 
+    fn commits_since(&self, _: fencepost_core::Have) -> fencepost_service::CommitsSince {
+        let from = Head { page_count: PAGES_MAX, ..Head::default() };
+        fencepost_service::CommitsSince { from, ..Default::default() }
+    }
+
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
         if let Some(warmed) = &self.warmed {
             warmed.cancelled().await;

@@ -102,7 +102,8 @@ async fn a_flooding_session_is_refused_early_and_leaves_room_for_others() {
 #[tokio::test]
 async fn starts_that_wait_for_their_pages_hold_the_next_ones_back() {
     let node = Node::start("");
-    let begin = Kind::Begin(proto::Begin { volume: "cold".into(), pages: vec![0], turn_ms: 0 });
+    let begin =
+        Kind::Begin(proto::Begin { volume: "cold".into(), pages: vec![0], turn_ms: 0, have: None });
     let mut answers = session(node.grpc().await, 500, begin).await;
     let mut next = async || answers.message().await.unwrap().unwrap();
     let mut begun = 0;
@@ -122,8 +123,12 @@ async fn a_frozen_client_loses_its_attempts() {
         FencepostClient::connect(format!("http://{}", wire.local_addr().unwrap())).await.unwrap();
     let (mut near, _) = wire.accept().await.unwrap();
     let mut far = TcpStream::connect(&node.address).await.unwrap();
-    let begin =
-        Kind::Begin(proto::Begin { volume: "v".into(), pages: Vec::new(), turn_ms: 30_000 });
+    let begin = Kind::Begin(proto::Begin {
+        volume: "v".into(),
+        pages: Vec::new(),
+        turn_ms: 30_000,
+        have: None,
+    });
     let _answers = tokio::select! {
         _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the connection ended"),
         answers = async {

@@ -114,6 +114,55 @@ class ReadReply(_message.Message):
     pages: _containers.RepeatedScalarFieldContainer[bytes]
     def __init__(self, state: _Optional[_Union[VolumeState, _Mapping]] = ..., pages: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
+class Have(_message.Message):
+    __slots__ = ("state", "behind_max", "pages")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    BEHIND_MAX_FIELD_NUMBER: _ClassVar[int]
+    PAGES_FIELD_NUMBER: _ClassVar[int]
+    state: VolumeState
+    behind_max: int
+    pages: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, state: _Optional[_Union[VolumeState, _Mapping]] = ..., behind_max: _Optional[int] = ..., pages: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class Update(_message.Message):
+    __slots__ = ("changes", "durable")
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    DURABLE_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[Change]
+    durable: int
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., durable: _Optional[int] = ..., **kwargs) -> None: ...
+
+class Change(_message.Message):
+    __slots__ = ("state", "writes", "dropped")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    DROPPED_FIELD_NUMBER: _ClassVar[int]
+    state: VolumeState
+    writes: bytes
+    dropped: _containers.RepeatedCompositeFieldContainer[PageRun]
+    def __init__(self, state: _Optional[_Union[VolumeState, _Mapping]] = ..., writes: _Optional[bytes] = ..., dropped: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ...) -> None: ...
+
+class SyncRequest(_message.Message):
+    __slots__ = ("volume", "have", "pages")
+    VOLUME_FIELD_NUMBER: _ClassVar[int]
+    HAVE_FIELD_NUMBER: _ClassVar[int]
+    PAGES_FIELD_NUMBER: _ClassVar[int]
+    volume: str
+    have: Have
+    pages: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, volume: _Optional[str] = ..., have: _Optional[_Union[Have, _Mapping]] = ..., pages: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class SyncReply(_message.Message):
+    __slots__ = ("update", "pages", "behind")
+    UPDATE_FIELD_NUMBER: _ClassVar[int]
+    PAGES_FIELD_NUMBER: _ClassVar[int]
+    BEHIND_FIELD_NUMBER: _ClassVar[int]
+    update: Update
+    pages: _containers.RepeatedScalarFieldContainer[bytes]
+    behind: bool
+    def __init__(self, update: _Optional[_Union[Update, _Mapping]] = ..., pages: _Optional[_Iterable[bytes]] = ..., behind: bool = ...) -> None: ...
+
 class Write(_message.Message):
     __slots__ = ("page", "offset", "data")
     PAGE_FIELD_NUMBER: _ClassVar[int]
@@ -197,7 +246,7 @@ class Calls(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("number", "head", "read", "commit", "begin", "attempt_read", "finish", "abandon")
+    __slots__ = ("number", "head", "read", "commit", "begin", "attempt_read", "finish", "abandon", "sync")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     HEAD_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
@@ -206,6 +255,7 @@ class Call(_message.Message):
     ATTEMPT_READ_FIELD_NUMBER: _ClassVar[int]
     FINISH_FIELD_NUMBER: _ClassVar[int]
     ABANDON_FIELD_NUMBER: _ClassVar[int]
+    SYNC_FIELD_NUMBER: _ClassVar[int]
     number: int
     head: HeadRequest
     read: ReadRequest
@@ -214,17 +264,20 @@ class Call(_message.Message):
     attempt_read: AttemptRead
     finish: Finish
     abandon: int
-    def __init__(self, number: _Optional[int] = ..., head: _Optional[_Union[HeadRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., attempt_read: _Optional[_Union[AttemptRead, _Mapping]] = ..., finish: _Optional[_Union[Finish, _Mapping]] = ..., abandon: _Optional[int] = ...) -> None: ...
+    sync: SyncRequest
+    def __init__(self, number: _Optional[int] = ..., head: _Optional[_Union[HeadRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., attempt_read: _Optional[_Union[AttemptRead, _Mapping]] = ..., finish: _Optional[_Union[Finish, _Mapping]] = ..., abandon: _Optional[int] = ..., sync: _Optional[_Union[SyncRequest, _Mapping]] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("volume", "pages", "turn_ms")
+    __slots__ = ("volume", "pages", "turn_ms", "have")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     PAGES_FIELD_NUMBER: _ClassVar[int]
     TURN_MS_FIELD_NUMBER: _ClassVar[int]
+    HAVE_FIELD_NUMBER: _ClassVar[int]
     volume: str
     pages: _containers.RepeatedScalarFieldContainer[int]
     turn_ms: int
-    def __init__(self, volume: _Optional[str] = ..., pages: _Optional[_Iterable[int]] = ..., turn_ms: _Optional[int] = ...) -> None: ...
+    have: Have
+    def __init__(self, volume: _Optional[str] = ..., pages: _Optional[_Iterable[int]] = ..., turn_ms: _Optional[int] = ..., have: _Optional[_Union[Have, _Mapping]] = ...) -> None: ...
 
 class AttemptRead(_message.Message):
     __slots__ = ("attempt", "pages")
@@ -235,32 +288,36 @@ class AttemptRead(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., pages: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Finish(_message.Message):
-    __slots__ = ("attempt", "commit", "confirm", "retry_ms", "retry_pages")
+    __slots__ = ("attempt", "commit", "confirm", "retry_ms", "retry_pages", "retry_have")
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     CONFIRM_FIELD_NUMBER: _ClassVar[int]
     RETRY_MS_FIELD_NUMBER: _ClassVar[int]
     RETRY_PAGES_FIELD_NUMBER: _ClassVar[int]
+    RETRY_HAVE_FIELD_NUMBER: _ClassVar[int]
     attempt: int
     commit: CommitRequest
     confirm: Reads
     retry_ms: int
     retry_pages: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, attempt: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., confirm: _Optional[_Union[Reads, _Mapping]] = ..., retry_ms: _Optional[int] = ..., retry_pages: _Optional[_Iterable[int]] = ...) -> None: ...
+    retry_have: Have
+    def __init__(self, attempt: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., confirm: _Optional[_Union[Reads, _Mapping]] = ..., retry_ms: _Optional[int] = ..., retry_pages: _Optional[_Iterable[int]] = ..., retry_have: _Optional[_Union[Have, _Mapping]] = ...) -> None: ...
 
 class Attempt(_message.Message):
-    __slots__ = ("base", "tip", "page_count", "pages", "checksum")
+    __slots__ = ("base", "tip", "page_count", "pages", "update", "checksum")
     BASE_FIELD_NUMBER: _ClassVar[int]
     TIP_FIELD_NUMBER: _ClassVar[int]
     PAGE_COUNT_FIELD_NUMBER: _ClassVar[int]
     PAGES_FIELD_NUMBER: _ClassVar[int]
+    UPDATE_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     base: int
     tip: Tip
     page_count: int
     pages: _containers.RepeatedScalarFieldContainer[bytes]
+    update: Update
     checksum: bytes
-    def __init__(self, base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., page_count: _Optional[int] = ..., pages: _Optional[_Iterable[bytes]] = ..., checksum: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., page_count: _Optional[int] = ..., pages: _Optional[_Iterable[bytes]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class Answers(_message.Message):
     __slots__ = ("answers", "begun")
@@ -271,20 +328,22 @@ class Answers(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., begun: _Optional[int] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("number", "failure", "head", "read", "commit", "attempt")
+    __slots__ = ("number", "failure", "head", "read", "commit", "attempt", "synced")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     FAILURE_FIELD_NUMBER: _ClassVar[int]
     HEAD_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    SYNCED_FIELD_NUMBER: _ClassVar[int]
     number: int
     failure: Failure
     head: VolumeState
     read: ReadReply
     commit: CommitReply
     attempt: Attempt
-    def __init__(self, number: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., head: _Optional[_Union[VolumeState, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., commit: _Optional[_Union[CommitReply, _Mapping]] = ..., attempt: _Optional[_Union[Attempt, _Mapping]] = ...) -> None: ...
+    synced: SyncReply
+    def __init__(self, number: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., head: _Optional[_Union[VolumeState, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., commit: _Optional[_Union[CommitReply, _Mapping]] = ..., attempt: _Optional[_Union[Attempt, _Mapping]] = ..., synced: _Optional[_Union[SyncReply, _Mapping]] = ...) -> None: ...
 
 class Cursor(_message.Message):
     __slots__ = ("volume", "after", "checksum")

@@ -1,0 +1,155 @@
+//! One state of a volume, as far as the cache can give it.
+
+use fencepost_core::{Change, Head, Page, PageNo, Update, VolumeName, zero_page};
+use rustc_hash::FxHashSet;
+
+use crate::PageCache;
+use crate::copies::{Copies, CopyId, Entry, patched};
+
+/// A volume's copy with some changes on top. It stays at its state while the copy moves on.
+pub struct View {
+    cache: PageCache,
+    volume: VolumeName,
+    /// A copy whose history includes `update.from`.
+    copy: CopyId,
+    update: Update,
+    /// Where it keeps fetched pages that do not fit the copy's state, and which those are.
+    aside: CopyId,
+    pages_aside: FxHashSet<PageNo>,
+}
+
+impl View {
+    /// `other_copy` gives the copy to use if the volume's is not at one of the update's states.
+    pub(crate) fn new(
+        cache: &PageCache,
+        volume: &VolumeName,
+        update: Update,
+        other_copy: impl FnOnce(&mut Copies) -> CopyId,
+    ) -> Self {
+        let (copy, aside) = {
+            let copies = &mut *cache.0.lock();
+            let on_the_way = copies.get(volume).filter(|c| position(&update, &c.state).is_some());
+            (on_the_way.map(|copy| copy.id).unwrap_or_else(|| other_copy(copies)), copies.new_id())
+        };
+        let (cache, volume, pages_aside) = (cache.clone(), volume.clone(), FxHashSet::default());
+        let mut view = Self { cache, volume, copy, update, aside, pages_aside };
+        view.pass_on_durable();
+        view
+    }
+
+    /// The state that it shows.
+    pub fn head(&self) -> Head {
+        self.update.head()
+    }
+
+    /// How many of its commits are not known to be durable.
+    pub fn provisional(&self) -> u64 {
+        self.head().lsn.since(self.update.durable)
+    }
+
+    /// The page, if that costs no request. Pages past the end are zeros.
+    pub fn page(&self, page: PageNo) -> Option<Page> {
+        if page >= self.head().page_count {
+            return Some(zero_page());
+        }
+        let (mut content, start) = self.start_of(page);
+        let changes = &self.update.changes;
+        let mut size = changes[..start].last().map_or(self.update.from, |c| c.head).page_count;
+        for change in &changes[start..] {
+            let writes = change.writes_to(page);
+            if page >= size || writes.first().is_some_and(|write| write.is_whole()) {
+                content = Some(zero_page());
+            }
+            if change.dropped.contains(page) {
+                content = None;
+            }
+            if !writes.is_empty() {
+                content = content.map(|content| patched(content, writes));
+            }
+            size = change.head.page_count;
+        }
+        content
+    }
+
+    /// The page as it is cached, and how many of the changes that includes.
+    fn start_of(&self, page: PageNo) -> (Option<Page>, usize) {
+        let copies = self.cache.0.lock();
+        if let Some(entry) = copies.page(self.aside, page) {
+            let included = self.update.changes.partition_point(|c| c.head.lsn <= entry.since);
+            return (Some(entry.content.clone()), included);
+        }
+        let Some(entry) = copies.page(self.copy, page) else { return (None, 0) };
+        match self.copy_position(&copies) {
+            Some(position) => (Some(entry.content.clone()), position),
+            None => ((entry.since <= self.update.from.lsn).then(|| entry.content.clone()), 0),
+        }
+    }
+
+    /// Caches a page that was fetched as of this state.
+    pub fn keep(&mut self, page: PageNo, content: &[u8]) {
+        if page >= self.head().page_count {
+            return;
+        }
+        // A copy of the bytes, or one page would keep its whole message in memory.
+        let content = Page::copy_from_slice(content);
+        let (copies, changes) = (&mut *self.cache.0.lock(), &self.update.changes);
+        let altered = changes.iter().rposition(|change| change.alters(page));
+        let since = altered.map_or(self.update.from.lsn, |last| changes[last].head.lsn);
+        // The page is the same in all states after the change that last altered it.
+        if self.copy_position(copies).is_some_and(|position| Some(position) > altered) {
+            copies.keep(&self.volume, page, Entry { content, since });
+        } else {
+            copies.set_aside(self.aside, page, Entry { content, since });
+            self.pages_aside.insert(page);
+        }
+    }
+
+    /// Notes that this state has become durable. With `next`, the view also moves on to the commit
+    /// that was saved right after it.
+    pub fn settle(&mut self, next: Option<Change>) {
+        self.update.durable = self.head().lsn;
+        self.pass_on_durable();
+        if let Some(next) = next {
+            self.update.changes.push(next);
+            self.settle(None);
+        }
+    }
+
+    /// Moves the copy on to the last durable state, if it is on the way there.
+    fn pass_on_durable(&mut self) {
+        let (copies, Update { changes, durable, .. }) = (&mut *self.cache.0.lock(), &self.update);
+        let Some(position) = self.copy_position(copies) else { return };
+        let end = changes.partition_point(|change| change.head.lsn <= *durable).max(position);
+        copies.advance(&self.volume, &changes[position..end]);
+        if end == changes.len() {
+            for page in self.pages_aside.drain() {
+                if let Some(entry) = copies.take(self.aside, page)
+                    && !changes.iter().any(|c| c.head.lsn > entry.since && c.alters(page))
+                {
+                    copies.keep(&self.volume, page, entry);
+                }
+            }
+        }
+    }
+
+    /// How many of the changes the copy includes, if it is at one of this view's states.
+    fn copy_position(&self, copies: &Copies) -> Option<usize> {
+        let copy = copies.get(&self.volume).filter(|copy| copy.id == self.copy)?;
+        position(&self.update, &copy.state)
+    }
+}
+
+impl Drop for View {
+    fn drop(&mut self) {
+        for page in &self.pages_aside {
+            self.cache.0.lock().take(self.aside, *page);
+        }
+    }
+}
+
+/// How many of the changes lead to `state`, if it is one of the update's.
+fn position(update: &Update, state: &Head) -> Option<usize> {
+    let count = update.changes.partition_point(|change| change.head.lsn <= state.lsn);
+    let reached = update.changes[..count].last().map_or(update.from, |change| change.head);
+    reached.is_same(state).then_some(count)
+}

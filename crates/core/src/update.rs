@@ -1,0 +1,74 @@
+//! What brings a client's cached pages from one state of a volume to a later one.
+
+use crate::{Commit, Head, Lsn, PageNo, PageSet, Write};
+
+/// The state that a client has cached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Have {
+    /// Only its LSN and checksum count.
+    pub state: Head,
+    /// With more commits than this since then, the client would rather start afresh.
+    pub behind_max: u64,
+}
+
+/// The changes from one durable state to the state that a client is about to read.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Update {
+    /// Where the changes start. If it is not the state that the client has, the client's pages are
+    /// too old or of another history.
+    pub from: Head,
+    /// In order of LSN.
+    pub changes: Vec<Change>,
+    /// The changes after this LSN are provisional.
+    pub durable: Lsn,
+}
+
+/// One commit, or several in a row that are too large to send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// The volume afterwards.
+    pub head: Head,
+    /// Sorted by page and offset.
+    pub writes: Vec<Write>,
+    /// Pages that were cut off, or whose new bytes are not in `writes`.
+    pub dropped: PageSet,
+}
+
+impl Update {
+    /// The state after all changes.
+    pub fn head(&self) -> Head {
+        self.changes.last().map_or(self.from, |change| change.head)
+    }
+}
+
+impl Change {
+    /// The writes to one page.
+    pub fn writes_to(&self, page: PageNo) -> &[Write] {
+        let later = &self.writes[self.writes.partition_point(|write| write.page < page)..];
+        &later[..later.iter().take_while(|write| write.page == page).count()]
+    }
+
+    /// Whether it writes or drops the page.
+    pub fn alters(&self, page: PageNo) -> bool {
+        self.dropped.contains(page) || !self.writes_to(page).is_empty()
+    }
+}
+
+impl Commit {
+    /// The pages that it changes other than by writes that it carries.
+    pub fn dropped(&self) -> PageSet {
+        let uploaded = self.changes.bulk().into_iter().flat_map(|bulk| bulk.pages.runs());
+        uploaded.cloned().chain(Some(self.cut()).filter(|cut| !cut.is_empty())).collect()
+    }
+}
+
+impl From<Commit> for Change {
+    fn from(commit: Commit) -> Self {
+        let dropped = commit.dropped();
+        let writes = match commit.changes {
+            crate::Changes::Inline(writes) => writes,
+            crate::Changes::Bulk(_) => Vec::new(),
+        };
+        Self { head: commit.head, writes, dropped }
+    }
+}
