@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use fencepost_check::Verdict;
-use futures::{StreamExt, stream};
+use fencepost_client::Client;
+use fencepost_core::VolumeName;
+use futures::{Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::Ledger;
@@ -26,19 +29,34 @@ impl Checks {
         ledgers: Vec<Arc<Ledger>>,
         at_once: usize,
     ) -> Result<()> {
-        let (clients, mut left) = (rig.clients()?, ledgers.len());
+        let (clients, count) = (rig.clients()?, ledgers.len());
         let audits = stream::iter(ledgers).enumerate().map(|(number, ledger)| {
-            let [first, second] =
-                [0, 1].map(|step| clients[(number + step) % clients.len()].clone());
-            let audit = async move { (ledger.audit(&first, &second).await, ledger) };
+            let [first, second] = Self::pair(&clients, number);
+            let audit =
+                async move { (ledger.audit(&first, &second, None).await, ledger.name.clone()) };
             AbortOnDropHandle::new(tokio::spawn(audit))
         });
-        let mut audits = audits.buffer_unordered(at_once.div_ceil(rig.options.part().count));
+        self.gather(audits.buffer_unordered(at_once.div_ceil(rig.options.part().count)), count)
+            .await
+    }
+
+    /// The two nodes through which the volume of this number is audited.
+    pub fn pair(clients: &[Client], number: usize) -> [Client; 2] {
+        [0, 1].map(|step| clients[(number + step) % clients.len()].clone())
+    }
+
+    /// Adds up the audits of `count` volumes, as far as the first that could not be made.
+    pub async fn gather(
+        &mut self,
+        mut audits: impl Stream<Item = Result<(Result<Verdict>, VolumeName), JoinError>> + Unpin,
+        count: usize,
+    ) -> Result<()> {
+        let mut left = count;
         while let Some(audited) = audits.next().await {
             match audited? {
-                (Ok(verdict), ledger) => self.verdict.absorb(&ledger.name, verdict),
-                (Err(error), ledger) => {
-                    eprintln!("cannot check {}: {error}", ledger.name);
+                (Ok(verdict), volume) => self.verdict.absorb(volume, verdict),
+                (Err(error), volume) => {
+                    eprintln!("cannot check {volume}: {error:#}");
                     break;
                 }
             }

@@ -1,14 +1,17 @@
 //! One volume's calls, each written into its record, and the audit of that record.
 
+use std::fs::File;
+use std::io::Write as _;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use fencepost_check::{Answer, Attempt, Pages, Record, Rule, Verdict};
 use fencepost_client::{At, Client, Commit, Event, Follow};
 use fencepost_core::limits::READ_PAGES_MAX;
-use fencepost_core::{Error, Head, Lsn, PageNo, Result, VolumeName, Write};
+use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, VolumeName, Write};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::{Mutex, MutexGuard};
@@ -20,6 +23,8 @@ use crate::traffic::Content;
 
 /// The most pages that one commit of a load carries: 32 MiB.
 pub const FILL_PAGES_MAX: PageNo = 8192;
+/// How many reads of a final snapshot are on their way at once.
+const READS_AT_ONCE: usize = 4;
 /// How long an untimed step waits for the cluster to make progress.
 pub const STALL_MAX: Duration = Duration::from_secs(60);
 pub const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -43,9 +48,21 @@ impl Ledger {
     /// Notes the answer to a commit that was sent at `sent`, and has just been answered.
     pub fn answered(&self, sent: Micros, attempt: Attempt, answer: Answer) {
         let now = clock::now();
-        if let Answer::Saved(lsn) = answer
-            && let Some(index) = (lsn.0 as usize).checked_sub(1)
-        {
+        if let Answer::Saved(lsn) = answer {
+            self.acknowledge(lsn, now);
+        }
+        self.record().commit(sent..now, attempt, answer);
+    }
+
+    /// The same for a commit that is known only by its LSN. Without one, its outcome is unknown.
+    pub fn answered_unseen(&self, sent: Micros, lsn: Option<Lsn>) {
+        let now = clock::now();
+        lsn.inspect(|lsn| self.acknowledge(*lsn, now));
+        self.record().unseen(sent..now, lsn);
+    }
+
+    fn acknowledge(&self, lsn: Lsn, now: Micros) {
+        if let Some(index) = (lsn.0 as usize).checked_sub(1) {
             let mut times = self.acknowledged.lock();
             // A wild LSN is for the audit to report, and must not exhaust memory first.
             if (times.len()..times.len() + (1 << 24)).contains(&index) {
@@ -55,7 +72,6 @@ impl Ledger {
                 *time = now;
             }
         }
-        self.record().commit(sent..now, attempt, answer);
     }
 
     /// The highest LSN acknowledged so far.
@@ -84,15 +100,24 @@ impl Ledger {
 
     /// Reads pages at an LSN or at a fresh head, and gives the time that it took.
     pub async fn read(&self, client: &Client, at: Option<Lsn>, pages: &[PageNo]) -> Result<Micros> {
+        self.read_pages(client, at, pages).await.map(|(_, took)| took)
+    }
+
+    async fn read_pages(
+        &self,
+        client: &Client,
+        at: Option<Lsn>,
+        pages: &[PageNo],
+    ) -> Result<(Vec<Page>, Micros)> {
         let call = client.read(self.name.as_str(), at.map_or(At::Head, At::Lsn), pages);
         let (span, answer) = timed(call).await;
-        let answer = answer.map_err(|error| error.into_kind()).map(|(head, contents)| {
-            self.record().head(span.clone(), at, Ok(head));
+        let (took, answer) = (span.end - span.start, answer.map_err(|error| error.into_kind()));
+        let hashed = answer.as_ref().map_err(Clone::clone).map(|(head, contents)| {
+            self.record().head(span.clone(), at, Ok(*head));
             (head.lsn, pages.iter().copied().zip(contents).collect())
         });
-        let took = answer.as_ref().map(|_| span.end - span.start).map_err(Clone::clone);
-        self.record().read(span, at, answer);
-        took
+        self.record().read(span, at, hashed);
+        Ok((answer?.1, took))
     }
 
     /// Sends an untimed commit until it is settled.
@@ -130,18 +155,49 @@ impl Ledger {
         Ok(())
     }
 
+    /// Makes a file the first commit of a new volume.
+    pub async fn import(&self, client: &Client, pages: PageNo, file: &Path) -> anyhow::Result<()> {
+        let (name, sent) = (self.name.as_str(), clock::now());
+        let is_new = async || match self.head(client).await {
+            Err(Error::NoSuchVolume { .. }) => Ok(true),
+            answer => answer.map(|_| false),
+        };
+        ensure!(persist(is_new).await?, "{name} is in use; choose another --seed");
+        let import = async || {
+            let content = tokio::fs::File::open(file).await;
+            let content = content.map_err(|error| Error::Invalid(error.to_string()))?;
+            client.import(name, pages, content).await.map_err(|error| error.into_kind())
+        };
+        let lsn = persist(import).await.with_context(|| format!("cannot load {name}"))?;
+        // An import whose answer was lost may have been saved before the one that is answered.
+        (1..lsn.0).for_each(|_| self.answered_unseen(sent, None));
+        self.answered_unseen(sent, Some(lsn));
+        Ok(())
+    }
+
     /// Reads the final snapshot through one node and the whole history through another, and holds
-    /// the record against them. Nobody may be using the volume.
-    pub async fn audit(&self, snapshots: &Client, history: &Client) -> Result<Verdict> {
+    /// the record against them. The snapshot also goes to `export`. Nobody may be using the volume.
+    pub async fn audit(
+        &self,
+        snapshots: &Client,
+        history: &Client,
+        mut export: Option<&File>,
+    ) -> anyhow::Result<Verdict> {
         let head = match persist(|| self.head(snapshots)).await {
             Ok((head, _)) => head,
             Err(Error::NoSuchVolume { .. }) => Head::default(),
             Err(error) => return lost(error),
         };
         let pages: Vec<_> = (0..head.page_count).collect();
-        for pages in pages.chunks(READ_PAGES_MAX) {
-            if let Err(error) = persist(|| self.read(snapshots, Some(head.lsn), pages)).await {
-                return lost(error);
+        let reads: Vec<_> = (pages.chunks(READ_PAGES_MAX))
+            .map(|pages| persist(|| self.read_pages(snapshots, Some(head.lsn), pages)))
+            .collect();
+        let mut reads = stream::iter(reads).buffered(READS_AT_ONCE);
+        while let Some(read) = reads.next().await {
+            match (read, &mut export) {
+                (Ok((contents, _)), Some(file)) => file.write_all(&contents.concat())?,
+                (Ok(_), None) => {}
+                (Err(error), _) => return lost(error),
             }
         }
         let mut audit = self.record().audit();
@@ -169,9 +225,9 @@ impl Ledger {
 }
 
 /// A history that cannot be read back is a violation, unless the cluster is only unreachable.
-fn lost(error: Error) -> Result<Verdict> {
+fn lost(error: Error) -> anyhow::Result<Verdict> {
     if error.is_transient() || matches!(error, Error::Unauthenticated(_) | Error::Forbidden(_)) {
-        return Err(error);
+        return Err(error.into());
     }
     let mut verdict = Verdict::default();
     verdict.report(Rule::Durable, format!("the history cannot be read: {error}"));

@@ -12,6 +12,7 @@ mod options;
 mod report;
 mod rig;
 mod scenario;
+mod stores;
 pub mod traffic;
 mod usage;
 
@@ -23,6 +24,7 @@ use measured::Measured;
 pub use options::{Options, Scenario};
 pub use report::Report;
 pub use scenario::run;
+pub use stores::work;
 
 /// Adds up the files that all the parts of one run saved, and prints their timeline.
 pub fn merge(files: &[PathBuf]) -> Result<Report> {

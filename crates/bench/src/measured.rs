@@ -37,6 +37,8 @@ pub struct Measured {
     pub waits: BTreeMap<String, Latencies>,
     /// Of the sales that were due in each second.
     pub each_second: Vec<Latencies>,
+    /// Acknowledgements that came in each second.
+    pub each_second_commits: Vec<u64>,
     /// The volume with the highest p99: of all, and of the hot ones.
     pub worst: BTreeMap<String, (String, Latencies)>,
     /// Acknowledgements that came in the timed part, whenever their sales were due.
@@ -95,8 +97,8 @@ impl Measured {
     /// All that follows from the sales alone.
     pub fn of_sales(rig: &Rig, timed: &Range<Micros>, volumes: &[(Volume, Vec<Sample>)]) -> Self {
         let Part { index: part, count: parts } = rig.options.part();
-        let (seed, scale, length) = (rig.seed, rig.options.scale, timed.end - timed.start);
-        let loaded_pages: u64 = volumes.iter().map(|(volume, _)| u64::from(volume.pages)).sum();
+        let (seed, scale, length) = (rig.seed, rig.options.scale(), timed.end - timed.start);
+        let loaded_bytes: u64 = volumes.iter().map(|(volume, _)| volume.bytes()).sum();
         let mut measured = Self {
             setting: Setting { seed, scale, timed: length, nodes: rig.urls.len(), parts },
             part,
@@ -106,11 +108,12 @@ impl Measured {
             takeovers: None,
             waits: BTreeMap::new(),
             each_second: vec![Latencies::default(); length.div_ceil(SECOND) as usize],
+            each_second_commits: vec![0; length.div_ceil(SECOND) as usize],
             worst: BTreeMap::new(),
             commits: 0,
             attempts: 0,
             pages_written: 0,
-            loaded_bytes_min: loaded_pages * PAGE_BYTES as u64 / rig.options.content().ratio_max(),
+            loaded_bytes_min: loaded_bytes / rig.options.content().ratio_max(),
             commits_min: BTreeMap::new(),
             errors: BTreeMap::new(),
             store: None,
@@ -148,6 +151,8 @@ impl Measured {
         let before = self.commits;
         for sample in samples.iter().filter(in_time) {
             self.commits += 1;
+            self.each_second_commits
+                [((sample.due + sample.wait - timed.start) / SECOND) as usize] += 1;
             self.attempts += u64::from(sample.attempts);
         }
         let saved =
@@ -206,6 +211,8 @@ impl Measured {
             .iter_mut()
             .zip(&part.each_second)
             .for_each(|(ours, theirs)| ours.absorb(theirs));
+        let commits = self.each_second_commits.iter_mut().zip(&part.each_second_commits);
+        commits.for_each(|(ours, theirs)| *ours += theirs);
         part.worst.iter().for_each(|(list, (volume, waits))| self.rank(list, volume, waits));
         self.commits += part.commits;
         self.attempts += part.attempts;
@@ -261,7 +268,9 @@ impl Measured {
             report.percentiles(list, waits);
         }
         let p99s = self.each_second.iter().map(|second| second.ms(0.99));
-        report.figure("worst_second_p99_ms", p99s.fold(f64::NAN, f64::max));
+        report.figure("worst_second_p99_ms", p99s.clone().fold(f64::NAN, f64::max));
+        report.series("each_second_p99_ms", p99s);
+        report.series("each_second_commits", self.each_second_commits.iter().map(|n| *n as f64));
         report.figure(
             "feed_events_per_s",
             self.waits.get("feed").map_or(0, Latencies::count) as f64 / seconds,
@@ -290,6 +299,8 @@ impl Measured {
         report.figure("store_put_p99_ms", during.put_ms(0.99));
         report.mib("store_put_mib_per_s", (during.put_bytes as f64 / seconds) as u64);
         report.figure("commits_per_store_write", commits_per_s / writes_per_s);
+        report.figure("store_writes_per_commit", writes_per_s / commits_per_s);
+        report.figure("store_reads_per_commit", during.reads as f64 / seconds / commits_per_s);
         report.put("pages_written", self.pages_written);
         self.report_bucket("store", during, report);
     }
@@ -302,7 +313,10 @@ impl Measured {
         report.put(format!("{name}_objects"), objects);
         report.mib(format!("{name}_mib"), bytes);
         let written = self.pages_written as f64 * PAGE_BYTES as f64;
-        report.figure(format!("{name}_share_of_pages_written"), history / written);
+        // The pages that SQL writes are not counted.
+        if written > 0.0 {
+            report.figure(format!("{name}_share_of_pages_written"), history / written);
+        }
     }
 
     /// What held the run back, other than the nodes.

@@ -9,6 +9,10 @@ use fencepost_core::limits::PAGES_MAX;
 use crate::traffic::{Census, Content, HOT_PAGES_FACTOR, PAGES_USUAL, Part, Sale};
 
 const WARMUP_S_MAX: f64 = 60.0;
+const STORES_WARMUP_S: f64 = 20.0;
+const STORES_USUAL: u32 = 200;
+const STORES_AT_SCALE_1: f64 = 14_000.0;
+pub(crate) const STORE_MIB_MAX: f64 = 2048.0;
 
 /// The benchmark's options. Their variables start with `FENCEPOST_BENCH_`, so that a
 /// `FENCEPOST_NODE` that names a real cluster never draws the load.
@@ -24,13 +28,15 @@ pub struct Options {
         default_value = "steady"
     )]
     pub scenario: Scenario,
-    /// Multiplies the numbers of volumes and subscribers. 1 is 60,000 commits a second.
-    #[arg(long, env = "FENCEPOST_BENCH_SCALE", default_value_t = 1.0, value_parser = between(1e-4, 64.0))]
-    pub scale: f64,
+    /// Multiplies the numbers of volumes and subscribers. 1 is 60,000 commits a second. [default:
+    /// 1; for real stores, 200 of them]
+    #[arg(long, env = "FENCEPOST_BENCH_SCALE", value_parser = between(1e-4, 64.0))]
+    pub scale: Option<f64>,
     /// The length of the timed part.
     #[arg(long, env = "FENCEPOST_BENCH_SECONDS", default_value_t = 30.0, value_parser = between(0.1, 86_400.0))]
     pub seconds: f64,
-    /// Untimed seconds before it. 0 is a cold start. [default: 3 + 120 x scale, at most 60]
+    /// Untimed seconds before it. 0 is a cold start. [default: 3 + 120 x scale, at most 60; for
+    /// real stores, 20]
     #[arg(long, env = "FENCEPOST_BENCH_WARMUP", value_parser = between(0.0, WARMUP_S_MAX))]
     pub warmup: Option<f64>,
     /// Decides the traffic and the volumes' names. [default: new for each run]
@@ -50,6 +56,8 @@ pub struct Options {
     #[command(flatten)]
     pub(crate) traffic: Variations,
     #[command(flatten)]
+    pub(crate) stores: RealStores,
+    #[command(flatten)]
     pub(crate) knobs: Knobs,
 }
 
@@ -58,6 +66,8 @@ pub struct Options {
 pub enum Scenario {
     /// The chain's traffic.
     Steady,
+    /// The same on real stores: SQL sales at tills, on SQLite databases.
+    Stores,
     /// The middle third of the run has --surge times the rate.
     Overload,
     /// 40 writers change one page, --round-trip-ms from the sequencer.
@@ -201,14 +211,41 @@ pub(crate) struct Variations {
 }
 
 #[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Real stores")]
+pub(crate) struct RealStores {
+    /// How many there are. One in 280 is hot, and at least one. [default: 200, or 14,000 x scale]
+    #[arg(long, env = "FENCEPOST_BENCH_STORES", conflicts_with = "scale", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    pub stores: Option<u32>,
+    /// The size of a hot store.
+    #[arg(long, env = "FENCEPOST_BENCH_HOT_MIB", default_value_t = 300.0, value_parser = between(1.0, STORE_MIB_MAX))]
+    pub hot_mib: f64,
+    /// The size of one of the other stores.
+    #[arg(long, env = "FENCEPOST_BENCH_LARGEST_MIB", default_value_t = STORE_MIB_MAX, value_parser = between(1.0, STORE_MIB_MAX))]
+    pub largest_mib: f64,
+    /// The median size of the rest.
+    #[arg(long, env = "FENCEPOST_BENCH_MEDIAN_MIB", default_value_t = 32.0, value_parser = between(1.0, STORE_MIB_MAX))]
+    pub median_mib: f64,
+    /// How many tills a hot store has.
+    #[arg(long, env = "FENCEPOST_BENCH_TILLS", default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub tills: u16,
+    /// Each of a hot store's tills begins a sale as soon as its last has ended.
+    #[arg(long, env = "FENCEPOST_BENCH_FLAT_OUT", value_parser = BoolishValueParser::new())]
+    pub flat_out: bool,
+    /// The tills' SQLite extension. [default: libfencepost_sqlite beside the nodes' binary]
+    #[arg(long, env = "FENCEPOST_BENCH_EXTENSION", value_name = "FILE")]
+    pub extension: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Scenarios")]
 pub(crate) struct Knobs {
     /// overload: how many times the usual rate.
     #[arg(long, env = "FENCEPOST_BENCH_SURGE", default_value_t = 4.0, value_parser = between(1.0, 1000.0))]
     pub surge: f64,
-    /// contended: the round trip from the writers' nodes to the sequencer.
-    #[arg(long, env = "FENCEPOST_BENCH_ROUND_TRIP_MS", default_value_t = 10.0, value_parser = between(0.0, 1000.0))]
-    pub round_trip_ms: f64,
+    /// contended: the round trip from the writers' nodes to the sequencer [default: 10]. Real
+    /// stores: from the tills to their nodes [default: 0].
+    #[arg(long, env = "FENCEPOST_BENCH_ROUND_TRIP_MS", value_parser = between(0.0, 1000.0))]
+    pub round_trip_ms: Option<f64>,
     /// kill, freeze, cut, stop: how many faults. --seconds is not used. history: tens of restarts.
     #[arg(long, env = "FENCEPOST_BENCH_TRIALS", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub trials: u16,
@@ -231,7 +268,28 @@ pub(crate) struct Knobs {
 
 impl Options {
     pub(crate) fn warmup_s(&self) -> f64 {
-        self.warmup.unwrap_or((3.0 + 120.0 * self.scale).min(WARMUP_S_MAX))
+        let for_pages = (3.0 + 120.0 * self.scale()).min(WARMUP_S_MAX);
+        self.warmup.unwrap_or(if self.has_stores() { STORES_WARMUP_S } else { for_pages })
+    }
+
+    /// Whether the volumes are SQLite databases, and the sales SQL.
+    pub(crate) fn has_stores(&self) -> bool {
+        self.scenario == Scenario::Stores || self.stores.stores.is_some()
+    }
+
+    pub(crate) fn scale(&self) -> f64 {
+        let stores = f64::from(self.stores.stores.unwrap_or(STORES_USUAL));
+        self.scale.unwrap_or(if self.has_stores() { stores / STORES_AT_SCALE_1 } else { 1.0 })
+    }
+
+    pub(crate) fn round_trip_ms(&self) -> f64 {
+        let usual = if self.scenario == Scenario::Contended { 10.0 } else { 0.0 };
+        self.knobs.round_trip_ms.unwrap_or(usual)
+    }
+
+    /// What runs the nodes and the store.
+    pub(crate) fn binary(&self) -> std::io::Result<PathBuf> {
+        self.own.binary.clone().map_or_else(std::env::current_exe, Ok)
     }
 
     pub(crate) fn part(&self) -> Part {
@@ -244,14 +302,16 @@ impl Options {
 
     pub(crate) fn census(&self) -> Census {
         let hot_sets = if self.traffic.move_hot.is_some() { 4 } else { 1 };
-        let usual = Census::at(self.scale);
+        let usual = Census::at(self.scale());
         let hot = self.traffic.hot_volumes.map_or(usual.hot, usize::from);
-        Census { hot, hot_sets, pages: self.traffic.pages, ..usual }
+        let stores = (self.scale() * STORES_AT_SCALE_1).round() as usize;
+        let others = if self.has_stores() { stores.saturating_sub(hot) } else { usual.others };
+        Census { hot, hot_sets, others, pages: self.traffic.pages, ..usual }
     }
 
     /// The size of the one large volume of a scenario.
     pub(crate) fn large_pages(&self) -> u32 {
-        ((f64::from(PAGES_MAX) * self.scale) as u32).min(PAGES_MAX)
+        ((f64::from(PAGES_MAX) * self.scale()) as u32).min(PAGES_MAX)
     }
 }
 

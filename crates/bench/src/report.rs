@@ -14,6 +14,7 @@ use crate::latencies::Latencies;
 #[derive(Debug, Default)]
 pub struct Report {
     figures: Vec<(String, Value)>,
+    series: Vec<(String, Value)>,
     checks: Checks,
 }
 
@@ -38,6 +39,12 @@ impl Report {
         }
     }
 
+    /// Adds a list of whole numbers to the JSON. The text has the timeline instead.
+    pub(crate) fn series(&mut self, name: &str, values: impl Iterator<Item = f64>) {
+        let whole = |value: f64| value.is_finite().then_some(value.round() as u64);
+        self.series.push((name.into(), values.map(whole).collect()));
+    }
+
     pub(crate) fn mib(&mut self, name: impl Into<String>, bytes: u64) {
         self.figure(name, bytes as f64 / f64::from(1 << 20));
     }
@@ -59,7 +66,7 @@ impl Report {
 
 impl Serialize for Report {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_map(self.figures.iter().map(|(name, value)| (name, value)))
+        to.collect_map(self.series.iter().chain(&self.figures).map(|(name, value)| (name, value)))
     }
 }
 

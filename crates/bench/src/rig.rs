@@ -20,9 +20,9 @@ pub struct Rig {
     pub seed: u64,
     pub urls: Vec<String>,
     pub http: Http,
+    pub access: fencepost_client::Options,
     cluster: Option<Cluster>,
     store: Option<Control>,
-    access: fencepost_client::Options,
 }
 
 /// What a scenario needs of a cluster that the benchmark starts.
@@ -83,7 +83,6 @@ impl Rig {
             "this scenario starts its own nodes: leave --node out"
         );
         let own = &options.own;
-        let binary = own.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let mut cluster = Cluster::start_store(fencepost_cluster::Options {
             store: if own.disk { StoreKind::Disk } else { StoreKind::Memory },
             store_processes: own.store_processes.into(),
@@ -97,7 +96,7 @@ impl Rig {
                 .cloned()
                 .chain(own.tls.then(|| "--guard".into()))
                 .collect(),
-            ..fencepost_cluster::Options::new(binary, 0)
+            ..fencepost_cluster::Options::new(options.binary()?, 0)
         })
         .await?;
         let sequencers = needs.sequencers.unwrap_or(own.nodes.into());
@@ -144,18 +143,23 @@ impl Rig {
     /// How many threads the clients of the traffic get.
     pub fn threads(&self) -> usize {
         let options = &self.options;
-        let load = options.scale * options.traffic.rate / options.part().count as f64;
+        let load = options.scale() * options.traffic.rate / options.part().count as f64;
         let pairs = ((1.0 + 7.0 * load).ceil() as usize).min(self.urls.len()).min(cores());
         options.threads.map_or(2 * pairs, usize::from)
     }
 
     /// A node's URL, and those that its clients fall back on.
     pub fn route(&self, node: usize) -> Vec<String> {
+        self.route_numbers(node).map(|node| self.urls[node].clone()).collect()
+    }
+
+    /// The same nodes, by number.
+    pub fn route_numbers(&self, node: usize) -> impl Iterator<Item = usize> {
         let mut rng = SmallRng::seed_from_u64(self.seed ^ node as u64);
         let others = self.urls.len() - 1;
         let steps = rand::seq::index::sample(&mut rng, others, others.min(SPARE_NODES));
-        let nodes = std::iter::once(node).chain(steps.iter().map(|step| node + 1 + step));
-        nodes.map(|node| self.urls[node % self.urls.len()].clone()).collect()
+        let nodes = std::iter::once(node).chain(steps.into_iter().map(move |step| node + 1 + step));
+        nodes.map(|node| node % self.urls.len())
     }
 
     /// A new connection to one node.

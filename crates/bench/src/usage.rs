@@ -19,6 +19,8 @@ pub struct Used {
 #[derive(Default)]
 pub struct Meter {
     cpu_seconds_by_pid: BTreeMap<u32, f64>,
+    /// The processes of real stores' tills.
+    pub tills: Vec<u32>,
     pub groups: BTreeMap<String, Used>,
 }
 
@@ -30,6 +32,9 @@ impl Meter {
             groups
                 .push(("nodes", cluster.nodes().iter().map(|node| node.process().pid()).collect()));
             groups.push(("store", cluster.store().processes().iter().map(Process::pid).collect()));
+        }
+        if !self.tills.is_empty() {
+            groups.push(("tills", self.tills.clone()));
         }
         groups.into_iter().map(|(group, pids)| (group, self.sample_group(group, &pids))).collect()
     }

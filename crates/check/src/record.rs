@@ -23,6 +23,7 @@ pub(crate) enum Claim {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Commit(Span, Attempt, Answer),
+    Unseen(Span, Option<Lsn>),
     Claim(Span, Claim),
     Feed { subscription: Subscription, complete: bool },
 }
@@ -39,6 +40,12 @@ impl Record {
     /// One sending of a commit. Record every one, a dropped call as [`Answer::Unknown`].
     pub fn commit(&mut self, span: Span, attempt: Attempt, answer: Answer) {
         self.push(&Entry::Commit(span, attempt, answer));
+    }
+
+    /// A commit whose id and pages the caller cannot see, as one that SQLite makes. It was saved at
+    /// `lsn`, or else its outcome is unknown.
+    pub fn unseen(&mut self, span: Span, lsn: Option<Lsn>) {
+        self.push(&Entry::Unseen(span, lsn));
     }
 
     /// A transaction that wrote nothing, and whose reads were confirmed at `lsn`.

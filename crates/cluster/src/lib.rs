@@ -29,4 +29,5 @@ pub use links::{Link, Links};
 pub use node::Node;
 pub use options::{Options, StoreKind};
 pub use process::{Process, Usage, raise_open_file_limit};
+pub use proxy::Distance;
 pub use store::Store;

@@ -1,11 +1,11 @@
-//! A TCP proxy in front of one node's advertised address, which obeys [`Links`].
+//! TCP proxies in front of a node: one for its peers, which obeys [`Links`], and one for clients.
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
@@ -29,24 +29,58 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn start(node: usize, target: SocketAddr, links: &Links) -> io::Result<Self> {
+        let shared = links.clone();
+        let proxy = Self::listen(move |dialler| carry(dialler, node, target, shared.clone()))?;
+        links.table.send_modify(|table| _ = table.advertised.insert(proxy.address, node));
+        Ok(proxy)
+    }
+
+    fn listen<F>(carry: impl Fn(TcpStream) -> F + Send + 'static) -> io::Result<Self>
+    where
+        F: Future<Output = io::Result<()>> + Send + 'static,
+    {
         let socket = TcpSocket::new_v4()?;
         socket.set_nodelay(true)?;
         socket.bind(([127, 0, 0, 1], 0).into())?;
         let listener = socket.listen(1024)?;
         let address = listener.local_addr()?;
-        links.table.send_modify(|table| _ = table.advertised.insert(address, node));
-        let task = tokio::spawn(accept(listener, node, target, links.clone()));
+        let task = tokio::spawn(async move {
+            let mut connections = JoinSet::new();
+            loop {
+                if let Ok((dialler, _)) = listener.accept().await {
+                    connections.spawn(carry(dialler));
+                }
+                while connections.try_join_next().is_some() {}
+            }
+        });
         Ok(Self { address, _task: AbortOnDropHandle::new(task) })
     }
 }
 
-async fn accept(listener: TcpListener, node: usize, target: SocketAddr, links: Links) {
-    let mut connections = JoinSet::new();
-    loop {
-        if let Ok((dialler, _)) = listener.accept().await {
-            connections.spawn(carry(dialler, node, target, links.clone()));
-        }
-        while connections.try_join_next().is_some() {}
+/// A proxy that puts a node a round trip away from the clients that use it. It limits no bandwidth.
+pub struct Distance(Proxy);
+
+impl Distance {
+    /// Listens on loopback until it is dropped.
+    pub fn start(node: SocketAddr, round_trip: Duration) -> io::Result<Self> {
+        let links = Links::default();
+        links.all(Link::Delay(round_trip / 2));
+        let carry = move |mut client: TcpStream| {
+            let links = links.clone();
+            async move {
+                let mut node = TcpStream::connect(node).await?;
+                node.set_nodelay(true)?;
+                let ((client_in, client_out), (node_in, node_out)) = (client.split(), node.split());
+                let there = pump(client_in, node_out, 0, 1, &links);
+                tokio::try_join!(there, pump(node_in, client_out, 1, 0, &links)).map(drop)
+            }
+        };
+        Proxy::listen(carry).map(Self)
+    }
+
+    /// Where clients connect.
+    pub fn address(&self) -> SocketAddr {
+        self.0.address
     }
 }
 
@@ -136,6 +170,7 @@ async fn sleep_closely_until(due: Instant) {
 
 #[cfg(test)]
 mod tests {
+    use tokio::net::TcpListener;
     use tokio::time::timeout;
 
     use super::*;

@@ -39,13 +39,17 @@ impl Extras {
         let extras = Arc::new(Self::default());
         let mut rng = SmallRng::seed_from_u64(rig.seed ^ rig.options.part().index as u64);
         let (this, shared, writers) = (extras.clone(), chain.clone(), writers.clone());
-        extras.repeat(chain, PROBE_GAP * rig.options.part().count as u32, move |_| {
+        let probe = move |_| {
             let number = rng.random_range(0..shared.ledgers.len());
             let (volume, ledger) = (&shared.plan.volumes[number], shared.ledgers[number].clone());
             let page = rng.random_range(0..volume.pages);
             let probe = |client| this.clone().probe(ledger, client, page);
             writers.call(volume.writers[0], probe).map(drop)
-        });
+        };
+        // A real store reads few of its pages, so these would be most of its misses.
+        if chain.stores.is_none() {
+            extras.repeat(chain, PROBE_GAP * rig.options.part().count as u32, probe);
+        }
         if let Some(mib_per_s) = rig.options.traffic.bulk {
             let (part, seed, content) = (rig.options.part(), rig.seed, rig.options.content());
             let mib = ((FILL_PAGES_MAX as usize * PAGE_BYTES) >> 20) * part.count;

@@ -17,6 +17,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use fencepost_cluster::{Disk, Stats};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use rand::{SeedableRng, rngs::SmallRng};
 use tokio::task::JoinHandle;
 use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
 
@@ -24,7 +25,8 @@ use crate::clock::{self, Micros};
 use crate::ledger::{Ledger, STALL_MAX, has_stalled};
 use crate::measured::{Measured, StoreUse};
 use crate::rig::{Lane, Rig};
-use crate::traffic::{Arrivals, Census, Pace, Placement, Plan, Volume};
+use crate::stores::Stores;
+use crate::traffic::{Arrivals, Census, Heat, Pace, Placement, Plan, Volume};
 use extras::Extras;
 use neighbours::Counter;
 use subscribers::Subscribers;
@@ -45,6 +47,8 @@ pub struct Chain {
     plan: Plan,
     /// For each of the plan's volumes.
     ledgers: Vec<Arc<Ledger>>,
+    /// With real stores, the volumes' tills.
+    stores: Option<Stores>,
     threads: Threads,
     timed_start: AtomicU64,
     timed_end: AtomicU64,
@@ -90,6 +94,25 @@ pub struct Load {
 /// The thread that starts sales. It ends when this is dropped, if not before.
 struct Pacer(Arc<Chain>, JoinHandle<()>);
 
+impl Pacer {
+    fn start(rig: &Rig, chain: &Arc<Chain>, writers: &Arc<Writers>, pace: Pace) -> Self {
+        let seed = !rig.seed ^ rig.options.part().index as u64;
+        let (mut paced, mut rng) = (chain.plan.volumes.clone(), SmallRng::seed_from_u64(!seed));
+        for (number, volume) in paced.iter_mut().enumerate() {
+            if rig.options.stores.flat_out && volume.heat != Heat::Ordinary {
+                volume.per_s = 0.0;
+                for node in &volume.writers {
+                    writers.clone().sell_flat_out(number, *node, rng.fork());
+                }
+            }
+        }
+        let any = paced.iter().any(|volume| volume.per_s > 0.0);
+        let arrivals = any.then(|| Arrivals::new(&paced, pace, seed)).into_iter().flatten();
+        let writers = writers.clone();
+        Self(chain.clone(), tokio::task::spawn_blocking(move || writers.pace(arrivals)))
+    }
+}
+
 impl Drop for Pacer {
     fn drop(&mut self) {
         self.0.timed_end.fetch_min(clock::now(), Relaxed);
@@ -123,10 +146,14 @@ impl Load {
         let start = wait_for_start(rig).await? + clock::micros(warmup_s);
         chain.timed_start.store(start, Relaxed);
         let warming = clock::until(start.saturating_sub(clock::micros(warmup_s / 2.0)));
-        // Volumes that are not reached in half of the warm-up are warmed by their sales.
-        let _ = tokio::time::timeout(warming, warm(&chain, &writers)).await;
+        match &chain.stores {
+            Some(_) if warming.is_zero() => {}
+            Some(stores) => stores.connect(warming),
+            // Volumes that are not reached in half of the warm-up are warmed by their sales.
+            None => drop(tokio::time::timeout(warming, warm(&chain, &writers)).await),
+        }
         let left_s = clock::until(start).as_secs_f64();
-        let (options, part) = (&rig.options.traffic, rig.options.part());
+        let options = &rig.options.traffic;
         let pace = Pace {
             rate: options.rate,
             ramp: -left_s..-left_s * 2.0 / 3.0,
@@ -135,12 +162,10 @@ impl Load {
             hot_turn_s: options.move_hot,
             broadcast_every_s: options.broadcast,
         };
-        let arrivals = Arrivals::new(&chain.plan.volumes, pace, !rig.seed ^ part.index as u64);
-        let pacing = writers.clone();
-        let thread = tokio::task::spawn_blocking(move || pacing.pace(arrivals));
-        let pacer = Pacer(chain.clone(), thread);
+        let pacer = Pacer::start(rig, &chain, &writers, pace);
+        let tills = chain.stores.as_ref().map(Stores::pids).unwrap_or_default();
         let (extras, timeline) =
-            (Extras::start(rig, &chain, &writers)?, Timeline::new(rig, start).await);
+            (Extras::start(rig, &chain, &writers)?, Timeline::new(rig, start, tills).await);
         let mut load = Self {
             subscribers,
             chain,
@@ -230,13 +255,16 @@ impl Load {
         measured.waits.extend(others.map(|(name, waits)| (name.into(), waits.lock().clone())));
         measured.waits.insert("feed".into(), feed);
         measured.checks.verdict = verdict;
-        let (large, small) = by_size(chain);
-        let bulk = bulk_ledgers.lock().clone();
-        let large = large.into_iter().map(|(_, ledger)| ledger).chain(bulk).collect();
-        let small = small.into_iter().map(|(_, ledger)| ledger).collect();
-        let began = clock::now();
-        measured.checks.audit(rig, large, LARGE_VOLUMES_AT_ONCE).await?;
-        measured.checks.audit(rig, small, VOLUMES_AT_ONCE).await?;
+        let (began, bulk) = (clock::now(), bulk_ledgers.lock().clone());
+        measured.checks.audit(rig, bulk, LARGE_VOLUMES_AT_ONCE).await?;
+        if let Some(stores) = &chain.stores {
+            stores.audit(rig, &mut measured.checks).await?;
+        } else {
+            for (volumes, at_once) in by_size(&chain.plan, &chain.ledgers) {
+                let ledgers = volumes.into_iter().map(|(_, ledger)| ledger).collect();
+                measured.checks.audit(rig, ledgers, at_once).await?;
+            }
+        }
         eprintln!(
             "checked in {:.1} s: {}",
             clock::seconds(clock::now() - began),
@@ -264,9 +292,11 @@ async fn store_now(rig: &Rig) -> Option<(Micros, Stats)> {
 
 type Volumes = Vec<(Volume, Arc<Ledger>)>;
 
-fn by_size(chain: &Chain) -> (Volumes, Volumes) {
-    let all = chain.plan.volumes.iter().cloned().zip(chain.ledgers.iter().cloned());
-    all.partition(|(volume, _)| volume.pages >= LARGE_PAGES)
+/// The small volumes and the large ones, each with how many to work on at once.
+fn by_size(plan: &Plan, ledgers: &[Arc<Ledger>]) -> [(Volumes, usize); 2] {
+    let all = plan.volumes.iter().cloned().zip(ledgers.iter().cloned());
+    let (large, small) = all.partition(|(volume, _)| volume.pages >= LARGE_PAGES);
+    [(small, VOLUMES_AT_ONCE), (large, LARGE_VOLUMES_AT_ONCE)]
 }
 
 async fn preload(rig: &Rig, shape: &Shape, threads: Threads) -> Result<Arc<Chain>> {
@@ -275,13 +305,27 @@ async fn preload(rig: &Rig, shape: &Shape, threads: Threads) -> Result<Arc<Chain
         plan.settle_at(rig.options.part().index);
     }
     ensure!(!plan.volumes.is_empty(), "this part has no volume: use fewer parts or a larger scale");
-    let ledgers = plan.volumes.iter().map(|volume| Ledger::new(volume.name.clone())).collect();
+    let ledgers: Vec<_> =
+        plan.volumes.iter().map(|volume| Ledger::new(volume.name.clone())).collect();
+    eprintln!("loading {} volumes, with seed {}", ledgers.len(), rig.seed);
+    let began = clock::now();
+    let stores = if rig.options.has_stores() {
+        // Every sale of a real store changes its last pages, so none is more contended than another.
+        let hot = plan.volumes.iter_mut().filter(|volume| volume.heat == Heat::Contended);
+        hot.for_each(|volume| volume.heat = Heat::Hot);
+        Some(Stores::load(rig, &mut plan, &ledgers).await?)
+    } else {
+        fill(rig, &plan, &ledgers).await?;
+        None
+    };
+    eprintln!("loaded in {:.1} s", clock::seconds(clock::now() - began));
     let (timed_start, timed_end) = (Micros::MAX.into(), Micros::MAX.into());
-    let chain = Chain { plan, ledgers, threads, timed_start, timed_end };
-    eprintln!("loading {} volumes, with seed {}", chain.ledgers.len(), rig.seed);
-    let (began, clients, content) = (clock::now(), rig.clients()?, rig.options.content());
-    let (large, small) = by_size(&chain);
-    for (volumes, at_once) in [(small, VOLUMES_AT_ONCE), (large, LARGE_VOLUMES_AT_ONCE)] {
+    Ok(Arc::new(Chain { plan, ledgers, stores, threads, timed_start, timed_end }))
+}
+
+async fn fill(rig: &Rig, plan: &Plan, ledgers: &[Arc<Ledger>]) -> Result<()> {
+    let (clients, content) = (rig.clients()?, rig.options.content());
+    for (volumes, at_once) in by_size(plan, ledgers) {
         let loads = stream::iter(volumes).map(|(volume, ledger)| {
             let client = clients[volume.writers[0]].clone();
             let load = async move { ledger.fill(&client, volume.pages, content).await };
@@ -292,8 +336,7 @@ async fn preload(rig: &Rig, shape: &Shape, threads: Threads) -> Result<Arc<Chain
             .try_collect::<()>()
             .await?;
     }
-    eprintln!("loaded in {:.1} s", clock::seconds(clock::now() - began));
-    Ok(Arc::new(chain))
+    Ok(())
 }
 
 /// Gives the time at which the warm-up begins. A part that is late has a shorter one.

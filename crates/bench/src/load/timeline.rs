@@ -19,8 +19,9 @@ pub struct Timeline {
 
 impl Timeline {
     /// Seconds are counted from `origin`.
-    pub async fn new(rig: &Rig, origin: Micros) -> Self {
+    pub async fn new(rig: &Rig, origin: Micros, tills: Vec<u32>) -> Self {
         let mut meter = Meter::default();
+        meter.tills = tills;
         meter.reset(rig.cluster());
         Self { meter, origin, last: clock::now(), store: rig.store_stats().await.ok().flatten() }
     }

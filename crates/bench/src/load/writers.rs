@@ -10,6 +10,7 @@ use fencepost_client::Client;
 use fencepost_core::{Changes, CommitId, Error, Proposal, Resize, Result};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use rand::{RngExt, rngs::SmallRng};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::till::{self, left, read};
@@ -19,7 +20,7 @@ use crate::http::Http;
 use crate::latencies::{Latencies, NEVER};
 use crate::ledger::{Ledger, RETRY_GAP};
 use crate::rig::Rig;
-use crate::traffic::{Arrival, Arrivals, Content, Sale};
+use crate::traffic::{Arrival, Content, Sale};
 
 /// Sales that fall due within this time start together. Tokio's timers are too coarse for it.
 const TICK: Duration = Duration::from_micros(400);
@@ -90,7 +91,7 @@ impl Writers {
     }
 
     /// Starts each sale that is due before the timed part ends, however late. It blocks its thread.
-    pub fn pace(self: Arc<Self>, arrivals: Arrivals) {
+    pub fn pace(self: Arc<Self>, arrivals: impl Iterator<Item = Arrival>) {
         let origin = self.chain.timed().start as f64;
         let due = |arrival: &Arrival| (origin + arrival.due_s * clock::SECOND as f64) as Micros;
         let mut arrivals = arrivals.map(|arrival| (due(&arrival), arrival)).peekable();
@@ -109,24 +110,39 @@ impl Writers {
                 // One wake-up for all of a thread's sales.
                 self.chain.threads.of_writers(share[0].1.node).spawn(async move {
                     for (due, arrival) in share {
-                        tokio::spawn(writers.clone().sell(due, arrival, room));
+                        let writers = writers.clone();
+                        tokio::spawn(async move {
+                            writers.sell(due, arrival, room).await;
+                            writers.unanswered.fetch_sub(1, Relaxed);
+                        });
                     }
                 });
             }
         }
     }
 
-    async fn sell(self: Arc<Self>, due: Micros, arrival: Arrival, room: bool) {
-        let lateness = (clock::now() - due).try_into().unwrap_or(u32::MAX);
-        let ledger = &self.chain.ledgers[arrival.volume];
-        let sale = Sale::new(&self.chain.plan.volumes[arrival.volume], arrival.seed);
-        let result = match &self.http {
-            _ if !room => Err("not_sent"),
-            None => self.transact(ledger, &sale, arrival.node).await.map_err(|error| error.code()),
-            Some((http, routes)) => {
-                let route = &routes[arrival.node];
-                Box::pin(self.post(http, route, ledger, &sale)).await.map_err(|error| error.code())
+    /// Starts one of a volume's writers, which sells without a pause until the timed part ends.
+    pub fn sell_flat_out(self: Arc<Self>, volume: usize, node: usize, mut rng: SmallRng) {
+        self.unanswered.fetch_add(1, Relaxed);
+        self.chain.threads.of_writers(node).clone().spawn(async move {
+            while clock::now() < self.chain.timed().end {
+                let arrival =
+                    Arrival { due_s: 0.0, volume, node, seed: rng.random(), broadcast: false };
+                self.sell(clock::now(), arrival, true).await;
             }
+            self.unanswered.fetch_sub(1, Relaxed);
+        });
+    }
+
+    async fn sell(&self, due: Micros, arrival: Arrival, room: bool) {
+        let lateness = (clock::now() - due).try_into().unwrap_or(u32::MAX);
+        let (result, pages_written) = match &self.chain.stores {
+            _ if !room => (Err("not_sent"), 0),
+            Some(stores) => {
+                let sale = stores.store(arrival.volume).sell(arrival.seed, due + self.patience);
+                (Box::pin(sale).await, 0)
+            }
+            None => self.sell_pages(&arrival).await,
         };
         let wait = if result.is_ok() { clock::now() - due } else { NEVER };
         if let Err(code) = result {
@@ -139,10 +155,22 @@ impl Writers {
             lateness,
             node: arrival.node as u16,
             attempts: result.unwrap_or(0).try_into().unwrap_or(u16::MAX),
-            pages_written: sale.pages_written() as u8,
+            pages_written,
             broadcast: arrival.broadcast,
         });
-        self.unanswered.fetch_sub(1, Relaxed);
+    }
+
+    /// Gives the number of attempts or the code of the failure, and how many pages the sale writes.
+    async fn sell_pages(&self, arrival: &Arrival) -> (Result<u32, &'static str>, u8) {
+        let ledger = &self.chain.ledgers[arrival.volume];
+        let sale = Sale::new(&self.chain.plan.volumes[arrival.volume], arrival.seed);
+        let result = match &self.http {
+            None => self.transact(ledger, &sale, arrival.node).await,
+            Some((http, routes)) => {
+                Box::pin(self.post(http, &routes[arrival.node], ledger, &sale)).await
+            }
+        };
+        (result.map_err(|error| error.code()), sale.pages_written() as u8)
     }
 
     /// Runs a sale through the client library, and gives the number of its attempts.

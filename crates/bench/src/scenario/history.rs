@@ -37,7 +37,7 @@ const EVEN_MS: u32 = 120;
 pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     let mut rig = Rig::own(options, Needs { edges: 1, ..Needs::default() }).await?;
     let pages = options.large_pages().max(Sale::PAGES_MIN);
-    let commits = options.knobs.commits.unwrap_or((1e6 * options.scale) as u64);
+    let commits = options.knobs.commits.unwrap_or((1e6 * options.scale()) as u64);
     let ledger = Ledger::new(volume_name(rig.seed, "history", 0));
     eprintln!("loading {pages} pages, and committing {commits} times, with seed {}", rig.seed);
     ledger.fill(&rig.client(0)?, pages, options.content()).await?;

@@ -5,6 +5,7 @@ mod history;
 mod idle;
 mod overload;
 mod stampede;
+mod stores;
 mod transfer;
 
 use std::ops::Range;
@@ -27,18 +28,25 @@ pub async fn run(options: &Options) -> Result<Report> {
     let mut report = Report::default();
     let name = options.scenario.to_possible_value().expect("no scenario is hidden");
     report.put("scenario", name.get_name());
+    if options.has_stores() {
+        crate::stores::extension(options)?;
+        let pages_only = options.traffic.http || !options.running.beside.is_empty();
+        ensure!(!pages_only, "--http and --beside are not for real stores");
+    }
+    ensure!(options.has_stores() || !options.stores.flat_out, "--flat-out is for real stores");
     let mut save = None;
     if let Some(path) = &options.running.save {
-        let mergeable = [Scenario::Steady, Scenario::Overload, Scenario::Stalled];
+        let mergeable = [Scenario::Steady, Scenario::Stores, Scenario::Overload, Scenario::Stalled];
         ensure!(
             mergeable.contains(&options.scenario),
-            "--save is for steady, overload and stalled"
+            "--save is for steady, stores, overload and stalled"
         );
         let file = std::fs::File::create(path);
         save = Some(file.with_context(|| format!("cannot write {}", path.display()))?);
     }
     let run = match options.scenario {
         Scenario::Steady => steady(options, false).await?,
+        Scenario::Stores => stores::run(options, &mut report).await?,
         Scenario::Stalled => steady(options, true).await?,
         Scenario::Contended => contended(options, &mut report).await?,
         Scenario::Overload => overload::run(options, &mut report).await?,
@@ -66,7 +74,7 @@ async fn steady(options: &Options, stalling: bool) -> Result<Run> {
 
 /// One contended volume. Its writers' nodes carry no lanes, and one more node does.
 async fn contended(options: &Options, report: &mut Report) -> Result<Run> {
-    let (edges, round_trip_ms) = (usize::from(options.own.nodes), options.knobs.round_trip_ms);
+    let (edges, round_trip_ms) = (usize::from(options.own.nodes), options.round_trip_ms());
     let needs = Needs { sequencers: Some(1), edges, proxies: round_trip_ms > 0.0 };
     let mut rig = Rig::own(options, needs).await?;
     if needs.proxies {

@@ -8,7 +8,7 @@ mod sale;
 
 use std::ops::Range;
 
-use fencepost_core::{PageNo, VolumeName};
+use fencepost_core::{PAGE_BYTES, PageNo, VolumeName};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use rand_distr::LogNormal;
 
@@ -130,6 +130,13 @@ pub struct Volume {
     pub per_s: f64,
     /// Each writer's node.
     pub writers: Vec<usize>,
+}
+
+impl Volume {
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.pages) * PAGE_BYTES as u64
+    }
 }
 
 /// One consumer.

@@ -80,11 +80,17 @@ impl Proposed {
 }
 
 #[derive(Default)]
-pub struct Proposals(BTreeMap<Name, Vec<Proposed>>);
+pub struct Proposals {
+    named: BTreeMap<Name, Vec<Proposed>>,
+    /// When each commit that is known only by its LSN was sent. The replay takes them out.
+    unseen: BTreeMap<Lsn, u64>,
+    /// How many more such commits may appear, as their outcomes are unknown.
+    unseen_in_doubt: u64,
+}
 
 impl Proposals {
     pub fn add(&mut self, span: &Span, attempt: Attempt, answer: Answer, verdict: &mut Verdict) {
-        let namesakes = self.0.entry(attempt.name).or_insert_with(|| Vec::with_capacity(1));
+        let namesakes = self.named.entry(attempt.name).or_insert_with(|| Vec::with_capacity(1));
         let known = namesakes.iter().position(|proposed| proposed.repeats(&attempt));
         let proposed = match known {
             Some(index) => {
@@ -118,6 +124,13 @@ impl Proposals {
         }
     }
 
+    pub fn add_unseen(&mut self, span: &Span, lsn: Option<Lsn>, verdict: &mut Verdict) {
+        let Some(lsn) = lsn else { return self.unseen_in_doubt += 1 };
+        if self.unseen.insert(lsn, span.start).is_some() {
+            verdict.report(Rule::Linear, format!("two commits were acknowledged as LSN {lsn}"));
+        }
+    }
+
     /// Checks the next commit and applies it to the model. Returns when it was first sent.
     pub fn apply(
         &mut self,
@@ -127,12 +140,11 @@ impl Proposals {
         verdict: &mut Verdict,
     ) -> Option<u64> {
         let (before, lsn) = (model.head(), event.head.lsn);
-        let namesakes = self.0.get_mut(&Name::id(event.id)).into_iter().flatten();
+        let namesakes = self.named.get_mut(&Name::id(event.id)).into_iter().flatten();
         let Some(proposed) = namesakes.max_by_key(|proposed| proposed.likeness(model, writes))
         else {
-            verdict.report(Rule::Whole, format!("no client sent LSN {lsn}, with id {}", event.id));
             model.apply(event.head, event.writes);
-            return None;
+            return self.apply_unseen(event, verdict);
         };
         proposed.check_before(model, verdict);
         model.apply(event.head, event.writes);
@@ -143,8 +155,24 @@ impl Proposals {
         Some(proposed.first_sent)
     }
 
+    fn apply_unseen(&mut self, event: &Event<'_>, verdict: &mut Verdict) -> Option<u64> {
+        let (lsn, id) = (event.head.lsn, event.id);
+        let sent = self.unseen.remove(&lsn);
+        match (sent, self.unseen_in_doubt) {
+            (Some(_), _) => {}
+            (None, 1..) => self.unseen_in_doubt -= 1,
+            (None, 0) => {
+                verdict.report(Rule::Whole, format!("no client sent LSN {lsn}, with id {id}"))
+            }
+        }
+        sent
+    }
+
     pub fn finish(&self, verdict: &mut Verdict) {
-        for Proposed { saved, applied, .. } in self.0.values().flatten() {
+        for lsn in self.unseen.keys() {
+            verdict.report(Rule::Durable, format!("the commit acknowledged as LSN {lsn} is gone"));
+        }
+        for Proposed { saved, applied, .. } in self.named.values().flatten() {
             if let Some(lsn) = saved.filter(|_| saved != applied) {
                 let place = applied.map_or("nowhere".into(), |found| format!("at LSN {found}"));
                 let what =

@@ -61,6 +61,10 @@ impl Audit {
                     }
                     proposals.add(&span, attempt, answer, &mut verdict);
                 }
+                Entry::Unseen(span, lsn) => {
+                    acknowledged.extend(lsn.map(|lsn| (span.end, lsn)));
+                    proposals.add_unseen(&span, lsn, &mut verdict);
+                }
                 Entry::Claim(span, claim) => claims.push((span, claim)),
                 Entry::Feed { subscription, complete } => feeds.push((subscription, complete)),
             }

@@ -28,11 +28,15 @@ enum Command {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
+    /// Is one till of a run. The benchmark starts these itself.
+    #[command(hide = true)]
+    Worker,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let report = match &args.command {
         Some(Command::Merge { files }) => fencepost_bench::merge(files)?,
+        Some(Command::Worker) => return fencepost_bench::work(),
         None => measure(&args.options)?,
     };
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };

@@ -1,0 +1,38 @@
+//! The chain's traffic on real stores, and how soon it is held after a cold start.
+
+use anyhow::Result;
+
+use crate::clock::{self, SECOND};
+use crate::latencies::NEVER;
+use crate::load::{Load, Run, Sample, Shape};
+use crate::rig::Rig;
+use crate::{Options, Report};
+
+/// The rate is held, and the backlog gone, once no later sale waits longer than this.
+const HELD_WAIT_MAX: clock::Micros = SECOND / 2;
+
+pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
+    let mut rig = Rig::any(options).await?;
+    let shape = Shape::usual(&rig);
+    let run = Load::start(&mut rig, shape).await?.complete(&rig).await?;
+
+    let volumes = || run.volumes.iter().map(|(volume, _)| volume);
+    let sizes = || volumes().map(|volume| volume.bytes());
+    report.put("round_trip_ms", options.round_trip_ms());
+    report.put("tills", volumes().map(|volume| volume.writers.len()).sum::<usize>());
+    report.mib("stores_mib", sizes().sum());
+    report.mib("largest_store_mib", sizes().max().unwrap_or(0));
+    if options.warmup_s() == 0.0 {
+        let since_start = |time| match time {
+            NEVER => f64::INFINITY,
+            time => clock::seconds(time - run.timed.start),
+        };
+        let first = run.samples().filter_map(Sample::acknowledged).min();
+        report.figure("first_sale_s", since_start(first.unwrap_or(NEVER)));
+        let slow = run.samples().filter(|sample| sample.wait > HELD_WAIT_MAX);
+        let held = slow.map(|sample| sample.due.saturating_add(sample.wait)).max();
+        let held = held.or(first).filter(|held| *held < run.timed.end);
+        report.figure("held_s", since_start(held.unwrap_or(NEVER)));
+    }
+    Ok(run)
+}

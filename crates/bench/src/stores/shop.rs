@@ -1,0 +1,174 @@
+//! One store's SQLite database, and its sales. All of it is drawn from a seed.
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rand_distr::Zipf;
+use rusqlite::{Connection, params};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::sql::Statement;
+
+const TABLES: &str = "
+    PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -65536;
+    PRAGMA threads = 4;
+    BEGIN;
+    CREATE TABLE items(barcode INTEGER PRIMARY KEY, name TEXT NOT NULL, aisle INTEGER NOT NULL,
+        price INTEGER NOT NULL);
+    CREATE TABLE stock(item INTEGER PRIMARY KEY, quantity INTEGER NOT NULL);
+    CREATE TABLE sales(id INTEGER PRIMARY KEY, receipt INTEGER NOT NULL, time INTEGER NOT NULL,
+        payment TEXT NOT NULL);
+    CREATE TABLE lines(sale INTEGER, line INTEGER, item INTEGER NOT NULL, name TEXT NOT NULL,
+        quantity INTEGER NOT NULL, price INTEGER NOT NULL, PRIMARY KEY(sale, line)) WITHOUT ROWID;";
+/// Made last, so that each index is one sort, and past sales leave the stock alone.
+const INDEXES: &str = "
+    CREATE INDEX items_by_name ON items(name);
+    CREATE INDEX items_by_aisle ON items(aisle);
+    CREATE INDEX sales_by_time ON sales(time);
+    CREATE INDEX lines_by_item ON lines(item);
+    CREATE TRIGGER sold AFTER INSERT ON lines BEGIN
+        UPDATE stock SET quantity = quantity - new.quantity WHERE item = new.item;
+    END;
+    COMMIT;";
+const HEADER: &str = "INSERT INTO sales(receipt, time, payment)
+    VALUES (?1, unixepoch(), printf('card %019d approved, reference %X, chip and PIN', ?1, ?1))
+    RETURNING id";
+const PRICE: &str = "SELECT price FROM items WHERE barcode = ?";
+const LINE: &str = "INSERT INTO lines
+    SELECT last_insert_rowid(), ?1, barcode, name, ?2, price FROM items WHERE barcode = ?3";
+
+/// What an item and a past sale take in the file, with their index entries. Measured.
+const ITEM_BYTES: u64 = 166;
+const SALE_BYTES: u64 = 741;
+/// Small stores have fewer than the usual items, so that those take at most half of the file.
+const ITEMS: std::ops::RangeInclusive<u64> = 20_000..=60_000;
+const LINES_MAX: usize = 12;
+const ZIPF_EXPONENT: f64 = 0.8;
+const AISLES: u64 = 120;
+const FIRST_SALE_TIME: i64 = 1_600_000_000;
+/// Barcodes have 13 digits. The step shares no factor with their range, so no two items meet.
+const BARCODE_MIN: u64 = 1_000_000_000_000;
+const BARCODE_RANGE: u64 = 9_000_000_000_000;
+const BARCODE_STEP: u64 = 5_562_305_898_749;
+const WORDS: [[&str; 8]; 5] = [
+    ["Hillside", "Old Mill", "Blue Harbour", "Sunvale", "Everyday", "Northfield", "Casa", "Finest"],
+    ["organic", "smoked", "wholegrain", "reduced salt", "frozen", "roasted", "fresh", "spiced"],
+    ["tomato", "almond", "chicken", "blackcurrant", "mushroom", "oat", "haddock", "coconut"],
+    ["soup", "crackers", "pasta sauce", "yoghurt", "sandwich", "granola", "fillets", "spread"],
+    ["family pack", "glass jar", "twin pack", "resealable", "tin", "carton", "loose", "multipack"],
+];
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shop {
+    seed: u64,
+    items: u64,
+    /// They have the ids from 1 up to this.
+    pub past_sales: i64,
+}
+
+/// One thing on the shelves, as the database is made.
+#[derive(Clone, Copy)]
+pub struct Item {
+    pub barcode: i64,
+    pub price: i64,
+    pub stock: i64,
+    traits: u64,
+}
+
+/// What one customer buys.
+pub struct Basket {
+    /// Tells this sale from all others.
+    pub receipt: i64,
+    /// Each item with its quantity.
+    pub lines: Vec<(Item, i64)>,
+}
+
+impl Shop {
+    /// A store whose file has about this size.
+    pub fn new(seed: u64, bytes: u64) -> Self {
+        let items = SmallRng::seed_from_u64(seed).random_range(ITEMS).min(bytes / 2 / ITEM_BYTES);
+        Self { seed, items, past_sales: ((bytes - items * ITEM_BYTES) / SALE_BYTES) as i64 }
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        (1..=self.items).map(|rank| self.item(rank))
+    }
+
+    /// Rank 1 sells best.
+    fn item(&self, rank: u64) -> Item {
+        let traits = xxh3_64_with_seed(&rank.to_le_bytes(), self.seed);
+        let place = (self.seed % BARCODE_RANGE + rank * BARCODE_STEP) % BARCODE_RANGE;
+        let [barcode, price, stock] =
+            [BARCODE_MIN + place, 29 + (traits >> 32) % 2500, 100 + (traits >> 48) % 900];
+        Item { barcode: barcode as i64, price: price as i64, stock: stock as i64, traits }
+    }
+
+    pub fn basket(&self, seed: u64) -> Basket {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let ranks = Zipf::new(self.items as f64, ZIPF_EXPONENT).expect("there are items");
+        let lines = (0..rng.random_range(1..=LINES_MAX))
+            .map(|_| (self.item(rng.sample(ranks) as u64), rng.random_range(1..=3)));
+        Basket { lines: lines.collect(), receipt: (seed >> 1) as i64 }
+    }
+
+    /// The sales that the database starts with, by id.
+    pub fn past(&self) -> impl Iterator<Item = (i64, Basket)> {
+        let seed = |id: i64| xxh3_64_with_seed(&id.to_le_bytes(), !self.seed);
+        (1..=self.past_sales).map(move |id| (id, self.basket(seed(id))))
+    }
+
+    /// Fills an empty database.
+    pub fn make(&self, file: &Connection) -> rusqlite::Result<()> {
+        file.execute_batch(TABLES)?;
+        let mut items = file.prepare("INSERT INTO items VALUES (?, ?, ?, ?)")?;
+        let mut stock = file.prepare("INSERT INTO stock VALUES (?, ?)")?;
+        for item in self.items() {
+            items.execute(params![item.barcode, item.name(), item.aisle(), item.price])?;
+            stock.execute([item.barcode, item.stock])?;
+        }
+        let mut sales = file.prepare("INSERT INTO sales VALUES (?, ?, ?, ?)")?;
+        let mut lines = file.prepare("INSERT INTO lines VALUES (?, ?, ?, ?, ?, ?)")?;
+        for (id, Basket { receipt, lines: bought }) in self.past() {
+            let payment =
+                format!("card {receipt:019} approved, reference {receipt:X}, chip and PIN");
+            sales.execute(params![id, receipt, FIRST_SALE_TIME + id, payment])?;
+            for (line, (item, quantity)) in (1..).zip(bought) {
+                lines.execute(params![
+                    id,
+                    line,
+                    item.barcode,
+                    item.name(),
+                    quantity,
+                    item.price
+                ])?;
+            }
+        }
+        file.execute_batch(INDEXES)
+    }
+}
+
+impl Item {
+    fn name(&self) -> String {
+        let word = |place: usize| WORDS[place][(self.traits >> (3 * place)) as usize % 8];
+        let mut name = [0, 1, 2, 3, 4].map(word).join(" ");
+        name.push(' ');
+        name + &(10 + (self.traits >> 16) % 1990).to_string() + " g"
+    }
+
+    fn aisle(&self) -> i64 {
+        ((self.traits >> 24) % AISLES) as i64
+    }
+}
+
+impl Basket {
+    /// The sale as one transaction. It answers with the sale's id, and then each line's price.
+    pub fn sale(&self) -> Vec<Statement> {
+        let mut batch =
+            vec![Statement::new("BEGIN IMMEDIATE", &[]), Statement::new(HEADER, &[self.receipt])];
+        for (line, (item, quantity)) in (1..).zip(&self.lines) {
+            batch.push(Statement::new(PRICE, &[item.barcode]));
+            batch.push(Statement::new(LINE, &[line, *quantity, item.barcode]));
+        }
+        batch.push(Statement::new("COMMIT", &[]));
+        batch
+    }
+}

@@ -1,0 +1,83 @@
+//! Batches of SQL, and what comes of them. A till is anything that runs such a batch.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use fencepost_core::Lsn;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    pub sql: Cow<'static, str>,
+    pub args: Vec<i64>,
+}
+
+impl Statement {
+    pub fn new(sql: impl Into<Cow<'static, str>>, args: &[i64]) -> Self {
+        Self { sql: sql.into(), args: args.into() }
+    }
+}
+
+/// Statements without arguments.
+pub fn batch(statements: &[&'static str]) -> Vec<Statement> {
+    statements.iter().map(|sql| Statement::new(*sql, &[])).collect()
+}
+
+pub type Rows = Vec<Vec<Value>>;
+
+/// A batch whose statements all ran.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Done {
+    /// For each statement.
+    pub rows: Vec<Rows>,
+    /// The LSN of its last transaction. A local file has none.
+    pub lsn: Option<Lsn>,
+}
+
+impl Done {
+    /// The integers of all rows of all statements, in order.
+    pub fn integers(&self) -> Vec<i64> {
+        self.rows.iter().flatten().flatten().filter_map(Value::as_i64).collect()
+    }
+}
+
+/// A batch that ended at a statement that failed. Its transaction was rolled back.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Failure {
+    pub cause: Cause,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Nothing was saved, and the transaction may run again.
+    Busy,
+    /// Nothing was saved.
+    Refused,
+    /// It may have been saved.
+    Unknown,
+    /// SQLite met a malformed database or a broken constraint, which no batch here can cause.
+    Corrupt,
+}
+
+impl Cause {
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Busy => "sqlite_busy",
+            Self::Refused => "sqlite_error",
+            Self::Unknown => "outcome_unknown",
+            Self::Corrupt => "sqlite_corrupt",
+        }
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Failure {}
+
+pub type Outcome = Result<Done, Failure>;

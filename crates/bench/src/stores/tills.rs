@@ -1,0 +1,133 @@
+//! A store's tills. A customer goes to the one that has been free the longest.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fencepost_cluster::Distance;
+use fencepost_core::VolumeName;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use url::form_urlencoded::byte_serialize;
+
+use super::sql::{Outcome, Statement};
+use super::worker::{Database, Worker};
+use crate::Options;
+use crate::rig::Rig;
+
+/// One connection to a store's database.
+pub enum Till {
+    /// SQLite in a process of its own.
+    Sqlite(Worker),
+}
+
+impl Till {
+    pub async fn run(&mut self, batch: Vec<Statement>) -> Outcome {
+        match self {
+            Self::Sqlite(worker) => worker.run(batch).await,
+        }
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        match self {
+            Self::Sqlite(worker) => worker.pid(),
+        }
+    }
+}
+
+/// How tills reach the nodes.
+pub struct Wiring {
+    extension: PathBuf,
+    /// For each node, the URLs that its tills use.
+    routes: Vec<String>,
+    access: fencepost_client::Options,
+    _distances: Vec<Distance>,
+}
+
+impl Wiring {
+    pub fn new(rig: &Rig) -> Result<Self> {
+        let round_trip = Duration::from_secs_f64(rig.options.round_trip_ms() / 1000.0);
+        let (mut urls, mut distances) = (rig.urls.clone(), Vec::new());
+        for url in urls.iter_mut().filter(|_| !round_trip.is_zero()) {
+            let node = url::Url::parse(url)?;
+            let distance = Distance::start(node.socket_addrs(|| None)?[0], round_trip)?;
+            *url = format!("{}://{}", node.scheme(), distance.address());
+            distances.push(distance);
+        }
+        let route = |node| {
+            let route: Vec<_> = rig.route_numbers(node).map(|node| &*urls[node]).collect();
+            route.join(",")
+        };
+        Ok(Self {
+            extension: extension(&rig.options)?,
+            routes: (0..urls.len()).map(route).collect(),
+            access: rig.access.clone(),
+            _distances: distances,
+        })
+    }
+
+    /// A new till, which connects when it is first used.
+    pub async fn till(&self, volume: &VolumeName, node: usize) -> Result<Till> {
+        let fencepost_client::Options { token, ca_file, timeout, .. } = &self.access;
+        let parameters = [
+            ("node", Some(self.routes[node].clone())),
+            ("timeout", Some(timeout.as_secs_f64().to_string())),
+            ("token", token.clone()),
+            ("ca_file", ca_file.as_ref().map(|path| path.display().to_string())),
+        ];
+        let mut name = format!("file:{volume}?vfs=fencepost");
+        for (key, value) in
+            parameters.iter().filter_map(|(key, value)| Some((key, value.as_ref()?)))
+        {
+            // SQLite takes a plus sign for itself.
+            let value = byte_serialize(value.as_bytes()).collect::<String>().replace('+', "%20");
+            name += &format!("&{key}={value}");
+        }
+        let extension = Some(self.extension.clone());
+        Ok(Till::Sqlite(Worker::start(Database { name, extension, busy_timeout: *timeout }).await?))
+    }
+}
+
+/// The library that `--extension` names, or the one beside the nodes' binary.
+pub fn extension(options: &Options) -> Result<PathBuf> {
+    let library = format!("libfencepost_sqlite{}", std::env::consts::DLL_SUFFIX);
+    let beside = options.binary()?.with_file_name(library);
+    let path = std::path::absolute(options.stores.extension.as_ref().unwrap_or(&beside))?;
+    ensure!(
+        path.is_file(),
+        "the tills need the SQLite extension, and {} is not there; build it with `cargo build \
+         --release -p fencepost-sqlite`, or name it with --extension",
+        path.display()
+    );
+    Ok(path)
+}
+
+pub struct Tills {
+    free: Mutex<VecDeque<Till>>,
+    /// A permit for each free till. Those who wait for one are served in order.
+    queue: Semaphore,
+    pub pids: Vec<u32>,
+}
+
+impl Tills {
+    pub fn new(tills: Vec<Till>) -> Self {
+        let (queue, pids) =
+            (Semaphore::new(tills.len()), tills.iter().flat_map(Till::pid).collect());
+        Self { free: Mutex::new(tills.into()), queue, pids }
+    }
+
+    /// Waits for a free till, for at most `patience`, and lends it to `work`.
+    pub async fn with<T>(
+        &self,
+        patience: Duration,
+        work: impl AsyncFnOnce(&mut Till) -> T,
+    ) -> Option<T> {
+        tokio::time::timeout(patience, self.queue.acquire()).await.ok()?.ok()?.forget();
+        let mut till = self.free.lock().pop_front().expect("each permit stands for a free till");
+        let result = work(&mut till).await;
+        self.free.lock().push_back(till);
+        self.queue.add_permits(1);
+        Some(result)
+    }
+}
