@@ -43,4 +43,4 @@ manifest's optional history became a choice of three, whose first two have the b
 - **A slot with a commit of a shard that the lane does not carry** has no history to wait in. No correct writer
   makes one. It is now a damaged slot, which stops the takeover as a corrupt one does.
 
-The scripts are in `crates/sim/tests/sim/damage.rs`. All three fail with the keeper of 0.1, as slots remain.
+The scripts are in `crates/sim/tests/sim/damage.rs`. All three fail with the keeper of 0.1.

@@ -91,6 +91,41 @@ def test_a_database_that_is_more_than_its_pages_is_refused(client, volume, tmp_p
     assert client.import_file(volume, tmp_path / "fit.db") == 1
 
 
+@pytest.mark.parametrize("size", [20, PAGE_BYTES, 10_000, 10 * PAGE_BYTES])
+def test_a_truncated_database_is_refused(client, volume, tmp_path, size):
+    path = tmp_path / "cut.db"
+    with closing(sqlite3.connect(path)) as db:
+        db.executescript("CREATE TABLE t(x); INSERT INTO t VALUES(zeroblob(40000))")
+    path.write_bytes(path.read_bytes()[:size])
+    with pytest.raises(fencepost.Invalid, match="truncated"):
+        client.import_file(volume, path)
+
+
+def test_a_refused_export_leaves_the_file_as_it_was(client, volume, tmp_path):
+    backup = tmp_path / "backup.db"
+    backup.write_bytes(b"old")
+    backup.chmod(0o600)
+    client.commit(volume, 0, [Write(0, b"a" * PAGE_BYTES)])
+    client.delete(volume)
+    (tmp_path / "backup.db-wal").write_bytes(b"stale")
+    before = datetime.fromisoformat("2001-01-01T00:00:00+00:00")
+    for at, cause in (before, "no commit yet"), (2, "deleted"), (1, "backup.db-wal"):
+        with pytest.raises(fencepost.Invalid, match=cause):
+            client.snapshot(volume, at).export(backup)
+        assert backup.read_bytes() == b"old"
+    (tmp_path / "backup.db-wal").unlink()
+    client.snapshot(volume, 1).export(backup)
+    assert (backup.read_bytes(), backup.stat().st_mode & 0o777) == (b"a" * PAGE_BYTES, 0o600)
+
+
+def test_a_restore_can_insist_on_its_base(client, volume):
+    for base in range(3):
+        client.commit(volume, base, [Write(0, bytes([base]), 0)])
+    with pytest.raises(fencepost.Conflict):
+        client.restore(volume, 1, base=2)
+    assert client.restore(volume, 1, base=3) == 4
+
+
 @pytest.mark.parametrize("spelling", ["{}", "HTTP://{}/", " http://{0} , http://{0}\r\n"])
 def test_a_node_is_found_however_it_is_spelled(cluster, volume, spelling, monkeypatch):
     monkeypatch.setenv("FENCEPOST_NODE", spelling.format(f"127.0.0.1:{cluster.nodes[0].port}"))

@@ -100,11 +100,27 @@ impl Client {
     /// Makes the state at `lsn` the head again, by a new commit. It also brings back a deleted
     /// volume. If other commits keep getting in first, that is [`ErrorKind::Conflict`].
     pub async fn restore(&self, volume: &str, lsn: Lsn) -> Result<Lsn> {
-        self.until_first(|| self.restore_once(volume, lsn)).await
+        let once =
+            || async { self.restore_once(volume, lsn, self.latest(volume).await?.lsn).await };
+        self.until_first(once).await
     }
 
-    async fn restore_once(&self, volume: &str, lsn: Lsn) -> Result<Lsn> {
-        let (id, base) = (random_id(), self.latest(volume).await?.lsn);
+    /// Like [`Client::restore`], but only if `base` is the head, so that it undoes no commit that
+    /// the caller has not seen. Otherwise that is [`ErrorKind::Conflict`].
+    pub async fn restore_on(&self, volume: &str, lsn: Lsn, base: Lsn) -> Result<Lsn> {
+        let mut tries = Tries::new(self.nodes.timeout);
+        loop {
+            match self.restore_once(volume, lsn, base).await {
+                Err(error) if error.is_refusal() => {
+                    tries.pause(&self.nodes, error.into_kind()).await?
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn restore_once(&self, volume: &str, lsn: Lsn, base: Lsn) -> Result<Lsn> {
+        let id = random_id();
         let request =
             &RestoreRequest { volume: volume.into(), lsn: lsn.0, id: id.to_string(), base: base.0 };
         let name = volume.parse()?;

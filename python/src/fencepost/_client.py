@@ -149,11 +149,14 @@ class Client:
         reply = self._nodes.insist(lambda node: node.call("Diff", request, pb.DiffReply), stay=True)
         return pages_of(reply.pages)
 
-    def restore(self, volume: str, lsn: int) -> int:
-        """Makes a past state the head, by a new commit. A commit meanwhile is a `Conflict`."""
-        request = pb.RestoreRequest(
-            volume=volume, lsn=lsn, id=_commit.new_id(), base=self._last(volume)[0]
-        )
+    def restore(self, volume: str, lsn: int, *, base: int | None = None) -> int:
+        """Makes a past state the head, by a new commit.
+
+        A commit after `base`, which is by default the head at the call, is a `Conflict`.
+        """
+        if base is None:
+            base = self._last(volume)[0]
+        request = pb.RestoreRequest(volume=volume, lsn=lsn, id=_commit.new_id(), base=base)
         outgoing = _commit.Outgoing(
             volume,
             request.id,
@@ -174,10 +177,11 @@ class Client:
         """Makes a file's pages the volume's content, in one commit and in bounded memory."""
         path = Path(path)
         page_count, rest = divmod(path.stat().st_size, PAGE_BYTES)
+        if path.is_file():
+            _sqlite_file.check(path)
         if rest or not path.is_file():
             raise Invalid(f"{path} is not a file of whole {PAGE_BYTES}-byte pages")
         checked_page(max(0, page_count - 1))
-        _sqlite_file.check(path)
         base, exists = self._last(volume)
         if exists and not replace:
             raise Invalid(f"the volume {volume} exists; pass replace=True to import over it")

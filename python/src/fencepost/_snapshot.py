@@ -1,11 +1,13 @@
 """Reading one state of a volume."""
 
 import os
+import shutil
 import tempfile
 from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
 
+from . import _sqlite_file
 from ._errors import Invalid, Unreachable
 from ._nodes import Node, Nodes
 from ._values import PAGE_BYTES, State, checked_page, in_messages
@@ -36,12 +38,20 @@ class Snapshot:
 
     def export(self, path: str | os.PathLike[str]) -> None:
         """Writes all pages to a file, which is replaced only once the export is whole."""
+        if self.lsn == 0:
+            raise Invalid(f"{self.volume} had no commit yet at this snapshot's time or LSN")
+        if self.state.deleted:
+            raise Invalid(f"{self.volume} was deleted at LSN {self.lsn}; export an earlier LSN")
         target = Path(path).resolve()
         if target.exists() and not target.is_file():
             raise Invalid(f"{target} is not a regular file")
+        if journal := _sqlite_file.live_journal(target):
+            raise Invalid(f"SQLite would apply {journal} to the new file; choose another name")
         with tempfile.TemporaryDirectory(dir=target.parent, prefix=".fencepost-") as folder:
             partial = Path(folder, target.name)
             self._nodes.insist(lambda node: self._download(node, partial))
+            if target.exists():
+                shutil.copymode(target, partial)
             partial.replace(target)
 
     def _download(self, node: Node, path: Path) -> None:

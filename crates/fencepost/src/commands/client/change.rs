@@ -81,11 +81,14 @@ pub struct Restore {
     volume: String,
     #[command(flatten)]
     when: When,
+    /// Restores only if this LSN is the head, so that no later commit is undone unseen.
+    #[arg(long, env = "FENCEPOST_BASE", value_name = "LSN")]
+    base: Option<u64>,
 }
 
 impl Run for Restore {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
-        let Self { volume, when } = self;
+        let Self { volume, when, base } = self;
         let past = match when.at() {
             At::Head => bail!("say which state to restore, with --lsn or --time"),
             At::Lsn(lsn) => lsn,
@@ -94,9 +97,22 @@ impl Run for Restore {
                 lsn => lsn,
             },
         };
-        let lsn = client.restore(&volume, past).await?;
-        let text = format_args!("Restored {volume} to its state at LSN {past}, as LSN {lsn}.");
-        Ok(out.result(|| json!({"volume": volume, "lsn": lsn, "restored": past}), text)?)
+        let lsn = match base {
+            Some(base) => client.restore_on(&volume, past, Lsn(base)).await?,
+            None => client.restore(&volume, past).await?,
+        };
+        // A restore follows its base directly.
+        let (base, undone) = (lsn.previous(), lsn.previous().since(past));
+        let undo = format!("fencepost restore {volume} --lsn {base}");
+        let effect = match undone {
+            0 => "That undid no commit.".into(),
+            1 => format!("That undid 1 commit. To get it back: {undo}"),
+            _ => format!("That undid {undone} commits. To get them back: {undo}"),
+        };
+        let text =
+            format_args!("Restored {volume} to its state at LSN {past}, as LSN {lsn}. {effect}");
+        let fields = || json!({"volume": volume, "lsn": lsn, "restored": past, "base": base, "undone": undone});
+        Ok(out.result(fields, text)?)
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use fencepost::{Client, PAGE_BYTES, Snapshot};
+use fencepost::{Client, Lsn, PAGE_BYTES, Snapshot};
 use futures::TryStreamExt;
 use serde_json::json;
 
@@ -27,6 +27,13 @@ impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
         let Self { volume, file: path, when } = self;
         let snapshot = client.snapshot(&volume, when.at()).await?;
+        // A mistyped time must not replace the last backup with an empty file.
+        let lsn = snapshot.lsn();
+        ensure!(lsn != Lsn::EMPTY, "{volume} had no commit yet at that time or LSN");
+        ensure!(
+            !snapshot.head().deleted,
+            "{volume} was deleted at LSN {lsn}; export an earlier LSN"
+        );
         if path == Path::new("-") || path == Path::new("/dev/stdout") {
             ensure!(!std::io::stdout().is_terminal(), "pages are not text; name a file or a pipe");
             return copy(&snapshot, &mut out.bytes).await;
@@ -43,7 +50,7 @@ impl Run for Args {
             }
         };
         written.await.with_context(|| format!("cannot export to {}", path.display()))?;
-        let (lsn, page_count) = (snapshot.lsn(), snapshot.page_count());
+        let page_count = snapshot.page_count();
         let text = format_args!(
             "Exported {} ({}) of {volume} at LSN {lsn}.",
             pages(page_count),

@@ -59,30 +59,35 @@ impl Run for Args {
 struct Source {
     file: File,
     as_opened: Metadata,
+    /// Whether it is a copy of what came from a pipe or from standard input.
+    is_spooled: bool,
 }
 
 impl Source {
     fn open(path: &Path) -> io::Result<Self> {
-        let mut file = if path == "-" { spool(io::stdin())? } else { File::open(path)? };
-        if !file.metadata()?.is_file() {
-            file = spool(file)?;
-        }
-        Ok(Self { as_opened: file.metadata()?, file })
+        let is_spooled = path == "-" || !path.metadata()?.is_file();
+        let file = match is_spooled {
+            true if path == "-" => spool(io::stdin())?,
+            true => spool(File::open(path)?)?,
+            false => File::open(path)?,
+        };
+        Ok(Self { as_opened: file.metadata()?, file, is_spooled })
     }
 
     fn page_count(&self, path: &Path) -> Result<u32> {
-        let (name, size) = (path.display(), self.as_opened.len());
+        let name = if path == "-" { "standard input".into() } else { path.to_string_lossy() };
+        let size = self.as_opened.len();
         let mut start = [0; sqlite_file::HEADER_BYTES];
         let start_bytes = self.file.read_at(&mut start, 0)?;
-        sqlite_file::check(path, &start[..start_bytes])?;
         ensure!(size <= VOLUME_BYTES_MAX, "{name} is larger than a volume's limit of 2 GiB");
+        sqlite_file::check(Some(path).filter(|_| !self.is_spooled), &start[..start_bytes], size)?;
         ensure!(
-            size % PAGE_BYTES as u64 == 0,
+            size.is_multiple_of(PAGE_BYTES as u64),
             "{name} has {size} bytes, which is not a multiple of the page size, {PAGE_BYTES}; \
              `truncate -s %{PAGE_BYTES} FILE` pads a file with zeros"
         );
         // An empty pipe is far more often a failed command than a wish to empty the volume.
-        ensure!(size > 0 || path.is_file(), "nothing came from {name}");
+        ensure!(size > 0 || !self.is_spooled, "nothing came from {name}");
         Ok((size / PAGE_BYTES as u64) as u32)
     }
 

@@ -9,37 +9,65 @@ use fencepost::PAGE_BYTES;
 const MAGIC: &[u8] = b"SQLite format 3\0";
 /// Two header bytes that are 2 in WAL mode, and 1 with a rollback journal.
 const FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
+/// The header's count of pages is true only if the two change counters agree.
+const PAGE_COUNT: usize = 28;
+const CHANGE_COUNTERS: [usize; 2] = [24, 92];
 /// How much of a file's start the functions here need.
-pub const HEADER_BYTES: usize = FORMAT_VERSIONS.end;
+pub const HEADER_BYTES: usize = 100;
 
-/// Refuses a database that would not work as a volume, with the command that makes one that does.
-pub fn check(path: &Path, start: &[u8]) -> Result<()> {
-    if !is_database(start) {
+/// Refuses a database that is not whole or would not work as a volume, and says what to import
+/// instead. The file has `size` bytes, and no `path` if it came from a pipe.
+pub fn check(path: Option<&Path>, start: &[u8], size: u64) -> Result<()> {
+    if !start.starts_with(MAGIC) {
         return Ok(());
     }
-    let page_bytes = match u16::from_be_bytes([start[16], start[17]]) {
-        1 => 1 << 16,
-        bytes => usize::from(bytes),
+    let name = path.map_or("from the pipe".into(), Path::to_string_lossy);
+    let why = if let Some(journal) = path.and_then(live_journal) {
+        format!("has changes in {}, which the import would miss", journal.display())
+    } else if let Some(whole) = Some(whole_size(start, size)).filter(|whole| size < *whole) {
+        bail!("the SQLite database {name} is truncated: it has {size} bytes, and needs {whole}");
+    } else if page_bytes(start) != PAGE_BYTES as u64 {
+        format!("has pages of {} bytes, and a volume's have {PAGE_BYTES}", page_bytes(start))
+    } else if path.is_none() && is_in_wal_mode(start) {
+        "is in WAL mode, so its latest commits may be in a -wal file that the import cannot see"
+            .into()
+    } else {
+        return Ok(());
     };
-    let why = match live_journal(path) {
-        _ if page_bytes != PAGE_BYTES => {
-            format!("has pages of {page_bytes} bytes, and a volume's have {PAGE_BYTES}")
-        }
-        Some(journal) => {
-            format!("has changes in {}, which the import would miss", journal.display())
-        }
-        None => return Ok(()),
-    };
-    let name = path.to_string_lossy();
+    if path.is_none() {
+        bail!("the SQLite database {name} {why}; give `fencepost import` the file's name");
+    }
     let copy = format!("{name}.import");
     let sql = format!("PRAGMA page_size={PAGE_BYTES}; VACUUM INTO '{}'", copy.replace('\'', "''"));
     let (file, sql) = (shell_word(&name), shell_word(&sql));
     bail!("the SQLite database {name} {why}; import the copy that this makes: sqlite3 {file} {sql}")
 }
 
+/// The least size at which a database with this start and `size` bytes so far could be whole.
+fn whole_size(start: &[u8], size: u64) -> u64 {
+    if start.len() < HEADER_BYTES {
+        return PAGE_BYTES as u64;
+    }
+    let number = |at: usize| u32::from_be_bytes(std::array::from_fn(|byte| start[at + byte]));
+    let is_counted = number(CHANGE_COUNTERS[0]) == number(CHANGE_COUNTERS[1]);
+    let counted = if is_counted { number(PAGE_COUNT).into() } else { 0 };
+    size.div_ceil(page_bytes(start).max(1)).max(counted) * page_bytes(start)
+}
+
+fn page_bytes(header: &[u8]) -> u64 {
+    match u16::from_be_bytes([header[16], header[17]]) {
+        1 => 1 << 16,
+        bytes => bytes.into(),
+    }
+}
+
+fn is_in_wal_mode(start: &[u8]) -> bool {
+    start.starts_with(MAGIC) && start.get(FORMAT_VERSIONS) == Some(&[2, 2])
+}
+
 /// Turns the header of a database in WAL mode, which a volume cannot be in, into an ordinary one.
 pub fn leave_wal_mode(start: &mut [u8]) {
-    if is_database(start) && start[FORMAT_VERSIONS] == [2, 2] {
+    if is_in_wal_mode(start) {
         start[FORMAT_VERSIONS].fill(1);
     }
 }
@@ -57,10 +85,6 @@ pub fn live_journal(path: &Path) -> Option<PathBuf> {
         let mut first = [0];
         File::open(journal).and_then(|mut file| file.read_exact(&mut first)).is_ok() && first != [0]
     })
-}
-
-fn is_database(start: &[u8]) -> bool {
-    start.len() >= HEADER_BYTES && start.starts_with(MAGIC)
 }
 
 fn shell_word(text: &str) -> String {
