@@ -26,6 +26,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Turns over HTTP](http-turns.md)
 - [The Rust client](client.md)
 - [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md)
+- [SQLite: what a VFS is not told](sqlite-edges.md)
 - [Metrics and the status page](status.md)
 
 ## Testing and measuring

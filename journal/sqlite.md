@@ -31,9 +31,11 @@ told that its reads were lost.
 ## Which binding
 
 We meant to use `sqlite-plugin` 0.11. Its source shows that it passes on neither URI parameters nor any
-file control but PRAGMA, and that it hands messages to `mprintf` as the format. `libsqlite3-sys` with
-`loadable_extension` gives the raw interface, and needs no libclang. Its version 0.41 refuses to load
-into Debian 12's SQLite, so we stay on 0.36.
+file control but PRAGMA, and that it hands messages to `mprintf` as the format. `libsqlite3-sys` gives
+the raw interface, and needs no libclang. At first we used its `loadable_extension` feature. That cannot
+share a build with the bundled SQLite that the benchmark needs, and in 0.41 it refuses Debian 12's
+SQLite. So the extension reads the functions it needs from SQLite's table itself (b147c33), and a test
+checks each index against the bundled copy.
 
 ## Conflicts
 
@@ -57,14 +59,14 @@ forty-writer ones also ran once on 3.53.4.
 | An error in phase two comes after other databases have committed, and leaves SQLite's cache dirty. | We do not commit there. It only confirms a COMMIT that wrote nothing. |
 | The file shrinks after the sync. | The size comes from the header. |
 | After plain `SQLITE_BUSY`, a COMMIT stays open for another try. | A conflict is `SQLITE_BUSY_SNAPSHOT`, which rolls back. |
-| The page cache is kept if 16 header bytes are unchanged, and the schema if the cookie is. | A restore, an import or a lost tip can repeat both. We answer that one read with bytes that match nothing, and shift the cookie. |
+| The page cache is kept if 16 header bytes are unchanged, and the schema if the cookie is. | A restore, an import or a lost tip can repeat both. We answer that one read with bytes that match nothing, and shift the cookie: see [sqlite-edges.md](sqlite-edges.md). |
 | Errors of a rollback are dropped. | Reads that cannot be confirmed fail the next statement. This is the one place where a provisional read can pass for settled, for the length of one statement. |
 
 ## The cache
 
 A connection keeps durable pages between transactions. When the head has moved, one `Log` call says
-which pages to drop, and it is made only when a page is wanted. Pages read at a tip are kept apart, and
-enter the cache only if the commit built on them is saved. In a 100 MiB table, warm scans take 0.78 times
+which pages to drop, and it is made only when a page is wanted. Pages read at a tip are kept
+apart. In a 100 MiB table, warm scans take 0.78 times
 as long as on a local file, and point queries inside a transaction 0.88 times. A query outside a
 transaction needs a fresh head: 0.4 ms, against 0.017 ms locally.
 

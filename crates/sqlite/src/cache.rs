@@ -1,7 +1,7 @@
 //! Pages kept in memory.
 
 use bytesize::ByteSize;
-use fencepost_client::{Lsn, PAGE_BYTES, Page, PageNo, limits::PAGES_MAX};
+use fencepost_client::{PAGE_BYTES, Page, PageNo, limits::PAGES_MAX};
 use quick_cache::{OptionsBuilder, UnitWeighter, unsync::Cache};
 
 use crate::read_ahead::ReadAhead;
@@ -9,9 +9,8 @@ use crate::read_ahead::ReadAhead;
 /// A smaller cache could not hold the pages that come along with a turn.
 const PAGES_MIN: u64 = 256;
 
-/// Each page is kept with the LSN at which it was read.
 pub struct PageCache {
-    pages: Cache<PageNo, (Lsn, Page)>,
+    pages: Cache<PageNo, Page>,
     ahead: ReadAhead,
 }
 
@@ -29,30 +28,16 @@ impl PageCache {
     }
 
     pub fn get(&self, page: PageNo) -> Option<&Page> {
-        self.pages.get(&page).map(|(_, data)| data)
+        self.pages.get(&page)
     }
 
-    pub fn insert(&mut self, lsn: Lsn, page: PageNo, data: &[u8]) {
+    pub fn insert(&mut self, page: PageNo, data: &[u8]) {
         // A copy, or one page would keep its whole message in memory.
-        self.pages.insert(page, (lsn, Page::copy_from_slice(data)));
+        self.pages.insert(page, Page::copy_from_slice(data));
     }
 
-    /// Takes over the pages of `other` up to `page_count`, as read at `lsn`.
-    pub fn absorb(&mut self, lsn: Lsn, page_count: u32, mut other: Self) {
-        let kept = other.pages.drain().filter(|(page, _)| *page < page_count);
-        kept.for_each(|(page, (_, data))| self.pages.insert(page, (lsn, data)));
-    }
-
-    /// Drops those of `pages` that were read before the commit `lsn` changed them.
-    pub fn invalidate(&mut self, lsn: Lsn, pages: impl Iterator<Item = PageNo>) {
-        for page in pages {
-            self.pages.remove_if(&page, |(read_at, _)| *read_at < lsn);
-        }
-    }
-
-    /// Drops every page that was not read at `lsn`.
-    pub fn keep_only(&mut self, lsn: Lsn) {
-        self.pages.retain(|_, (read_at, _)| *read_at == lsn);
+    pub fn invalidate(&mut self, pages: impl Iterator<Item = PageNo>) {
+        pages.for_each(|page| drop(self.pages.remove(&page)));
     }
 
     pub fn clear(&mut self) {
@@ -62,7 +47,7 @@ impl PageCache {
     /// Returns `page`, and fetches it if need be, with the pages that a scan will want next.
     pub fn get_or_fetch<E>(
         &mut self,
-        (lsn, page_count): (Lsn, u32),
+        page_count: u32,
         page: PageNo,
         fetch: impl FnOnce(&[PageNo]) -> Result<Vec<Page>, E>,
     ) -> Result<Page, E> {
@@ -73,7 +58,7 @@ impl PageCache {
         let missing = others.filter(|page| !self.pages.contains_key(page));
         let wanted: Vec<_> = std::iter::once(page).chain(missing).collect();
         let mut fetched = fetch(&wanted)?;
-        wanted.iter().zip(&fetched).for_each(|(page, data)| self.insert(lsn, *page, data));
+        wanted.iter().zip(&fetched).for_each(|(page, data)| self.insert(*page, data));
         Ok(fetched.swap_remove(0))
     }
 }
@@ -92,7 +77,7 @@ mod tests {
         let (mut requests, mut fetched) = (0, 0);
         let content = |page: &PageNo| Page::copy_from_slice(&page.to_le_bytes());
         for page in reads {
-            let read = cache.get_or_fetch((Lsn(1), PAGES), page, |pages| {
+            let read = cache.get_or_fetch(PAGES, page, |pages| {
                 assert!(pages.iter().all(|page| *page < PAGES));
                 (requests, fetched) = (requests + 1, fetched + pages.len());
                 Ok::<_, ()>(pages.iter().map(content).collect())

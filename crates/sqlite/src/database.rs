@@ -16,17 +16,22 @@ use crate::{
     file::File,
     header::{self, Lens},
     options::Options,
+    patience::Patience,
+    pragma,
     process::{Bound, Claim, two_databases},
     remote::{Remote, State},
     replica::Replica,
+    schema::Schema,
+    statement::Kind,
     turn::{LikelyPages, Turn},
 };
 
 const PAGE: u64 = PAGE_BYTES as u64;
 /// The turn taken in case a transaction goes on to write. It is short because that is a guess.
 const SPARE_TURN: Duration = Duration::from_secs(1);
-/// Fewer than the 25 or more that SQLite allows, so that the last error is the true one.
-const RERUNS_MAX: u32 = 20;
+/// SQLite prepares a statement again 25 times or more, and a rerun that meets a new schema uses up
+/// two of those. Stopping short makes the last error the true one.
+const RERUNS_MAX: u32 = 10;
 
 enum Phase {
     Unlocked,
@@ -51,6 +56,8 @@ pub struct Database {
     shown: State,
     /// Whether SQLite's own cache may hold pages of any other state.
     sqlite_is_stale: bool,
+    /// SQLite has no cache before its first lock, and does not check it then.
+    has_locked: bool,
     likely: LikelyPages,
     /// Whether the last transaction read, and then found that it was too late to write.
     lost_race: bool,
@@ -88,7 +95,8 @@ impl Database {
             draft: Draft::default(),
             lens: Lens::default(),
             shown: State::default(),
-            sqlite_is_stale: true,
+            sqlite_is_stale: false,
+            has_locked: false,
             likely: LikelyPages::default(),
             lost_race: false,
             turn_is_spare: false,
@@ -133,14 +141,33 @@ impl Database {
         self.remote.follow_fork()?;
         self.end_note();
         self.untold.take().map_or(Ok(()), Err)?;
-        self.phase = self.begin()?;
-        if *self.state() != self.shown {
-            (self.shown, self.sqlite_is_stale) = (self.state().clone(), true);
+        if self.connection.is_shared {
+            return Err(pragma::shared_cache());
         }
-        if self.sqlite_is_stale {
-            self.lens.observe(&self.shown);
+        self.connection.list_databases();
+        if self.remote.options.at == At::Head && self.connection.never_unlocks() {
+            return Err(pragma::exclusive_locking());
+        }
+        self.phase = self.begin()?;
+        self.show().inspect_err(|_| self.phase = Phase::Unlocked)
+    }
+
+    /// SQLite keeps its cache only for the very state that it last saw, and its schema for as long
+    /// as [`Schema::survives`].
+    fn show(&mut self) -> Result<()> {
+        let state = self.state().clone();
+        if state != self.shown || !self.has_locked {
+            let schema = Schema::read(|page| self.stored_page(page))?;
+            self.lens.observe(&state, schema);
+            self.sqlite_is_stale = std::mem::replace(&mut self.has_locked, true);
+            self.shown = state;
         }
         Ok(())
+    }
+
+    fn take_turn(&mut self, length: Duration) -> Result<Turn> {
+        let wanted = self.likely.with(self.lens.schema_pages());
+        Turn::take(&mut self.remote, &wanted, length, &Patience::new(&self.connection))
     }
 
     fn begin(&mut self) -> Result<Phase> {
@@ -148,15 +175,18 @@ impl Database {
             return Ok(Phase::Reading);
         }
         let lost_race = std::mem::take(&mut self.lost_race);
-        let writes = !self.read_only && self.connection.is_writing();
+        let is_rerun = self.reruns > 0 && self.connection.can_rerun();
+        let writes = !self.read_only && (is_rerun || self.connection.is_writing());
         if (writes || lost_race)
             && !self.remote.process().thread_writes(&self.remote.options.volume)
         {
             let length = if writes { self.remote.options.turn } else { SPARE_TURN };
-            match Turn::take(&mut self.remote, &self.likely, length) {
+            match self.take_turn(length) {
                 Ok(turn) => return self.enter(turn, !writes),
                 // A token for reading is enough if the statement writes to another database.
                 Err(fault) if fault.code == sys::SQLITE_PERM => {}
+                // A reader does without its spare turn.
+                Err(fault) if fault.code == sys::SQLITE_BUSY && !writes => {}
                 Err(fault) => return Err(fault),
             }
         }
@@ -170,10 +200,9 @@ impl Database {
             self.replica.advance(turn.state.clone());
         } else if spare {
             self.replica.advance(self.remote.head_from(turn.state.lsn)?);
-            if turn.state != *self.replica.state() {
+            if !turn.settle_at(self.replica.state()) {
                 return Ok(Phase::Reading);
             }
-            turn.provisional = None;
         }
         self.turn_is_spare = spare;
         Ok(Phase::Turn(turn.into()))
@@ -183,14 +212,14 @@ impl Database {
         if self.claim.is_some() {
             return Ok(());
         }
+        self.connection.allow_unlocking();
         let claim =
             self.remote.process().claim(self.connection.id(), &self.remote.options.volume)?;
         match &self.phase {
             Phase::Failed(fault) => return Err(fault.clone()),
             Phase::Turn(_) => {}
             Phase::Unlocked | Phase::Reading => {
-                let length = self.remote.options.turn;
-                let mut turn = Turn::take(&mut self.remote, &self.likely, length)?;
+                let turn = self.take_turn(self.remote.options.turn)?;
                 if turn.state != *self.replica.state() {
                     self.lost_race = true;
                     return Err(Fault::lost(
@@ -198,11 +227,31 @@ impl Database {
                          which BEGIN IMMEDIATE prevents",
                     ));
                 }
-                turn.provisional = None;
                 self.phase = Phase::Turn(turn.into());
             }
         }
         self.claim = Some(claim);
+        if self.connection.follows_a_file() {
+            self.connection.forbid_spilling();
+        }
+        Ok(())
+    }
+
+    /// SQLite is about to write pages, at COMMIT or to spill its cache.
+    ///
+    /// At COMMIT it asks this of every database before it commits any, so this is the last chance to
+    /// stop a file that comes before the volume. It asks only once, so such a volume must not spill.
+    pub fn lock_to_commit(&mut self) -> Result<()> {
+        self.lock_to_write()?;
+        let connection = &self.connection;
+        if connection.writes_another_file() {
+            return Err(self.fail(two_databases()));
+        }
+        let spills = connection.is_in_transaction() && !connection.is_running(Kind::Vacuum);
+        if spills && connection.follows_a_file() {
+            let message = "a volume that is attached to a writable file is written only at COMMIT";
+            return Err(Fault::new(sys::SQLITE_BUSY, message));
+        }
         Ok(())
     }
 
@@ -212,30 +261,41 @@ impl Database {
         else {
             return Ok(());
         };
-        let (shown, mut draft) = (shown.clone(), std::mem::take(&mut self.draft));
+        let shown = shown.clone();
+        let schema = Schema::read(|page| self.page(page)).map_err(|fault| self.fail(fault))?;
+        let mut draft = std::mem::take(&mut self.draft);
         self.end_turn(|this, turn| {
-            if with_others {
+            if with_others || this.connection.writes_another_file() {
                 return Err(two_databases());
+            }
+            if this.shown.first.is_none() {
+                // SQLite has made this first page itself, so its cookie is not shifted.
+                this.lens = Lens::default();
+                this.lens.accept(&this.shown, Schema::default());
             }
             let stored = this.lens.store(&shown)?;
             this.sqlite_is_stale |= this.lens.show(&stored) != shown;
             // SQLite cuts the file only after it has committed.
             draft.truncate(header::page_count(&stored));
             draft.write(0, stored);
-            turn.commit(&this.remote, &mut this.replica, draft, &this.note.text)
+            turn.commit(&mut this.remote, &mut this.replica, draft, &this.note.text)
         })?;
         self.shown = self.replica.state().clone();
-        self.lens.accept(&self.shown);
-        (self.note, self.reruns) = (Note::default(), 0);
+        self.lens.accept(&self.shown, schema);
+        self.note = Note::default();
         Ok(())
     }
 
     /// SQLite is about to report a COMMIT as done, which may have written nothing.
     pub fn finish_commit(&mut self) -> Result<()> {
-        match self.phase {
-            Phase::Reading => Ok(()),
-            _ => self.confirm(),
+        self.connection.allow_unlocking();
+        if !matches!(self.phase, Phase::Reading) {
+            self.confirm()?;
         }
+        if std::mem::take(&mut self.reruns) > 0 {
+            self.last_error = None;
+        }
+        Ok(())
     }
 
     /// Leaves SQLite its read lock, which it keeps while another statement is running.
@@ -256,9 +316,6 @@ impl Database {
 
     pub fn unlock(&mut self) {
         self.unlock_writing();
-        if self.is_provisional() {
-            self.doubt();
-        }
         self.phase = Phase::Unlocked;
         self.end_note();
     }
@@ -271,19 +328,21 @@ impl Database {
     }
 
     fn confirm(&mut self) -> Result<()> {
-        self.end_turn(|this, turn| turn.confirm(&mut this.remote))?;
-        self.replica.advance(self.shown.clone());
-        Ok(())
+        self.end_turn(|this, turn| {
+            this.shown = turn.confirm(&mut this.remote)?;
+            this.replica.advance(this.shown.clone());
+            Ok(())
+        })
     }
 
     fn end_turn(&mut self, end: impl FnOnce(&mut Self, Turn) -> Result<()>) -> Result<()> {
         let result = match std::mem::replace(&mut self.phase, Phase::Reading) {
             Phase::Turn(turn) => {
-                self.likely.add(&turn);
+                self.likely.add(&turn, self.lens.schema_pages());
                 end(self, *turn)
             }
             Phase::Failed(fault) => Err(fault),
-            Phase::Unlocked | Phase::Reading => Err(without_lock()),
+            Phase::Unlocked | Phase::Reading => Err(pragma::exclusive_locking()),
         };
         result.map_err(|fault| self.fail(fault))
     }
@@ -291,15 +350,9 @@ impl Database {
     /// The draft goes too: SQLite syncs after a rollback, even one that found nothing to undo.
     fn fail(&mut self, fault: Fault) -> Fault {
         self.draft = Draft::default();
-        self.doubt();
+        self.sqlite_is_stale = true;
         self.phase = Phase::Failed(fault.clone());
         fault
-    }
-
-    /// Makes SQLite forget what it has cached of a state that may never be durable.
-    fn doubt(&mut self) {
-        self.sqlite_is_stale = true;
-        self.lens.doubt();
     }
 
     fn end_note(&mut self) {
@@ -315,10 +368,7 @@ impl Database {
         }
     }
 
-    fn is_provisional(&self) -> bool {
-        matches!(&self.phase, Phase::Turn(turn) if turn.provisional.is_some())
-    }
-
+    /// A page as SQLite sees it.
     fn page(&mut self, page: PageNo) -> Result<Option<Page>> {
         if let Some(data) = self.draft.get(page) {
             return Ok(Some(data.clone()));
@@ -328,14 +378,18 @@ impl Database {
             // The statement that took the turn writes to another database, and only reads this one.
             self.confirm()?;
         }
+        let data = self.stored_page(page)?;
+        Ok(if page == 0 { data.map(|first| self.lens.show(&first)) } else { data })
+    }
+
+    fn stored_page(&mut self, page: PageNo) -> Result<Option<Page>> {
+        let State { page_count, first, .. } = self.state().clone();
         let data = match &mut self.phase {
             Phase::Failed(fault) => return Err(fault.clone()),
             // SQLite peeks at the page size when it opens a file, and does without.
             Phase::Unlocked => return Ok(None),
-            _ if page >= self.shown.page_count => return Ok(None),
-            _ if page == 0 => {
-                return Ok(self.shown.first.as_ref().map(|first| self.lens.show(first)));
-            }
+            _ if page >= page_count => return Ok(None),
+            _ if page == 0 => return Ok(first),
             Phase::Reading => self.replica.read(&mut self.remote, page)?,
             Phase::Turn(turn) => {
                 let read = turn.read(&mut self.remote, &mut self.replica, page);
@@ -344,10 +398,6 @@ impl Database {
         };
         Ok(Some(data))
     }
-}
-
-fn without_lock() -> Fault {
-    Fault::refused("a volume cannot be written in exclusive locking mode; open it in normal mode")
 }
 
 impl File for Database {
@@ -379,7 +429,10 @@ impl File for Database {
             return Err(self.fail(Fault::new(sys::SQLITE_FULL, message)));
         }
         if matches!(self.phase, Phase::Unlocked | Phase::Reading) {
-            return Err(self.fail(without_lock()));
+            return Err(self.fail(pragma::exclusive_locking()));
+        }
+        if self.draft.is_empty() && self.connection.lacks_journal() {
+            return Err(self.fail(pragma::without_journal()));
         }
         self.draft.write(page, Page::copy_from_slice(data));
         Ok(())

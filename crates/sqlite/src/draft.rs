@@ -16,6 +16,10 @@ impl Draft {
         self.pages.get(&page)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
     pub fn page_count(&self, before: u32) -> u32 {
         let written = self.pages.last_key_value().map_or(0, |(last, _)| last + 1);
         self.page_count.unwrap_or(before).max(written)

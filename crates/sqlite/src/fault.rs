@@ -12,11 +12,14 @@ pub type Result<T, E = Fault> = std::result::Result<T, E>;
 pub struct Fault {
     pub code: c_int,
     pub message: String,
+    /// Whether applications expect this code, so that standard error need not hear of it.
+    pub is_routine: bool,
 }
 
 impl Fault {
     pub fn new(code: c_int, message: impl Into<String>) -> Self {
-        Self { code, message: message.into() }
+        let is_routine = [sys::SQLITE_BUSY, sys::SQLITE_INTERRUPT].contains(&(code & 0xff));
+        Self { code, message: message.into(), is_routine }
     }
 
     /// Something that a volume cannot do.

@@ -1,21 +1,21 @@
 //! The database header, and the ways in which SQLite sees it differently from how it is stored.
 
-use std::{
-    hash::{DefaultHasher, Hash, Hasher},
-    ops::Range,
-};
+use std::ops::Range;
 
-use fencepost_client::{PAGE_BYTES, Page};
+use fencepost_client::{PAGE_BYTES, Page, PageNo};
 
 use crate::{
     fault::{Fault, Result},
     remote::State,
+    schema::Schema,
 };
 
-const HEADER_BYTES: usize = 100;
+pub const HEADER_BYTES: usize = 100;
 const PAGE_SIZE: Range<usize> = 16..18;
 /// Both bytes are 1 with a rollback journal, and 2 in WAL mode.
 const FORMAT: Range<usize> = 18..20;
+/// How many bytes at the end of each page are left to extensions.
+const RESERVED: usize = 20;
 const CHANGE_COUNTER: usize = 24;
 const PAGE_COUNT: usize = 28;
 const SCHEMA_COOKIE: usize = 40;
@@ -27,6 +27,12 @@ pub const VERSION_UNSEEN: u8 = 0xEE;
 
 pub fn page_count(first: &[u8]) -> u32 {
     number(first, PAGE_COUNT)
+}
+
+/// The bytes of each page that SQLite uses, unless its pages are not the volume's.
+pub fn usable_bytes(first: &[u8]) -> Option<usize> {
+    let fits = first[PAGE_SIZE] == (PAGE_BYTES as u16).to_be_bytes();
+    fits.then(|| PAGE_BYTES - usize::from(first[RESERVED]))
 }
 
 /// Whether SQLite wrote `first` to commit. A rollback writes the change counter that was there.
@@ -44,49 +50,41 @@ pub fn other_page_size() -> Fault {
 
 /// Translates the first page between the volume and one connection.
 ///
-/// SQLite keeps its parsed schema for as long as the schema cookie is unchanged. But a restore, an
-/// import or a tip that was lost can bring the same cookie back with another schema, and writing
-/// by the old one would corrupt the database. So the cookie that SQLite sees is shifted.
+/// The schema cookie that SQLite sees never goes back, and rises whenever the [`Schema`] changes.
+/// Where the stored cookie does not do that, it is shifted.
 #[derive(Default)]
 pub struct Lens {
     shift: u32,
-    last: Option<Marks>,
-    doubted: bool,
-}
-
-#[derive(Clone, Copy)]
-struct Marks {
-    cookie: u32,
-    /// The change counter less the LSN. Each commit by SQLite adds one to both.
-    lineage: u32,
-    /// A hash of the schema table's root.
-    schema: u64,
+    /// The cookie that SQLite last saw, and the schema that went with it.
+    last: Option<(u32, Schema)>,
 }
 
 impl Lens {
     /// Notes the state that SQLite will read next.
-    pub fn observe(&mut self, state: &State) {
-        let marks = Marks::of(state);
-        if let Some(last) = self.last {
-            let replaced = last.lineage != marks.lineage
-                || (last.cookie == marks.cookie && last.schema != marks.schema);
-            let shown = last.cookie.wrapping_add(self.shift);
-            // A database that has had no table yet needs no shift.
-            if (replaced || self.doubted) && (shown != 0 || self.shift != 0) {
-                self.shift = shown.wrapping_add(1).wrapping_sub(marks.cookie);
+    pub fn observe(&mut self, state: &State, schema: Schema) {
+        if let Some((shown, last)) = &self.last {
+            let least = shown.wrapping_add((!last.survives(&schema)).into());
+            let lack = least.wrapping_sub(self.cookie(state));
+            if lack.cast_signed() > 0 {
+                self.shift = self.shift.wrapping_add(lack);
             }
         }
-        self.accept(state);
+        self.accept(state, schema);
     }
 
-    /// Notes a state whose cookie can be trusted, such as the one that this connection committed.
-    pub fn accept(&mut self, state: &State) {
-        (self.last, self.doubted) = (Some(Marks::of(state)), false);
+    /// Notes a state whose schema SQLite knows, as it does after its own commit.
+    pub fn accept(&mut self, state: &State, schema: Schema) {
+        self.last = Some((self.cookie(state), schema));
     }
 
-    /// The last state may never become part of the history.
-    pub fn doubt(&mut self) {
-        self.doubted = true;
+    /// The pages that held the schema last time.
+    pub fn schema_pages(&self) -> impl Iterator<Item = PageNo> {
+        self.last.iter().flat_map(|(_, schema)| schema.pages())
+    }
+
+    fn cookie(&self, state: &State) -> u32 {
+        let stored = |first| number(first, SCHEMA_COOKIE).wrapping_add(self.shift);
+        state.first.as_deref().map_or(self.shift, stored)
     }
 
     pub fn show(&self, stored: &[u8]) -> Page {
@@ -94,23 +92,8 @@ impl Lens {
     }
 
     pub fn store(&self, shown: &[u8]) -> Result<Page> {
-        if shown[PAGE_SIZE] != (PAGE_BYTES as u16).to_be_bytes() {
-            return Err(other_page_size());
-        }
+        usable_bytes(shown).ok_or_else(other_page_size)?;
         Ok(translate(shown, self.shift.wrapping_neg()))
-    }
-}
-
-impl Marks {
-    fn of(state: &State) -> Self {
-        let first = state.first.as_deref().unwrap_or(&[0; PAGE_BYTES]);
-        let mut hasher = DefaultHasher::new();
-        first[HEADER_BYTES..].hash(&mut hasher);
-        Self {
-            cookie: number(first, SCHEMA_COOKIE),
-            lineage: number(first, CHANGE_COUNTER).wrapping_sub(state.lsn.0 as u32),
-            schema: hasher.finish(),
-        }
     }
 }
 
@@ -125,6 +108,6 @@ fn translate(first: &[u8], shift: u32) -> Page {
     page.into()
 }
 
-fn number(page: &[u8], offset: usize) -> u32 {
+pub fn number(page: &[u8], offset: usize) -> u32 {
     u32::from_be_bytes(std::array::from_fn(|index| page[offset + index]))
 }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, fmt::Display, str::FromStr, time::Duration};
 use bytesize::ByteSize;
 use fencepost_client::{At, Lsn, VolumeName};
 
-use crate::fault::{Fault, Result};
+use crate::{
+    fault::{Fault, Result},
+    pragma,
+};
 
 const NODE_DEFAULT: &str = "http://127.0.0.1:7400";
 const PAGE_CACHE_DEFAULT: ByteSize = ByteSize::mib(256);
@@ -35,8 +38,7 @@ impl Options {
             )));
         }
         if given.take::<String>("cache")?.is_some_and(|cache| cache == "shared") {
-            // SQLite would share it by name alone, whatever the node and the LSN.
-            return Err(Fault::refused("a volume cannot use the shared cache; give cache=private"));
+            return Err(pragma::shared_cache());
         }
         let at = match (given.take("lsn")?, given.take("time")?) {
             (None, None) => At::Head,

@@ -15,10 +15,26 @@ pub fn intercept(name: &str, value: &str) -> Result<Option<&'static str>> {
         // answer is the mode that stays in force.
         ("locking_mode", "exclusive") => Ok(Some("normal")),
         // SQLite takes any start of a mode's name for that mode.
-        ("journal_mode", "o" | "of" | "off") => Err(Fault::refused(
-            "without a journal a failed statement corrupts the database; a volume's journal is \
-             never synced, so leave it on",
-        )),
+        ("journal_mode", "o" | "of" | "off") => Err(without_journal()),
         _ => Ok(None),
     }
+}
+
+pub fn without_journal() -> Fault {
+    Fault::refused(
+        "without a journal a failed statement corrupts the database; a volume's journal is never \
+         synced, so leave it on, and turn off another's by name, as in PRAGMA main.journal_mode=OFF",
+    )
+}
+
+pub fn exclusive_locking() -> Fault {
+    Fault::refused(
+        "in exclusive locking mode SQLite would never see another's commit to a volume; set that \
+         mode for another database by name, as in PRAGMA main.locking_mode=EXCLUSIVE",
+    )
+}
+
+/// SQLite would share it by name alone, whatever the node and the LSN.
+pub fn shared_cache() -> Fault {
+    Fault::refused("a volume cannot use the shared cache; give cache=private")
 }

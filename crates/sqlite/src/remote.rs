@@ -1,12 +1,20 @@
 //! Blocking calls to the nodes, about one volume.
 
-use std::time::{Duration, Instant};
+use std::{
+    cell::Cell,
+    pin::pin,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
-use fencepost_client::{At, Attempt, Client, ErrorKind, Event, Lsn, Page, PageNo};
+use fencepost_client::{At, Attempt, Checksum, Client, ErrorKind, Event, Lsn, Page, PageNo};
+use libsqlite3_sys as sys;
+use tokio::time::timeout;
 
 use crate::{
-    fault::Result,
+    fault::{Fault, Result},
     options::Options,
+    patience::{CHECK_EVERY, Patience},
     process::{Bound, Process},
 };
 
@@ -20,6 +28,33 @@ pub struct State {
     pub lsn: Lsn,
     pub page_count: u32,
     pub first: Option<Page>,
+    pub name: Name,
+}
+
+/// Tells apart the states of one LSN: a tip can be lost, and a bucket can be put back from a copy.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Name {
+    Checksum(Checksum),
+    /// For a state whose checksum is not known. No other state has this number.
+    Serial(u64),
+}
+
+impl Default for Name {
+    fn default() -> Self {
+        Self::Checksum(Checksum::default())
+    }
+}
+
+impl State {
+    pub fn unnamed(lsn: Lsn, page_count: u32, first: Option<Page>) -> Self {
+        static SERIAL: AtomicU64 = AtomicU64::new(0);
+        Self { lsn, page_count, first, name: Name::Serial(SERIAL.fetch_add(1, Relaxed)) }
+    }
+
+    /// Whether the two differ at most in name. That makes them one only if both are current.
+    pub fn resembles(&self, other: &Self) -> bool {
+        (self.lsn, self.page_count, &self.first) == (other.lsn, other.page_count, &other.first)
+    }
 }
 
 pub struct Remote {
@@ -60,8 +95,31 @@ impl Remote {
         }
     }
 
-    pub fn read(&mut self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>> {
-        self.call(async |client, volume| Ok(client.read(volume, At::Lsn(lsn), pages).await?.1))
+    /// A state that has just become durable, with its checksum if a node tells that promptly.
+    pub fn named(&mut self, durable: State) -> State {
+        let at = At::Lsn(durable.lsn);
+        let asked = self.call(async |client, volume| {
+            Ok(timeout(DURABLE_WAIT, state(client, volume, at)).await)
+        });
+        match asked {
+            Ok(Ok(Ok(named))) if named.resembles(&durable) => named,
+            _ => durable,
+        }
+    }
+
+    pub fn read(&mut self, state: &State, pages: &[PageNo]) -> Result<Vec<Page>> {
+        let at = At::Lsn(state.lsn);
+        let (head, pages) =
+            self.call(async |client, volume| client.read(volume, at, pages).await)?;
+        if matches!(state.name, Name::Checksum(known) if known != head.checksum) {
+            let message = format!(
+                "LSN {} has changed since this connection read it, as happens when a bucket is put \
+                 back from a copy",
+                state.lsn
+            );
+            return Err(Fault::new(sys::SQLITE_IOERR, message));
+        }
+        Ok(pages)
     }
 
     pub fn log(&mut self, after: Lsn, limit: u32) -> Result<Vec<Event>> {
@@ -70,18 +128,32 @@ impl Remote {
 
     /// Waits for a turn, however many writers are ahead. `pages` come along with it, and so does a
     /// head that is fresh as of this call.
-    pub fn begin(&mut self, pages: &[PageNo], turn: Duration) -> Result<(Attempt, State)> {
-        self.call(async |client, volume| {
-            let begin = async {
-                loop {
-                    match client.begin(volume, pages, Some(turn)).await {
-                        Err(error) if matches!(error.kind(), ErrorKind::Overloaded(_)) => {}
-                        answer => return answer,
-                    }
+    pub fn begin(
+        &mut self,
+        pages: &[PageNo],
+        turn: Duration,
+        patience: &Patience,
+    ) -> Result<(Attempt, State)> {
+        let (runtime, served) = (&self.process().runtime, Cell::new(None));
+        let (client, volume) = (&*self.client.get()?, self.options.volume.as_str());
+        let begin = async {
+            loop {
+                match client.begin(volume, pages, Some(turn)).await {
+                    Err(error) if matches!(error.kind(), ErrorKind::Overloaded(_)) => {}
+                    answer => return answer,
                 }
-            };
-            tokio::try_join!(begin, state(client, volume, At::Head))
-        })
+            }
+        };
+        let head = async {
+            state(client, volume, At::Head).await.inspect(|_| served.set(Some(Instant::now())))
+        };
+        let mut both = pin!(async { tokio::try_join!(begin, head) });
+        loop {
+            match runtime.block_on(async { timeout(CHECK_EVERY, &mut both).await }) {
+                Ok(answers) => return Ok(answers?),
+                Err(_) => patience.check(served.get())?,
+            }
+        }
     }
 
     fn call<T>(
@@ -109,7 +181,12 @@ async fn state(client: &Client, volume: &str, at: At) -> fencepost_client::Resul
             _ => return Err(error),
         },
     };
-    Ok(State { lsn: head.lsn, page_count: head.page_count, first })
+    Ok(State {
+        lsn: head.lsn,
+        page_count: head.page_count,
+        first,
+        name: Name::Checksum(head.checksum),
+    })
 }
 
 fn connect(options: &Options) -> Result<Bound<Client>> {

@@ -9,6 +9,7 @@ use crate::{
     cache::PageCache,
     draft::Draft,
     fault::{Fault, Result},
+    patience::Patience,
     process::Bound,
     remote::{Remote, State},
     replica::Replica,
@@ -24,13 +25,19 @@ const STALE_TURNS_MAX: usize = 10;
 pub struct LikelyPages(Vec<PageNo>);
 
 impl LikelyPages {
-    pub fn add(&mut self, turn: &Turn) {
+    pub fn add(&mut self, turn: &Turn, schema: impl Iterator<Item = PageNo>) {
+        let reads = &turn.reads - &schema.collect();
         // A transaction that read more than fits says little about the next.
-        if turn.reads.len() <= LIKELY_PAGES_MAX {
-            self.0.retain(|page| !turn.reads.contains(page));
-            self.0.splice(..0, turn.reads.iter().copied());
+        if reads.len() <= LIKELY_PAGES_MAX {
+            self.0.retain(|page| !reads.contains(page));
+            self.0.splice(..0, reads);
             self.0.truncate(LIKELY_PAGES_MAX);
         }
+    }
+
+    /// What to ask for with a turn: the first page, these, and the schema's.
+    pub fn with(&self, schema: impl Iterator<Item = PageNo>) -> Vec<PageNo> {
+        [0].into_iter().chain(self.0.clone()).chain(schema.filter(|page| *page > 0)).collect()
     }
 }
 
@@ -45,29 +52,44 @@ pub struct Turn {
 }
 
 impl Turn {
-    pub fn take(remote: &mut Remote, likely: &LikelyPages, length: Duration) -> Result<Self> {
-        let wanted = [&[0], &likely.0[..]].concat();
+    /// `wanted` starts with the first page.
+    pub fn take(
+        remote: &mut Remote,
+        wanted: &[PageNo],
+        length: Duration,
+        patience: &Patience,
+    ) -> Result<Self> {
         for _ in 0..STALE_TURNS_MAX {
-            let (mut attempt, head) = remote.begin(&wanted, length)?;
+            let (mut attempt, head) = remote.begin(wanted, length, patience)?;
             let (base, page_count) = (attempt.base(), attempt.page_count());
             let lsn = Lsn(base.lsn.0 + base.tip.map_or(0, |tip| tip.position.into()));
-            let pages = remote.process().runtime.block_on(attempt.read(&wanted))?;
-            let first = (page_count > 0).then(|| pages[0].clone());
-            let state = State { lsn, page_count, first };
-            if state == head || lsn > head.lsn {
-                let provisional = (state != head).then(|| {
-                    let mut cache = PageCache::new(remote.options.page_cache);
-                    wanted
-                        .iter()
-                        .zip(&pages)
-                        .for_each(|(page, data)| cache.insert(lsn, *page, data));
-                    cache
-                });
-                let attempt = remote.process().bind(attempt);
-                return Ok(Self { attempt, state, provisional, reads: BTreeSet::new() });
-            }
+            let pages = remote.process().runtime.block_on(attempt.read(wanted))?;
+            let tip = State::unnamed(lsn, page_count, (page_count > 0).then(|| pages[0].clone()));
+            let (state, provisional) = if tip.resembles(&head) {
+                (head, None)
+            } else if lsn > head.lsn {
+                let mut cache = PageCache::new(remote.options.page_cache);
+                wanted.iter().zip(&pages).for_each(|(page, data)| cache.insert(*page, data));
+                (tip, Some(cache))
+            } else {
+                continue;
+            };
+            let attempt = remote.process().bind(attempt);
+            return Ok(Self { attempt, state, provisional, reads: BTreeSet::new() });
         }
         Err(Fault::lost("each turn was behind the head by the time that it came"))
+    }
+
+    /// Whether the turn is at `head`, which is fresh and durable. If so, it is no longer provisional.
+    pub fn settle_at(&mut self, head: &State) -> bool {
+        let is_at_head = match self.provisional {
+            Some(_) => self.state.resembles(head),
+            None => self.state == *head,
+        };
+        if is_at_head {
+            (self.state, self.provisional) = (head.clone(), None);
+        }
+        is_at_head
     }
 
     pub fn read(
@@ -78,7 +100,7 @@ impl Turn {
     ) -> Result<Page> {
         self.reads.insert(page);
         let Some(cache) = &mut self.provisional else { return replica.read(remote, page) };
-        cache.get_or_fetch((self.state.lsn, self.state.page_count), page, |pages| {
+        cache.get_or_fetch(self.state.page_count, page, |pages| {
             let read = self.attempt.get()?.read(pages);
             remote.process().runtime.block_on(read).map_err(Fault::in_turn)
         })
@@ -90,7 +112,7 @@ impl Turn {
     /// does not matter which pages SQLite took from its own cache.
     pub fn commit(
         self,
-        remote: &Remote,
+        remote: &mut Remote,
         replica: &mut Replica,
         draft: Draft,
         note: &str,
@@ -108,27 +130,32 @@ impl Turn {
         }
         let sent = self.attempt.into_inner()?.commit(commit, None);
         let lsn = done(remote.process().runtime.block_on(sent))?;
-        let state = State { lsn, page_count, first: draft.get(0).cloned() };
-        replica.committed(state, self.provisional, draft);
+        let state = remote.named(State::unnamed(lsn, page_count, draft.get(0).cloned()));
+        replica.committed(&self.state, state, draft);
         Ok(())
     }
 
-    /// Ends a turn that wrote nothing, once what it read is known to be durable.
-    pub fn confirm(self, remote: &mut Remote) -> Result<()> {
-        let Some(seen) = self.provisional else { return Ok(()) };
+    /// Ends a turn that wrote nothing, once what it read is known to be durable. Returns that state.
+    pub fn confirm(self, remote: &mut Remote) -> Result<State> {
+        let Some(seen) = self.provisional else { return Ok(self.state) };
         let reads: Vec<_> = self.reads.into_iter().collect();
         let all = reads.iter().copied().chain([0]).collect();
         let sent = self.attempt.into_inner()?.confirm(all, None);
-        let Err(fault) = done(remote.process().runtime.block_on(sent)) else { return Ok(()) };
+        let Err(fault) = done(remote.process().runtime.block_on(sent)) else {
+            return Ok(remote.named(self.state));
+        };
         // A turn that has lapsed or lost its node confirms nothing, but the history still can.
         let lsn = self.state.lsn;
-        let holds = remote.head_from(lsn)?.lsn >= lsn
-            && remote.state(At::Lsn(lsn))? == self.state
+        if remote.head_from(lsn)?.lsn < lsn {
+            return Err(fault);
+        }
+        let durable = remote.state(At::Lsn(lsn))?;
+        let holds = durable.resembles(&self.state)
             && reads
                 .iter()
-                .zip(remote.read(lsn, &reads)?)
+                .zip(remote.read(&durable, &reads)?)
                 .all(|(page, data)| seen.get(*page) == Some(&data));
-        if holds { Ok(()) } else { Err(fault) }
+        if holds { Ok(durable) } else { Err(fault) }
     }
 }
 

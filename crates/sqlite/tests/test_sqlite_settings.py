@@ -47,18 +47,6 @@ def test_a_setting_that_is_refused(shop, pragma, cause):
     assert (tea(shop), one(shop, "PRAGMA page_size")) == (10, 4096)
 
 
-def test_exclusive_mode_set_through_another_database_is_refused(cluster, volume, shop):
-    with closing(sqlite3.connect("file::memory:", uri=True, isolation_level=None)) as db:
-        db.execute("PRAGMA locking_mode = EXCLUSIVE")
-        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
-        sell(shop)
-        with pytest.raises(sqlite3.Error):
-            for _ in range(2):
-                sell(db)
-    assert tea(shop) == 9
-    assert_sound(shop)
-
-
 @pytest.mark.parametrize(
     ("setting", "works"),
     [("journal_mode=WAL", True), ("page_size=1024", False), ("page_size=8192", False)],
@@ -94,30 +82,6 @@ def test_a_statement_that_only_reads_the_volume_keeps_no_writer_waiting(connect,
     assert (tea(shop), one(shop, "SELECT count FROM copy")) == (9, 9)
     with fails("SQLITE_BUSY_SNAPSHOT"):
         sell(shop)
-
-
-@pytest.mark.parametrize("main", ["volume", "file", "memory"])
-def test_one_transaction_cannot_write_to_two_databases(
-    connect, cluster, volume, shop, tmp_path, capfd, main
-):
-    path, second = str(tmp_path / "local.db"), f"{volume}-2"
-    shop.execute("VACUUM INTO ?", [path])
-    shop.execute("VACUUM INTO ?", [uri(second, cluster.urls[0])])
-    names = {
-        "volume": [uri(volume, cluster.urls[0]), path],
-        "file": [path, uri(volume, cluster.urls[0])],
-        "memory": ["file::memory:", uri(volume, cluster.urls[0]), uri(second, cluster.urls[0])],
-    }[main]
-    with closing(sqlite3.connect(names[0], uri=True, isolation_level=None)) as db:
-        for index, name in enumerate(names[1:]):
-            db.execute(f"ATTACH ? AS db{index}", [name])
-        schemas = ["db0", "db1" if main == "memory" else "main"]
-        updates = "".join(f"UPDATE {schema}.stock SET count = 0;" for schema in schemas)
-        with pytest.raises(sqlite3.Error):
-            db.executescript(f"BEGIN; {updates} COMMIT")
-        db.rollback()
-        assert [one(db, f"SELECT count FROM {schema}.stock") for schema in schemas] == [10, 10]
-    assert "cannot lock another database" in capfd.readouterr().err
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,7 @@ def test_shells_without_a_busy_timeout_wait_their_turn(shell, shop):
     assert tea(shop) == 10 - 9 * 20
 
 
-def test_a_writer_waits_for_a_slow_one_whatever_its_busy_timeout(connect, shop):
+def test_a_writer_without_a_busy_timeout_waits_for_a_slow_one(connect, shop):
     waiting = connect(1)
     waiting.execute("PRAGMA busy_timeout = 0")
     shop.execute("BEGIN IMMEDIATE")
@@ -137,6 +137,8 @@ def test_large_transactions_and_schema_changes_among_busy_writers(connect, shop,
             shop.executescript(f"BEGIN IMMEDIATE; CREATE TABLE t{step}(x)")
             fill(shop, f"t{step}", 10 * megabytes, size=100_000)
             shop.execute("COMMIT")
+        for _ in range(5):
+            shop.executescript("CREATE TABLE IF NOT EXISTS u(x); DROP TABLE IF EXISTS u")
         shop.executescript("DROP TABLE t0; DROP TABLE t1; VACUUM")
     assert (tea(shop), one(shop, "SELECT count(*) FROM t2")) == (10 - sum(sold), 10 * megabytes)
     assert_sound(shop)

@@ -8,13 +8,14 @@ use std::{
 use fencepost_client::PAGE_BYTES;
 use libsqlite3_sys as sys;
 
-use super::{Connection, give, report, text};
+use super::{give, report, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
     file::File,
     journal::Journal,
     pragma,
+    statement::Kind,
 };
 
 /// What lies in the memory that SQLite sets aside for a file.
@@ -36,12 +37,15 @@ impl Reporting for Journal {
 }
 
 impl Reporting for Database {
-    fn fail(&mut self, fault: Fault) -> c_int {
-        if self.should_rerun(&fault) {
+    fn fail(&mut self, mut fault: Fault) -> c_int {
+        let code = if self.should_rerun(&fault) {
             // SQLite answers this code by rolling back and running the statement again.
-            return sys::SQLITE_SCHEMA;
-        }
-        let code = report(self.name(), &fault);
+            sys::SQLITE_SCHEMA
+        } else {
+            // A blob is saved as it is closed, and some drivers drop the code that closing returns.
+            fault.is_routine &= !self.connection.is_running(Kind::Blob);
+            report(self.name(), &fault)
+        };
         self.last_error = Some(fault.message);
         code
     }
@@ -152,8 +156,12 @@ unsafe extern "C" fn size<F: Reporting>(handle: *mut sys::sqlite3_file, out: *mu
 }
 
 unsafe extern "C" fn lock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {
-    let shared = level == sys::SQLITE_LOCK_SHARED;
-    unsafe { call(handle, if shared { Database::lock_to_read } else { Database::lock_to_write }) }
+    let lock = match level {
+        sys::SQLITE_LOCK_SHARED => Database::lock_to_read,
+        sys::SQLITE_LOCK_RESERVED => Database::lock_to_write,
+        _ => Database::lock_to_commit,
+    };
+    unsafe { call(handle, lock) }
 }
 
 unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {
@@ -174,7 +182,13 @@ unsafe extern "C" fn control(
     unsafe {
         match operation {
             sys::SQLITE_FCNTL_PDB => {
-                file::<Database>(handle).connection = Connection(argument.cast());
+                let connection = &mut file::<Database>(handle).connection;
+                connection.is_shared = !connection.db.is_null();
+                (connection.db, connection.file) = (argument.cast(), handle);
+                sys::SQLITE_OK
+            }
+            sys::SQLITE_FCNTL_BUSYHANDLER => {
+                file::<Database>(handle).connection.busy_handler = argument.cast();
                 sys::SQLITE_OK
             }
             // Unlike xSync it comes whatever `synchronous` says. Its argument names a super-journal.
@@ -182,7 +196,7 @@ unsafe extern "C" fn control(
                 call(handle, |db: &mut Database| db.sync(!argument.is_null()))
             }
             sys::SQLITE_FCNTL_COMMIT_PHASETWO => call(handle, Database::finish_commit),
-            sys::SQLITE_FCNTL_PRAGMA => answer_pragma(argument.cast()),
+            sys::SQLITE_FCNTL_PRAGMA => answer_pragma(handle, argument.cast()),
             sys::SQLITE_FCNTL_VFSNAME => {
                 *argument.cast() = give("fencepost");
                 sys::SQLITE_OK
@@ -193,11 +207,14 @@ unsafe extern "C" fn control(
 }
 
 /// `words` has room for the answer, then the pragma's name and its value.
-unsafe fn answer_pragma(words: *mut *mut c_char) -> c_int {
+unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char) -> c_int {
     unsafe {
         let (Some(name), Some(value)) = (text(*words.add(1)), text(*words.add(2))) else {
             return sys::SQLITE_NOTFOUND;
         };
+        if name.eq_ignore_ascii_case("busy_timeout") {
+            file::<Database>(handle).connection.chose_timeout = true;
+        }
         let (code, answer) = match pragma::intercept(&name, &value) {
             Ok(None) => return sys::SQLITE_NOTFOUND,
             Ok(Some(answer)) => (sys::SQLITE_OK, give(answer)),

@@ -4,6 +4,7 @@
 //! A panic cannot unwind out of an `extern "C"` function: it aborts the process.
 
 mod connection;
+mod databases;
 mod functions;
 mod methods;
 mod routines;
@@ -58,7 +59,7 @@ pub fn block_signals() {
 /// a retry cannot cure also goes to standard error.
 fn report(subject: &str, fault: &Fault) -> c_int {
     let line = format!("fencepost: {}: {}", subject.escape_debug(), fault.message);
-    if fault.code & 0xff != sys::SQLITE_BUSY {
+    if !fault.is_routine {
         // A closed standard error is no reason to fail differently.
         let _ = writeln!(std::io::stderr(), "{line}");
     }

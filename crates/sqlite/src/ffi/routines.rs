@@ -18,10 +18,14 @@ use crate::fault::{Fault, Result};
 
 const VERSION_MIN: c_int = 3_034_000;
 const LIBVERSION_NUMBER: usize = 67;
+const DB_NAME: usize = 264;
+const DB_NAME_SINCE: c_int = 3_039_000;
 
 type Table = *const sys::sqlite3_api_routines;
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, Table) -> c_int;
 type Scalar = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+type BusyHandler = unsafe extern "C" fn(*mut c_void, c_int) -> c_int;
+type DbName = unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char;
 type Unused = Option<unsafe extern "C" fn()>;
 
 /// Each line has a function's index in `sqlite3_api_routines` (sqlite3ext.h), which only ever grows.
@@ -29,46 +33,63 @@ macro_rules! routines {
     ($($index:literal $name:ident($($arguments:tt)*) $(-> $result:ty)?;)*) => {
         pub struct Routines {
             $(pub $name: unsafe extern "C" fn($($arguments)*) $(-> $result)?,)*
+            pub sqlite3_db_name: Option<DbName>,
         }
 
         impl Routines {
-            unsafe fn read(table: Table) -> Self {
-                unsafe { Self { $($name: entry(table, $index),)* } }
+            unsafe fn read(table: Table, version: c_int) -> Self {
+                unsafe {
+                    let sqlite3_db_name = (version >= DB_NAME_SINCE).then(|| entry(table, DB_NAME));
+                    Self { $($name: entry(table, $index),)* sqlite3_db_name }
+                }
             }
 
             /// Whether each index leads to the function of that name in the bundled SQLite.
             #[cfg(test)]
             fn assert_are_the_bundled(&self) {
                 $(assert_eq!(self.$name as *const (), sys::$name as *const (), stringify!($name));)*
+                assert_eq!(self.sqlite3_db_name.unwrap() as *const (), sys::sqlite3_db_name as _);
             }
         }
     };
 }
 
 routines! {
+    13 sqlite3_busy_handler(*mut sqlite3, BusyHandler, *mut c_void) -> c_int;
+    14 sqlite3_busy_timeout(*mut sqlite3, c_int) -> c_int;
     22 sqlite3_column_count(*mut sqlite3_stmt) -> c_int;
+    36 sqlite3_column_text(*mut sqlite3_stmt, c_int) -> *const u8;
+    57 sqlite3_finalize(*mut sqlite3_stmt) -> c_int;
     60 sqlite3_get_autocommit(*mut sqlite3) -> c_int;
     80 sqlite3_result_error(*mut sqlite3_context, *const c_char, c_int);
     83 sqlite3_result_int64(*mut sqlite3_context, i64);
     84 sqlite3_result_null(*mut sqlite3_context);
     85 sqlite3_result_text(*mut sqlite3_context, *const c_char, c_int, sqlite3_destructor_type);
+    94 sqlite3_step(*mut sqlite3_stmt) -> c_int;
     101 sqlite3_user_data(*mut sqlite3_context) -> *mut c_void;
     109 sqlite3_value_text(*mut sqlite3_value) -> *const u8;
+    116 sqlite3_prepare_v2(
+        *mut sqlite3, *const c_char, c_int, *mut *mut sqlite3_stmt, *mut *const c_char
+    ) -> c_int;
     127 sqlite3_file_control(*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int;
     141 sqlite3_vfs_find(*const c_char) -> *mut sqlite3_vfs;
     142 sqlite3_vfs_register(*mut sqlite3_vfs, c_int) -> c_int;
     149 sqlite3_context_db_handle(*mut sqlite3_context) -> *mut sqlite3;
     152 sqlite3_next_stmt(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt;
+    153 sqlite3_sql(*mut sqlite3_stmt) -> *const c_char;
     162 sqlite3_create_function_v2(
         *mut sqlite3, *const c_char, c_int, c_int, *mut c_void, Scalar, Unused, Unused, Unused
     ) -> c_int;
     167 sqlite3_log(c_int, *const c_char, ...);
+    180 sqlite3_db_filename(*mut sqlite3, *const c_char) -> *const c_char;
+    181 sqlite3_db_readonly(*mut sqlite3, *const c_char) -> c_int;
     184 sqlite3_stmt_busy(*mut sqlite3_stmt) -> c_int;
     185 sqlite3_stmt_readonly(*mut sqlite3_stmt) -> c_int;
     189 sqlite3_uri_parameter(*const c_char, *const c_char) -> *const c_char;
     192 sqlite3_auto_extension(EntryPoint) -> c_int;
     197 sqlite3_malloc64(u64) -> *mut c_void;
     245 sqlite3_uri_key(*const c_char, c_int) -> *const c_char;
+    252 sqlite3_txn_state(*mut sqlite3, *const c_char) -> c_int;
 }
 
 static ROUTINES: OnceLock<Routines> = OnceLock::new();
@@ -79,7 +100,7 @@ pub unsafe fn load(table: Table) -> Result<()> {
     if version < VERSION_MIN {
         return Err(Fault::refused("the extension needs SQLite 3.34 or later"));
     }
-    ROUTINES.get_or_init(|| unsafe { Routines::read(table) });
+    ROUTINES.get_or_init(|| unsafe { Routines::read(table, version) });
     Ok(())
 }
 

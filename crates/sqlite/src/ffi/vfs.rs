@@ -83,7 +83,7 @@ unsafe extern "C" fn open(
                 sys::SQLITE_OK
             }
             Err(fault) => {
-                let fault = Fault { code: sys::SQLITE_CANTOPEN, ..fault };
+                let fault = Fault::new(sys::SQLITE_CANTOPEN, fault.message);
                 report(&text(name).unwrap_or_default(), &fault)
             }
         }

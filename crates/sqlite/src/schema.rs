@@ -1,0 +1,173 @@
+//! Whether SQLite may keep the schema that it has parsed.
+//!
+//! SQLite keeps it for as long as the header's schema cookie is unchanged. But an import, a restore,
+//! a lost tip or a bucket that is put back can bring the same cookie with another schema, and
+//! writing by the old one would corrupt the database. So the schema table's own pages decide.
+
+use std::collections::BTreeMap;
+
+use fencepost_client::{Page, PageNo};
+
+use crate::{
+    fault::Result,
+    header::{self, HEADER_BYTES, number},
+};
+
+const INTERIOR: u8 = 0x05;
+const LEAF: u8 = 0x0D;
+
+/// The pages of the schema table in one state. Its root is the first page.
+#[derive(Default)]
+pub struct Schema {
+    /// The first page is here without its header, which every commit changes.
+    pages: BTreeMap<PageNo, Page>,
+    /// Set if the pages are no table that can be walked.
+    is_garbled: bool,
+}
+
+/// What a page is to the page that points to it.
+#[derive(Clone, Copy)]
+enum Link {
+    Child,
+    /// It continues a row that is too long for its leaf.
+    Overflow,
+}
+
+impl Schema {
+    /// Walks the table. `read` gives `None` for a page past the end.
+    pub fn read(mut read: impl FnMut(PageNo) -> Result<Option<Page>>) -> Result<Self> {
+        let mut schema = Self::default();
+        let Some(first) = read(0)? else { return Ok(schema) };
+        let usable = header::usable_bytes(&first);
+        let mut unread = vec![(0, Link::Child)];
+        while let Some((page, link)) = unread.pop() {
+            let start = if page == 0 { HEADER_BYTES } else { 0 };
+            let data = read(page)?.filter(|_| !schema.pages.contains_key(&page));
+            let found = data.zip(usable).and_then(|(data, usable)| {
+                Some((links(&data[..usable], start, link)?, data.slice(start..)))
+            });
+            let Some((links, content)) = found else {
+                return Ok(Self { is_garbled: true, ..schema });
+            };
+            schema.pages.insert(page, content);
+            unread.extend(links);
+        }
+        Ok(schema)
+    }
+
+    /// Whether what SQLite parsed from this schema holds for `next` too.
+    pub fn survives(&self, next: &Self) -> bool {
+        !self.is_garbled && !next.is_garbled && self.pages == next.pages
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = PageNo> {
+        self.pages.keys().copied()
+    }
+}
+
+/// The pages that `page` points to, by <https://sqlite.org/fileformat.html#b_tree_pages>.
+fn links(page: &[u8], start: usize, link: Link) -> Option<Vec<(PageNo, Link)>> {
+    // SQLite counts pages from 1, and 0 ends a chain.
+    let pointer = |at: usize| Some(number(page.get(at..at + 4)?, 0).checked_sub(1));
+    let short = |at: usize| Some(u16::from_be_bytes([*page.get(at)?, *page.get(at + 1)?]).into());
+    let cells = |header_bytes: usize| -> Option<Vec<usize>> {
+        (0..short(start + 3)?).map(|cell| short(start + header_bytes + 2 * cell)).collect()
+    };
+    match (link, page[start]) {
+        (Link::Overflow, _) => Some(pointer(0)?.map(|next| (next, link)).into_iter().collect()),
+        (Link::Child, INTERIOR) => {
+            let places = cells(12)?.into_iter().chain([start + 8]);
+            places.map(|at| Some((pointer(at)??, link))).collect()
+        }
+        (Link::Child, LEAF) => {
+            let mut chains = Vec::new();
+            for cell in cells(8)? {
+                let (row_bytes, rowid_at) = varint(page, cell)?;
+                let (_, row_at) = varint(page, rowid_at)?;
+                if let Some(kept) = bytes_in_leaf(row_bytes, page.len()) {
+                    chains.push((pointer(row_at + kept)??, Link::Overflow));
+                }
+            }
+            Some(chains)
+        }
+        (Link::Child, _) => None,
+    }
+}
+
+/// How much of a row stays in its leaf, unless all of it does.
+fn bytes_in_leaf(row_bytes: usize, usable: usize) -> Option<usize> {
+    let (most, least) = (usable - 35, (usable - 12) * 32 / 255 - 23);
+    (row_bytes > most).then(|| {
+        let filling_pages = least + (row_bytes - least) % (usable - 4);
+        if filling_pages <= most { filling_pages } else { least }
+    })
+}
+
+/// The number at `at`, and where it ends.
+fn varint(page: &[u8], at: usize) -> Option<(usize, usize)> {
+    let mut value = 0;
+    for end in at + 1..at + 9 {
+        let byte = *page.get(end - 1)?;
+        value = value << 7 | usize::from(byte & 0x7F);
+        if byte < 0x80 {
+            return Some((value, end));
+        }
+    }
+    Some((value << 8 | usize::from(*page.get(at + 8)?), at + 9))
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_client::PAGE_BYTES;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// A database whose schema has rows of every length, and the pages that SQLite says hold it.
+    fn database(rng: &mut StdRng, tables: usize) -> (Vec<u8>, Vec<PageNo>) {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let db = rusqlite::Connection::open(file.path()).unwrap();
+        let create = |table| {
+            let longest = [100, 4200, 20_000][table % 3];
+            let column = "c".repeat(rng.random_range(1..longest));
+            format!("CREATE TABLE t{table}({column}); INSERT INTO t{table} VALUES(zeroblob(5000));")
+        };
+        let script: String = (0..tables).map(create).collect();
+        db.execute_batch(&format!("BEGIN; {script} COMMIT")).unwrap();
+        let query = "SELECT pageno - 1 FROM dbstat WHERE name = 'sqlite_schema' ORDER BY 1";
+        let mut query = db.prepare(query).unwrap();
+        let pages = query.query_map([], |row| row.get(0)).unwrap().map(|page| page.unwrap());
+        (std::fs::read(file.path()).unwrap(), pages.collect())
+    }
+
+    fn schema(file: &[u8]) -> Schema {
+        let page = |page| file.chunks(PAGE_BYTES).nth(page as usize).map(Page::copy_from_slice);
+        Schema::read(|number| Ok(page(number))).unwrap()
+    }
+
+    #[test]
+    fn the_walk_finds_the_pages_that_sqlite_names() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for tables in [1, 3, 40, 1500] {
+            let (file, pages) = database(&mut rng, tables);
+            assert_eq!(schema(&file).pages().collect::<Vec<_>>(), pages);
+        }
+    }
+
+    #[test]
+    fn a_schema_survives_any_change_but_one_to_its_own_pages() {
+        let mut rng = StdRng::seed_from_u64(2);
+        let (mut file, pages) = database(&mut rng, 12);
+        let before = schema(&file);
+        for _ in 0..3000 {
+            let page = rng.random_range(0..file.len() / PAGE_BYTES);
+            // Pointers are mostly near the start.
+            let within = if rng.random() { 20 } else { PAGE_BYTES - HEADER_BYTES };
+            let start = if page == 0 { HEADER_BYTES } else { page * PAGE_BYTES };
+            let (at, bits) = (start + rng.random_range(0..within), rng.random_range(1..=255));
+            file[at] ^= bits;
+            assert_eq!(before.survives(&schema(&file)), !pages.contains(&(page as PageNo)));
+            file[at] ^= bits;
+        }
+    }
+}

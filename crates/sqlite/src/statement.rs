@@ -1,0 +1,63 @@
+//! What a statement's text says about how it treats a database.
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// A `CREATE` or `DROP` with `IF [NOT] EXISTS`. It mostly finds nothing to do.
+    IfNeeded,
+    Vacuum,
+    /// An open blob, which is a statement without any text.
+    Blob,
+    Other,
+}
+
+pub fn kind(sql: &str) -> Kind {
+    let mut words = words(sql);
+    let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
+    match words.next() {
+        Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
+        // As late as in CREATE UNIQUE INDEX IF.
+        Some(verb) if is(verb, "create") || is(verb, "drop") => {
+            if words.take(3).any(|word| is(word, "if")) { Kind::IfNeeded } else { Kind::Other }
+        }
+        _ => Kind::Other,
+    }
+}
+
+/// The leading words, without comments.
+fn words(mut sql: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        loop {
+            sql = sql.trim_start_matches(|c: char| c.is_whitespace() || ";\u{feff}".contains(c));
+            sql = match sql.get(..2) {
+                Some("--") => sql.split_once('\n')?.1,
+                Some("/*") => sql[2..].split_once("*/")?.1,
+                _ => break,
+            };
+        }
+        let end = sql.find(|c: char| !c.is_alphanumeric() && c != '_').unwrap_or(sql.len());
+        let word;
+        (word, sql) = sql.split_at(end);
+        (!word.is_empty()).then_some(word)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn comments_and_letter_case_make_no_difference() {
+        let cases = [
+            ("CREATE TABLE IF NOT EXISTS t(x)", Kind::IfNeeded),
+            (";-- a\r\n/* b */create/**/Unique\tindex if not exists i on t(x)", Kind::IfNeeded),
+            ("drop view if exists v", Kind::IfNeeded),
+            ("CREATE TABLE if_needed(x) -- IF NOT EXISTS", Kind::Other),
+            ("/* CREATE TABLE IF */ INSERT INTO t VALUES('é')", Kind::Other),
+            ("\nVacuum;", Kind::Vacuum),
+            ("/* é", Kind::Other),
+        ];
+        for (sql, expected) in cases {
+            assert_eq!(kind(sql), expected, "{sql}");
+        }
+    }
+}

@@ -1,0 +1,175 @@
+"""A volume beside other databases: settings that reach it, and transactions that span them."""
+
+import sqlite3
+from contextlib import closing, suppress
+
+import pytest
+from volumes import assert_sound, fails, fill, in_another_thread, one, sell, tea, uri
+
+STOCK = "CREATE TABLE stock(item PRIMARY KEY, count); INSERT INTO stock VALUES('tea', 10)"
+# These act on the whole process, and on no database.
+GLOBAL_PRAGMAS = {"hard_heap_limit", "soft_heap_limit", "temp_store_directory"}
+PRAGMA_VALUES = {
+    "journal_mode": ["OFF", "of", "MEMORY", "WAL", "PERSIST", "TRUNCATE"],
+    "locking_mode": ["EXCLUSIVE"],
+    "page_size": ["8192"],
+    "mmap_size": ["100000000"],
+    "encoding": ["'UTF-16'"],
+}
+# Each way in which a setting can reach the volume `shop`. The main database is local unless said.
+WAYS = {
+    "before it is attached": "PRAGMA {setting}; {attach}",
+    "with no name": "{attach}; PRAGMA {setting}",
+    "by its name": "{attach}; PRAGMA shop.{setting}",
+    "inside a transaction": "{attach}; BEGIN; UPDATE stock SET count = 7; PRAGMA {setting}; COMMIT",
+    "as the main database": "PRAGMA {setting}",
+}
+
+
+def opened(name):
+    return closing(sqlite3.connect(name, uri=True, isolation_level=None))
+
+
+def attempt(db, script):
+    """Runs each statement, and goes on after errors as the shell does."""
+    for statement in script.split("; "):
+        with suppress(sqlite3.Error):
+            db.execute(statement).fetchall()
+
+
+def every_setting(db):
+    names = {name for (name,) in db.execute("PRAGMA pragma_list")} - GLOBAL_PRAGMAS
+    return [(name, value) for name in sorted(names) for value in PRAGMA_VALUES.get(name, "01")]
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_no_pragma_gives_a_stale_read_or_a_partial_statement(start_cluster, connect, tmp_path, way):
+    cluster = start_cluster(nodes=1, latency="0")
+    other, shop, refused = connect(on=cluster, name="shop"), uri("shop", cluster.urls[0]), set()
+    other.executescript(STOCK)
+    for index, (pragma, value) in enumerate(every_setting(other)):
+        setting = f"{pragma} = {value}"
+        with opened(shop if way == "as the main database" else tmp_path / f"{index}.db") as db:
+            attempt(db, WAYS[way].format(setting=setting, attach=f"ATTACH '{shop}' AS shop"))
+            attempt(db, "BEGIN; INSERT INTO stock VALUES('jam', 1), ('tea', 1); COMMIT; ROLLBACK")
+            assert one(other, "SELECT group_concat(item) FROM stock") == "tea", setting
+            try:
+                for writer in other, db:
+                    sell(writer)
+                    assert tea(db) == tea(other), setting
+            except sqlite3.Error:
+                refused.add(pragma)
+    assert_sound(other)
+    # SQLite itself attaches no database of another encoding.
+    assert refused <= {"query_only", "locking_mode", "journal_mode", "encoding"}
+
+
+@pytest.mark.parametrize(
+    ("pragma", "cause"),
+    [
+        ("journal_mode = OFF", "without a journal"),
+        ("locking_mode = EXCLUSIVE", "exclusive locking"),
+    ],
+)
+def test_a_setting_for_all_databases_is_refused_and_works_for_one(
+    cluster, volume, shop, tmp_path, pragma, cause
+):
+    for scope in "", "main.":
+        with opened(tmp_path / "local.db") as db:
+            db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+            db.execute(f"PRAGMA {scope}{pragma}")
+            if scope:
+                sell(db)
+            else:
+                with fails("SQLITE_ERROR"):
+                    sell(db)
+                assert cause in one(db, "SELECT fencepost_error('shop')")
+    assert tea(shop) == 9
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_the_shared_cache_does_not_pass_the_head_for_a_past_state(connect, shop, capfd):
+    sell(shop)
+    sqlite3.enable_shared_cache(True)
+    try:
+        assert tea(connect()) == 9
+        with fails("SQLITE_ERROR"):
+            tea(connect(lsn=1))
+    finally:
+        sqlite3.enable_shared_cache(False)
+    assert "shared cache" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("spills", [False, True])
+@pytest.mark.parametrize("order", ["file volume", "volume file", "memory file volume"])
+@pytest.mark.parametrize(
+    "setting", ["journal_mode=DELETE", "journal_mode=WAL", "journal_mode=MEMORY", "synchronous=OFF"]
+)
+def test_one_transaction_cannot_write_to_a_volume_and_a_file(
+    cluster, volume, shop, tmp_path, capfd, setting, order, spills
+):
+    shop.execute("CREATE TABLE t(x)")
+    paths = {
+        "memory": ":memory:",
+        "file": tmp_path / "a.db",
+        "volume": uri(volume, cluster.urls[0]),
+    }
+    first, *others = order.split()
+    names = {first: "main"} | {other: other for other in others}
+    with opened(paths["file"]) as local:
+        local.executescript(STOCK)
+    with opened(paths[first]) as db:
+        for other in others:
+            db.execute(f"ATTACH ? AS {other}", [str(paths[other])])
+        db.executescript(
+            f"PRAGMA {names['file']}.{setting}; PRAGMA {names['volume']}.cache_size = 5"
+        )
+        db.execute("BEGIN")
+        fill(db, "t", 200 if spills else 1)
+        db.execute(f"UPDATE {names['file']}.stock SET count = 0")
+        with fails("SQLITE_ERROR", "SQLITE_CANTOPEN"):
+            db.execute("COMMIT")
+        assert "cannot lock another database" in capfd.readouterr().err
+        assert one(db, f"SELECT count FROM {names['file']}.stock") == 10
+        assert one(shop, "SELECT count(*) FROM t") == 0
+
+        db.execute("BEGIN")
+        fill(db, "t", 200)
+        db.execute("COMMIT")
+        assert one(shop, "SELECT count(*) FROM t") == 200
+
+
+def test_one_transaction_cannot_write_to_two_volumes(connect, cluster, volume, shop, capfd):
+    second = uri(f"{volume}-2", cluster.urls[0])
+    shop.execute("VACUUM INTO ?", [second])
+    shop.execute("ATTACH ? AS second", [second])
+    shop.execute("BEGIN")
+    sell(shop)
+    with fails("SQLITE_ERROR"):
+        shop.execute("UPDATE second.stock SET count = 0")
+    assert "cannot lock another database" in capfd.readouterr().err
+    assert tea(connect(name=f"{volume}-2")) == 10
+
+
+def test_memory_and_temporary_tables_roll_back_with_a_volume(connect, cluster, volume, shop):
+    with opened(":memory:") as db:
+        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0], turn=0.05)])
+        db.executescript("CREATE TABLE a(x); CREATE TEMP TABLE b(x)")
+        script = "BEGIN IMMEDIATE; INSERT INTO a VALUES(1); INSERT INTO b VALUES(1)"
+        db.executescript(script)
+        sell(db)
+        in_another_thread(sell, shop)
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            db.execute("COMMIT")
+        db.executescript(f"{script}; UPDATE stock SET count = count - 1; COMMIT")
+        assert (one(db, "SELECT count(*) FROM a, b"), tea(shop)) == (1, 8)
+
+
+def test_a_local_file_is_copied_into_a_volume(connect, cluster, volume, tmp_path):
+    with opened(tmp_path / "local.db") as local:
+        local.executescript(f"PRAGMA cache_size = 5; {STOCK}; CREATE TABLE t(x)")
+        fill(local, "t", 200)
+        local.execute("VACUUM INTO ?", [uri(volume, cluster.urls[0])])
+        local.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+        local.execute("VACUUM shop")
+    assert one(connect(), "SELECT count(*) FROM t") == 200
