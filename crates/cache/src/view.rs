@@ -1,6 +1,6 @@
 //! One state of a volume, as far as the cache can give it.
 
-use fencepost_core::{Change, Head, Page, PageNo, Update, VolumeName, zero_page};
+use fencepost_core::{Head, Lsn, Page, PageNo, Proposal, Update, VolumeName, zero_page};
 use rustc_hash::FxHashSet;
 
 use crate::PageCache;
@@ -104,14 +104,18 @@ impl View {
         }
     }
 
-    /// Notes that this state has become durable. With `next`, the view also moves on to the commit
-    /// that was saved right after it.
-    pub fn settle(&mut self, next: Option<Change>) {
-        self.update.durable = self.head().lsn;
-        self.pass_on_durable();
-        if let Some(next) = next {
-            self.update.changes.push(next);
-            self.settle(None);
+    /// Notes that the transaction on this state was confirmed at `lsn`, or that its proposal was
+    /// saved there. If no other commit came between, this state is durable, and the view moves on
+    /// to the proposal's.
+    pub fn done(&mut self, lsn: Lsn, proposal: Option<Proposal>) {
+        let seen = self.head();
+        if lsn == if proposal.is_some() { seen.lsn.next() } else { seen.lsn } {
+            self.update.durable = lsn;
+            self.pass_on_durable();
+            if let Some(proposal) = proposal {
+                self.update.changes.push(proposal.into_commit(&seen, seen.time).into());
+                self.pass_on_durable();
+            }
         }
     }
 

@@ -103,7 +103,7 @@ impl World {
         self.states.last().unwrap()
     }
 
-    fn commit(&mut self, edit: Edit) -> Arc<Commit> {
+    fn commit(&mut self, edit: Edit) -> Proposal {
         self.filler += 1;
         let (filler, State { head, mut pages, .. }) = (self.filler, self.tip().clone());
         let whole = |page| Write::whole(page, vec![filler; PAGE_BYTES].into());
@@ -140,10 +140,10 @@ impl World {
             resize,
             note: String::new(),
         };
-        let commit = Arc::new(proposal.into_commit(&head, Timestamp(0)));
+        let commit = Arc::new(proposal.clone().into_commit(&head, Timestamp(0)));
         pages[commit.head.page_count.min(PAGES) as usize..].fill(zero_page());
-        self.states.push(State { head: commit.head, pages, commit: Some(commit.clone()) });
-        commit
+        self.states.push(State { head: commit.head, pages, commit: Some(commit) });
+        proposal
     }
 
     /// What a node would send, by way of the wire.
@@ -163,10 +163,10 @@ impl World {
 
     fn finish(&mut self, index: usize, edit: Option<Edit>) {
         if self.views[index].0.head() == self.tip().head {
-            let own = edit.map(|edit| Commit::clone(&self.commit(edit)).into());
+            let own = edit.map(|edit| self.commit(edit));
             self.durable = self.states.len() - 1;
             self.views[index].1 = self.tip().pages.clone();
-            self.views[index].0.settle(own);
+            self.views[index].0.done(Lsn(self.durable as u64), own);
         }
     }
 

@@ -160,8 +160,8 @@ impl Attempt {
         let reply = place.finish(ticket, kind, &next).await.map_err(Fault::before_sending);
         let reply = reply.map_err(|fault| place.failed(fault))?;
         let outcome = place.outcome(reply, &next)?;
-        if matches!(outcome, Outcome::Done(lsn) if lsn == pages.head().lsn) {
-            pages.settle(None);
+        if let Outcome::Done(lsn) = outcome {
+            pages.done(lsn, None);
         }
         Ok(outcome)
     }
@@ -206,9 +206,8 @@ impl Place {
         (commit.volume, commit.base) = (self.volume.clone(), base);
         let proposal = commit.proposal()?;
         let outcome = self.send(ticket, commit, proposal.clone(), retry).await?;
-        let seen = pages.head();
-        if matches!(outcome, Outcome::Done(lsn) if lsn == seen.lsn.next()) {
-            pages.settle(Some(proposal.into_commit(&seen, seen.time).into()));
+        if let Outcome::Done(lsn) = outcome {
+            pages.done(lsn, Some(proposal));
         }
         Ok(outcome)
     }

@@ -1,6 +1,7 @@
 //! Clients of the whole service, and the record of all that they sent and got.
 
 mod archive;
+mod cache;
 mod feeds;
 mod reads;
 mod writes;
@@ -8,6 +9,7 @@ mod writes;
 use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, fmt::Debug, rc::Rc};
 
+use fencepost_cache::PageCache;
 use fencepost_check::{Event, Record};
 use fencepost_core::{Commit, Error, Lsn, Proposal, Result, VolumeName, Write};
 use fencepost_service::Service;
@@ -57,6 +59,7 @@ pub struct Clients {
     volumes: RefCell<BTreeMap<VolumeName, Volume>>,
     /// Proposals that may be sent again, each with whether it has had a final answer.
     sent: RefCell<Vec<(Proposal, bool)>>,
+    cache: PageCache,
     ticks: Cell<u64>,
 }
 
@@ -70,6 +73,7 @@ impl Clients {
             quitting: Cell::new(0.0),
             volumes: RefCell::default(),
             sent: RefCell::default(),
+            cache: PageCache::new(0),
             ticks: Cell::new(0),
         })
     }

@@ -220,20 +220,24 @@ impl Clients {
         (turn, retry): (Option<Duration>, Option<Duration>),
         thinking: Duration,
     ) -> Option<Lsn> {
+        let mut held = self.cache.held(volume, reads);
         let (began, request) = (self.tick(), node.engine.begin(volume, turn, reads));
         let mut attempt = self.ask(node, ("begin", &(volume, turn)), request).await?.ok()?;
         for _ in 0..20 {
-            let base = attempt.base();
+            let (base, mut cached) = (attempt.base(), self.cached(volume, &held, &*attempt));
             let about = (volume, base, reads);
             let pages = self.ask(node, ("read in a transaction", &about), attempt.read(reads));
-            let seen: Pages = reads.iter().copied().zip(pages.await?.ok()?).collect();
+            let pages = pages.await?.ok()?;
+            cached.compare(reads, &pages);
+            let seen: Pages = reads.iter().copied().zip(pages).collect();
             if let Some(tip) = base.tip {
                 trace::count(if tip.position > 0 { "turn: chained" } else { "turn: first" });
             }
             if !thinking.is_zero() {
                 sleep(thinking).await;
             }
-            let reads = reads.iter().copied().collect();
+            held = self.cache.held(volume, reads);
+            let (reads, mut proposed) = (reads.iter().copied().collect(), None);
             let outcome = if writes.is_empty() {
                 let outcome = self.ask(node, ("confirm", &volume), attempt.confirm(reads, retry));
                 let outcome = outcome.await?.ok()?;
@@ -244,10 +248,14 @@ impl Clients {
             } else {
                 let writes = writes.iter().copied().map(any_write).collect();
                 let proposal = Proposal { reads: Some(reads), ..proposal(volume, base, writes) };
+                proposed = Some(proposal.clone());
                 self.propose(node, attempt, proposal, seen, retry).await?
             };
             match outcome {
-                Outcome::Done(lsn) => return Some(lsn),
+                Outcome::Done(lsn) => {
+                    cached.0.done(lsn, proposed);
+                    return Some(lsn);
+                }
                 // Its next commit would hide a refused copy that is wrongly still alive.
                 Outcome::Again(_) if dice::chance(self.quitting.get()) => return None,
                 Outcome::Again(next) => attempt = next,
