@@ -1,13 +1,15 @@
 //! One attempt at a transaction: the level under [`Client::transact`].
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_cache::{self as cache, Held};
-use fencepost_core::{Proposal, limits::READ_PAGES_MAX};
+use fencepost_core::Proposal;
+use fencepost_core::limits::{READ_PAGES_MAX, REQUEST_TIME_MAX};
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
+use crate::node::ANSWER_TIME_MAX;
 use crate::session::{Reply, Session, Ticket};
 use crate::{
     Base, Client, Commit, Error, ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Result,
@@ -66,11 +68,39 @@ impl Client {
         self.begin_on(&volume.parse()?, pages, turn).await
     }
 
+    /// [`Client::begin`] with a turn, however long other writers take. The client's timeout counts
+    /// only while nodes fail. Drop the future to stop waiting.
+    pub async fn wait_for_turn(
+        &self,
+        volume: &str,
+        pages: &[PageNo],
+        turn: Duration,
+    ) -> Result<Attempt> {
+        let (volume, waiter) = (volume.parse()?, Some(rand::random()));
+        loop {
+            match self.start(&volume, pages, Some(turn), waiter).await {
+                Err(error) if matches!(error.kind(), ErrorKind::Overloaded(_)) => {}
+                answer => return answer,
+            }
+        }
+    }
+
     pub(crate) async fn begin_on(
         &self,
         volume: &VolumeName,
         pages: &[PageNo],
         turn: Option<Duration>,
+    ) -> Result<Attempt> {
+        self.start(volume, pages, turn, None).await
+    }
+
+    /// A `waiter` waits for as long as the node lets one call, and is then to ask again at once.
+    async fn start(
+        &self,
+        volume: &VolumeName,
+        pages: &[PageNo],
+        turn: Option<Duration>,
+        waiter: Option<NonZeroU64>,
     ) -> Result<Attempt> {
         let (pages, tries) = (along(pages), Tries::of_transaction(self.nodes.timeout).on(volume));
         let turn_ms = turn.map_or(0, milliseconds);
@@ -88,7 +118,16 @@ impl Client {
             let session = this.node.session(this.by).await?;
             let (name, have) = (volume.as_str().into(), Some(have(held)));
             let begin = Begin { volume: name, pages: pages.to_vec(), turn_ms, have };
-            let reply = session.begin(volume, begin, this.by).await?;
+            let asked = Instant::now();
+            let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { this.by };
+            let reply = match session.begin(volume, begin, by).await {
+                Err(Fault::Answered(ErrorKind::Overloaded(_)))
+                    if waiter.is_some() && asked.elapsed() > REQUEST_TIME_MAX / 2 =>
+                {
+                    return Err(Fault::Shed);
+                }
+                reply => reply?,
+            };
             Place { client: self.clone(), node: this.index, session, volume: volume.clone() }
                 .attempt(reply, pages, held)
         });
