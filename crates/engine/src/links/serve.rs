@@ -15,6 +15,9 @@ use crate::transport::{FromLane, Path, Presence, Report, ToLane};
 const PING_GAP: Duration = Duration::from_millis(125);
 /// Each ping through the bucket is a put.
 const INBOX_PING_GAP: Duration = Duration::from_millis(400);
+/// In a cluster of up to this size, nodes share their reads of young segments (`peers.rs`), and must
+/// agree on the members among whom the shards are dealt out.
+const MEMBERS_TRACKED_MAX: usize = 64;
 /// How often the sequencer is asked to prove that it still is one, for the sake of feeds.
 const PROVE_GAP: Duration = Duration::from_millis(800);
 /// How often a node on a detour tries the direct way.
@@ -126,7 +129,8 @@ impl Linker {
             link.ask_for_proof();
         }
         let members = link.report().members;
-        let outdated = members <= SMALL_CLUSTER && members != self.routes.members.lock().len();
+        let outdated =
+            members <= MEMBERS_TRACKED_MAX && members != self.routes.members.lock().len();
         if link.lane == Lane::FIRST && (self.routes.members_wanted.swap(false, Relaxed) || outdated)
         {
             link.send(ToLane::Members);
