@@ -4,26 +4,30 @@
 //! run of numbered letters. All of it lies in one epoch's folder, so that no other sequencer reads
 //! a letter again, and is collected with that epoch.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use fencepost_bucket::{Race, Store, envelope::Stored};
 use fencepost_core::{Error, Lane, Result};
 use fencepost_log::{Epoch, Manifest};
 use fencepost_service::{Connection, PEER_PROTOCOL};
-use futures::{SinkExt, StreamExt, channel::mpsc, stream, stream::FuturesUnordered};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, SinkExt, StreamExt, channel::mpsc, future::BoxFuture};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::{Hello, decode, encode};
 use crate::config::Env;
 
-/// Letters leave at most this often, so that a reader who takes one at a time keeps up.
+/// Letters leave at most this often, as each costs a put.
 const LETTER_GAP: Duration = Duration::from_millis(60);
 const LETTER_FRAMES_MAX: usize = 64;
 /// A letter is looked for this often, with this many reads under way at most.
 const POLL_GAP: Duration = Duration::from_millis(25);
 const POLLS_MAX: usize = 3;
+/// A reader that is behind asks for up to this many letters after the next. That keeps up with a
+/// store whose reads take as long as this many gaps between letters.
+const READ_AHEAD_MAX: u64 = 7;
 /// A node polls this many mailboxes at that pace. More share it, each up to this many times slower.
 const MAILBOXES_AT_PACE: usize = 4;
 const SLOWDOWN_MAX: usize = 8;
@@ -142,10 +146,8 @@ fn letter_key(folder: &str, number: u64) -> String {
 fn open(env: &Env, outgoing: String, incoming: String) -> Connection {
     let (sink, frames) = mpsc::channel(LETTER_FRAMES_MAX);
     env.host.detach(write(env.store.clone(), outgoing, frames));
-    let start = (env.store.clone(), env.mailboxes.clone(), incoming, 0);
-    let letters = stream::unfold(start, |(store, all, folder, number)| async move {
-        let letter = read(&store, &folder, number, all.poll_gap()).await.ok()?;
-        Some((stream::iter(letter.0), (store, all, folder, number + 1)))
+    let letters = stream::unfold(Reader::new(env, incoming), |mut reader| async move {
+        Some((stream::iter(reader.next().await.ok()?.0), reader))
     });
     Connection {
         sink: Box::pin(sink.sink_map_err(io::Error::other)),
@@ -166,25 +168,90 @@ async fn write(store: Store, folder: String, frames: mpsc::Receiver<Bytes>) {
     }
 }
 
-async fn read(store: &Store, folder: &str, number: u64, gap: Duration) -> Result<Letter> {
-    if number > 0 && number.is_multiple_of(DELETE_LETTERS) {
-        let keys: Vec<_> =
-            (number - DELETE_LETTERS..number).map(|n| letter_key(folder, n)).collect();
-        let store = store.clone();
-        store.host().clone().detach(async move { drop(store.delete(&keys).await) });
+/// Reads one direction's letters in order.
+struct Reader {
+    store: Store,
+    mailboxes: Mailboxes,
+    folder: String,
+    /// The letter to hand out next.
+    next: u64,
+    /// How many letters after the next to ask for. It grows while letters are there at the first
+    /// try, and falls to 0 on a quiet link, where reading ahead would only cost requests.
+    read_ahead: u64,
+    reads: FuturesUnordered<BoxFuture<'static, (u64, Result<Option<Letter>>)>>,
+    /// The letters that `reads` are for, each once for each read.
+    asked: Vec<u64>,
+    arrived: BTreeMap<u64, Letter>,
+}
+
+impl Reader {
+    fn new(env: &Env, folder: String) -> Self {
+        Self {
+            store: env.store.clone(),
+            mailboxes: env.mailboxes.clone(),
+            folder,
+            next: 0,
+            read_ahead: 0,
+            reads: FuturesUnordered::new(),
+            asked: Vec::new(),
+            arrived: BTreeMap::new(),
+        }
     }
-    let (key, mut polls) = (letter_key(folder, number), FuturesUnordered::new());
-    let mut ticks = interval(gap);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
-        tokio::select! {
-            biased;
-            Some(found) = polls.next() => {
-                if let Some((letter, _)) = found? {
-                    return Ok(letter);
-                }
+
+    async fn next(&mut self) -> Result<Letter> {
+        self.delete_old_letters();
+        let mut ticks = interval(self.mailboxes.poll_gap());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut had_to_wait = false;
+        loop {
+            if let Some(letter) = self.arrived.remove(&self.next) {
+                self.next += 1;
+                self.read_ahead = match had_to_wait {
+                    true => self.read_ahead / 2,
+                    false => READ_AHEAD_MAX.min(self.read_ahead + 1),
+                };
+                return Ok(letter);
             }
-            _ = ticks.tick(), if polls.len() < POLLS_MAX => polls.push(store.load(&key)),
+            tokio::select! {
+                biased;
+                Some((number, found)) = self.reads.next() => {
+                    let place = self.asked.iter().position(|asked| *asked == number);
+                    self.asked.swap_remove(place.expect("each read is noted"));
+                    match found? {
+                        Some(letter) if number >= self.next => drop(self.arrived.insert(number, letter)),
+                        Some(_) => {}
+                        None => had_to_wait |= number == self.next,
+                    }
+                }
+                _ = ticks.tick() => self.poll(had_to_wait),
+            }
+        }
+    }
+
+    /// Asks for the next letter once more. Until that is found missing, also for those after it.
+    fn poll(&mut self, is_missing: bool) {
+        for number in self.next..=self.next + if is_missing { 0 } else { self.read_ahead } {
+            let reads = self.asked.iter().filter(|asked| **asked == number).count();
+            let reads_max = if number == self.next { POLLS_MAX } else { 1 };
+            if reads < reads_max && !self.arrived.contains_key(&number) {
+                self.ask(number);
+            }
+        }
+    }
+
+    fn ask(&mut self, number: u64) {
+        let (store, key) = (self.store.clone(), letter_key(&self.folder, number));
+        let read = async move { Ok(store.load(&key).await?.map(|(letter, _)| letter)) };
+        self.reads.push(read.map(move |found| (number, found)).boxed());
+        self.asked.push(number);
+    }
+
+    fn delete_old_letters(&self) {
+        if self.next > 0 && self.next.is_multiple_of(DELETE_LETTERS) {
+            let read = self.next - DELETE_LETTERS..self.next;
+            let keys: Vec<_> = read.map(|number| letter_key(&self.folder, number)).collect();
+            let store = self.store.clone();
+            self.store.host().detach(async move { drop(store.delete(&keys).await) });
         }
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use fencepost_sim::world::{Fate, Kind, Request, ms};
+use fencepost_sim::world::{Fate, Kind, Request, Weather, ms};
 use fencepost_sim::{Setup, script};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -44,4 +45,30 @@ fn a_node_that_waits_long_behind_other_rings_deposes_nobody() {
             assert!(longest >= 4, "the queue was only {longest} entries long");
         },
     );
+}
+
+#[test]
+fn the_path_through_the_bucket_keeps_up_when_reads_are_slower_than_letters() {
+    script(three_nodes, async |clients| {
+        let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+        cluster.store.set_weather(Weather { latency_ms: 50..180, ..Weather::default() });
+        cluster.cut(&others[..1], &[sequencer, others[1]]);
+        sell(&clients, others[0]).await;
+        let node = cluster.node(others[0]);
+        // Tills that start at different times fill every letter.
+        let till = async |number: u64| {
+            let (volume, mut times) = (format!("till-{number}").parse().unwrap(), Vec::new());
+            sleep(ms(number * 25)).await;
+            for _ in 0..10 {
+                let (sold, took) = timed(clients.sell(&node, &volume)).await;
+                assert!(matches!(sold, Some(Ok(_))), "{sold:?}");
+                times.push(took);
+            }
+            times
+        };
+        let mut times = join_all((0..40).map(till)).await.concat();
+        times.sort_unstable();
+        let median = times[times.len() / 2];
+        assert!(median < ms(700), "the median commit took {median:?}");
+    });
 }
