@@ -44,6 +44,9 @@ pub enum BucketError {
     /// The keys, the permissions or the bucket's name are wrong. Trying again will not help.
     #[error("{0}")]
     Denied(String),
+    /// The store itself asks for fewer requests, so the path to it works.
+    #[error("{0}")]
+    Throttled(String),
     /// Anything else. A put may have landed, or may yet.
     #[error("{0}")]
     Failed(String),

@@ -6,6 +6,8 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod bucket;
+mod connections;
+mod dns;
 pub mod envelope;
 mod host;
 mod identity;
@@ -15,13 +17,15 @@ mod s3;
 mod s3_error;
 mod spread;
 mod store;
+mod throttle;
 mod virtual_host;
 
 pub use bucket::{Bucket, BucketError, Condition, Listed, Object, Version};
+pub use connections::{CONNECTIONS_MAX, Urgency};
 pub use host::{Host, SystemHost, Task};
 pub use identity::{Identity, check_format, prove_conditions};
 pub use memory::MemoryBucket;
 pub use s3::S3Options;
 pub use spread::S3Bucket;
-pub use store::{Race, RequestCounts, Store};
+pub use store::{Race, RequestCounts, RequestKind, Store};
 pub use virtual_host::VirtualHost;

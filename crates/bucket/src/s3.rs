@@ -12,6 +12,7 @@ use object_store::{
 };
 use url::Url;
 
+use crate::dns::CachingConnector;
 use crate::s3_error::{Failure, classify};
 use crate::{BucketError, Condition, Listed, Object, S3Bucket, Version};
 
@@ -103,6 +104,7 @@ impl Server {
             // The library would repeat a conditional put unseen. `Store` owns that policy.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_allow_http(true)
+            .with_http_connector(CachingConnector)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "60s")
             // Give idle connections up before a server or a router drops them unannounced.
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout), "15s")

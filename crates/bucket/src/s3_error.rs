@@ -76,6 +76,9 @@ impl From<Failure> for BucketError {
             }
             (404 | 405, _) => "check that AWS_ENDPOINT_URL is an S3 server",
             (501, _) => "use a store with conditional puts, such as S3 or MinIO",
+            // A 503 without an S3 error code is from a proxy that cannot reach the store.
+            (503, code) if !code.is_empty() => return Self::Throttled(answer),
+            (429, _) => return Self::Throttled(answer),
             _ => return Self::Failed(answer),
         };
         Self::Denied(format!("{answer}; {advice}"))
@@ -84,4 +87,19 @@ impl From<Failure> for BucketError {
 
 pub(crate) fn classify(error: object_store::Error) -> BucketError {
     Failure::from(error).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_stores_own_refusal_counts_as_throttling() {
+        let is_throttled = |(status, code): (u16, &str)| {
+            let reply = Failure::Reply { status, code: code.into(), message: String::new() };
+            matches!(reply.into(), BucketError::Throttled(_))
+        };
+        let replies = [(503, "SlowDown"), (429, ""), (503, ""), (500, "InternalError")];
+        assert_eq!(replies.map(is_throttled), [true, true, false, false]);
+    }
 }

@@ -1,19 +1,19 @@
 //! The one policy for talking to a bucket: repeat what fails or is late, and give up in time.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{ops::Range, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::{ops::Range, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::connections::{Connections, Permit, Urgency};
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Version};
-use crate::{envelope::Stored, lateness::Lateness};
+use crate::{envelope::Stored, lateness::Lateness, throttle::Throttle};
 
 /// A call fails after this long, plus the time that its bytes need.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -22,9 +22,6 @@ const BACKOFF: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A small request is sent again at least this often, so that the end of a hang is soon noticed.
 const LATE_AFTER_MAX: Duration = Duration::from_secs(1);
-/// Reads of ranges in flight. Each needs a connection, and a cold node would otherwise use up the
-/// ports that its log's puts need.
-const RANGES_MAX: usize = 384;
 /// What one put is taken to move on a full link. A copy sent sooner would only fill it further.
 const FULL_LINK_BYTES_PER_S: f64 = 1e6;
 /// S3's limit for one bulk delete.
@@ -50,20 +47,63 @@ pub struct RequestCounts {
     pub writes: u64,
     /// Those of either kind that repeated a late or failed request.
     pub repeats: u64,
+    /// Those of either kind that the store answered with "slow down".
+    pub throttled: u64,
+    /// The puts among the writes.
+    pub puts: u64,
+    /// Those of the puts that were decided, for or against.
+    pub puts_answered: u64,
+}
+
+/// The kinds of request, each with its own usual time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// A read of an object, or of a part.
+    Get,
+    /// A conditional put.
+    Put,
+    /// A listing or a bulk delete.
+    Other,
+}
+
+#[derive(Clone, Copy)]
+struct Call {
+    kind: RequestKind,
+    urgency: Urgency,
+    size_bytes: usize,
+}
+
+impl Call {
+    /// What each copy sends to the end, even if it is abandoned.
+    fn body_bytes(self) -> usize {
+        if self.kind == RequestKind::Put { self.size_bytes } else { 0 }
+    }
 }
 
 #[derive(Default)]
-struct Kind {
+struct KindStats {
     sent: AtomicU64,
+    answered: AtomicU64,
     lateness: Mutex<Lateness>,
 }
 
+type Observer = Box<dyn Fn(RequestKind, Duration) + Send + Sync>;
+
 #[derive(Default)]
 struct Shared {
-    gets: Kind,
-    puts: Kind,
-    others: Kind,
+    /// In the order of [`RequestKind`].
+    kinds: [KindStats; 3],
     repeats: AtomicU64,
+    throttled: AtomicU64,
+    throttle: Mutex<Throttle>,
+    connections: Connections,
+    observer: OnceLock<Observer>,
+}
+
+impl Shared {
+    fn of(&self, kind: RequestKind) -> &KindStats {
+        &self.kinds[kind as usize]
+    }
 }
 
 /// A bucket with retries. Every failure is [`Error::Unavailable`]; a failed put may still land.
@@ -72,13 +112,23 @@ pub struct Store {
     bucket: Arc<dyn Bucket>,
     host: Arc<dyn Host>,
     shared: Arc<Shared>,
-    ranges: Arc<Semaphore>,
+    urgency_max: Urgency,
 }
 
 impl Store {
     /// Wraps a bucket.
     pub fn new(bucket: Arc<dyn Bucket>, host: Arc<dyn Host>) -> Self {
-        Self { bucket, host, shared: Arc::default(), ranges: Arc::new(Semaphore::new(RANGES_MAX)) }
+        Self { bucket, host, shared: Arc::default(), urgency_max: Urgency::Commit }
+    }
+
+    /// The same store, for requests that are at most this urgent.
+    pub fn at_most(&self, urgency: Urgency) -> Self {
+        Self { urgency_max: urgency, ..self.clone() }
+    }
+
+    /// Has `observe` told the time of each request that succeeds. A store keeps its first observer.
+    pub fn observe(&self, observe: impl Fn(RequestKind, Duration) + Send + Sync + 'static) {
+        self.shared.observer.get_or_init(|| Box::new(observe));
     }
 
     /// The host that this store was made with.
@@ -92,30 +142,40 @@ impl Store {
 
     /// Requests sent so far.
     pub fn counts(&self) -> RequestCounts {
-        let Shared { gets, puts, others, repeats } = &*self.shared;
+        let Shared { kinds: [gets, puts, others], repeats, throttled, .. } = &*self.shared;
         RequestCounts {
             reads: gets.sent.load(Relaxed),
             writes: puts.sent.load(Relaxed) + others.sent.load(Relaxed),
             repeats: repeats.load(Relaxed),
+            throttled: throttled.load(Relaxed),
+            puts: puts.sent.load(Relaxed),
+            puts_answered: puts.answered.load(Relaxed),
         }
     }
 
-    /// The time within which nearly all small puts finish.
-    pub fn usual_put_time(&self) -> Duration {
-        self.shared.puts.lateness.lock().late_after(0)
+    /// The time within which nearly all small requests of a kind finish.
+    pub fn usual_time(&self, kind: RequestKind) -> Duration {
+        self.shared.of(kind).lateness.lock().late_after(0)
+    }
+
+    /// Whether the store is asking for fewer requests, which proves that the path to it works.
+    pub fn is_throttled(&self) -> bool {
+        // Time for the longest pause before a retry, with its jitter, and for the retry itself.
+        self.shared.throttle.lock().was_within(BACKOFF_MAX * 3)
     }
 
     /// Reads a whole object.
     pub async fn get(&self, key: &str) -> Result<Option<Object>> {
-        self.insist(&self.shared.gets, 0, || self.bucket.get(key, None)).await
+        self.insist(self.call(RequestKind::Get, Urgency::Log, 0), || self.bucket.get(key, None))
+            .await
     }
 
     /// Reads part of an object.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let size = range.end.saturating_sub(range.start) as usize;
-        let _turn = self.ranges.acquire().await;
+        let call = self.call(RequestKind::Get, Urgency::Data, size);
         let get = || self.bucket.get(key, Some(range.clone()));
-        Ok(self.insist(&self.shared.gets, size, get).await?.map(|object| object.bytes))
+        Ok(self.insist(call, get).await?.map(|object| object.bytes))
     }
 
     /// Reads and opens a whole object.
@@ -139,7 +199,7 @@ impl Store {
                 Err(BucketError::Condition) => {}
                 other => return other.map(Race::Won),
             }
-            self.shared.gets.sent.fetch_add(1, Relaxed);
+            self.shared.of(RequestKind::Get).sent.fetch_add(1, Relaxed);
             match self.bucket.get(key, None).await? {
                 Some(found) if found.bytes == bytes => Ok(Race::Won(found.version)),
                 Some(found) if condition != Condition::Is(found.version.clone()) => {
@@ -149,13 +209,13 @@ impl Store {
                 _ => Err(BucketError::Condition),
             }
         };
-        self.insist_on_sending(&self.shared.puts, bytes.len(), bytes.len(), attempt).await
+        self.insist(self.call(RequestKind::Put, Urgency::Commit, bytes.len()), attempt).await
     }
 
     /// Every object under a folder, given with its final slash, sorted by key.
     pub async fn list(&self, folder: &str) -> Result<Vec<Listed>> {
-        let list = || self.bucket.list(folder);
-        let mut listed = self.insist(&self.shared.others, LISTING_BYTES, list).await?;
+        let call = self.call(RequestKind::Other, Urgency::Background, LISTING_BYTES);
+        let mut listed = self.insist(call, || self.bucket.list(folder)).await?;
         listed.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         Ok(listed)
     }
@@ -163,74 +223,127 @@ impl Store {
     /// Deletes objects. A delete may take effect much later, so their keys must not be used again.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for batch in keys.chunks(DELETE_KEYS_MAX) {
-            let size = batch.len() << 16;
-            self.insist(&self.shared.others, size, || self.bucket.delete(batch)).await?;
+            let call = self.call(RequestKind::Other, Urgency::Background, batch.len() << 16);
+            self.insist(call, || self.bucket.delete(batch)).await?;
         }
         Ok(())
     }
 
-    async fn insist<T, F>(&self, kind: &Kind, size: usize, send: impl Fn() -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T, BucketError>>,
-    {
-        self.insist_on_sending(kind, size, 0, send).await
+    /// A request that moves `size_bytes`, at this handle's urgency if that is the lower.
+    fn call(&self, kind: RequestKind, urgency: Urgency, size_bytes: usize) -> Call {
+        Call { kind, urgency: urgency.max(self.urgency_max), size_bytes }
     }
 
-    /// Sends a request again whenever it fails or is late, and takes the first answer. Each copy
-    /// sends `body_bytes` to the end, even if it is abandoned.
-    async fn insist_on_sending<T, F>(
-        &self,
-        kind: &Kind,
-        size: usize,
-        body_bytes: usize,
-        send: impl Fn() -> F,
-    ) -> Result<T>
+    /// Sends a request again whenever it fails or is late, and takes the first answer.
+    ///
+    /// The call keeps one connection to its end. A copy beside the one on that connection goes out
+    /// only if another is free at once, so that hedges never hold up new work.
+    async fn insist<T, F>(&self, call: Call, send: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Result<T, BucketError>>,
     {
+        let Shared { connections, throttle, repeats, .. } = &*self.shared;
+        let lateness = &self.shared.of(call.kind).lateness;
+        let _permit = self.connection(call.urgency).await?;
         let began = Instant::now();
-        let late_after = kind.lateness.lock().late_after(size);
-        let crawl = Duration::from_secs_f64(body_bytes as f64 / FULL_LINK_BYTES_PER_S);
-        let late_after_max = LATE_AFTER_MAX.max(late_after * 5) + crawl;
+        let late_after = lateness.lock().late_after(call.size_bytes);
+        let crawl = Duration::from_secs_f64(call.body_bytes() as f64 / FULL_LINK_BYTES_PER_S);
+        let mut overdue_after = LATE_AFTER_MAX.max(late_after * 5) + crawl;
         let give_up_at = began + PATIENCE + late_after * 2 + crawl;
-        let mut in_flight = FuturesUnordered::new();
-        let mut backoff = BACKOFF;
+        let attempt = |permit| self.attempt(call, permit, send());
+        let (mut own, mut hedges) = (pin!(attempt(None).fuse()), FuturesUnordered::new());
+        // Whether the next copy is an early hedge, which is rationed, and when it is due.
+        let (mut is_early, mut again_at) = (true, began + late_after);
+        let (mut backoff, mut was_throttled) = (BACKOFF, false);
         let mut cause = String::from("no answer");
         loop {
-            kind.sent.fetch_add(1, Relaxed);
-            in_flight.push(send());
-            // A third late request is rarely chance: do not pile onto a struggling store.
-            let wait = if in_flight.len() < 3 { late_after } else { late_after_max };
-            let mut again_at = Instant::now() + wait;
-            let mut is_rationed = wait < late_after_max;
-            loop {
-                tokio::select! {
-                    biased;
-                    Some(answer) = in_flight.next() => match answer {
-                        Ok(value) => {
-                            kind.lateness.lock().record(began.elapsed(), size);
-                            return Ok(value);
-                        }
-                        Err(BucketError::Denied(why)) => return Err(unavailable(&why)),
-                        Err(error) => {
-                            (cause, is_rationed) = (error.to_string(), false);
-                            again_at = Instant::now() + backoff + self.host.jitter(backoff);
-                            backoff = BACKOFF_MAX.min(backoff * 2);
-                        }
-                    },
-                    () = sleep_until(again_at.min(give_up_at)) => {
-                        if !std::mem::take(&mut is_rationed) || kind.lateness.lock().may_repeat(body_bytes) {
-                            break;
-                        }
-                        again_at += late_after_max - wait;
+            let answer = tokio::select! {
+                biased;
+                answer = &mut own, if !own.is_terminated() => Some(answer),
+                Some(answer) = hedges.next() => Some(answer),
+                () = sleep_until(again_at.min(give_up_at)) => None,
+            };
+            match answer {
+                Some(Ok(value)) => {
+                    throttle.lock().succeeded();
+                    // Time spent backing off says nothing about how long a request takes.
+                    if !was_throttled {
+                        lateness.lock().record(began.elapsed(), call.size_bytes);
                     }
+                    return Ok(value);
+                }
+                Some(Err(BucketError::Denied(why))) => return Err(unavailable(&why)),
+                Some(Err(error)) => {
+                    let is_throttled = matches!(error, BucketError::Throttled(_));
+                    if is_throttled && !throttle.lock().throttled() {
+                        backoff = BACKOFF_MAX;
+                    }
+                    (cause, is_early) = (error.to_string(), false);
+                    again_at = Instant::now() + backoff + self.host.jitter(backoff);
+                    backoff = BACKOFF_MAX.min(backoff * 2);
+                    was_throttled |= is_throttled;
+                    continue;
+                }
+                None if Instant::now() >= give_up_at => return Err(unavailable(&cause)),
+                None => {}
+            }
+            let spare = || connections.try_acquire(call.urgency);
+            if own.is_terminated() {
+                own.set(attempt(None).fuse());
+            } else if is_early {
+                let Some(permit) =
+                    spare().filter(|_| lateness.lock().may_repeat(call.body_bytes()))
+                else {
+                    (is_early, again_at) = (false, again_at + (overdue_after - late_after));
+                    continue;
+                };
+                hedges.push(attempt(Some(permit)));
+            } else if let Some(permit) = spare() {
+                hedges.push(attempt(Some(permit)));
+            } else {
+                // Every connection may be stuck on a dead path, so give ours up for a new one. If
+                // that drops the only copy, the next gets longer, in case the store is just slow.
+                own.set(attempt(None).fuse());
+                overdue_after *= if hedges.is_empty() { 2 } else { 1 };
+            }
+            repeats.fetch_add(1, Relaxed);
+            // A third late request is rarely chance: do not pile onto a struggling store.
+            is_early = hedges.len() < 2;
+            again_at = Instant::now() + if is_early { late_after } else { overdue_after };
+        }
+    }
+
+    /// Waits for a connection. The log's requests come by the clock and would pile up in an outage,
+    /// so they give up. The others have a caller who waits, and whose own deadline counts.
+    async fn connection(&self, urgency: Urgency) -> Result<Permit<'_>> {
+        let permit = self.shared.connections.acquire(urgency);
+        if urgency > Urgency::Log {
+            return Ok(permit.await);
+        }
+        timeout(PATIENCE, permit).await.map_err(|_| unavailable("no answer"))
+    }
+
+    /// Counts and times one copy of a request. A hedge brings the permit for its connection.
+    async fn attempt<T>(
+        &self,
+        call: Call,
+        _permit: Option<Permit<'_>>,
+        request: impl Future<Output = Result<T, BucketError>>,
+    ) -> Result<T, BucketError> {
+        let (kind, sent_at) = (self.shared.of(call.kind), Instant::now());
+        kind.sent.fetch_add(1, Relaxed);
+        let answer = request.await;
+        match &answer {
+            Ok(_) => {
+                kind.answered.fetch_add(1, Relaxed);
+                if let Some(observe) = self.shared.observer.get() {
+                    observe(call.kind, sent_at.elapsed());
                 }
             }
-            if Instant::now() >= give_up_at {
-                return Err(unavailable(&cause));
-            }
-            self.shared.repeats.fetch_add(1, Relaxed);
+            Err(BucketError::Throttled(_)) => drop(self.shared.throttled.fetch_add(1, Relaxed)),
+            Err(_) => {}
         }
+        answer
     }
 }
 

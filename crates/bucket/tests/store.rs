@@ -5,7 +5,8 @@ use std::{collections::VecDeque, future::pending, ops::Range, sync::Arc, time::D
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::{
-    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Race, Store, SystemHost, Version,
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Race, Store, SystemHost, Urgency,
+    Version,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ enum Fate {
     /// A 409 that stores nothing.
     Contended,
     Denied,
+    Throttled,
     Slow,
 }
 
@@ -54,6 +56,7 @@ impl Bucket for Scripted {
             Some(Fate::LandsAndHangs) => (put.await, pending().await).1,
             Some(Fate::Contended) => Err(BucketError::Condition),
             Some(Fate::Denied) => Err(BucketError::Denied("403".into())),
+            Some(Fate::Throttled) => Err(BucketError::Throttled("503".into())),
             Some(Fate::Slow) => (sleep(Duration::from_millis(600)).await, put.await).1,
         }
     }
@@ -75,7 +78,7 @@ fn store(fates: &[Fate]) -> (Store, Arc<Scripted>) {
 #[tokio::test(start_paused = true)]
 async fn a_put_knows_whether_it_won_whatever_became_of_its_first_attempts() {
     use Fate::*;
-    let fates = [Fails, LandsAndFails, Hangs, LandsAndHangs, Contended, Slow];
+    let fates = [Fails, LandsAndFails, Hangs, LandsAndHangs, Contended, Throttled, Slow];
     for script in fates.iter().flat_map(|first| fates.map(|second| [*first, second])) {
         let (store, bucket) = store(&script);
         let race = store.create("key", "ours".into()).await.unwrap();
@@ -96,7 +99,9 @@ async fn a_put_knows_whether_it_won_whatever_became_of_its_first_attempts() {
 
 #[tokio::test(start_paused = true)]
 async fn an_outage_is_reported_in_time_after_few_requests() {
-    for (fate, requests_max) in [(Fate::Fails, 20), (Fate::Hangs, 10), (Fate::Denied, 1)] {
+    for (fate, requests_max) in
+        [(Fate::Fails, 20), (Fate::Throttled, 20), (Fate::Hangs, 10), (Fate::Denied, 1)]
+    {
         let ((store, _), began) = (store(&[fate; 1000]), Instant::now());
         let error = store.create("key", "ours".into()).await.unwrap_err();
         assert_eq!(error.code(), "unavailable");
@@ -133,7 +138,7 @@ async fn a_crowd_of_ranges_takes_turns_and_holds_up_nothing_else() {
     let ranges = join_all((0..1000).map(|_| store.get_range("key", 1..3)));
     let others = async {
         sleep(RANGE_TIME / 2).await;
-        assert_eq!(store.counts().reads, 384);
+        assert_eq!(store.counts().reads, 96);
         store.create("slot", "ours".into()).await.unwrap();
         store.get("slot").await.unwrap().unwrap();
         assert!(began.elapsed() < RANGE_TIME);
@@ -141,4 +146,56 @@ async fn a_crowd_of_ranges_takes_turns_and_holds_up_nothing_else() {
     let (ranges, ()) = tokio::join!(ranges, others);
     assert!(ranges.into_iter().all(|range| range.unwrap().unwrap() == "ur"));
     assert_eq!(store.counts().reads, 1001);
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_reads_leave_connections_for_a_clients_reads() {
+    let ((store, _), began) = (store(&[]), Instant::now());
+    let background = store.at_most(Urgency::Background);
+    let crowd = join_all((0..1000).map(|_| background.get_range("key", 1..3)));
+    let live = async {
+        sleep(RANGE_TIME / 2).await;
+        join_all((0..32).map(|_| store.get_range("key", 1..3))).await;
+        assert!(began.elapsed() < RANGE_TIME * 2);
+    };
+    tokio::join!(crowd, live);
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_requests_share_one_budget_of_prompt_retries() {
+    let (store, bucket) = store(&[Fate::Throttled; 10_000]);
+    let keys: Vec<_> = (0..100).map(|number| number.to_string()).collect();
+    let puts = join_all(keys.iter().map(|key| store.create(key, "ours".into())));
+    let burst = async {
+        sleep(Duration::from_millis(490)).await;
+        let counts = store.counts();
+        assert_eq!((counts.repeats, counts.throttled), (32, 132));
+        assert!(store.is_throttled());
+        bucket.1.lock().clear();
+    };
+    let (races, ()) = tokio::join!(puts, burst);
+    assert!(races.iter().all(|race| matches!(race, Ok(Race::Won(_)))));
+
+    // Those successes have filled the budget again.
+    let began = Instant::now();
+    bucket.1.lock().push_back(Fate::Throttled);
+    store.create("key", "ours".into()).await.unwrap();
+    assert!(began.elapsed() < Duration::from_millis(25));
+    sleep(Duration::from_secs(2)).await;
+    assert!(!store.is_throttled());
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_every_connection_hangs_new_ones_replace_them() {
+    let ((store, bucket), began) = (store(&[Fate::Hangs; 10_000]), Instant::now());
+    let keys: Vec<_> = (0..500).map(|number| number.to_string()).collect();
+    let puts = join_all(keys.iter().map(|key| store.create(key, "ours".into())));
+    let hang = async {
+        sleep(Duration::from_millis(900)).await;
+        assert_eq!(store.counts().writes, 128);
+        bucket.1.lock().clear();
+    };
+    let (races, ()) = tokio::join!(puts, hang);
+    assert!(races.iter().all(|race| matches!(race, Ok(Race::Won(_)))));
+    assert!(began.elapsed() < Duration::from_millis(1100));
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use fencepost_bucket::Store;
+use fencepost_bucket::{Store, Urgency};
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
     Bulk, Changes, Commit, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName,
@@ -43,7 +43,8 @@ impl Engine {
         let relay = Arc::new(Readers::new(config.address.clone(), routes.clone(), favours.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
-        let history = History::new(store.clone(), block_bytes, config.disk.clone(), Some(relay))
+        let segments = store.at_most(Urgency::Data);
+        let history = History::new(segments, block_bytes, config.disk.clone(), Some(relay))
             .with_tuning(config.tuning.history);
         let host = store.host().clone();
         let (stopping, mailboxes) = Default::default();

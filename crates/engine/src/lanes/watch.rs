@@ -2,6 +2,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
+use fencepost_bucket::{RequestCounts, RequestKind, Store};
 use fencepost_core::Error;
 use tokio::time::sleep;
 
@@ -12,22 +13,51 @@ use crate::transport::{Pipe, mailbox};
 const TICK: Duration = Duration::from_millis(100);
 /// A sequencer that the store has not answered for this many ticks lets another node try.
 const STALL_TICKS: u32 = 10;
-/// The same in usual put times, for a slow store.
-const STALL_PUTS: u32 = 5;
-/// The same in ticks, when nodes wait for it too. Its own link is full then, and a successor would
-/// get the same load and a backlog.
-const STALL_TICKS_STRAINED: u32 = 50;
+/// The same in usual request times, for a slow store.
+const STALL_REQUESTS: u32 = 5;
+/// The same in ticks, when a successor would do no better: the store throttles, or it answers most
+/// other puts, or nodes wait for this one too, whose link is then full.
+const STALL_TICKS_EXCUSED: u32 = 50;
+/// Answers in the first ticks of a stall may be to requests from before it, and prove nothing.
+const SETTLING_TICKS: u32 = 2;
 /// For how many ticks most nodes must be out of reach before the lane moves to them.
 const MISPLACED_TICKS: u32 = 30;
 const INBOX_POLL_GAP: Duration = Duration::from_millis(110);
+
+/// Tells a broken path to the store from a store that is slow or throttles.
+#[derive(Default)]
+struct Stall {
+    /// When the lane last knew itself unfenced, and for how many ticks that has not changed.
+    proof: Option<Duration>,
+    ticks: u32,
+    /// The store's counts as the stall began.
+    before: RequestCounts,
+}
+
+impl Stall {
+    /// Counts one tick, and says whether the lane should go to another node.
+    fn tick(&mut self, proof: Option<Duration>, is_strained: bool, store: &Store) -> bool {
+        self.ticks = if mem::replace(&mut self.proof, proof) == proof { self.ticks + 1 } else { 0 };
+        let counts = store.counts();
+        if self.ticks <= SETTLING_TICKS {
+            self.before = counts;
+        }
+        let answers_most_puts =
+            (counts.puts_answered - self.before.puts_answered) * 2 > counts.puts - self.before.puts;
+        let is_excused = is_strained || answers_most_puts || store.is_throttled();
+        // A quiet lane puts too seldom to learn that the store has become slow, but it keeps reading.
+        let usual = store.usual_time(RequestKind::Put).max(store.usual_time(RequestKind::Get));
+        self.ticks >= if is_excused { STALL_TICKS_EXCUSED } else { STALL_TICKS }
+            && TICK * self.ticks >= usual * STALL_REQUESTS
+    }
+}
 
 impl Running {
     /// Lapses turns, drops silent links, reports, and leaves a lane that another node would run
     /// better.
     pub(super) async fn watch(self: Arc<Self>) {
         let mut measured_at = self.env.host.uptime();
-        let (mut last_proof, mut volumes_announced) = (None, 0);
-        let (mut stalled, mut misplaced) = (0, 0);
+        let (mut stall, mut misplaced, mut volumes_announced) = (Stall::default(), 0, 0);
         loop {
             sleep(TICK).await;
             let (proof, is_strained, better_home) = self.with(|core| {
@@ -49,12 +79,7 @@ impl Running {
                 }
                 (core.sequencer.proven_at(), is_strained, core.roster.better_home(core.now))
             });
-            stalled = if proof == last_proof { stalled + 1 } else { 0 };
-            last_proof = proof;
-            if stalled >= STALL_TICKS
-                && TICK * stalled >= self.env.store.usual_put_time() * STALL_PUTS
-                && (stalled >= STALL_TICKS_STRAINED || !is_strained)
-            {
+            if stall.tick(proof, is_strained, &self.env.store) {
                 return self.end(Departure::Stalled);
             }
             misplaced = if better_home.is_some() { misplaced + 1 } else { 0 };

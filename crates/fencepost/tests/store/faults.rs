@@ -20,7 +20,9 @@ async fn a_fault_hits_only_its_client() {
     ] {
         cluster.control().set_faults(&[Fault::new(kind).client("first")]).await.unwrap();
         let key = format!("{kind:?}");
-        let why = create(&victim, &key, b"x").await.unwrap_err().to_string();
+        let error = create(&victim, &key, b"x").await.unwrap_err();
+        assert_eq!(matches!(error, BucketError::Throttled(_)), kind == FaultKind::SlowDown);
+        let why = error.to_string();
         assert!(why.contains(message), "{kind:?}: {why}");
         assert_eq!(victim.get(&key, None).await.is_ok(), kind == FaultKind::Conflict);
         assert_eq!(create(&other, &key, b"y").await.is_err(), stored, "{kind:?}");

@@ -17,13 +17,17 @@ pub use loader::{Form, Loader, Packed};
 pub use relay::Relay;
 
 use bytes::Bytes;
-use fencepost_bucket::Store;
+use fencepost_bucket::{Store, Urgency};
 use fencepost_core::Result;
 
 use crate::format::Extent;
 
 /// As much of `extent` as its object has, from the bucket.
-async fn get(store: &Store, extent: Extent) -> Result<Bytes> {
+async fn get(store: &Store, extent: Extent, priority: Priority) -> Result<Bytes> {
+    let store = store.at_most(match priority {
+        Priority::Live => Urgency::Data,
+        Priority::CatchUp => Urgency::Background,
+    });
     let bytes = store.get_range(&extent.object.key(), extent.range()).await?;
     bytes.ok_or_else(|| extent.object.missing())
 }

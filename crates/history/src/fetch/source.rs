@@ -15,7 +15,7 @@ use futures::future::{join_all, try_join_all};
 use super::relay::{Asker, Relay};
 use super::span::{Reach, Span};
 use super::young::Young;
-use super::{Budget, Claim, DiskCache, get};
+use super::{Budget, Claim, DiskCache, Priority, get};
 use crate::format::{Extent, Role, frame};
 
 pub struct Source {
@@ -50,7 +50,7 @@ impl Source {
             return Ok(frames);
         }
         let queue = if claim.is_solitary { &self.budget.scans } else { &self.budget.reads };
-        let read = queue.run(claim, span.whole, get(&self.store, span.whole));
+        let read = queue.run(claim, span.whole, get(&self.store, span.whole, claim.priority));
         let frames = span.split(&read.await?)?;
         if let Some(disk) = self.disk.as_ref().filter(|_| !young) {
             for (block, frame) in span.blocks.iter().zip(&frames) {
@@ -65,7 +65,7 @@ impl Source {
         let read = |span: Span| async move {
             let frames = match self.young.cached(span.whole).and_then(|b| span.split(&b).ok()) {
                 Some(frames) => frames,
-                None => span.split(&get(&self.store, span.whole).await?)?,
+                None => span.split(&get(&self.store, span.whole, Priority::CatchUp).await?)?,
             };
             Ok::<_, Error>(span.blocks.into_iter().zip(frames))
         };

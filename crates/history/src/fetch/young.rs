@@ -152,7 +152,7 @@ impl Young {
         if !crowd.read.initialized() && !self.slices.contains_key(&slice) {
             let read = crowd.read.get_or_try_init(|| async {
                 let _turn = self.chunks.acquire().await;
-                let bytes = get(&self.store, chunk).await?;
+                let bytes = get(&self.store, chunk, priority).await?;
                 self.keep(chunk.object, chunk.offset, bytes).await;
                 Result::Ok(())
             });
@@ -163,7 +163,7 @@ impl Young {
         }
         let read = self.slices.get_or_insert_async(&slice, async {
             // The client's buffer may be larger than its content, and would escape the budget.
-            get(&self.store, slice).await.map(|bytes| Bytes::copy_from_slice(&bytes))
+            get(&self.store, slice, priority).await.map(|bytes| Bytes::copy_from_slice(&bytes))
         });
         self.budget.reads.run(Claim::new(priority, &slice), slice, read).await
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use fencepost_bucket::RequestCounts;
+use fencepost_bucket::{RequestCounts, RequestKind};
 use fencepost_service::{LaneStatus, Status};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
@@ -41,6 +41,8 @@ impl Operation {
 /// What is counted as it happens.
 pub struct Meters {
     times: [Histogram; Operation::NAMES.len()],
+    store_gets: Histogram,
+    store_puts: Histogram,
     errors: Mutex<BTreeMap<&'static str, u64>>,
     pub feed_commits: Counter,
 }
@@ -59,6 +61,8 @@ impl Default for Meters {
     fn default() -> Self {
         Self {
             times: Operation::NAMES.map(|_| Histogram::new(BOUNDS_S)),
+            store_gets: Histogram::new(BOUNDS_S),
+            store_puts: Histogram::new(BOUNDS_S),
             errors: Mutex::new(FAULTS.map(|code| (code, 0)).into()),
             feed_commits: Counter::default(),
         }
@@ -68,6 +72,14 @@ impl Default for Meters {
 impl Meters {
     pub fn record(&self, operation: Operation, took: Duration) {
         self.times[operation as usize].observe(took.as_secs_f64());
+    }
+
+    pub fn record_store_request(&self, kind: RequestKind, took: Duration) {
+        match kind {
+            RequestKind::Get => self.store_gets.observe(took.as_secs_f64()),
+            RequestKind::Put => self.store_puts.observe(took.as_secs_f64()),
+            RequestKind::Other => {}
+        }
     }
 
     pub fn count_error(&self, code: &'static str) {
@@ -92,6 +104,10 @@ impl Meters {
             let help = format!("Time in this node of each successful {name}");
             sheet.0.register(format!("{name}_seconds"), help, times.clone());
         }
+        for (name, times) in [("get", &self.store_gets), ("put", &self.store_puts)] {
+            let help = format!("Time of each {name} that the object store answered");
+            sheet.0.register(format!("store_{name}_seconds"), help, times.clone());
+        }
         sheet.counters("errors", "Errors sent to clients", "code", self.errors());
         sheet.counter("feed_commits", "Commits sent to subscribers", self.feed_commits.get());
         sheet.add_node(readings);
@@ -111,6 +127,7 @@ impl Sheet {
         let requests = [("read", store.reads), ("write", store.writes)];
         self.counters("store_requests", "Requests to the object store", "kind", requests);
         self.counter("store_repeats", "Requests that repeated a late or failed one", store.repeats);
+        self.counter("store_throttled", "Requests that the store throttled", store.throttled);
         self.counter("takeovers", "Lanes that this node has taken", cluster.takeovers);
         self.gauge(
             "uptime_seconds",

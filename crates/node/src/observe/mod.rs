@@ -55,6 +55,8 @@ pub(crate) struct Observer {
 impl Observer {
     pub fn new(service: Arc<dyn Service>, store: Store) -> Self {
         let (meters, subscribers) = (Arc::new(Meters::default()), Subscribers::default());
+        let timer = meters.clone();
+        store.observe(move |kind, took| timer.record_store_request(kind, took));
         let timeline = Arc::new(Timeline::new(&store));
         let sampler = sample(timeline.clone(), meters.clone(), service.clone(), store.clone());
         let (heads, listed) = (service.clone(), subscribers.clone());

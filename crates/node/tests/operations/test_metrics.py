@@ -66,6 +66,8 @@ def test_calls_and_errors_of_both_faces_are_counted_once(start_cluster):
     }
     assert {name: grown[name] for name in expected} == expected
     assert grown["store_requests_total write"] >= 2
+    assert grown["store_put_seconds_count"] >= 2
+    assert grown["store_throttled_total"] == 0
 
 
 def test_lag_is_exported_and_no_label_names_a_volume(lagging):

@@ -38,9 +38,11 @@ pub struct Request<'a> {
 /// What goes wrong with a request.
 #[derive(Clone, Debug)]
 pub enum Fate {
-    /// A 503: nothing happens.
+    /// An error at once, as from a closed port or a proxy: nothing happens.
     Refused,
-    /// A 409 for a put, which stores nothing. A 503 for any other request.
+    /// The store's own 503, which asks for fewer requests: nothing happens.
+    Throttled,
+    /// A 409 for a put, which stores nothing. An error for any other request.
     Contended,
     /// It never arrives, and its sender waits.
     Lost,
@@ -86,8 +88,9 @@ impl Default for Weather {
 
 impl Weather {
     /// Every kind of mishap.
-    pub const MISHAPS: [fn() -> Fate; 9] = [
+    pub const MISHAPS: [fn() -> Fate; 10] = [
         || Fate::Refused,
+        || Fate::Throttled,
         || Fate::Contended,
         || Fate::Lost,
         || Fate::ReplyFails,
@@ -227,6 +230,7 @@ async fn travel<T>(
     let result = match fate {
         Some(Fate::Contended) if kind == Kind::Put => Err(BucketError::Condition),
         Some(Fate::Refused | Fate::Contended | Fate::Ghost(_)) => failed(),
+        Some(Fate::Throttled) => Err(BucketError::Throttled("503 SlowDown".into())),
         Some(Fate::Lost) => return,
         Some(Fate::ReplyLost) => return drop(land()),
         Some(Fate::ReplyFails) => land().map_or_else(|_| failed(), |_| failed()),

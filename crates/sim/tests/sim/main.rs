@@ -10,6 +10,7 @@ mod recovery;
 mod retention;
 mod seeds;
 mod stage;
+mod throttling;
 mod uploads;
 mod warming;
 mod writers;

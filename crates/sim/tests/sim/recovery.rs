@@ -13,7 +13,7 @@ use crate::stage::*;
 
 /// Has four tills on each of `nodes` sell all through a fault and for 8 s after it. Every commit
 /// must succeed. Gives each node's slowest.
-async fn slowest_commits(
+pub async fn slowest_commits(
     clients: &Clients,
     nodes: &[usize],
     fault: impl Future<Output = ()>,
@@ -39,7 +39,7 @@ async fn slowest_commits(
     futures::join!(join_all(nodes.iter().map(tills)), strike).0.into_iter().flatten().collect()
 }
 
-fn assert_within(slowest: &[Duration], limit_ms: u64) {
+pub fn assert_within(slowest: &[Duration], limit_ms: u64) {
     assert!(slowest.iter().all(|took| *took <= ms(limit_ms)), "{slowest:?} > {limit_ms} ms");
 }
 
