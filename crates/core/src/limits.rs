@@ -25,5 +25,11 @@ pub const READ_PAGES_MAX: usize = 512;
 pub const SCAN_BYTES_MAX: usize = 16 << 20;
 /// The pages, read and written, of a commit that the index can vouch for. The same holds for it.
 pub const INDEXED_PAGES_MAX: usize = 1024;
+/// Entries in a commit's list of reads: every page twice, as a client need not drop repeats.
+pub const READS_MAX: usize = 2 * PAGES_MAX as usize;
+/// Cursors in one request to follow.
+pub const FOLLOWED_MAX: usize = 1 << 20;
+/// Bytes in a text that names are compared with, such as a prefix.
+pub const NAME_PART_BYTES_MAX: usize = 1024;
 /// A request is answered within 10 s. This leaves time to send the answer.
 pub const REQUEST_TIME_MAX: Duration = Duration::from_secs(8);

@@ -1,6 +1,6 @@
 //! Sends each request to the face that it is meant for, once it has passed the gate.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::sync::Arc;
 
 use axum::http::{HeaderValue, Uri, header};
 use axum::response::{IntoResponse, Response};
@@ -8,14 +8,14 @@ use axum::{Router, body::Body, extract::Request};
 use fencepost_bucket::Store;
 use fencepost_consumers::Consumers;
 use fencepost_core::{Error, Result};
-use fencepost_proto::{fencepost_server::FencepostServer, status_of};
+use fencepost_proto::status_of;
 use fencepost_service::{Peer, Service};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::access::{Gate, Keys, Tls};
 use crate::api::{Caller, Node};
-use crate::{grpc, http, observe::Observer, peer};
+use crate::{bounds::Client, grpc, http, observe::Observer, peer};
 
 /// What a [`Server`](crate::Server) needs in order to serve.
 pub struct Parts {
@@ -35,18 +35,11 @@ pub struct Parts {
     pub gate: Gate,
 }
 
-/// The other end of a connection.
-#[derive(Clone, Copy)]
-pub struct Client {
-    pub address: SocketAddr,
-    pub encrypted: bool,
-}
-
 pub struct Front {
     pub parts: Parts,
     node: Arc<Node>,
     http: Router,
-    grpc: FencepostServer<grpc::Face>,
+    grpc: grpc::Service,
 }
 
 impl Front {
@@ -54,10 +47,15 @@ impl Front {
         let consumers = Consumers::new(parts.store.clone());
         let observer = Observer::new(parts.service.clone(), parts.store.clone());
         let node = Arc::new(Node::new(parts.service.clone(), consumers, observer, stopping));
-        Self { parts, node, http: http::router(), grpc: grpc::service() }
+        Self { parts, node, http: http::router(), grpc: grpc::Service::new() }
     }
 
-    async fn route(&self, mut request: Request, client: Client, is_grpc: bool) -> Result<Response> {
+    async fn route(
+        &self,
+        mut request: Request,
+        client: &Arc<Client>,
+        is_grpc: bool,
+    ) -> Result<Response> {
         let Parts { address, keys, gate, .. } = &self.parts;
         trim_final_slash(request.uri_mut());
         let path = request.uri().path();
@@ -75,24 +73,27 @@ impl Front {
         if path.starts_with(peer::ROUTES) {
             return peer::answer(self.parts.peer.clone(), keys, address, request).await;
         }
-        let caller = Caller::new(self.node.clone(), gate.admit(keys, &request)?, client.address);
+        let caller = Caller::new(self.node.clone(), gate.admit(keys, &request)?, client.clone());
         request.extensions_mut().insert(caller);
         if is_grpc {
-            return Ok(self.grpc.clone().oneshot(request).await.into_response());
+            return Ok(self.grpc.answer(request, client).await);
         }
         Ok(self.http.clone().oneshot(request).await.into_response())
     }
 }
 
 /// Answers one request. There is no front until the node has reached its store.
-pub async fn answer(front: Option<&Front>, request: Request, client: Client) -> Response {
+pub async fn answer(front: Option<&Front>, request: Request, client: &Arc<Client>) -> Response {
     let content_type = request.headers().get(header::CONTENT_TYPE);
     // A commit's body is JSON whatever its content type, so the type alone does not decide.
     let is_grpc = content_type
         .is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
         && !request.uri().path().starts_with("/v1/");
-    let request =
-        if is_grpc { request } else { request.map(|body| Body::new(http::Lingering(body))) };
+    let request = if is_grpc {
+        request
+    } else {
+        request.map(|body| Body::new(http::Lingering(body, client.clone())))
+    };
     let event_source = http::EventSource::behind(&request);
     let routed = match front {
         Some(front) => front.route(request, client, is_grpc).await,

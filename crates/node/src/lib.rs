@@ -3,10 +3,12 @@
 //!
 //! A request passes from `server` to `front`, which asks `access` who sent it. `http` and `grpc`
 //! only translate. What they share, permissions and deadlines included, is in `api`, which calls
-//! the engine through [`fencepost_service::Service`].
+//! the engine through [`fencepost_service::Service`]. At each step `bounds` counts the memory that
+//! the request takes.
 
 pub mod access;
 mod api;
+mod bounds;
 mod crew;
 mod front;
 mod grpc;

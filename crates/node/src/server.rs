@@ -4,17 +4,18 @@ use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, net::SocketAddr, pin::pin, time::Duration};
 
 use axum::body::Body;
-use hyper::{Request, body::Incoming, service::service_fn};
+use hyper::{Request, StatusCode, Version, body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::{io::InspectReader, sync::CancellationToken, task::TaskTracker};
 
 use crate::api::DEADLINE;
+use crate::bounds::{Client, Outgoing, Pools};
 use crate::crew::Crew;
-use crate::front::{self, Client, Front, Parts};
+use crate::front::{self, Front, Parts};
 
 /// Room for thousands of subscribers that return at once.
 const BACKLOG: u32 = 8192;
@@ -24,11 +25,13 @@ const SILENCE_MAX: Duration = Duration::from_secs(120);
 const PING_GAP: Duration = Duration::from_secs(1);
 const PING_WAIT_MAX: Duration = Duration::from_secs(4);
 /// Enough for an upload to fill a fast link with a round trip of 10 ms.
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
 const FRAME_BYTES_MAX: u32 = 1 << 20;
 /// What a stream that is not being read may leave queued in the node.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
+/// What an HTTP/1 connection buffers each way. A head with the longest URL must fit.
+const HTTP1_BUFFER_BYTES: usize = 128 << 10;
 const STREAMS_MAX: u32 = 1 << 14;
 /// The first byte of every TLS connection, and of no HTTP one.
 const TLS_HANDSHAKE: u8 = 22;
@@ -41,6 +44,7 @@ pub struct Server {
 
 struct Shared {
     front: OnceLock<Front>,
+    pools: Pools,
     stopping: CancellationToken,
     connections: TaskTracker,
 }
@@ -55,6 +59,7 @@ impl Server {
         let address = listener.local_addr()?;
         let shared = Arc::new(Shared {
             front: OnceLock::new(),
+            pools: Pools::default(),
             stopping: CancellationToken::new(),
             connections: TaskTracker::new(),
         });
@@ -89,6 +94,7 @@ fn protocols(crew: Crew) -> Builder<Crew> {
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(SILENCE_MAX)
+        .max_buf_size(HTTP1_BUFFER_BYTES)
         .title_case_headers(true);
     builder
         .http2()
@@ -120,11 +126,11 @@ async fn accept(shared: Arc<Shared>, listener: TcpListener) {
 
 async fn greet(shared: Arc<Shared>, socket: TcpStream) -> Option<()> {
     socket.set_nodelay(true).ok()?;
-    let mut client = Client { address: socket.peer_addr().ok()?, encrypted: false };
     let mut first = [0];
     let peek = timeout(SILENCE_MAX, socket.peek(&mut first));
     shared.stopping.run_until_cancelled(peek).await?.ok()?.ok()?;
-    client.encrypted = first == [TLS_HANDSHAKE];
+    let client =
+        Client::new(socket.peer_addr().ok()?, first == [TLS_HANDSHAKE], shared.pools.clone());
     if client.encrypted {
         let handshake = shared.front.get()?.parts.tls.acceptor.accept(socket);
         let socket = timeout(DEADLINE, handshake).await.ok()?.ok()?;
@@ -138,23 +144,36 @@ async fn greet(shared: Arc<Shared>, socket: TcpStream) -> Option<()> {
 async fn serve(
     shared: Arc<Shared>,
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    client: Client,
+    client: Arc<Client>,
     crew: Crew,
 ) {
     // A child, so that connections do not all contend for one lock.
     let (protocols, stopping) = (protocols(crew.clone()), shared.stopping.child_token());
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(crew.clone());
-        let (shared, request) = (shared.clone(), request.map(Body::new));
+        match request.version() {
+            Version::HTTP_2 => client.read_buffer.end(),
+            _ => client.read_buffer.passed_on(),
+        }
+        let (shared, client, request) = (shared.clone(), client.clone(), request.map(Body::new));
         // Boxed, or a stream would carry this large future for as long as it lives.
         Box::pin(async move {
-            Ok::<_, Infallible>(front::answer(shared.front.get(), request, client).await)
+            let response = front::answer(shared.front.get(), request, &client).await;
+            if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+                client.read_buffer.end();
+            }
+            Ok::<_, Infallible>(response.map(|body| Outgoing::new(body, &client)))
         })
     });
-    let mut connection =
-        pin!(protocols.serve_connection_with_upgrades(TokioIo::new(socket), service));
-    if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
-        connection.as_mut().graceful_shutdown();
-        let _ = connection.await;
-    }
+    let reader = client.clone();
+    let socket = InspectReader::new(socket, move |bytes| reader.read_buffer.read(bytes.len()));
+    let serve = async {
+        let mut connection =
+            pin!(protocols.serve_connection_with_upgrades(TokioIo::new(socket), service));
+        if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
+            connection.as_mut().graceful_shutdown();
+            let _ = connection.await;
+        }
+    };
+    client.evicted.run_until_cancelled(serve).await;
 }

@@ -64,7 +64,8 @@ impl From<&PageSet> for Reads {
 
 impl From<Reads> for PageSet {
     fn from(reads: Reads) -> Self {
-        reads.pages.into_iter().collect()
+        // Every number past the limit means the same. This bounds the set, however it is scattered.
+        reads.pages.into_iter().map(|page| page.min(core::limits::PAGES_MAX + 1)).collect()
     }
 }
 
@@ -106,8 +107,8 @@ impl CommitRequest {
             }
         };
         let mut writes = writes(self.writes)?;
-        for write in writes.iter_mut().filter(|write| !write.is_whole()) {
-            // A node keeps commits for long, and a few bytes would pin a whole receive buffer.
+        for write in &mut writes {
+            // A node keeps commits for long, and a write would pin a whole receive buffer.
             write.data = bytes::Bytes::copy_from_slice(&write.data);
         }
         Ok(Proposal {

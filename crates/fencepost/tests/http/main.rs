@@ -23,6 +23,7 @@ mod commits;
 mod events;
 mod failures;
 mod feeds;
+mod floods;
 mod grpc;
 mod history;
 mod manual;

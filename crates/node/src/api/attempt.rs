@@ -74,7 +74,7 @@ impl Caller {
         if proposal.volume != volume {
             return Err(Error::Invalid(format!("this attempt can commit only to {volume}")));
         }
-        let _ticket = self.admit(proposal.changes.weight_bytes())?;
+        let _tickets = self.admit_proposal(&proposal)?;
         let began = Instant::now();
         let outcome = settle(proposal.id.clone(), transaction.commit(proposal, retry)).await?;
         let operation = match outcome {
@@ -95,6 +95,7 @@ impl Caller {
         if self.grant().may_write(&volume).is_err() {
             retry = retry.min(Some(READER_TURN_MAX));
         }
+        let _ticket = self.admit_reads(Some(&reads))?;
         Ok(ending(volume, self.answer(0, transaction.confirm(reads, retry)).await?))
     }
 }

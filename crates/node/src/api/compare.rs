@@ -35,7 +35,7 @@ impl Caller {
         let head = |lsn| self.head(volume, At::Lsn(lsn));
         let (from, to) = try_join(head(from), head(to)).await?;
         let key = (volume.clone(), from.lsn, to.lsn);
-        let ticket = self.admit_transfer(2 * scan_bytes(from.page_count.min(to.page_count)))?;
+        let ticket = self.client().transfer(2 * scan_bytes(from.page_count.min(to.page_count)))?;
         let (service, volume) = (self.service().clone(), volume.clone());
         let job = self.node().diffs.join(key, async move {
             let _held = ticket;
@@ -53,7 +53,7 @@ impl Caller {
 
     pub async fn restore(&self, request: Restore) -> Result<Lsn> {
         self.grant().may_write(&request.volume)?;
-        let (service, ticket) = (self.service().clone(), self.admit_transfer(UPLOAD_BYTES)?);
+        let (service, ticket) = (self.service().clone(), self.client().transfer(UPLOAD_BYTES)?);
         let id = request.id.clone();
         let job = self.node().restores.join(request.clone(), async move {
             let _held = ticket;

@@ -4,7 +4,7 @@ use fencepost_consumers::{Cursors, heads};
 use fencepost_core::{Error, Lsn, Result, VolumeName};
 use fencepost_service::Follow;
 
-use super::Caller;
+use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES};
 
 /// A consumer, with those of its volumes that the caller may read.
 pub struct Consumer {
@@ -23,6 +23,7 @@ impl Caller {
     pub async fn save_cursors(&self, name: &str, cursors: Cursors) -> Result<()> {
         self.grant().may_steer(name)?;
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
+        let bytes = cursors.len() * CURSOR_BYTES;
         let save = async {
             // Cursors never move back, so one past the head would skip commits for good.
             for (volume, head) in
@@ -34,7 +35,7 @@ impl Caller {
             }
             self.node().consumers.save(name, cursors).await
         };
-        self.answer(0, save).await
+        self.answer(bytes, save).await
     }
 
     /// The consumer with this name, if there is one. Without a name, all of them.
@@ -56,7 +57,7 @@ impl Caller {
             };
             Ok(found.into_iter().map(consumer).collect())
         };
-        self.answer(0, find).await
+        self.answer(LOOKUP_BYTES, find).await
     }
 
     /// Tells whether there was such a consumer.

@@ -3,14 +3,16 @@
 use std::task::{Context, Poll, ready};
 use std::{collections::VecDeque, pin::Pin, sync::Arc};
 
-use fencepost_core::{Commit, PageNo, Result, VolumeName, Write};
+use fencepost_core::{Commit, PAGE_BYTES, PageNo, Result, VolumeName, Write};
 use fencepost_history::upload_stretches;
 use fencepost_service::{Feed, FeedItem, Service};
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, StreamExt};
 
+use super::Caller;
 use super::feed::{Content, Detail, Part, Step};
 use super::streams::{chunks, detached, images};
+use crate::bounds::{Hold, Ticket};
 use crate::observe::Watch;
 
 /// Page numbers in one part.
@@ -29,17 +31,22 @@ enum Planned {
     Ready(Step),
     /// A part with the numbers of the pages whose bytes it needs.
     Unloaded(Part, Vec<PageNo>),
-    Loading(BoxFuture<'static, Result<Part>>),
+    /// It counts against the node's buffers, as it waits for the parts before it to be read.
+    Loading {
+        part: BoxFuture<'static, Result<Part>>,
+        _hold: Hold,
+    },
 }
 
 pub struct Delivery {
-    service: Arc<dyn Service>,
+    caller: Caller,
     detail: Detail,
     /// `None` once it has ended.
     feed: Option<Feed>,
     /// The steps of the feed's last item that are yet to leave.
     planned: VecDeque<Planned>,
     watch: Watch,
+    _ticket: Ticket,
 }
 
 impl Stream for Delivery {
@@ -64,14 +71,21 @@ impl Stream for Delivery {
 
 impl Delivery {
     pub fn new(
-        service: Arc<dyn Service>,
+        caller: Caller,
         detail: Detail,
         first: Option<FeedItem>,
         rest: Feed,
         watch: Watch,
+        ticket: Ticket,
     ) -> Self {
-        let mut delivery =
-            Self { service, detail, feed: Some(rest), planned: VecDeque::new(), watch };
+        let mut delivery = Self {
+            caller,
+            detail,
+            feed: Some(rest),
+            planned: VecDeque::new(),
+            watch,
+            _ticket: ticket,
+        };
         delivery.plan(first.map(Ok));
         delivery
     }
@@ -103,18 +117,21 @@ impl Delivery {
 
     /// Takes the first planned part once it is loaded, and keeps those after it loading.
     fn poll_load(&mut self, cx: &mut Context<'_>) -> Poll<Result<Part>> {
-        for planned in self.planned.iter_mut().take(PARTS_AHEAD) {
+        let client = self.caller.client();
+        let ahead = if client.check_room().is_ok() { PARTS_AHEAD } else { 1 };
+        for planned in self.planned.iter_mut().take(ahead) {
             if let Planned::Unloaded(part, pages) = planned {
+                let hold = client.buffer(pages.len().min(PAGES_AT_ONCE) * PAGE_BYTES);
                 let load = load(
-                    self.service.clone(),
+                    self.caller.service().clone(),
                     self.detail,
                     part.with(Content::Inline, part.more),
                     std::mem::take(pages),
                 );
-                *planned = Planned::Loading(detached(load).boxed());
+                *planned = Planned::Loading { part: detached(load).boxed(), _hold: hold };
             }
         }
-        let Some(Planned::Loading(first)) = self.planned.front_mut() else {
+        let Some(Planned::Loading { part: first, .. }) = self.planned.front_mut() else {
             unreachable!("the first part is not ready, so it is loading")
         };
         first.poll_unpin(cx).map(|loaded| {

@@ -3,10 +3,14 @@
 use std::sync::Arc;
 
 use fencepost_core::{Commit, Error, Lsn, PageNo, Result, VolumeName, Write};
-use fencepost_service::Follow;
+use fencepost_service::{FeedItem, Follow};
 use futures::{StreamExt, stream::BoxStream};
 
-use super::{Caller, delivery::Delivery};
+use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, delivery::Delivery};
+use crate::bounds::check_name_part;
+
+/// What a feed counts as beside its cursors: its buffers, while its client keeps up.
+const FEED_BYTES: usize = 24 << 10;
 
 /// How much of each commit a feed carries.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -71,9 +75,14 @@ impl Caller {
         detail: Detail,
     ) -> Result<BoxStream<'static, Vec<Step>>> {
         if let Some(prefix) = &mut request.prefix {
+            check_name_part("prefix", prefix)?;
             *prefix = self.grant().narrow_feed(prefix)?.into();
         }
         request.cursors.iter().try_for_each(|(volume, _)| self.grant().may_read(volume))?;
+        let looks_up =
+            request.prefix.is_some() || (consumer.is_some() && request.cursors.is_empty());
+        let (named, mut ticket) = (request.cursors.len(), self.admit_stream(FEED_BYTES)?);
+        ticket.grow(named * CURSOR_BYTES)?;
         let start = async {
             if let Some(name) = consumer {
                 self.resume(name, &mut request).await?;
@@ -82,11 +91,14 @@ impl Caller {
             let mut feed = self.service().follow(request).await?;
             Ok((feed.next().await.transpose()?, feed))
         };
-        let address = self.address();
+        let address = self.client().address;
         let name = consumer.map_or(address.to_string(), |name| format!("{name} at {address}"));
-        let (first, feed) = self.answer(0, start).await?;
+        let (first, feed) = self.answer(if looks_up { LOOKUP_BYTES } else { 0 }, start).await?;
+        if let Some(FeedItem::Started(cursors)) = &first {
+            ticket.grow(cursors.len().saturating_sub(named) * CURSOR_BYTES)?;
+        }
         let watch = self.observer().watch(name);
-        let delivery = Delivery::new(self.service().clone(), detail, first, feed, watch);
+        let delivery = Delivery::new(self.clone(), detail, first, feed, watch, ticket);
         Ok(self.while_allowed(delivery, |error| vec![Step::Failed(error)]))
     }
 }

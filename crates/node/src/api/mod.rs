@@ -1,6 +1,5 @@
 //! The operations that both faces offer. Each checks its caller's grant and keeps the deadline.
 
-mod admission;
 mod attempt;
 mod compare;
 mod consumers;
@@ -10,7 +9,7 @@ mod jobs;
 mod streams;
 mod sync;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use fencepost_consumers::Consumers;
 use fencepost_core::limits::READ_PAGES_MAX;
@@ -23,13 +22,13 @@ use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-pub use admission::{Budget, Ticket};
 pub use attempt::{Attempt, Ending};
 pub use compare::{Diff, Restore};
 pub use consumers::Consumer;
 pub use feed::{Detail, Part, Step};
 
 use crate::access::Grant;
+use crate::bounds::{Budget, Client, SMALL_BYTES_MAX, Ticket, check_name_part};
 use crate::observe::{Observer, Operation};
 
 /// The engine answers sooner than this. The rest of 10 s is for sending the answer.
@@ -40,9 +39,20 @@ const AFTER_SLOW_BODY: Duration = Duration::from_secs(3);
 const ENTRIES_MAX: usize = 1000;
 /// Requests past this much memory in flight are refused as overloaded.
 const IN_FLIGHT_BYTES_MAX: usize = 512 << 20;
-/// The same for exports, uploads, comparisons and large bodies. They can last as long as their
-/// clients like, so they must not use up the room for commits.
-const TRANSFERS_BYTES_MAX: usize = 512 << 20;
+/// The part of that which large reads and listings may take, so that commits always find room.
+const LARGE_READS_BYTES_MAX: usize = 384 << 20;
+/// The same for what feeds and sessions take for as long as they are open.
+const STREAMS_BYTES_MAX: usize = 1 << 30;
+/// The same for long lists of reads. Each crosses the link to a sequencer, ahead of other commits.
+const READ_SETS_BYTES_MAX: usize = 8 << 20;
+/// A list of reads with more runs of pages than this is long.
+const SHORT_READ_SET_RUNS: usize = 1024;
+/// What each entry of a listing or a log counts as. All shards send theirs, and most are dropped.
+const ENTRY_BYTES: usize = 2 << 10;
+/// What a request counts as whose volumes are not known until they are looked up.
+const LOOKUP_BYTES: usize = 1 << 20;
+/// What a feed or a consumer counts as for each of its volumes.
+const CURSOR_BYTES: usize = 100;
 /// What an upload counts as, whatever its size.
 const UPLOAD_BYTES: usize = 16 << 20;
 
@@ -52,7 +62,9 @@ pub struct Node {
     consumers: Consumers,
     pub observer: Observer,
     budget: Budget,
-    transfers: Budget,
+    large_reads: Budget,
+    streams: Budget,
+    read_sets: Budget,
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
     stopping: CancellationToken,
@@ -70,7 +82,9 @@ impl Node {
             consumers,
             observer,
             budget: Budget::new(IN_FLIGHT_BYTES_MAX),
-            transfers: Budget::new(TRANSFERS_BYTES_MAX),
+            large_reads: Budget::new(LARGE_READS_BYTES_MAX),
+            streams: Budget::new(STREAMS_BYTES_MAX),
+            read_sets: Budget::new(READ_SETS_BYTES_MAX),
             diffs: Default::default(),
             restores: Default::default(),
             stopping,
@@ -86,7 +100,7 @@ pub struct Caller(Arc<Visit>);
 struct Visit {
     node: Arc<Node>,
     grant: Arc<Grant>,
-    address: SocketAddr,
+    client: Arc<Client>,
 }
 
 /// One page of a listing.
@@ -97,8 +111,8 @@ pub struct Listing {
 }
 
 impl Caller {
-    pub fn new(node: Arc<Node>, grant: Arc<Grant>, address: SocketAddr) -> Self {
-        Self(Arc::new(Visit { node, grant, address }))
+    pub fn new(node: Arc<Node>, grant: Arc<Grant>, client: Arc<Client>) -> Self {
+        Self(Arc::new(Visit { node, grant, client }))
     }
 
     fn node(&self) -> &Arc<Node> {
@@ -118,13 +132,26 @@ impl Caller {
         self.node().budget.admit(bytes)
     }
 
-    /// The same for a transfer.
-    pub fn admit_transfer(&self, bytes: usize) -> Result<Ticket> {
-        self.node().transfers.admit(bytes)
+    /// The same for a feed or a session.
+    pub fn admit_stream(&self, bytes: usize) -> Result<Ticket> {
+        self.node().streams.admit(bytes)
     }
 
-    fn address(&self) -> SocketAddr {
-        self.0.address
+    /// The same for the pages that a transaction has read.
+    fn admit_reads(&self, reads: Option<&PageSet>) -> Result<Option<Ticket>> {
+        let long = reads.map(PageSet::runs).filter(|runs| runs.len() > SHORT_READ_SET_RUNS);
+        long.map(|runs| self.node().read_sets.admit(size_of_val(runs))).transpose()
+    }
+
+    fn admit_proposal(&self, proposal: &Proposal) -> Result<(Ticket, Option<Ticket>)> {
+        Ok((
+            self.admit(proposal.changes.weight_bytes())?,
+            self.admit_reads(proposal.reads.as_ref())?,
+        ))
+    }
+
+    pub fn client(&self) -> &Arc<Client> {
+        &self.0.client
     }
 
     fn observer(&self) -> &Observer {
@@ -143,8 +170,10 @@ impl Caller {
 
     /// With a `limit` of 0, as many as one answer holds.
     pub async fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Listing> {
+        check_name_part("prefix", prefix).and(check_name_part("after", after))?;
         let (prefix, limit) = (self.grant().narrow(prefix)?, entries(limit));
-        let mut volumes = self.answer(0, self.service().list(prefix, after, limit + 1)).await?;
+        let mut volumes =
+            self.answer(limit * ENTRY_BYTES, self.service().list(prefix, after, limit + 1)).await?;
         volumes.retain(|(name, _)| self.grant().may_read(name).is_ok());
         let next = (volumes.len() > limit).then(|| volumes[limit - 1].0.clone());
         volumes.truncate(limit);
@@ -176,16 +205,14 @@ impl Caller {
     ) -> Result<(Head, BoxStream<'static, Result<Vec<Page>>>)> {
         let start = async {
             let head = self.head(volume, at).await?;
-            let ticket = self.admit_transfer(streams::scan_bytes(head.page_count))?;
+            let hold = self.client().transfer(streams::scan_bytes(head.page_count))?;
             let all: PageSet = std::iter::once(0..head.page_count).collect();
             let mut rest = streams::scan(self.service(), volume, head.lsn, all);
-            Ok((head, rest.try_next().await?.unwrap_or_default(), rest, ticket))
+            Ok((head, rest.try_next().await?.unwrap_or_default(), rest, hold))
         };
-        let (head, first, rest, ticket) = in_time(start).await?;
-        let batches = stream::iter([Ok(first)]).chain(rest).map_ok(move |writes| {
-            let _held = &ticket;
-            writes.into_iter().map(|write| write.data).collect()
-        });
+        let (head, first, rest, hold) = in_time(start).await?;
+        let batches = streams::taken_by_client(stream::iter([Ok(first)]).chain(rest), hold)
+            .map_ok(|writes| writes.into_iter().map(|write| write.data).collect());
         Ok((head, self.while_allowed(batches, Err)))
     }
 
@@ -197,8 +224,9 @@ impl Caller {
         limit: usize,
     ) -> Result<Vec<Arc<Commit>>> {
         self.grant().may_read(volume)?;
+        let limit = entries(limit);
         let mut commits =
-            self.answer(0, self.service().commits(volume, after, entries(limit))).await?;
+            self.answer(limit * ENTRY_BYTES, self.service().commits(volume, after, limit)).await?;
         let mut pages = 0;
         let fitting = commits.iter().take_while(|commit| {
             let fits = pages < delivery::NUMBERS_AT_ONCE;
@@ -211,7 +239,7 @@ impl Caller {
 
     pub async fn commit(&self, proposal: Proposal) -> Result<Lsn> {
         self.grant().may_write(&proposal.volume)?;
-        let _ticket = self.admit(proposal.changes.weight_bytes())?;
+        let _tickets = self.admit_proposal(&proposal)?;
         let commit = settle(proposal.id.clone(), self.service().commit(proposal));
         self.observer().time(Operation::Commit, commit).await
     }
@@ -249,7 +277,9 @@ impl Caller {
         writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Lsn> {
         self.grant().may_write(&proposal.volume)?;
-        let (proposal, _ticket) = (proposal.checked()?, self.admit_transfer(UPLOAD_BYTES)?);
+        let (proposal, hold) =
+            (proposal.checked()?, Arc::new(self.client().transfer(UPLOAD_BYTES)?));
+        let writes = streams::sent_by_client(writes, hold.clone());
         let changes =
             self.service().upload(&proposal.volume, self.while_allowed(writes, Err)).await?;
         self.commit(Proposal { changes, ..proposal }).await
@@ -284,7 +314,8 @@ impl Caller {
 
     /// Admits and times a call that commits nothing.
     async fn answer<T>(&self, bytes: usize, call: impl Future<Output = Result<T>>) -> Result<T> {
-        let _ticket = self.admit(bytes)?;
+        let large = || self.client().check_room().and(self.node().large_reads.admit(bytes));
+        let _tickets = ((bytes > SMALL_BYTES_MAX).then(large).transpose()?, self.admit(bytes)?);
         in_time(call).await
     }
 }

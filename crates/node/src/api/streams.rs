@@ -1,12 +1,14 @@
-//! Reading many pages ahead, in bounded memory.
+//! Moving many pages, in bounded memory.
 
 use std::sync::Arc;
 
 use fencepost_core::{Error, Lsn, PAGE_BYTES, PageNo, PageSet, Result, VolumeName, Write};
 use fencepost_service::{At, Service};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::bounds::Hold;
 
 /// A scan reads 1 MiB at a time, which also keeps a gRPC message small.
 const SCAN_PAGES: usize = 256;
@@ -54,4 +56,37 @@ pub fn scan(
     let (service, volume) = (service.clone(), volume.clone());
     let read = move |chunk| detached(images(service.clone(), volume.clone(), lsn, chunk));
     stream::iter(chunks(pages, SCAN_PAGES)).map(read).buffered(SCAN_AHEAD).boxed()
+}
+
+/// Has `hold` wait for the client from each batch until the next is asked for.
+pub fn taken_by_client<T>(
+    mut batches: impl Stream<Item = T> + Unpin,
+    hold: Hold,
+) -> impl Stream<Item = T> {
+    stream::poll_fn(move |cx| {
+        hold.work();
+        let next = batches.poll_next_unpin(cx);
+        if next.is_ready() {
+            hold.wait();
+        }
+        next
+    })
+}
+
+/// Has `hold` wait for the client until its last batch, for as long as that sends too little.
+pub fn sent_by_client(
+    mut batches: BoxStream<'static, Result<Vec<Write>>>,
+    hold: Arc<Hold>,
+) -> impl Stream<Item = Result<Vec<Write>>> {
+    hold.wait();
+    stream::poll_fn(move |cx| {
+        let next = std::task::ready!(batches.poll_next_unpin(cx));
+        match &next {
+            Some(Ok(writes)) => {
+                hold.moved(writes.iter().map(|write| size_of::<Write>() + write.data.len()).sum());
+            }
+            _ => hold.work(),
+        }
+        next.into()
+    })
 }

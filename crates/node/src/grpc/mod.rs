@@ -2,20 +2,26 @@
 
 mod calls;
 mod feed;
+mod messages;
 mod session;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use axum::{body::Body, response::IntoResponse};
 use fencepost_core::limits::REQUEST_BYTES_MAX;
 use fencepost_core::{Error, Lsn, Result, Write};
 use fencepost_proto::fencepost_server::{Fencepost, FencepostServer};
 use fencepost_proto::{self as proto, status_of};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tonic::{Request, Response, Status, Streaming};
+use tower::ServiceExt;
 
+use self::messages::Messages;
 use crate::api::{Caller, Consumer, Restore, new_id};
+use crate::bounds::{Client, method_at};
 use crate::crew::Crew;
 
 /// A streamed commit that sends nothing for this long is given up.
@@ -24,10 +30,53 @@ const PART_WAIT_MAX: Duration = Duration::from_secs(60);
 type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
-pub struct Face;
+/// Reads each request through [`Messages`], and has tonic route it and write its answer.
+pub struct Service(FencepostServer<Face>);
 
-pub fn service() -> FencepostServer<Face> {
-    FencepostServer::new(Face).max_decoding_message_size(REQUEST_BYTES_MAX)
+struct Face;
+
+/// A stream of requests, on its way past tonic among the request's extensions.
+#[derive(Clone)]
+struct Streamed(Arc<Mutex<Option<Messages>>>);
+
+impl Service {
+    pub fn new() -> Self {
+        Self(FencepostServer::new(Face).max_decoding_message_size(REQUEST_BYTES_MAX))
+    }
+
+    pub async fn answer(
+        &self,
+        request: axum::extract::Request,
+        client: &Arc<Client>,
+    ) -> axum::response::Response {
+        let (mut parts, body) = request.into_parts();
+        let (body, _hold) = match method_at(parts.uri.path()) {
+            None => (Body::empty(), None),
+            Some(method) if method.takes_stream => {
+                let messages = Messages::new(body, &method.schema, client.clone());
+                parts.extensions.insert(Streamed(Arc::new(Mutex::new(Some(messages)))));
+                (Body::empty(), None)
+            }
+            Some(method) => {
+                match Messages::new(body, &method.schema, client.clone()).only().await {
+                    Ok((message, hold)) => (message.into(), hold),
+                    Err(status) => {
+                        let caller = parts.extensions.get::<Caller>().zip(proto::error_of(&status));
+                        caller.inspect(|(caller, error)| caller.count(error));
+                        return status.into_http();
+                    }
+                }
+            }
+        };
+        let request = axum::extract::Request::from_parts(parts, body);
+        self.0.clone().oneshot(request).await.into_response()
+    }
+}
+
+/// Swaps tonic's stream, which is empty, for the real one.
+fn streamed<T>(mut request: Request<Streaming<T>>) -> Request<Messages> {
+    let messages = request.extensions_mut().remove().and_then(|Streamed(slot)| slot.lock().take());
+    request.map(|_| messages.expect("the service passes every stream along"))
 }
 
 async fn serve<T, R, F: Future<Output = Result<R>>>(
@@ -91,7 +140,7 @@ impl Fencepost for Face {
         &self,
         request: Request<Streaming<proto::CommitPart>>,
     ) -> Reply<proto::CommitReply> {
-        serve(request, async |caller, mut parts| {
+        serve(streamed(request), async |caller, mut parts| {
             let mut first = next_part(&mut parts).await?;
             let commit = first.commit.take();
             let mut commit =
@@ -113,7 +162,8 @@ impl Fencepost for Face {
             .get::<Crew>()
             .expect("the server names every request's crew")
             .clone();
-        serve(request, async move |caller, calls| Ok(session::start(caller, calls, &crew))).await
+        serve(streamed(request), async move |caller, calls| session::start(caller, calls, &crew))
+            .await
     }
 
     async fn follow(&self, request: Request<proto::FollowRequest>) -> Reply<Self::FollowStream> {
@@ -200,11 +250,14 @@ fn consumer(Consumer { name, positions }: Consumer) -> proto::consumers_reply::C
     proto::consumers_reply::Consumer { name, positions: positions.collect() }
 }
 
-async fn next_part(parts: &mut Streaming<proto::CommitPart>) -> Result<proto::CommitPart> {
-    let cause = match tokio::time::timeout(PART_WAIT_MAX, parts.message()).await {
+async fn next_part(parts: &mut Messages) -> Result<proto::CommitPart> {
+    let cause = match tokio::time::timeout(PART_WAIT_MAX, parts.next()).await {
         Ok(Ok(Some(part))) => return Ok(part),
         Ok(Ok(None)) => "it stopped before a part with `end`".into(),
-        Ok(Err(status)) => status.message().to_owned(),
+        Ok(Err(status)) => match proto::error_of(&status) {
+            Some(refusal) => return Err(refusal),
+            None => status.message().to_owned(),
+        },
         Err(_) => format!("no part came for {PART_WAIT_MAX:?}"),
     };
     Err(Error::Invalid(format!("the stream committed nothing: {cause}")))
@@ -212,7 +265,7 @@ async fn next_part(parts: &mut Streaming<proto::CommitPart>) -> Result<proto::Co
 
 fn writes(
     mut part: proto::CommitPart,
-    mut rest: Streaming<proto::CommitPart>,
+    mut rest: Messages,
 ) -> BoxStream<'static, Result<Vec<Write>>> {
     Box::pin(async_stream::try_stream! {
         loop {

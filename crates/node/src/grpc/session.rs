@@ -12,11 +12,13 @@ use prost::Message;
 use rustc_hash::FxHashMap;
 use tokio::sync::{RwLock, mpsc};
 use tokio::time::Instant;
-use tonic::{Status, Streaming};
+use tonic::Status;
 
+use super::messages::{Messages, Taken};
 use super::{Replies, calls};
-use crate::api::{Attempt, Budget, Caller, Ending, Ticket, new_id, since};
-use crate::crew::Crew;
+use crate::api::{Attempt, Caller, Ending, new_id, since};
+use crate::bounds::{Budget, Hold, SMALL_BYTES_MAX, Ticket};
+use crate::{crew::Crew, server::STREAM_WINDOW_BYTES};
 
 /// Memory in calls that run or whose answers are unsent. It leaves room for other sessions.
 const SESSION_BYTES_MAX: usize = 192 << 20;
@@ -28,6 +30,11 @@ const BEGUN_UNTOLD_MAX: u64 = 8;
 /// further ones back, so a cold node fetches at its own pace.
 const FETCHING_MAX: usize = 256;
 const ATTEMPTS_MAX: usize = 1 << 15;
+/// What an open attempt counts as among the node's streams.
+const ATTEMPT_BYTES: usize = 1 << 10;
+/// Unsent answers count against the node's buffers in steps of this size, to keep that cheap. The
+/// session itself counts as one step.
+const UNSENT_STEP_BYTES: usize = 64 << 10;
 /// With the largest answer on top, a message stays under gRPC's usual 4 MiB.
 const MESSAGE_BYTES: usize = 1 << 20;
 
@@ -47,20 +54,25 @@ struct Session {
     /// `None` while the call that may open the attempt runs, so that it can be abandoned early.
     attempts: FxHashMap<u64, Option<Open>>,
     running: FuturesUnordered<BoxFuture<'static, Done>>,
-    unsent: VecDeque<(proto::Answer, Option<Ticket>)>,
+    /// Each with its length.
+    unsent: VecDeque<(proto::Answer, usize, Option<Ticket>)>,
+    unsent_bytes: usize,
+    /// Counts `unsent`, and with how many bytes.
+    buffered: (Hold, usize),
+    /// Counts the session, and the most attempts that it has had open.
+    standing: (Ticket, usize),
     begun: u64,
     begun_told: u64,
     /// Each start holds a clone while it waits for its pages.
     fetching: Arc<()>,
 }
 
-pub fn start(
-    caller: Caller,
-    calls: Streaming<proto::Calls>,
-    crew: &Crew,
-) -> Replies<proto::Answers> {
+pub fn start(caller: Caller, calls: Messages, crew: &Crew) -> Result<Replies<proto::Answers>> {
     let (sender, mut receiver) = mpsc::channel(1);
     let session = Session {
+        unsent_bytes: 0,
+        buffered: (caller.client().buffer(0), 0),
+        standing: (caller.admit_stream(UNSENT_STEP_BYTES)?, 0),
         caller,
         budget: Budget::new(SESSION_BYTES_MAX),
         attempts: FxHashMap::default(),
@@ -72,15 +84,16 @@ pub fn start(
     };
     // Not part of the stream: calls must run to their end even if their answers are not read.
     crew.execute(session.run(calls, sender));
-    stream::poll_fn(move |cx| receiver.poll_recv(cx)).boxed()
+    let batches = stream::poll_fn(move |cx| receiver.poll_recv(cx));
+    Ok(batches.map(|batch| batch.map(|(answers, _hold)| answers)).boxed())
 }
 
 impl Session {
     /// Answers every call that it starts, unless the client has gone.
     async fn run(
         mut self,
-        mut calls: Streaming<proto::Calls>,
-        sender: mpsc::Sender<Result<proto::Answers, Status>>,
+        mut calls: Messages,
+        sender: mpsc::Sender<Result<(proto::Answers, Option<Hold>), Status>>,
     ) {
         let (mut ended, mut gone) = (pin!(self.caller.ended()), pin!(sender.closed()));
         let (mut reading, mut failure) = (true, None);
@@ -92,14 +105,15 @@ impl Session {
                     permit.send(Ok(self.batch()));
                 }
                 error = &mut ended, if reading => (reading, failure) = (false, Some(status_of(error))),
-                message = calls.message(), if reading && self.unsent.len() < UNSENT_MAX => {
+                message = calls.next_calls(), if reading && self.unsent.len() < UNSENT_MAX => {
                     match message {
-                        Ok(Some(batch)) => batch.calls.into_iter().for_each(|call| self.take(call)),
+                        Ok(Some(taken)) => taken.into_iter().for_each(|call| self.take(call)),
                         end => (reading, failure) = (false, end.err()),
                     }
                 }
                 () = &mut gone => return,
             }
+            self.count_unsent();
             if !reading {
                 // Nobody can finish these now, and others may be waiting for their turns.
                 self.attempts.clear();
@@ -107,6 +121,16 @@ impl Session {
         }
         if let Some(status) = failure {
             let _ = sender.send(Err(status)).await;
+        }
+    }
+
+    fn count_unsent(&mut self) {
+        // While the session does not read, calls pile up in the stream's window.
+        let unread = if self.unsent.len() < UNSENT_MAX { 0 } else { STREAM_WINDOW_BYTES as usize };
+        let bytes = self.unsent_bytes + self.unsent.len() * size_of::<proto::Answer>() + unread;
+        let (bytes, (hold, counted)) = (bytes - bytes % UNSENT_STEP_BYTES, &mut self.buffered);
+        if std::mem::replace(counted, bytes) != bytes {
+            hold.set(bytes);
         }
     }
 
@@ -119,7 +143,7 @@ impl Session {
         self.begun_told.max(self.begun - held_back as u64)
     }
 
-    fn take(&mut self, call: proto::Call) {
+    fn take(&mut self, Taken { call, admitted }: Taken) {
         let number = call.number;
         self.begun += u64::from(matches!(call.kind, Some(call::Kind::Begin(_))));
         if let Some(call::Kind::Abandon(attempt)) = call.kind {
@@ -128,9 +152,14 @@ impl Session {
         }
         let ticket = self.budget.admit(call.encoded_len() + pages_wanted(&call) * PAGE_BYTES);
         // Even a refused finish ends its attempt.
-        match self.work(call).and_then(|work| Ok((work, Some(ticket?)))) {
-            Ok((work, ticket)) => {
-                self.running.push(work.map(move |result| Done { number, result, ticket }).boxed());
+        let work = self.work(call);
+        match admitted.and_then(|hold| Ok((work?, Some(ticket?), hold))) {
+            Ok((work, ticket, hold)) => {
+                let done = move |result| {
+                    drop(hold);
+                    Done { number, result, ticket }
+                };
+                self.running.push(work.map(done).boxed());
             }
             Err(error) => self.record(Done { number, result: Err(error), ticket: None }),
         }
@@ -191,6 +220,11 @@ impl Session {
                 "a session has at most {ATTEMPTS_MAX} open attempts; finish or abandon some"
             )));
         }
+        let (ticket, counted) = &mut self.standing;
+        if self.attempts.len() == *counted {
+            ticket.grow(ATTEMPT_BYTES)?;
+            *counted += 1;
+        }
         self.attempts.insert(number, None);
         Ok(())
     }
@@ -205,19 +239,28 @@ impl Session {
                 None => drop(self.attempts.remove(&number)),
             }
         }
-        self.unsent.push_back((proto::Answer { number, kind: Some(kind) }, ticket));
+        let answer = proto::Answer { number, kind: Some(kind) };
+        let bytes = answer.encoded_len();
+        self.unsent_bytes += bytes;
+        self.unsent.push_back((answer, bytes, ticket));
     }
 
-    fn batch(&mut self) -> proto::Answers {
+    /// A large one counts until the connection takes it.
+    fn batch(&mut self) -> (proto::Answers, Option<Hold>) {
         let (mut answers, mut bytes) = (Vec::new(), 0);
         while bytes < MESSAGE_BYTES
-            && let Some((answer, _ticket)) = self.unsent.pop_front()
+            && let Some((answer, length, _ticket)) = self.unsent.pop_front()
         {
-            bytes += answer.encoded_len();
+            bytes += length;
             answers.push(answer);
         }
         self.begun_told = self.reached();
-        proto::Answers { answers, begun: self.begun_told }
+        self.unsent_bytes -= bytes;
+        if self.buffered.1 > 0 {
+            self.buffered.0.moved(bytes);
+        }
+        let hold = (bytes > SMALL_BYTES_MAX).then(|| self.caller.client().buffer(bytes));
+        (proto::Answers { answers, begun: self.begun_told }, hold)
     }
 }
 

@@ -14,6 +14,10 @@ use super::Answer;
 use super::request::{self, Params};
 use super::turns::{Token, Turns};
 use crate::api::{Caller, Restore, new_id, settle_since};
+use crate::bounds::check_reads;
+
+/// More than the largest body of the smallest writes has, with all of its reads.
+const VALUES_MAX: usize = 8 << 20;
 
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &alphabet::STANDARD,
@@ -64,7 +68,8 @@ pub async fn commit(
     body: Body,
 ) -> Answer<Json<Saved>> {
     let (began, volume) = (Instant::now(), writable(&caller, params)?);
-    let body: CommitBody = request::json(&caller, body).await?;
+    let (body, _hold) = request::json::<CommitBody>(&caller, body, VALUES_MAX).await?;
+    check_reads(body.reads.as_ref().map_or(0, Vec::len))?;
     let turn = body.turn.map(|text| request::parse::<Token>("turn", &text)).transpose()?;
     let Some(base) = body.base.map(Base::from).xor(turn.map(|turn| turn.base)) else {
         let message = "a commit needs either `base`, the LSN that it saw, or `turn`";
@@ -119,7 +124,7 @@ pub async fn restore(
     body: Body,
 ) -> Answer<Json<Saved>> {
     let volume = writable(&caller, params)?;
-    let RestoreBody { id, base, lsn } = request::json(&caller, body).await?;
+    let (RestoreBody { id, base, lsn }, _) = request::json(&caller, body, VALUES_MAX).await?;
     let restore = Restore { volume, lsn, id: id.unwrap_or_else(new_id), base };
     Ok(Json(Saved { lsn: caller.restore(restore).await? }))
 }

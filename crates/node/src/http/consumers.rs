@@ -1,13 +1,16 @@
 //! Named consumers.
 
 use axum::{Extension, Json, body::Body};
-use fencepost_consumers::Cursors;
+use fencepost_consumers::{CURSORS_MAX, Cursors};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Answer;
 use super::request::{self, Params};
 use crate::api::{Caller, Consumer};
+
+/// A cursor may be an object of two values.
+const VALUES_MAX: usize = 2 * CURSORS_MAX;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,7 +37,7 @@ pub async fn save(
 ) -> Answer<Json<Value>> {
     let name = name(params)?;
     caller.grant().may_steer(&name)?;
-    let SaveBody { cursors } = request::json(&caller, body).await?;
+    let (SaveBody { cursors }, _hold) = request::json(&caller, body, VALUES_MAX).await?;
     caller.save_cursors(&name, cursors).await?;
     Ok(Json(json!({"saved": true})))
 }

@@ -13,10 +13,9 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::error::Refusal;
-use crate::api::{self, Caller, DEADLINE, Ticket};
+use crate::api::{self, Caller, DEADLINE};
+use crate::bounds::{Hold, Intake, SMALL_BYTES_MAX, check_json};
 
-/// A larger body counts as a transfer, and is parsed off the threads that serve requests.
-const SMALL_BYTES_MAX: usize = 256 << 10;
 /// How much of a user's text an error repeats.
 const QUOTE_CHARS_MAX: usize = 200;
 
@@ -123,8 +122,13 @@ pub fn clip(text: &str) -> String {
     text.chars().take(QUOTE_CHARS_MAX).collect()
 }
 
-/// Reads a body as JSON, whatever its content type.
-pub async fn json<T: DeserializeOwned + Send + 'static>(caller: &Caller, body: Body) -> Result<T> {
+/// Reads a body as JSON with at most `values_max` values, whatever its content type. A large one
+/// counts as a transfer until the hold is dropped.
+pub async fn json<T: DeserializeOwned + Send + 'static>(
+    caller: &Caller,
+    body: Body,
+    values_max: usize,
+) -> Result<(T, Option<Hold>)> {
     let too_large = || {
         Error::TooLarge(format!(
             "a body is at most 64 MiB ({REQUEST_BYTES_MAX} bytes); stream a larger commit over gRPC"
@@ -133,26 +137,26 @@ pub async fn json<T: DeserializeOwned + Send + 'static>(caller: &Caller, body: B
     if body.size_hint().lower() > REQUEST_BYTES_MAX as u64 {
         return Err(too_large());
     }
-    let (mut ticket, mut bytes, mut chunks) = (None::<Ticket>, Vec::new(), body.into_data_stream());
+    let total = body.size_hint().exact().map_or(REQUEST_BYTES_MAX, |bytes| bytes as usize);
+    let (mut intake, mut chunks) = (Intake::new(caller.client()), body.into_data_stream());
     let cut_short = |why: &dyn Display| Error::Invalid(format!("the body did not arrive: {why}"));
     while let Some(chunk) = timeout(DEADLINE, chunks.next()).await.map_err(|why| cut_short(&why))? {
         let chunk = chunk.map_err(|why| cut_short(&why))?;
-        if bytes.len() + chunk.len() > REQUEST_BYTES_MAX {
+        if intake.bytes().len() + chunk.len() > REQUEST_BYTES_MAX {
             return Err(too_large());
         }
-        bytes.extend_from_slice(&chunk);
-        match &mut ticket {
-            Some(ticket) => ticket.grow(chunk.len())?,
-            None if bytes.len() > SMALL_BYTES_MAX => {
-                ticket = Some(caller.admit_transfer(bytes.len())?)
-            }
-            None => {}
-        }
+        intake.push(&chunk, total)?;
     }
+    let (bytes, hold) = intake.finish();
     if bytes.len() <= SMALL_BYTES_MAX {
-        return decode(&bytes);
+        return Ok((decode(&bytes)?, None));
     }
-    let decoded = tokio::task::spawn_blocking(move || decode(&bytes)).await;
+    let decode = move || {
+        hold.try_set(bytes.len() + check_json(&bytes, values_max)?)?;
+        Ok((decode(&bytes)?, Some(hold)))
+    };
+    // Off the threads that serve requests.
+    let decoded = tokio::task::spawn_blocking(decode).await;
     decoded.map_err(|cause| Error::Unavailable(cause.to_string()))?
 }
 

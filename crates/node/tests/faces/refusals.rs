@@ -110,3 +110,34 @@ async fn the_time_that_a_body_takes_counts_towards_its_deadline() {
     socket.read_to_string(&mut answer).await.unwrap();
     assert!(answer.contains("outcome_unknown") && began.elapsed().as_secs() < 10, "{answer}");
 }
+
+#[tokio::test]
+async fn a_call_past_a_limit_fails_alone_and_still_counts_as_reached() {
+    let node = Node::start("");
+    let begin =
+        |pages| Kind::Begin(proto::Begin { volume: "v".into(), pages, ..Default::default() });
+    let commit = proto::CommitRequest { note: "n".repeat(1025), ..Default::default() };
+    let kind = Some(finish::Kind::Commit(commit));
+    let finish = Kind::Finish(proto::Finish { attempt: 2, kind, ..Default::default() });
+    let read = Kind::AttemptRead(proto::AttemptRead { attempt: 2, pages: vec![0] });
+    let (mut calls, queued) = mpsc::unbounded();
+    let mut answers = node.grpc().await.session(queued).await.unwrap().into_inner();
+    let (mut numbers, mut codes, mut begun) = (1.., std::collections::BTreeMap::new(), 0);
+    for batch in [[begin(vec![0; 513]), begin(vec![0; 512])], [finish, read]] {
+        let batch =
+            batch.map(|kind| proto::Call { number: numbers.next().unwrap(), kind: Some(kind) });
+        let answered = codes.len() + batch.len();
+        calls.send(proto::Calls { calls: batch.into() }).await.unwrap();
+        while codes.len() < answered {
+            let message = answers.message().await.unwrap().unwrap();
+            begun = message.begun;
+            codes.extend(message.answers.into_iter().map(|answer| match answer.kind {
+                Some(answer::Kind::Failure(failure)) => (answer.number, failure.code),
+                _ => (answer.number, "ok".into()),
+            }));
+        }
+    }
+    // The last finds no attempt, as a refused finish ends it.
+    assert_eq!(Vec::from_iter(codes.into_values()), ["too_large", "ok", "too_large", "invalid"]);
+    assert_eq!(begun, 2);
+}

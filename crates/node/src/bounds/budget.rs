@@ -1,4 +1,4 @@
-//! The bound on requests in flight.
+//! A bound on memory that the node gives back by itself, or keeps for as long as a stream is open.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use fencepost_core::{Error, Result};
 
 /// What a request counts as before its pages, so that one budget bounds their number too.
-const REQUEST_BYTES: usize = 8 << 10;
+pub(super) const REQUEST_BYTES: usize = 8 << 10;
 
 /// Memory that requests may hold.
 pub struct Budget {

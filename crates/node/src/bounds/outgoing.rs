@@ -1,0 +1,82 @@
+//! Answers that the client has not yet taken.
+
+use std::task::{Context, Poll, ready};
+use std::{mem, pin::Pin, sync::Arc};
+
+use axum::body::{Body, Bytes, HttpBody};
+use hyper::body::{Frame, SizeHint};
+
+use super::{Client, Hold, budget::REQUEST_BYTES};
+
+/// Frames leave in order, so one frame can stand for those before it. One in this many bytes does,
+/// which spares a feed's small frames the cost of counting.
+const STEP_BYTES: usize = 16 << 10;
+/// What a queued frame takes beside its data.
+const FRAME_BYTES: usize = 256;
+
+/// A response's body, whose frames count until the connection has written them.
+pub struct Outgoing {
+    body: Body,
+    hold: Arc<Hold>,
+    /// In frames since the last one that was counted. The request itself goes with the first.
+    uncounted_bytes: usize,
+    is_first: bool,
+}
+
+/// A frame's data. The connection drops it once it is written.
+struct Queued {
+    data: Bytes,
+    counted_bytes: usize,
+    hold: Arc<Hold>,
+}
+
+impl Outgoing {
+    pub fn new(body: Body, client: &Client) -> Self {
+        let hold = Arc::new(client.buffer(0));
+        Self { body, hold, uncounted_bytes: REQUEST_BYTES, is_first: true }
+    }
+
+    fn count(&mut self, data: Bytes) -> Bytes {
+        self.uncounted_bytes += FRAME_BYTES + data.len();
+        if !mem::take(&mut self.is_first) && self.uncounted_bytes < STEP_BYTES {
+            return data;
+        }
+        let counted_bytes = mem::take(&mut self.uncounted_bytes);
+        self.hold.change(|held| held + counted_bytes);
+        Bytes::from_owner(Queued { data, counted_bytes, hold: self.hold.clone() })
+    }
+}
+
+impl HttpBody for Outgoing {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let next = ready!(Pin::new(&mut self.body).poll_frame(cx));
+        Poll::Ready(next.map(|frame| Ok(frame?.map_data(|data| self.count(data)))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl AsRef<[u8]> for Queued {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+impl Drop for Queued {
+    fn drop(&mut self) {
+        self.hold.change(|held| held - self.counted_bytes);
+        self.hold.moved(self.counted_bytes);
+    }
+}
