@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use fencepost_bucket::{Host, Store};
 use fencepost_core::limits::INLINE_BYTES_MAX;
-use fencepost_history::{DiskCache, History};
+use fencepost_history::History;
 use fencepost_service::Network;
 
+use crate::edge::Disk;
 use crate::transport::{Favours, mailbox::Mailboxes};
 
 /// A node's settings.
@@ -25,7 +26,11 @@ pub struct Config {
     /// The fewest lanes that the cluster keeps, while this node plans them.
     pub lanes_min: usize,
     /// The cache behind memory.
-    pub disk: Option<Arc<dyn DiskCache>>,
+    pub disk: Option<Arc<dyn Disk>>,
+    /// The most that it may take.
+    pub disk_bytes: u64,
+    /// The store's identity. What another store's node left on the disk is not used.
+    pub store_id: u128,
     /// Thresholds that only tests change.
     pub tuning: Tuning,
 }
@@ -40,6 +45,8 @@ impl Config {
             sequences: true,
             lanes_min: 1,
             disk: None,
+            disk_bytes: 16 << 30,
+            store_id: 0,
             tuning: Tuning::default(),
         }
     }
@@ -62,6 +69,12 @@ pub struct Tuning {
     pub inline_bytes_max: usize,
     /// How many of its last commits a replica can undo, to read cached pages behind its head.
     pub undos_max: u64,
+    /// The pages that warming fetches together.
+    pub chunk_pages: u32,
+    /// A volume up to this size is fetched whole at a miss. At most `chunk_pages`.
+    pub small_pages: u32,
+    /// The least time between two checkpoints of a volume's cache.
+    pub checkpoint_gap: Duration,
     /// A replica that nobody uses for this long is dropped.
     pub replica_idle: Duration,
     /// How often retention is looked up and applied.
@@ -79,7 +92,10 @@ impl Default for Tuning {
             lane_aim: 8000.0,
             plan_gap: Duration::from_secs(1),
             inline_bytes_max: INLINE_BYTES_MAX,
-            undos_max: 96,
+            undos_max: 1024,
+            chunk_pages: 1024,
+            small_pages: 256,
+            checkpoint_gap: Duration::from_secs(20),
             replica_idle: Duration::from_secs(3600),
             retention_gap: Duration::from_secs(60),
             history: fencepost_history::Tuning::default(),

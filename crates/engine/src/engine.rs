@@ -26,6 +26,8 @@ use crate::{peers::Readers, planning};
 const BLOCK_CACHE_SHARE: usize = 6;
 /// How long a node that is stopping tries to pass its lanes on.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// How long it goes on writing its cache to disk meanwhile.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A running node. Its tasks last as long as its host.
 pub struct Engine {
@@ -43,8 +45,7 @@ impl Engine {
         let relay = Arc::new(Readers::new(config.address.clone(), routes.clone(), favours.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
-        let segments = store.at_most(Urgency::Data);
-        let history = History::new(segments, block_bytes, config.disk.clone(), Some(relay))
+        let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(relay))
             .with_tuning(config.tuning.history);
         let host = store.host().clone();
         let (stopping, mailboxes) = Default::default();
@@ -69,7 +70,8 @@ impl Engine {
                 }
             }
         };
-        if timeout(STOP_PATIENCE, passed_on).await.is_err() {
+        let saved = timeout(CHECKPOINT_PATIENCE, self.edge.checkpoint_all());
+        if futures::join!(timeout(STOP_PATIENCE, passed_on), saved).0.is_err() {
             self.lanes.running().iter().for_each(|running| running.end(Departure::Stopping));
         }
     }
@@ -176,6 +178,7 @@ impl Service for Engine {
             lanes: self.routes.lanes().into_iter().map(|lane| self.lane_status(lane)).collect(),
             volumes_followed: self.edge.replicas.count(),
             window_bytes: self.edge.replicas.window_bytes(),
+            disk_cache_bytes: self.edge.disk_bytes(),
             page_cache_bytes: self.edge.replicas.budget.used_bytes(),
             takeovers: self.lanes.takeovers(),
         }

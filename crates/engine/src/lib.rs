@@ -9,6 +9,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod cache;
 mod config;
 mod edge;
 mod engine;
@@ -20,4 +21,5 @@ mod transport;
 mod waiting;
 
 pub use config::{Config, Tuning};
+pub use edge::{Disk, Files};
 pub use engine::Engine;

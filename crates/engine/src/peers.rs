@@ -57,7 +57,7 @@ impl Peer for Engine {
             }
             Some(Call::Receive(lane)) => encode(&self.lanes.receive(lane).await),
             Some(Call::Pages(volume, at, pages)) => {
-                encode(&self.edge.cached_pages(&volume, at, &pages))
+                encode(&self.edge.cached_pages(&volume, at, &pages).await)
             }
             Some(Call::History(question)) => self.env.history.answer(question).await,
         }

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_bucket::Store;
 
-pub use fetch::{DiskCache, Priority, Relay, open_disk_cache};
+pub use fetch::{Priority, Relay};
 pub use format::check_upload;
 #[doc(hidden)]
 pub use format::decode_as_every_block;
@@ -50,14 +50,9 @@ pub struct History {
 
 impl History {
     /// Keeps at most `cache_bytes` of blocks in memory.
-    pub fn new(
-        store: Store,
-        cache_bytes: usize,
-        disk: Option<Arc<dyn DiskCache>>,
-        relay: Option<Arc<dyn Relay>>,
-    ) -> Self {
+    pub fn new(store: Store, cache_bytes: usize, relay: Option<Arc<dyn Relay>>) -> Self {
         Self {
-            loader: Arc::new(fetch::Loader::new(store, cache_bytes, disk, relay)),
+            loader: Arc::new(fetch::Loader::new(store, cache_bytes, relay)),
             scans: Arc::new(read::Scans::default()),
             tuning: Tuning::default(),
         }

@@ -42,7 +42,7 @@ impl Rig {
     fn new(shape: Shape) -> Self {
         let store = Store::new(Arc::new(MemoryBucket::default()), Arc::new(VirtualHost::new(1)));
         let tuning = Tuning { step_bytes: STEP_BYTES, fanout: 2, ..Tuning::default() };
-        let history = History::new(store, 1 << 20, None, None).with_tuning(tuning);
+        let history = History::new(store, 1 << 20, None).with_tuning(tuning);
         let (state, volume) = (ShardHistory::default(), "shop".parse().unwrap());
         Self { history, state, volume, commits: Vec::new(), shape }
     }

@@ -30,7 +30,7 @@ pub struct Report {
 /// Reads every history from its start to its head. The error names the first damaged object.
 pub async fn verify(store: &Store) -> Result<Report> {
     let manifests = try_join_all(Lane::all().map(|lane| Manifest::load(store, lane))).await?;
-    let history = History::new(store.clone(), CACHE_BYTES, None, None);
+    let history = History::new(store.clone(), CACHE_BYTES, None);
     let mut report = Report::default();
     let checks: Vec<_> =
         Shard::all().map(|shard| verify_shard(&history, &manifests, shard)).collect();

@@ -18,6 +18,8 @@ pub struct Status {
     pub window_bytes: usize,
     /// Memory in this node's cached pages.
     pub page_cache_bytes: usize,
+    /// Disk in this node's cached pages.
+    pub disk_cache_bytes: u64,
     /// Lanes that this node has taken since it started.
     pub takeovers: u64,
 }

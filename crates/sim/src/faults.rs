@@ -141,7 +141,11 @@ impl Saboteur {
                 let skew_us = dice::time(1..100_000_000).as_micros() as i64;
                 cluster.process(victim).skew_clock(skew_us * dice::pick(&[-1, 1]));
             }
-            Fault::DiskRot => _ = cluster.disk(victim).rot(),
+            Fault::DiskRot => match dice::within(0..3) {
+                0 => cluster.disk(victim).rot_indexes(),
+                1 => cluster.disk(victim).lose_writes(),
+                _ => _ = cluster.disk(victim).rot(),
+            },
             Fault::DiskFull => {
                 cluster.disk(victim).set_full(true);
                 self.wait(lasting).await;

@@ -27,6 +27,7 @@ struct Sizes {
     cache_bytes: usize,
     window_bytes: usize,
     has_disk: bool,
+    disk_bytes: u64,
     sequences: bool,
 }
 
@@ -82,6 +83,9 @@ fn any_tuning() -> Tuning {
         plan_gap: dice::time(100..1000),
         inline_bytes_max: dice::pick(&[2 << 10, 16 << 10, 1 << 20]),
         undos_max: dice::pick(&[0, 2, 32]),
+        chunk_pages: dice::pick(&[2, 8, 1024]),
+        small_pages: dice::pick(&[1, 2]),
+        checkpoint_gap: dice::time(100..3000),
         replica_idle: dice::pick(&[ms(0), ms(2000), ms(3_600_000)]),
         retention_gap: dice::time(500..3000),
         history,
@@ -103,6 +107,7 @@ impl Plan {
             cache_bytes: dice::pick(&[20 << 10, 256 << 10, 16 << 20]),
             window_bytes: dice::pick(&[0, 4 << 10, 64 << 10, 16 << 20]),
             has_disk: dice::chance(0.7),
+            disk_bytes: dice::pick(&[40 << 10, 16 << 20, 16 << 20]),
             sequences: number == 0 || dice::chance(0.85),
         };
         let name = |number| format!("{}-{number}-{}", dice::pick(&["a", "b"]), dice::within(0..99));
@@ -151,9 +156,10 @@ impl Plan {
         let (nodes, tuning) = (self.nodes.clone(), self.tuning.clone());
         let network_latency_ms = 0..self.network_latency_ms_max + 1;
         Setup { network_latency_ms, ..Setup::nodes(nodes.len()) }.configured(move |node, config| {
-            let Sizes { cache_bytes, window_bytes, has_disk, sequences } = nodes[node];
+            let Sizes { cache_bytes, window_bytes, has_disk, disk_bytes, sequences } = nodes[node];
             (config.cache_bytes, config.window_bytes) = (cache_bytes, window_bytes);
             (config.sequences, config.tuning) = (sequences, tuning.clone());
+            config.disk_bytes = disk_bytes;
             config.disk.take_if(|_| !has_disk);
         })
     }

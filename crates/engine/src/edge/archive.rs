@@ -2,7 +2,7 @@
 //!
 //! Each read runs on a task of its own, as it shares cache misses and permits with others.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use fencepost_core::{
     Bulk, Commit, Error, Head, Lsn, Page, PageNo, PageSet, Result, Timestamp, VolumeName, Write,
@@ -19,29 +19,66 @@ const MISSED_COMMITS_MAX: u64 = 16_384;
 const LOOK_AHEAD_PAGES: PageNo = 8192;
 const LOOK_AHEAD_COMMITS: usize = 32;
 
+/// Why pages are read from the archive.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// A client waits for a few.
+    Miss,
+    /// A client reads many, and will probably want those that follow.
+    Scan,
+    /// Warming reads many, and does its own reading ahead.
+    Chunk(Priority),
+}
+
+impl Purpose {
+    fn priority(self) -> Priority {
+        match self {
+            Self::Miss => Priority::Live,
+            Self::Scan => Priority::CatchUp,
+            Self::Chunk(priority) => priority,
+        }
+    }
+}
+
 impl Edge {
     /// Pages as of `at`, which must be durable.
     pub(super) async fn archived_pages(
         self: &Arc<Self>,
-        volume: &VolumeName,
+        replica: &Replica,
         at: Lsn,
         pages: &[PageNo],
-        priority: Priority,
+        purpose: Purpose,
     ) -> Result<Vec<Page>> {
         let (mut images, mut cursor) = (vec![zero_page(); pages.len()], Lsn::EMPTY);
+        let (volume, priority, set) =
+            (&replica.volume, purpose.priority(), pages.iter().copied().collect());
         let mut failed_on = None;
         while cursor < at {
+            // The sequencer need not search or send the commits that the window has.
+            let start = replica.with_cache(|_, window| window.state_at(at).map(|_| window.start()));
             let locate = Locate {
-                pages: Some(pages.iter().copied().collect()),
+                pages: Some(PageSet::clone(&set)),
                 fresh: failed_on.is_some(),
-                ..between(volume, cursor, at)
+                ..between(volume, cursor, start.flatten().unwrap_or(at).max(cursor))
             };
-            let read = |Segments { history, listed, volume, upto }| {
-                let pages = pages.to_vec();
-                async move { history.pages(&listed, &volume, upto, &pages, priority).await }
+            let read = |Segments { history, listed, volume, compacted }| {
+                let (at, pages) = (at.min(compacted), pages.to_vec());
+                async move {
+                    match purpose {
+                        Purpose::Chunk(_) => {
+                            history.chunk(&listed, &volume, at, &pages, priority).await
+                        }
+                        _ => history.pages(&listed, &volume, at, &pages, priority).await,
+                    }
+                }
             };
-            let (older, newer) = self.locate(locate, read).await?;
+            let (older, mut newer) = self.locate(locate, read).await?;
             images = older.unwrap_or(images);
+            newer.through = newer.through.max(newer.compacted.min(at));
+            if let Some(own) = replica.between(newer.through, at) {
+                newer.commits.extend(own.into_iter().filter(|commit| may_alter(commit, &set)));
+                newer.through = at;
+            }
             let history = &self.env.history;
             match history.roll_forward(volume, pages, &mut images, &newer.commits, priority).await {
                 // Since the answer, these commits may have been compacted and their uploads dropped.
@@ -75,10 +112,9 @@ impl Edge {
         after: Lsn,
         upto: Lsn,
     ) -> Result<Vec<Arc<Commit>>> {
-        let read = |Segments { history, listed, volume, upto }| async move {
-            history
-                .commits(&listed, &volume, after, upto.since(after) as usize, Priority::CatchUp)
-                .await
+        let read = |Segments { history, listed, volume, compacted }| async move {
+            let count = upto.min(compacted).since(after) as usize;
+            history.commits(&listed, &volume, after, count, Priority::CatchUp).await
         };
         let (older, newer) = self.locate(between(volume, after, upto), read).await?;
         Ok(older.unwrap_or(newer.commits))
@@ -178,7 +214,7 @@ impl Edge {
                 history: self.env.history.clone(),
                 listed: located.history.clone(),
                 volume: locate.volume.clone(),
-                upto: located.compacted.min(locate.upto),
+                compacted: located.compacted,
             };
             match self.env.host.run(read(segments)).await {
                 // A segment that was merged away is gone too. It is damage only if still listed.
@@ -196,8 +232,21 @@ struct Segments {
     history: History,
     listed: Arc<ShardHistory>,
     volume: VolumeName,
-    /// The last LSN wanted that they hold.
-    upto: Lsn,
+    /// The volume's last LSN in them.
+    compacted: Lsn,
+}
+
+/// Like [`Commit::alters`], but quicker for a commit of many writes, and it may err towards yes.
+fn may_alter(commit: &Commit, pages: &PageSet) -> bool {
+    let writes = commit.changes.inline();
+    let is_written = |run: &Range<PageNo>| {
+        let first = writes.partition_point(|write| write.page < run.start);
+        writes.get(first).is_some_and(|write| write.page < run.end)
+    };
+    commit.changes.bulk().is_some()
+        || pages.meets(commit.cut())
+        || pages.runs().len() > writes.len()
+        || pages.runs().iter().any(is_written)
 }
 
 fn between(volume: &VolumeName, after: Lsn, upto: Lsn) -> Locate {

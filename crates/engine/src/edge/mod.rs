@@ -4,10 +4,13 @@ mod admission;
 mod alerts;
 mod archive;
 mod commits;
+mod disk;
+mod eviction;
 mod feed;
 mod foresight;
-mod images;
+mod misses;
 mod reads;
+mod recovery;
 mod replica;
 mod replicas;
 mod siblings;
@@ -23,12 +26,9 @@ use fencepost_sequencer::Answer;
 use tokio::sync::Semaphore;
 
 use crate::{config::Env, links::Routes};
+pub use disk::{Disk, Files};
 pub use replicas::Replicas;
 
-/// Small volumes whose pages are being fetched ahead of need at once.
-const WARMING_SMALL_MAX: usize = 48;
-/// Larger ones have shown that they are busy, so they do not queue behind thousands of small ones.
-const WARMING_LARGER_MAX: usize = 4;
 /// Calls to siblings at once. Each takes a connection.
 const COPYING_MAX: usize = 32;
 
@@ -37,17 +37,36 @@ pub struct Edge {
     routes: Arc<Routes>,
     pub replicas: Arc<Replicas>,
     admission: admission::Admission,
-    warming_small: Semaphore,
-    warming_larger: Semaphore,
+    disk: Option<disk::DiskCache>,
+    windows: warming::Windows,
+    pressure: eviction::Pressure,
     copying: Semaphore,
 }
 
 impl Edge {
     pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
-        let admission = admission::Admission::new();
-        let [warming_small, warming_larger, copying] =
-            [WARMING_SMALL_MAX, WARMING_LARGER_MAX, COPYING_MAX].map(Semaphore::new);
-        Arc::new(Self { env, routes, replicas, admission, warming_small, warming_larger, copying })
+        let edge = Arc::new(Self {
+            admission: admission::Admission::new(),
+            disk: disk::DiskCache::open(&env),
+            windows: warming::Windows::new(&env.config),
+            pressure: eviction::Pressure::default(),
+            copying: Semaphore::new(COPYING_MAX),
+            env,
+            routes,
+            replicas,
+        });
+        let host = &edge.env.host;
+        host.detach(edge.clone().run_eviction());
+        host.detach(edge.clone().run_disk_upkeep());
+        host.detach(edge.clone().run_refills());
+        host.detach(edge.clone().run_checkpoints());
+        host.detach(edge.clone().recover_recent_volumes());
+        edge
+    }
+
+    /// What the cache takes on disk.
+    pub fn disk_bytes(&self) -> u64 {
+        self.disk.as_ref().map_or(0, disk::DiskCache::used_bytes)
     }
 }
 

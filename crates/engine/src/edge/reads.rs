@@ -1,11 +1,8 @@
 //! Heads, listings, pages and ranges of commits.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
-use fencepost_core::{
-    Commit, Error, Head, Lsn, Page, PageNo, Result, Shard, VolumeName, zero_page,
-};
-use fencepost_history::Priority;
+use fencepost_core::{Commit, Error, Head, Lsn, Page, PageNo, Result, Shard, VolumeName};
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::At;
 use futures::future::try_join_all;
@@ -13,8 +10,6 @@ use futures::future::try_join_all;
 use super::replica::{After, Replica};
 use super::{Edge, unexpected};
 
-/// A read of this many pages is part of a scan: it waits its turn, and does not fill the cache.
-const SCAN_PAGES: usize = 256;
 /// The commits in one answer.
 const COMMITS_BYTES_MAX: usize = 4 << 20;
 
@@ -121,74 +116,6 @@ impl Edge {
             Some(&page) => Err(Error::NoSuchPage { page, page_count: head.page_count }),
             None => Ok((head, contents)),
         }
-    }
-
-    /// Pages as of `at`, which must be durable. Those past the end are zeros.
-    pub(super) async fn pages(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-        at: Lsn,
-        pages: &[PageNo],
-    ) -> Result<Vec<Page>> {
-        let cached = replica.read(at, pages);
-        if cached.iter().all(Option::is_some) {
-            return Ok(cached.into_iter().flatten().collect());
-        }
-        let end = replica.state_at(at).map_or(PageNo::MAX, |state| state.page_count);
-        let misses =
-            pages.iter().zip(&cached).filter(|(page, found)| found.is_none() && **page < end);
-        let missing: Vec<_> = misses.map(|(page, _)| *page).collect();
-        let fetched = if missing.is_empty() {
-            Vec::new()
-        } else {
-            Box::pin(self.fetch(replica, at, &missing)).await?
-        };
-        let mut fetched = fetched.into_iter();
-        let fill = |(page, found): (&PageNo, Option<Page>)| {
-            found.or_else(|| (*page < end).then(|| fetched.next())?).unwrap_or_else(zero_page)
-        };
-        Ok(pages.iter().zip(cached).map(fill).collect())
-    }
-
-    async fn fetch(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-        at: Lsn,
-        pages: &[PageNo],
-    ) -> Result<Vec<Page>> {
-        if pages.len() >= SCAN_PAGES {
-            return self.archived_pages(&replica.volume, at, pages, Priority::CatchUp).await;
-        }
-        if let Some(contents) = self.copy_from_sibling(replica, at, pages).await {
-            return Ok(contents);
-        }
-        if let Some(contents) = self.warm_and_read(replica, at, pages).await {
-            return Ok(contents);
-        }
-        let state = replica.state_at(at);
-        let contents = self.archived_pages(&replica.volume, at, pages, Priority::Live).await?;
-        state.inspect(|state| replica.admit(*state, pages, &contents));
-        Ok(contents)
-    }
-
-    /// Takes images from the first of `lsns` to the last, if the window has the commits between.
-    pub(super) async fn roll_on(
-        &self,
-        replica: &Replica,
-        lsns: RangeInclusive<Lsn>,
-        pages: &[PageNo],
-        mut images: Vec<Page>,
-    ) -> Option<Vec<Page>> {
-        let count = lsns.end().since(*lsns.start()) as usize;
-        let After::Commits(since, _) = replica.after(*lsns.start(), count, usize::MAX) else {
-            return None;
-        };
-        if since.len() < count {
-            return None;
-        }
-        let (history, volume) = (&self.env.history, &replica.volume);
-        let rolled = history.roll_forward(volume, pages, &mut images, &since, Priority::Live);
-        rolled.await.ok().map(|()| images)
     }
 
     pub async fn commits(

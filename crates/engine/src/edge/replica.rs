@@ -8,15 +8,18 @@ use parking_lot::Mutex;
 
 use super::alerts::Alerts;
 use super::foresight::Foresight;
-use super::images::{Budget, Images};
+use super::recovery::Recovery;
 use super::siblings::Siblings;
 use super::turns::Waiting;
-use super::warming::{MEDIUM_PAGES, Warmth};
+use super::warming::Warmth;
+use crate::cache::{Behind, Budget, Cache, Listing, by_page};
 
 /// A commit can be undone for this long, which covers the transactions that began before it.
 const UNDO_MICROS: u64 = 1_000_000;
-/// For a turn, this many times the usual number of commits can be.
+/// For a turn, or a snapshot that is still being read, this many times the usual number can be.
 const PINNED_UNDOS_FACTOR: u64 = 32;
+/// A read of this many pages does not count as a use of each, so a scan keeps none in memory.
+const BULK_READ_PAGES: usize = 64;
 
 pub struct Replica {
     pub volume: VolumeName,
@@ -24,22 +27,35 @@ pub struct Replica {
     pub foresight: Mutex<Foresight>,
     pub siblings: Mutex<Siblings>,
     pub warmth: Mutex<Warmth>,
+    pub recovery: Mutex<Recovery>,
     state: Mutex<State>,
 }
 
 struct State {
     /// `None` until the sequencer has said where the volume stands. All of it is durable.
     window: Option<Stretch>,
-    images: Images,
+    /// As of the window's end.
+    cache: Cache,
+    budget: Arc<Budget>,
+    /// The cache from before the window last jumped ahead, until recovery takes it.
+    behind: Option<Box<Behind>>,
+    /// How often the window has started anew.
+    restarts: u64,
+    /// Whether pages may have gone missing since warming last went over the volume.
+    has_gaps: bool,
+    /// Whether the cache has changed since a checkpoint last began.
+    is_unsaved: bool,
     /// Feeds, each with its own number for this volume.
     watchers: Vec<(Weak<Alerts>, usize)>,
     /// The LSN at which the transactions of a turn read.
     pinned: Option<Lsn>,
+    /// The oldest LSN that clients have read in this second, and in the one before.
+    oldest_reads: [Option<Lsn>; 2],
     /// Whether the feeds are about to be alerted.
     has_news: bool,
     is_read: bool,
-    /// Sweeps since a client last used the replica.
-    idle_sweeps: u32,
+    /// Since a client last used the replica.
+    idle_seconds: u32,
 }
 
 /// What a replica has after a cursor.
@@ -58,6 +74,15 @@ pub enum Pushed {
     Added { needs_alert: bool },
 }
 
+/// Whether an older cache has become part of the replica's.
+pub enum Rejoined {
+    Yes,
+    /// It must apply more commits first.
+    NotYet(Box<Behind>),
+    /// It is of another history.
+    Never,
+}
+
 /// What the sequencer sent does not continue the replica's history, as when the bucket was put back
 /// from a copy. The replica has dropped all that it had, and must be followed anew.
 #[derive(Debug)]
@@ -65,19 +90,24 @@ pub struct Diverged;
 
 impl Replica {
     pub fn new(volume: VolumeName, budget: Arc<Budget>) -> Self {
-        let (images, watchers) = (Images::new(budget), Vec::new());
         let state = State {
             window: None,
-            images,
-            watchers,
+            cache: Cache::new(&budget, Listing::default()),
+            budget,
+            behind: None,
+            restarts: 0,
+            has_gaps: true,
+            is_unsaved: false,
+            watchers: Vec::new(),
             pinned: None,
+            oldest_reads: [None; 2],
             has_news: false,
             is_read: false,
-            idle_sweeps: 0,
+            idle_seconds: 0,
         };
         let state = Mutex::new(state);
-        let (waiting, foresight, siblings, warmth) = Default::default();
-        Self { volume, waiting, foresight, siblings, warmth, state }
+        let (waiting, foresight, siblings, warmth, recovery) = Default::default();
+        Self { volume, waiting, foresight, siblings, warmth, recovery, state }
     }
 
     /// The latest state known here, which may be behind.
@@ -88,16 +118,21 @@ impl Replica {
     /// The same, for a client.
     pub fn used(&self) -> Option<Head> {
         let mut state = self.state.lock();
-        state.idle_sweeps = 0;
+        state.idle_seconds = 0;
         state.window.as_ref().map(Stretch::end)
     }
 
-    /// Counts one more sweep, and returns how many have passed since the last use.
+    /// Counts one more second, and returns how many have passed since the last use.
     pub fn age(&self) -> u32 {
         let mut state = self.state.lock();
         state.watchers.retain(|(alerts, _)| alerts.strong_count() > 0);
-        state.idle_sweeps += 1;
-        state.idle_sweeps
+        state.oldest_reads = [None, state.oldest_reads[0]];
+        state.idle_seconds += 1;
+        state.idle_seconds
+    }
+
+    pub fn idle_seconds(&self) -> u32 {
+        self.state.lock().idle_seconds
     }
 
     pub fn state_at(&self, lsn: Lsn) -> Option<Head> {
@@ -129,12 +164,14 @@ impl Replica {
             return Ok(Pushed::Ignored);
         }
         let Head { lsn, time, .. } = commit.head;
-        let by_page = commit.changes.inline().chunk_by(|one, next| one.page == next.page);
-        self.foresight.lock().saw(by_page.map(|writes| writes[0].page));
-        state.images.advance(&commit, state.is_read);
+        self.foresight.lock().saw(by_page(&commit).map(|(page, _)| page));
+        state.cache.advance(&commit, state.is_read);
+        state.has_gaps |= commit.changes.bulk().is_some();
+        state.is_unsaved = true;
         window.push(commit);
-        let pinned = state.pinned.map_or(0, |pinned| lsn.since(pinned));
-        state.images.forget_undos(|made, count| match count <= pinned {
+        let in_use = state.oldest_reads.iter().chain([&state.pinned]).flatten().min();
+        let pinned = in_use.map_or(0, |oldest| lsn.since(*oldest));
+        state.cache.images.forget_undos(|made, count| match count <= pinned {
             true => count > undos_max * PINNED_UNDOS_FACTOR,
             false => count > undos_max || made.0 + UNDO_MICROS < time.0,
         });
@@ -153,7 +190,7 @@ impl Replica {
         if let Some(window) = &mut state.window {
             window.forget_through(lsn);
             let kept = window.end().lsn.since(window.start());
-            state.images.forget_undos(|_, count| count > kept);
+            state.cache.images.forget_undos(|_, count| count > kept);
         }
     }
 
@@ -175,6 +212,13 @@ impl Replica {
         After::Commits(commits, reaches_head)
     }
 
+    /// The commits after `after` and up to `upto`, if the window has them all.
+    pub fn between(&self, after: Lsn, upto: Lsn) -> Option<Vec<Arc<Commit>>> {
+        let state = self.state.lock();
+        let covers = |window: &&Stretch| window.start() <= after && upto <= window.end().lsn;
+        Some(state.window.as_ref().filter(covers)?.between(after, upto).cloned().collect())
+    }
+
     /// An LSN that the window has now, and should still have after a read of the archive.
     pub fn well_inside_window(&self) -> Lsn {
         let inside = |w: &Stretch| Lsn(w.start().0 + w.end().lsn.since(w.start()).div_ceil(4));
@@ -189,34 +233,95 @@ impl Replica {
         self.state.lock().alert();
     }
 
-    /// The pages as of `at`. `None` for those that need fetching.
+    /// The pages as of `at`, for a client. `None` for those that memory lacks.
     pub fn read(&self, at: Lsn, pages: &[PageNo]) -> Vec<Option<Page>> {
         let state = &mut *self.state.lock();
         state.is_read = true;
-        match &state.window {
-            Some(window) if window.state_at(at).is_some() => state.images.read(window, at, pages),
-            _ => vec![None; pages.len()],
+        if state.window.as_ref().is_some_and(|window| window.start() <= at) {
+            state.oldest_reads[0] = Some(state.oldest_reads[0].map_or(at, |oldest| oldest.min(at)));
         }
+        state.read(at, pages, pages.len() < BULK_READ_PAGES)
     }
 
-    /// Caches pages of the state `at`, if the window still has that very state.
-    pub fn admit(&self, at: Head, pages: &[PageNo], contents: &[Page]) {
+    /// The same, and it does not count as a use.
+    pub fn peek(&self, at: Lsn, pages: &[PageNo]) -> Vec<Option<Page>> {
+        self.state.lock().read(at, pages, false)
+    }
+
+    /// Runs `work` on the cache and the window, if there is one yet.
+    pub fn with_cache<T>(&self, work: impl FnOnce(&mut Cache, &Stretch) -> T) -> Option<T> {
+        let state = &mut *self.state.lock();
+        Some(work(&mut state.cache, state.window.as_ref()?))
+    }
+
+    /// Adds what was read or written as of `at` to the cache, if the window has that very state.
+    pub fn change_cache(&self, at: Head, add: impl FnOnce(&mut Cache, &Stretch)) {
         let state = &mut *self.state.lock();
         if let Some(window) = state.window.as_ref().filter(|w| w.state_at(at.lsn) == Some(at)) {
-            state.images.admit(window, at.lsn, pages, contents);
+            add(&mut state.cache, window);
+            state.is_unsaved = true;
         }
     }
 
-    pub fn shed(&self, bytes: usize) {
-        self.state.lock().images.shed(bytes);
+    pub fn note_gaps(&self) {
+        self.state.lock().has_gaps = true;
     }
 
-    /// The first pages that are not cached, of a volume that is small enough to be cached whole.
-    pub fn uncached(&self, limit: usize) -> Vec<PageNo> {
+    /// The head, if pages may be missing.
+    pub fn head_with_gaps(&self) -> Option<Head> {
         let state = self.state.lock();
-        let head = state.window.as_ref().map(Stretch::end).unwrap_or_default();
-        let pages = 0..if head.page_count <= MEDIUM_PAGES { head.page_count } else { 0 };
-        pages.filter(|page| !state.images.has(*page)).take(limit).collect()
+        state.window.as_ref().filter(|_| state.has_gaps).map(Stretch::end)
+    }
+
+    /// The head, for a pass that is about to fill the gaps.
+    pub fn take_gaps(&self) -> Option<Head> {
+        let state = &mut *self.state.lock();
+        state.has_gaps = false;
+        state.window.as_ref().map(Stretch::end)
+    }
+
+    pub fn has_behind(&self) -> bool {
+        self.state.lock().behind.is_some()
+    }
+
+    pub fn take_behind(&self) -> Option<Behind> {
+        self.state.lock().behind.take().map(|behind| *behind)
+    }
+
+    /// Takes in an older cache, if it lacks only a few of the window's commits.
+    pub fn rejoin(&self, behind: Behind, commits_max: u64) -> Rejoined {
+        let state = &mut *self.state.lock();
+        let Some(window) = state.window.as_ref().filter(|w| behind.until.lsn <= w.start()) else {
+            return Rejoined::Never;
+        };
+        let (at, head) = (behind.at.lsn, window.end());
+        if at < window.start() || head.lsn.since(at) > commits_max {
+            return Rejoined::NotYet(Box::new(behind));
+        }
+        let commits = Vec::from_iter(window.between(at, head.lsn).cloned());
+        match behind.catch_up(&commits).filter(|behind| behind.at == head) {
+            Some(behind) => state.cache.absorb(behind.cache),
+            None => return Rejoined::Never,
+        }
+        (state.is_read, state.is_unsaved) = (true, true);
+        Rejoined::Yes
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.state.lock().is_unsaved
+    }
+
+    /// The head, and a count for [`Replica::head_unless_restarted`].
+    pub fn begin_checkpoint(&self) -> Option<(Head, u64)> {
+        let state = &mut *self.state.lock();
+        state.is_unsaved = false;
+        Some((state.window.as_ref()?.end(), state.restarts))
+    }
+
+    /// The head, if every commit since the checkpoint began has passed through the cache.
+    pub fn head_unless_restarted(&self, restarts: u64) -> Option<Head> {
+        let state = self.state.lock();
+        state.window.as_ref().filter(|_| state.restarts == restarts).map(Stretch::end)
     }
 }
 
@@ -226,9 +331,20 @@ fn contradicts(window: &Stretch, state: Head) -> bool {
 }
 
 impl State {
+    fn read(&mut self, at: Lsn, pages: &[PageNo], is_use: bool) -> Vec<Option<Page>> {
+        match self.window.as_ref().filter(|window| at <= window.end().lsn) {
+            Some(window) => self.cache.images.read(window, at, pages, is_use),
+            None => vec![None; pages.len()],
+        }
+    }
+
     fn restart(&mut self, from: Option<Head>) {
-        self.window = from.map(Stretch::new);
-        self.images.restart();
+        let cache = mem::replace(&mut self.cache, Cache::new(&self.budget, Listing::default()));
+        let before = mem::replace(&mut self.window, from.map(Stretch::new));
+        let at = before.map(|window| window.end()).filter(|_| cache.is_used());
+        let behind = self.behind.take().or(at.map(|at| Box::new(Behind { cache, at, until: at })));
+        self.behind = behind.filter(|_| from.is_some());
+        (self.restarts, self.has_gaps) = (self.restarts + 1, true);
         self.alert();
     }
 
@@ -269,7 +385,7 @@ mod tests {
 
     /// A replica with two commits and page 0 cached, and its states from LSN 0 on.
     fn replica() -> (Replica, [Head; 3]) {
-        let replica = Replica::new("shop".parse().unwrap(), Arc::new(Budget::new(usize::MAX)));
+        let replica = Replica::new("shop".parse().unwrap(), Budget::new(usize::MAX));
         replica.resume(Head::default(), Lsn::EMPTY).unwrap();
         replica.read(Lsn::EMPTY, &[]);
         let first = commit(Head::default(), 1);
@@ -316,7 +432,8 @@ mod tests {
             assert!(replica.resume(from, from.lsn).is_err());
             replica.resume(other, other.lsn).unwrap();
             // A read of the lost history ends late.
-            replica.admit(second, &[0], &[vec![2; PAGE_BYTES].into()]);
+            let lost = vec![(0, vec![2; PAGE_BYTES].into())];
+            replica.change_cache(second, |cache, window| cache.images.admit(window, Lsn(2), lost));
             assert_eq!((replica.head(), replica.read(Lsn(2), &[0])), (Some(other), vec![None]));
         }
     }

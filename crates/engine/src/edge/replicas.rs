@@ -1,8 +1,7 @@
-//! All of a node's replicas, kept current and within their memory budgets.
+//! All of a node's replicas, kept current, and their windows within one budget.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use fencepost_core::{Commit, Head, Lsn, Shard, VolumeName};
 use fencepost_sequencer::Request;
@@ -10,26 +9,14 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::images::Budget;
 use super::replica::{Diverged, Pushed, Replica};
+use crate::cache::Budget;
 use crate::config::Env;
 use crate::links::{Link, Routes};
 
 /// Feeds are woken at most this often, so that the commits of several lanes leave in one write.
 const NEWS_GAP: Duration = Duration::from_millis(4);
 const SWEEP_GAP: Duration = Duration::from_secs(1);
-/// Past the first share of their budget, the pages of the least used volumes are dropped down to
-/// the second.
-const SHED_FROM: f64 = 0.97;
-const SHED_TO: f64 = 0.92;
-/// Volumes are warmed only below the first share. When one cannot be, those that have been idle for
-/// this many sweeps make room down to the second, as after clients have moved between nodes.
-const WARM_BELOW: f64 = 0.9;
-const MAKE_ROOM_TO: f64 = 0.7;
-const MAKE_ROOM_SWEEPS: u32 = 8;
-/// What pages leave unused of this share is lent to young segments. The rest is for pages to grow
-/// into until the next sweep.
-const LEND_BELOW: f64 = 0.85;
 /// The replica of a volume that does not exist is dropped after this many sweeps.
 const ABSENT_SWEEPS: u32 = 10;
 
@@ -49,26 +36,18 @@ pub struct Replicas {
     /// Replicas whose feeds have yet to hear of new commits.
     news: UnboundedSender<Arc<Replica>>,
     pub budget: Arc<Budget>,
-    wants_room: AtomicBool,
 }
 
 impl Replicas {
     pub fn start(env: Arc<Env>, routes: Arc<Routes>, image_bytes: usize) -> Arc<Self> {
         let (shards, budget) =
-            (std::array::from_fn(|_| Mutex::default()), Arc::new(Budget::new(image_bytes)));
+            (std::array::from_fn(|_| Mutex::default()), Budget::new(image_bytes));
         let (news, untold) = unbounded_channel();
-        let (arrivals, wants_room) = Default::default();
-        let this = Arc::new(Self { env, routes, shards, arrivals, news, budget, wants_room });
+        let arrivals = Mutex::default();
+        let this = Arc::new(Self { env, routes, shards, arrivals, news, budget });
         this.env.host.detach(tell_feeds(untold));
         this.env.host.detach(this.clone().sweep());
         this
-    }
-
-    /// Whether there is room for the rest of a volume that has missed. If not, some is made soon.
-    pub fn may_warm(&self) -> bool {
-        let is_full = self.budget.fill() >= WARM_BELOW;
-        self.wants_room.fetch_or(is_full, Relaxed);
-        !is_full
     }
 
     pub fn count(&self) -> usize {
@@ -159,7 +138,7 @@ impl Replicas {
         self.routes.link_now(shard).inspect(|link| link.request(request));
     }
 
-    fn all(&self) -> Vec<Arc<Replica>> {
+    pub fn all(&self) -> Vec<Arc<Replica>> {
         self.shards
             .iter()
             .flat_map(|shard| shard.lock().values().cloned().collect::<Vec<_>>())
@@ -170,8 +149,6 @@ impl Replicas {
         let idle_sweeps = self.env.config.tuning.replica_idle.div_duration_f64(SWEEP_GAP) as u32;
         loop {
             tokio::time::sleep(SWEEP_GAP).await;
-            let (mut kept, is_full) = (Vec::new(), self.budget.fill() > SHED_FROM);
-            let wants_room = self.wants_room.swap(false, Relaxed);
             for shard in Shard::all() {
                 self.shards[shard.index()].lock().retain(|volume, replica| {
                     let age = replica.age();
@@ -181,24 +158,10 @@ impl Replicas {
                     if !keep {
                         tracing::debug!(%volume, "dropped an idle replica");
                         self.request(shard, Request::Unfollow(volume.clone()));
-                    } else if wants_room && age >= MAKE_ROOM_SWEEPS {
-                        kept.push((age, MAKE_ROOM_TO, replica.clone()));
-                    } else if is_full {
-                        kept.push((age, SHED_TO, replica.clone()));
                     }
                     keep
                 });
             }
-            kept.sort_by_key(|(age, ..)| Reverse(*age));
-            for (_, target, replica) in kept {
-                let target_bytes = (self.budget.limit_bytes as f64 * target) as usize;
-                let Some(excess) = self.budget.used_bytes().checked_sub(target_bytes) else {
-                    break;
-                };
-                replica.shed(excess);
-            }
-            let lendable_bytes = (self.budget.limit_bytes as f64 * LEND_BELOW) as usize;
-            self.env.history.lend(lendable_bytes.saturating_sub(self.budget.used_bytes()));
         }
     }
 }

@@ -3,17 +3,19 @@
 //! When clients move to another node, thousands of volumes are cold there at once. A sibling's
 //! image costs one hop and a copy, where building it from segments would decode every patch.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
     Checksum, ContentHasher, Head, Lsn, PAGE_BYTES, Page, PageNo, VolumeName, Write,
 };
+use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::{Edge, replica::Replica};
+use crate::cache::Cache;
 use crate::transport::{Call, decode};
 
 /// A sibling has about as long as the bucket would take.
@@ -22,7 +24,7 @@ const PATIENCE: Duration = Duration::from_millis(200);
 const QUEUE_PATIENCE: Duration = Duration::from_millis(600);
 /// When no sibling had what was wanted, misses go to the bucket for this long.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
-/// Other uncached pages come along: this many at first, and twice as many each time up to a limit.
+/// Other pages of a small volume come along: this many at first, and twice as many each time up to a limit.
 /// So a volume is warmed at the pace of its use.
 const ALONG_FIRST: usize = 8;
 const ALONG_MAX: usize = 64;
@@ -70,33 +72,32 @@ pub struct Siblings {
 
 impl Edge {
     /// The pages as of `at`, if a sibling has them all.
-    pub(super) async fn copy_from_sibling(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
+    pub(super) async fn copy_from_siblings(
+        &self,
+        replica: &Replica,
         at: Lsn,
         pages: &[PageNo],
     ) -> Option<Vec<Page>> {
-        replica.state_at(at)?;
-        let (edge, replica, pages) = (self.clone(), replica.clone(), pages.to_vec());
-        let copy = async move {
-            for address in edge.siblings(&replica).await? {
-                if let Some(copied) = edge.copy_from(&address, &replica, at, &pages).await {
-                    return Some(copied);
-                }
-                replica.siblings.lock().addresses.retain(|known| *known != address);
+        for address in self.siblings(replica).await? {
+            if let Some(copied) = self.copy_from(&address, replica, at, pages).await {
+                return Some(copied);
             }
-            None
-        };
-        // All calls of a session share one task, and would wait while this one fills new memory.
-        self.env.host.run(copy).await
+            replica.siblings.lock().addresses.retain(|known| *known != address);
+        }
+        None
     }
 
     /// Answers [`Call::Pages`].
-    pub fn cached_pages(&self, volume: &VolumeName, at: Lsn, pages: &[PageNo]) -> Option<Copies> {
+    pub async fn cached_pages(
+        &self,
+        volume: &VolumeName,
+        at: Lsn,
+        pages: &[PageNo],
+    ) -> Option<Copies> {
         let replica = self.replicas.get(volume).filter(|_| pages.len() <= READ_PAGES_MAX)?;
         // The asker may have heard of a commit a moment sooner.
-        let at = at.min(replica.head()?.lsn);
-        Some(Copies::new(replica.state_at(at)?, pages, replica.read(at, pages)))
+        let state = replica.state_at(at.min(replica.head()?.lsn))?;
+        Some(Copies::new(state, pages, self.local_pages(&replica, state, pages).await))
     }
 
     async fn siblings(&self, replica: &Replica) -> Option<Vec<String>> {
@@ -138,21 +139,29 @@ impl Edge {
             copies.are_sound(&asked, own).then_some(copies)?;
         let found =
             asked.into_iter().zip(&copies).filter_map(|(page, copy)| Some((page, copy.clone()?)));
-        let (found, contents): (Vec<_>, Vec<_>) = found.unzip();
-        replica.admit(state, &found, &contents);
-        let wanted = copies.into_iter().take(pages.len()).collect::<Option<_>>()?;
-        self.roll_on(replica, state.lsn..=at, pages, wanted).await
+        self.admit(replica, state, found.collect());
+        let mut wanted: Vec<_> = copies.into_iter().take(pages.len()).collect::<Option<_>>()?;
+        let (history, since) = (&self.env.history, replica.between(state.lsn, at)?);
+        let rolled =
+            history.roll_forward(&replica.volume, pages, &mut wanted, &since, Priority::Live);
+        rolled.await.ok().map(|()| wanted)
     }
 
+    /// A larger volume is warmed from the bucket, which spares the sibling's network link.
     fn pages_along(&self, replica: &Replica, wanted: &[PageNo]) -> Vec<PageNo> {
-        if !self.replicas.may_warm() {
+        let Some(head) = replica.head().filter(|head| self.is_small(*head)) else {
+            return Vec::new();
+        };
+        if !self.has_room_to_warm() {
             return Vec::new();
         }
         let count = {
             let along = &mut replica.siblings.lock().along;
             std::mem::replace(along, ALONG_MAX.min(2 * *along))
         };
-        let mut pages = replica.uncached(count);
+        let missing =
+            |cache: &mut Cache, _: &_| cache.missing(0..head.page_count).take(count).collect();
+        let mut pages: Vec<_> = replica.with_cache(missing).unwrap_or_default();
         pages.retain(|page| !wanted.contains(page));
         pages
     }

@@ -65,6 +65,7 @@ impl Edge {
             Ok((link, self.replica(volume).await?))
         })
         .await?;
+        self.keep_warm(&replica);
         if replica.waiting.lock().is_crowded() {
             return Err(crowded());
         }

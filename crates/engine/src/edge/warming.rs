@@ -1,99 +1,289 @@
-//! Fetches the whole of a volume that clients are using, and lets their misses share that read.
+//! Brings in the whole of a volume that clients are using, one *chunk* of pages at a time.
+//!
+//! A transaction learns each page number from the page before, so its misses come one after
+//! another while the volume's other writers wait. A chunk costs little more than one page.
+//!
+//! A *pass* over the volume runs in the background, within a window that all volumes share. A miss
+//! joins the read of its chunk, or starts that read at once. The pass then goes on from there.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{ops::Range, time::Duration};
 
-use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo};
+use fencepost_core::{Head, PAGE_BYTES, PageNo, Result};
 use fencepost_history::Priority;
-use futures::{FutureExt, channel::oneshot, future::Shared};
+use futures::future::{Shared, join_all};
+use futures::{FutureExt, StreamExt, channel::oneshot, stream::FuturesUnordered};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
-use super::{Edge, in_time, replica::Replica};
+use super::{Edge, archive::Purpose, in_time, replica::Replica};
+use crate::config::Config;
 
-/// A volume this small is fetched whole at its first miss: that costs about as much as one page.
-const SMALL_PAGES: u32 = 256;
-/// A volume up to this size is fetched whole once it has missed this often.
-pub const MEDIUM_PAGES: u32 = 8192;
-const MEDIUM_MISSES: u32 = 3;
-/// Warmed pages enter the cache this many at a time, and other work goes on in between.
-const ADMIT_PAGES: usize = 128;
+/// A volume that clients only read is warmed after one miss for this many of its pages. By then the
+/// misses have taken as long as warming does.
+const PAGES_PER_MISS: u32 = 4096;
+/// Chunks in flight in the background, at least and at most. They may take this part of the cache.
+const WINDOW: Range<usize> = 2..32;
+const WINDOW_SHARE: usize = 8;
+/// A chunk that takes longer has met a full network, store or processor, and narrows the window.
+const SLOW: Duration = Duration::from_secs(1);
+/// Small volumes that misses can be fetching at once. A chunk of a larger one counts as several.
+const URGENT_MAX: usize = 48;
+/// A pass ends when no client has used its volume for this many seconds.
+const IDLE_SECONDS_MAX: u32 = 10;
+/// After a pass that failed or ran out of room, the next waits this long.
+const REST: Duration = Duration::from_secs(5);
 
-/// How far one replica is from being warmed.
+/// Work that many can wait for. It says whether it succeeded.
+pub type Flight = Shared<oneshot::Receiver<bool>>;
+
+/// How far one replica is from being warm.
 #[derive(Default)]
 pub struct Warmth {
-    /// Reads that missed since it was last warmed.
+    /// Whether its clients have shown that it is worth having whole.
+    is_wanted: bool,
     misses: u32,
-    under_way: Option<Arc<Warming>>,
+    has_pass: bool,
+    rests_until: Option<Instant>,
+    /// The chunk at which the pass goes on.
+    next: u32,
+    flights: BTreeMap<u32, Flight>,
 }
 
-/// A read of all the pages that a replica lacks.
-struct Warming {
-    at: Lsn,
-    /// Ascending.
-    pages: Vec<PageNo>,
-    contents: Shared<oneshot::Receiver<Arc<[Page]>>>,
+impl Warmth {
+    pub fn has_pass(&self) -> bool {
+        self.has_pass
+    }
+}
+
+/// A node's limits on chunks in flight.
+pub struct Windows {
+    background: Arc<Semaphore>,
+    /// How many of its permits are withheld, and how many can be.
+    withheld: AtomicUsize,
+    withheld_max: usize,
+    urgent: Arc<Semaphore>,
+}
+
+impl Windows {
+    pub fn new(config: &Config) -> Self {
+        let chunk_bytes = config.tuning.chunk_pages as usize * PAGE_BYTES;
+        let size =
+            (config.cache_bytes / WINDOW_SHARE / chunk_bytes).clamp(WINDOW.start, WINDOW.end);
+        let [background, urgent] = [size, URGENT_MAX].map(|size| Arc::new(Semaphore::new(size)));
+        Self { background, withheld: 0.into(), withheld_max: size - WINDOW.start, urgent }
+    }
+
+    async fn background(&self) -> OwnedSemaphorePermit {
+        self.background.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    /// Gives a background permit back. A slow chunk narrows the window, and a quick one widens it.
+    fn release(&self, permit: OwnedSemaphorePermit, was_slow: bool) {
+        let change = |withheld: usize| match was_slow {
+            true => Some(withheld + 1).filter(|more| *more <= self.withheld_max),
+            false => withheld.checked_sub(1),
+        };
+        match self.withheld.fetch_update(Relaxed, Relaxed, change) {
+            Ok(_) if was_slow => permit.forget(),
+            Ok(_) => self.background.add_permits(1),
+            Err(_) => {}
+        }
+    }
 }
 
 impl Edge {
-    /// Counts a miss, and gives its pages if a warming brings them. Each miss would otherwise ask
-    /// the sequencer and decode the same blocks again.
-    pub(super) async fn warm_and_read(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-        at: Lsn,
-        pages: &[PageNo],
-    ) -> Option<Vec<Page>> {
-        let warming = self.warming_for(replica, at).filter(|warming| warming.at <= at)?;
-        let places = pages.iter().map(|page| warming.pages.binary_search(page).ok());
-        let places: Vec<_> = places.collect::<Option<_>>()?;
-        let contents = warming.contents.clone().await.ok()?;
-        let images = places.into_iter().map(|place| contents[place].clone()).collect();
-        self.roll_on(replica, warming.at..=at, pages, images).await
+    /// Notes that a client writes the volume, so that all of it is wanted here.
+    pub(super) fn keep_warm(self: &Arc<Self>, replica: &Arc<Replica>) {
+        replica.warmth.lock().is_wanted = true;
+        self.start_pass(replica);
     }
 
-    /// The warming that is under way, or a new one if this miss makes it worthwhile.
-    fn warming_for(self: &Arc<Self>, replica: &Arc<Replica>, at: Lsn) -> Option<Arc<Warming>> {
-        let warmth = &mut *replica.warmth.lock();
-        if warmth.under_way.is_none() && self.replicas.may_warm() {
-            let page_count = replica.state_at(at)?.page_count;
+    /// Notes a read that the local caches could not answer.
+    pub(super) fn count_miss(self: &Arc<Self>, replica: &Arc<Replica>, pages: &[PageNo]) {
+        let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return };
+        replica.note_gaps();
+        {
+            let warmth = &mut *replica.warmth.lock();
             warmth.misses = warmth.misses.saturating_add(1);
-            if page_count <= if warmth.misses < MEDIUM_MISSES { SMALL_PAGES } else { MEDIUM_PAGES }
-            {
-                *warmth = Warmth { misses: 0, under_way: self.start_warming(replica, at) };
-            }
+            warmth.is_wanted |= warmth.misses >= head.page_count / PAGES_PER_MISS;
+            warmth.next = chunks[0] + 1;
         }
-        warmth.under_way.clone()
+        self.start_pass(replica);
     }
 
-    fn start_warming(self: &Arc<Self>, replica: &Arc<Replica>, at: Lsn) -> Option<Arc<Warming>> {
-        let pages = Some(replica.uncached(usize::MAX)).filter(|pages| !pages.is_empty())?;
-        let (done, contents) = oneshot::channel();
-        let warming = Arc::new(Warming { at, pages, contents: contents.shared() });
-        let (edge, replica, own) = (self.clone(), replica.clone(), warming.clone());
-        self.env.host.detach(async move {
-            edge.warm(&replica, &own, done).await;
-            replica.warmth.lock().under_way = None;
-        });
-        Some(warming)
+    /// Whether a volume is fetched whole by its first miss that no sibling answers, and needs no
+    /// pass. That costs about as much as one page.
+    pub(super) fn is_small(&self, head: Head) -> bool {
+        head.page_count <= self.env.config.tuning.small_pages
     }
 
-    async fn warm(
-        self: &Arc<Self>,
-        replica: &Replica,
-        Warming { at, pages, .. }: &Warming,
-        done: oneshot::Sender<Arc<[Page]>>,
-    ) {
-        let is_small = pages.len() <= SMALL_PAGES as usize;
-        let queue = if is_small { &self.warming_small } else { &self.warming_larger };
-        let _permit = queue.acquire().await;
-        let Some(state) = replica.state_at(*at).filter(|_| self.replicas.may_warm()) else {
+    /// Starts a pass if the volume is wanted and may lack pages.
+    pub(super) fn start_pass(self: &Arc<Self>, replica: &Arc<Replica>) {
+        let Some(head) = replica.head_with_gaps().filter(|head| !self.is_small(*head)) else {
             return;
         };
-        let fetch = in_time(self.archived_pages(&replica.volume, *at, pages, Priority::Live));
-        let Ok(contents) = fetch.await.map(Arc::<[Page]>::from) else { return };
-        drop(done.send(contents.clone()));
-        for (pages, contents) in pages.chunks(ADMIT_PAGES).zip(contents.chunks(ADMIT_PAGES)) {
-            self.env.history.reclaim(pages.len() * PAGE_BYTES);
-            replica.admit(state, pages, contents);
-            tokio::task::yield_now().await;
+        let warmth = &mut *replica.warmth.lock();
+        let rests = warmth.rests_until.is_some_and(|until| Instant::now() < until);
+        if !warmth.is_wanted || warmth.has_pass || rests {
+            return;
         }
+        // A database grows at its end, so the pass starts there.
+        (warmth.has_pass, warmth.next) = (true, self.chunk_count(head) - 1);
+        let (edge, replica) = (self.clone(), replica.clone());
+        self.env.host.detach(async move {
+            let is_done = edge.pass(&replica).await;
+            if !is_done {
+                replica.note_gaps();
+            }
+            let warmth = &mut *replica.warmth.lock();
+            warmth.has_pass = false;
+            warmth.rests_until = (!is_done).then(|| Instant::now() + REST);
+            warmth.is_wanted &= replica.idle_seconds() <= IDLE_SECONDS_MAX;
+        });
+    }
+
+    /// Fetches each chunk that lacks pages, and says whether it got through them all.
+    async fn pass(self: &Arc<Self>, replica: &Arc<Replica>) -> bool {
+        if let Some(recovery) = self.recover(replica) {
+            _ = recovery.await;
+        }
+        let Some(head) = replica.take_gaps() else { return true };
+        let mut unvisited: BTreeSet<_> = (0..self.chunk_count(head)).collect();
+        let (mut flights, mut is_done) = (FuturesUnordered::new(), true);
+        while is_done {
+            let next = replica.warmth.lock().next;
+            let Some(&chunk) = unvisited.range(next..).next().or(unvisited.first()) else { break };
+            unvisited.remove(&chunk);
+            replica.warmth.lock().next = chunk + 1;
+            let pages = self.pages_of(chunk, head);
+            if replica.with_cache(|cache, _| cache.missing(pages).next()).flatten().is_none() {
+                tokio::task::consume_budget().await;
+                continue;
+            }
+            let permit = self.windows.background().await;
+            while let Some(Some(outcome)) = flights.next().now_or_never() {
+                is_done &= outcome == Ok(true);
+            }
+            is_done &= self.has_room_to_warm() && replica.idle_seconds() <= IDLE_SECONDS_MAX;
+            if is_done {
+                flights.push(self.fly(replica, chunk, Priority::CatchUp, permit));
+            }
+        }
+        flights.fold(is_done, async |is_done, outcome| is_done && outcome == Ok(true)).await
+    }
+
+    /// Waits for the chunks that have these pages, if the volume is to be warmed.
+    pub(super) async fn await_chunks(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        pages: &[PageNo],
+        is_scan: bool,
+    ) {
+        let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return };
+        let wait = async |chunk| {
+            let (joined, is_wanted) = {
+                let warmth = replica.warmth.lock();
+                (warmth.flights.get(&chunk).cloned(), warmth.is_wanted)
+            };
+            let urgent = self.windows.urgent.clone();
+            let flight = match joined {
+                Some(flight) => flight,
+                None if !is_wanted || !self.has_room_to_warm() => return None,
+                None if is_scan => {
+                    self.fly(replica, chunk, Priority::CatchUp, self.windows.background().await)
+                }
+                None if self.is_small(head) => {
+                    self.fly(replica, chunk, Priority::Live, urgent.acquire_owned().await.ok()?)
+                }
+                // Rather than queue, a miss fetches only its own pages.
+                None => {
+                    let tuning = &self.env.config.tuning;
+                    let weight = tuning.chunk_pages.div_ceil(tuning.small_pages.max(1));
+                    let permit = urgent.try_acquire_many_owned(weight).ok()?;
+                    self.fly(replica, chunk, Priority::Live, permit)
+                }
+            };
+            flight.await.ok()
+        };
+        join_all(chunks.into_iter().map(wait)).await;
+    }
+
+    /// The head, and the chunks of those of `pages` that no local cache has, if there are any.
+    fn chunks_lacking(&self, replica: &Replica, pages: &[PageNo]) -> Option<(Head, Vec<u32>)> {
+        let (head, mut chunks) = replica.with_cache(|cache, window| {
+            let inside = pages.iter().filter(|page| **page < window.end().page_count);
+            let missing = inside.flat_map(|page| cache.missing(*page..*page + 1));
+            let chunks = missing.map(|page| page / self.env.config.tuning.chunk_pages);
+            (window.end(), Vec::from_iter(chunks))
+        })?;
+        chunks.sort_unstable();
+        chunks.dedup();
+        (!chunks.is_empty()).then_some((head, chunks))
+    }
+
+    /// The read of a chunk, which starts unless it is under way. The permit is of the window for
+    /// its priority.
+    fn fly(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        chunk: u32,
+        priority: Priority,
+        permit: OwnedSemaphorePermit,
+    ) -> Flight {
+        let flights = &mut replica.warmth.lock().flights;
+        let start = || {
+            let (done, flight) = oneshot::channel();
+            let (edge, replica, began) = (self.clone(), replica.clone(), Instant::now());
+            self.env.host.detach(async move {
+                let fetched = in_time(edge.fetch_chunk(&replica, chunk, priority)).await;
+                replica.warmth.lock().flights.remove(&chunk);
+                _ = done.send(fetched.is_ok());
+                if priority == Priority::CatchUp {
+                    let link = edge.routes.link_now(replica.volume.shard());
+                    let delays_commits = link.is_some_and(|link| !link.queue().is_zero());
+                    edge.windows.release(permit, delays_commits || began.elapsed() > SLOW);
+                }
+            });
+            flight.shared()
+        };
+        flights.entry(chunk).or_insert_with(start).clone()
+    }
+
+    /// Brings a chunk's missing pages into memory, or onto the disk if memory is full.
+    async fn fetch_chunk(
+        self: &Arc<Self>,
+        replica: &Replica,
+        chunk: u32,
+        priority: Priority,
+    ) -> Result<()> {
+        let missing = replica.with_cache(|cache, window| {
+            (window.end(), Vec::from_iter(cache.missing(self.pages_of(chunk, window.end()))))
+        });
+        let Some((head, pages)) = missing.filter(|(_, pages)| !pages.is_empty()) else {
+            return Ok(());
+        };
+        let purpose = if self.is_small(head) { Purpose::Miss } else { Purpose::Chunk(priority) };
+        let contents = self.archived_pages(replica, head.lsn, &pages, purpose).await?;
+        tracing::debug!("fetched a chunk");
+        let pages: Vec<_> = pages.into_iter().zip(contents).collect();
+        if self.has_room_in_memory()
+            || self.store_pages(replica, head, pages.clone()).await.is_empty()
+        {
+            self.env.history.reclaim(pages.len() * PAGE_BYTES);
+            self.admit(replica, head, pages);
+        }
+        Ok(())
+    }
+
+    fn chunk_count(&self, head: Head) -> u32 {
+        head.page_count.div_ceil(self.env.config.tuning.chunk_pages)
+    }
+
+    fn pages_of(&self, chunk: u32, head: Head) -> Range<PageNo> {
+        let size = self.env.config.tuning.chunk_pages;
+        chunk * size..head.page_count.min((chunk + 1) * size)
     }
 }

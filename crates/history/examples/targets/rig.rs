@@ -44,7 +44,7 @@ impl Rig {
     }
 
     pub fn node_on(&self, host: Arc<dyn Host>, relay: Option<Arc<dyn Relay>>) -> History {
-        History::new(Store::new(self.bucket.clone(), host), self.cache_bytes, None, relay)
+        History::new(Store::new(self.bucket.clone(), host), self.cache_bytes, relay)
             .with_tuning(self.tuning)
     }
 

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::cache::{self, AnyBlock, BlockCache};
 use super::source::Source;
 use super::span::{Reach, Span};
-use super::{Claim, DiskCache, Priority, Relay, relay};
+use super::{Claim, Priority, Relay, relay};
 use crate::format::{Block, Extent, ObjectId, Role, frame};
 
 /// A live read decodes up to this much on its own task, rather than wait for a background thread.
@@ -86,14 +86,9 @@ pub struct Loader {
 }
 
 impl Loader {
-    pub fn new(
-        store: Store,
-        cache_bytes: usize,
-        disk: Option<Arc<dyn DiskCache>>,
-        relay: Option<Arc<dyn Relay>>,
-    ) -> Self {
+    pub fn new(store: Store, cache_bytes: usize, relay: Option<Arc<dyn Relay>>) -> Self {
         Self {
-            source: Source::new(store, cache_bytes / 2, disk, relay),
+            source: Source::new(store, cache_bytes / 2, relay),
             blocks: cache::of_bytes(cache_bytes),
             passing: cache::of_bytes(cache_bytes / PASSING_SHARE),
             cache_bytes: cache_bytes as u64,

@@ -2,7 +2,6 @@
 
 mod budget;
 mod cache;
-mod disk;
 mod loader;
 mod pace;
 mod relay;
@@ -12,7 +11,6 @@ mod young;
 
 pub use budget::{Budget, Claim, Priority};
 pub use cache::{Memo, memo};
-pub use disk::{DiskCache, open_disk_cache};
 pub use loader::{Form, Loader, Packed};
 pub use relay::Relay;
 

@@ -1,6 +1,6 @@
 //! Where a block's bytes come from.
 //!
-//! Old segments and uploads come from the disk cache or the bucket. Young segments are what every
+//! Old segments and uploads come from the bucket. Young segments are what every
 //! node wants after a restart, so one node, the shard's *reader*, reads them once, and hands
 //! out the ranges asked for. An export does without it, or the reader would keep all that it passes.
 //! Bytes that fail their checksum are read again from the bucket.
@@ -10,54 +10,40 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Result};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 
 use super::relay::{Asker, Relay};
 use super::span::{Reach, Span};
 use super::young::Young;
-use super::{Budget, Claim, DiskCache, Priority, get};
-use crate::format::{Extent, Role, frame};
+use super::{Budget, Claim, Priority, get};
+use crate::format::{Extent, Role};
 
 pub struct Source {
     pub store: Store,
     pub budget: Arc<Budget>,
     pub young: Young,
-    disk: Option<Arc<dyn DiskCache>>,
     asker: Option<Arc<Asker>>,
 }
 
 impl Source {
-    pub fn new(
-        store: Store,
-        young_bytes: usize,
-        disk: Option<Arc<dyn DiskCache>>,
-        relay: Option<Arc<dyn Relay>>,
-    ) -> Self {
+    pub fn new(store: Store, young_bytes: usize, relay: Option<Arc<dyn Relay>>) -> Self {
         let budget = Arc::new(Budget::new(store.host().clone()));
         let young = Young::new(store.clone(), budget.clone(), young_bytes);
         let asker = relay.map(|relay| Asker::new(relay, store.host().clone()));
-        Self { store, budget, young, disk, asker }
+        Self { store, budget, young, asker }
     }
 
     /// The checked frames of a span's blocks.
     pub async fn frames(&self, span: &Span, claim: Claim) -> Result<Vec<Bytes>> {
-        let young = span.whole.object.role == Role::Young;
-        let nearby = match young {
-            true => self.shared(span.whole, claim).await?.and_then(|bytes| span.split(&bytes).ok()),
-            false => self.disk_frames(span).await,
-        };
-        if let Some(frames) = nearby {
+        if span.whole.object.role == Role::Young
+            && let Some(bytes) = self.shared(span.whole, claim).await?
+            && let Ok(frames) = span.split(&bytes)
+        {
             return Ok(frames);
         }
         let queue = if claim.is_solitary { &self.budget.scans } else { &self.budget.reads };
         let read = queue.run(claim, span.whole, get(&self.store, span.whole, claim.priority));
-        let frames = span.split(&read.await?)?;
-        if let Some(disk) = self.disk.as_ref().filter(|_| !young) {
-            for (block, frame) in span.blocks.iter().zip(&frames) {
-                disk.insert(disk_key(*block), Bytes::copy_from_slice(frame));
-            }
-        }
-        Ok(frames)
+        span.split(&read.await?)
     }
 
     /// The checked frames of blocks that a merge reads once, and that no cache should keep.
@@ -91,17 +77,4 @@ impl Source {
             _ => Ok(None),
         }
     }
-
-    async fn disk_frames(&self, span: &Span) -> Option<Vec<Bytes>> {
-        let disk = self.disk.as_ref()?;
-        let read = |block: Extent| async move {
-            let frame = disk.get(&disk_key(block)).await?;
-            (frame::check(block.object, &frame) == Ok(block.len as usize)).then_some(frame)
-        };
-        join_all(span.blocks.iter().copied().map(read)).await.into_iter().collect()
-    }
-}
-
-fn disk_key(block: Extent) -> String {
-    format!("{}@{}", block.object.key(), block.offset)
 }

@@ -47,6 +47,10 @@ impl Canvas {
     /// Copies those of the row's bytes that no newer row has written.
     pub fn paint(&mut self, row: &Row) {
         let Content::Bytes { offset, data } = &row.content else { return };
+        if self.image.is_empty() && row.is_whole() {
+            (self.image, self.painted) = (data.to_vec(), [u64::MAX; _]);
+            return;
+        }
         self.image.resize(PAGE_BYTES, 0);
         let (start, mut at) = (usize::from(*offset), usize::from(*offset));
         while at < start + data.len() {

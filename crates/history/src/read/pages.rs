@@ -41,17 +41,22 @@ impl History {
             reader.discards = priority == Priority::CatchUp && scan.passed >= LONG_SCAN_PAGES;
             self.read_pages_ahead(shard, volume, at, scan.ahead.unwrap_or_default());
         }
-        let read = async {
-            if pages.len() > self.tuning.few_pages {
-                let batch = |pages| reader.batch(&shard.segments, at, pages);
-                let batches: Vec<_> = pages.chunks(BATCH_PAGES).map(batch).collect();
-                return stream::iter(batches).buffered(BATCHES_MAX).try_concat().await;
-            }
-            let chains = reader.chains(&shard.segments, at, pages).await?;
-            let mut images = vec![zero_page(); pages.len()];
-            reader.apply(&chains, &mut images).await.map(|()| images)
-        };
-        reader.unless_expired(shard, at, read).await
+        reader.pages(shard, at, pages).await
+    }
+
+    /// Like [`History::pages`], for a caller that keeps the pages and does its own reading ahead.
+    /// The blocks come straight from the bucket, and do not stay in the cache.
+    pub async fn chunk(
+        &self,
+        shard: &ShardHistory,
+        volume: &VolumeName,
+        at: Lsn,
+        pages: &[PageNo],
+        priority: Priority,
+    ) -> Result<Vec<Page>> {
+        let mut reader = self.reader(volume, priority);
+        (reader.claim.is_solitary, reader.discards) = (true, true);
+        reader.pages(shard, at, pages).await
     }
 
     /// Applies `commits`, oldest first, to the `images` of `pages`. They need not be consecutive.
@@ -132,6 +137,20 @@ impl History {
 }
 
 impl Reader<'_> {
+    async fn pages(self, shard: &ShardHistory, at: Lsn, pages: &[PageNo]) -> Result<Vec<Page>> {
+        let read = async {
+            if pages.len() > self.history.tuning.few_pages {
+                let batch = |pages| self.batch(&shard.segments, at, pages);
+                let batches: Vec<_> = pages.chunks(BATCH_PAGES).map(batch).collect();
+                return stream::iter(batches).buffered(BATCHES_MAX).try_concat().await;
+            }
+            let chains = self.chains(&shard.segments, at, pages).await?;
+            let mut images = vec![zero_page(); pages.len()];
+            self.apply(&chains, &mut images).await.map(|()| images)
+        };
+        self.unless_expired(shard, at, read).await
+    }
+
     /// Applies each chain to its image. An image that changes gets a buffer of its own.
     async fn apply(self, chains: &[Vec<Row>], images: &mut [Page]) -> Result<()> {
         let numbered = chains.iter().enumerate().flat_map(|(position, chain)| {

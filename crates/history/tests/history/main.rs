@@ -4,7 +4,6 @@ mod bucket;
 mod collection;
 mod damage;
 mod decoders;
-mod disk;
 mod model;
 mod random;
 mod requests;

@@ -57,7 +57,7 @@ impl Relay for Link {
 }
 
 fn edge(world: &World, link: Link) -> History {
-    History::new(world.store.clone(), CACHE_BYTES, None, Some(Arc::new(link)))
+    History::new(world.store.clone(), CACHE_BYTES, Some(Arc::new(link)))
 }
 
 async fn round_trips(work: impl Future) -> u128 {
@@ -154,7 +154,7 @@ async fn a_lone_read_and_an_export_spare_the_node_that_reads_for_all() {
     let mut world = World::new(13, 1, Tuning::default());
     world.trade(3, 200, 256).await;
     let store = Store::new(world.bucket.clone(), world.store.host().clone());
-    let link = || Link::To(History::new(store.clone(), CACHE_BYTES, None, None));
+    let link = || Link::To(History::new(store.clone(), CACHE_BYTES, None));
     let (name, at, pages) = (&world.names[0], world.flushed(0), Vec::from_iter(0..256));
     world.assert_pages(&edge(&world, link()), 0, at, &[7]).await;
     let exporter = edge(&world, link());

@@ -42,7 +42,7 @@ impl World {
         let names = (0..).map(|number| format!("store-{number}").parse::<VolumeName>().unwrap());
         let names: Vec<_> = names.filter(|name| name.shard() == shard).take(volume_count).collect();
         Self {
-            history: History::new(store.clone(), CACHE_BYTES, None, None).with_tuning(tuning),
+            history: History::new(store.clone(), CACHE_BYTES, None).with_tuning(tuning),
             volumes: names.iter().map(|name| (name.clone(), Volume::default())).collect(),
             state: ShardHistory::default(),
             tenure: Tenure::default(),
@@ -58,7 +58,7 @@ impl World {
 
     /// A node with an empty cache.
     pub fn cold(&self) -> History {
-        History::new(self.store.clone(), CACHE_BYTES, None, None).with_tuning(self.tuning)
+        History::new(self.store.clone(), CACHE_BYTES, None).with_tuning(self.tuning)
     }
 
     /// Another node takes the shard over, knowing only what a manifest holds.

@@ -138,6 +138,7 @@ impl Sheet {
         self.gauge("volumes_followed", "Volumes kept current here", cluster.volumes_followed);
         self.gauge("window_bytes", "Memory in recent commits", cluster.window_bytes);
         self.gauge("page_cache_bytes", "Memory in cached pages", cluster.page_cache_bytes);
+        self.gauge("disk_cache_bytes", "Disk in cached pages", cluster.disk_cache_bytes as usize);
     }
 
     /// Only its sequencer exports a lane's own figures, so that sums over nodes are right.

@@ -254,42 +254,6 @@ fn a_slot_that_is_missing_or_corrupt_is_an_error_that_names_it() {
 }
 
 #[test]
-fn a_corrupt_cache_heals() {
-    // Only merged segments go to the disk.
-    script(
-        || brisk(1),
-        async |clients| {
-            let cluster = &clients.cluster;
-            cluster.start_all().await;
-            for _ in 0..20 {
-                clients
-                    .commit(&cluster.node(0), &whole_pages(&clients, 0..1))
-                    .await
-                    .unwrap()
-                    .unwrap();
-            }
-            let merged = || cluster.store.keys(SEGMENTS).iter().any(|key| key.ends_with(".old"));
-            sell_until(&clients, 0, "a segment is old", merged).await;
-            compact_and_restart(&clients).await;
-            read_everything(&clients).await.unwrap();
-            cluster.kill(0);
-            assert!(cluster.disk(0).rot() > 0);
-
-            cluster.start_all().await;
-            let hits = trace::counted("disk: hit");
-            for lsn in 1..=20 {
-                clients
-                    .read(&cluster.node(0), &shop(), At::Lsn(Lsn(lsn)), &[0])
-                    .await
-                    .unwrap()
-                    .unwrap();
-            }
-            assert!(trace::counted("disk: hit") > hits);
-        },
-    );
-}
-
-#[test]
 fn a_node_backs_off_from_503_at_start_up_and_goes_on() {
     script(
         || Setup::nodes(1),

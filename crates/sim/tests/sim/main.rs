@@ -3,6 +3,7 @@
 mod compaction;
 mod crowds;
 mod damage;
+mod disk;
 mod feeds;
 mod inbox;
 mod planted;

@@ -20,6 +20,11 @@ const DEPTHS: &[&str] = &[
     "turn: chained",
     "client: resend",
     "disk: hit",
+    "fetched a chunk",
+    "made a checkpoint",
+    "recovered a cache",
+    "folded patches into pages on disk",
+    "a page on disk is not what was written",
     "feed: heartbeat",
     "fault: Pause for minutes",
 ];

@@ -168,6 +168,11 @@ impl Trap {
         self.keys().remove(0)
     }
 
+    /// Catches no more, and goes on holding what it has.
+    pub fn disarm(&self) {
+        self.rule.cancel();
+    }
+
     /// Catches no more, and gives what was held time to land.
     pub async fn release(&self) {
         self.rule.cancel();

@@ -4,13 +4,54 @@ use std::{ops::Range, rc::Rc, time::Duration};
 
 use fencepost_core::{PAGE_BYTES, Proposal, VolumeName};
 use fencepost_service::{At, Service};
-use fencepost_sim::world::{ms, trace};
+use fencepost_sim::world::{Kind, Request, ms, trace};
 use fencepost_sim::{Clients, Setup, script};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::stage::*;
 
 const PAGES: Range<u32> = 0..100;
+/// A volume of 25 chunks.
+pub const LARGE: Range<u32> = 0..400;
+pub const IMAGE_BYTES: usize = PAGE_BYTES + 128;
+
+/// One node with memory for so many pages, whose chunks are small.
+pub fn one_node(memory_pages: usize, disk_bytes: u64) -> Setup {
+    Setup::nodes(1).configured(move |_, config| {
+        (config.cache_bytes, config.disk_bytes) = (memory_pages * IMAGE_BYTES * 6 / 5, disk_bytes);
+        (config.tuning.chunk_pages, config.tuning.small_pages) = (16, 8);
+    })
+}
+
+/// Uploads the large volume, and starts the node again with empty caches.
+pub async fn load(clients: &Clients) {
+    clients.cluster.start_all().await;
+    clients.commit(&clients.cluster.node(0), &whole_pages(clients, LARGE)).await.unwrap().unwrap();
+    sleep(ms(12_000)).await;
+    clients.cluster.restart_cold().await;
+    clients.head(&clients.cluster.node(0), &shop(), At::Head).await.unwrap().unwrap();
+}
+
+/// One transaction that reads and changes these pages.
+pub async fn change(clients: &Clients, pages: &[u32]) {
+    let (node, retry) = (clients.cluster.node(0), Some(ms(500)));
+    clients.transact(&node, &shop(), (pages, pages), (None, retry), ms(0)).await.unwrap();
+}
+
+/// Notes reads of the pages that were uploaded.
+pub fn watch_uploads(clients: &Clients) -> Trap {
+    let fits = |request: Request<'_>| request.kind == Kind::Get && request.key.contains(".upload");
+    Trap::watch(&clients.cluster, fits)
+}
+
+/// Reads pages one by one, and gives the requests that the bucket got for them.
+pub async fn bucket_reads(clients: &Clients, pages: Range<u32>) -> usize {
+    let reads = watch_uploads(clients);
+    read(clients, 0, &shop(), pages).await;
+    reads.release().await;
+    reads.keys().len()
+}
 
 /// Reads pages one by one. Gives the time that the slowest took, and the calls to other nodes.
 async fn read(
@@ -66,8 +107,11 @@ fn a_frozen_writer_delays_a_cold_node_only_briefly() {
 #[test]
 fn idle_volumes_make_room_for_warming_one_that_is_used() {
     // The pages of one volume fill 93% of the room for images, which is too little to shed any.
-    let cache_bytes = PAGES.len() * (PAGE_BYTES + 48) * 6 / 5 * 100 / 93;
-    let setup = || Setup::nodes(1).configured(move |_, config| config.cache_bytes = cache_bytes);
+    let cache_bytes = PAGES.len() * IMAGE_BYTES * 6 / 5 * 100 / 93;
+    let setup = || {
+        Setup::nodes(1)
+            .configured(move |_, config| (config.cache_bytes, config.disk) = (cache_bytes, None))
+    };
     script(setup, async |clients| {
         clients.cluster.start_all().await;
         let (node, next) = (clients.cluster.node(0), "next".parse::<VolumeName>().unwrap());
@@ -78,7 +122,7 @@ fn idle_volumes_make_room_for_warming_one_that_is_used() {
         }
         read(&clients, 0, &shop(), PAGES).await;
         sleep(ms(10_000)).await;
-        let cached_pages = || node.engine.status().page_cache_bytes / (PAGE_BYTES + 48);
+        let cached_pages = || node.engine.status().page_cache_bytes / IMAGE_BYTES;
         read(&clients, 0, &next, 0..1).await;
         assert_eq!(cached_pages(), PAGES.len() + 1);
         sleep(ms(1500)).await;
@@ -86,5 +130,110 @@ fn idle_volumes_make_room_for_warming_one_that_is_used() {
         read(&clients, 0, &next, 1..2).await;
         sleep(ms(500)).await;
         assert_eq!(cached_pages(), after_making_room + 19);
+    });
+}
+
+#[test]
+fn one_transaction_warms_a_whole_volume_and_so_does_the_next_upload() {
+    script(
+        || one_node(4000, 0),
+        async |clients| {
+            load(&clients).await;
+            change(&clients, &[]).await;
+            sleep(ms(1000)).await;
+            assert_eq!(trace::counted("fetched a chunk"), 25);
+            assert_eq!(bucket_reads(&clients, LARGE).await, 0);
+
+            let upload = whole_pages(&clients, 100..400);
+            clients.commit(&clients.cluster.node(0), &upload).await.unwrap().unwrap();
+            sleep(ms(2000)).await;
+            assert_eq!(bucket_reads(&clients, LARGE).await, 0);
+        },
+    );
+}
+
+#[test]
+fn clients_that_read_a_cold_volume_together_share_each_chunk() {
+    script(
+        || one_node(4000, 0),
+        async |clients| {
+            load(&clients).await;
+            let (node, reads) = (clients.cluster.node(0), watch_uploads(&clients));
+            node.call("begin", node.engine.begin(&shop(), None, &[])).await.unwrap().unwrap();
+            let scan = async |size| {
+                for pages in Vec::from_iter(LARGE).chunks(size) {
+                    clients.read(&node, &shop(), At::Head, pages).await.unwrap().unwrap();
+                }
+            };
+            join_all([1, 128, 256].repeat(5).into_iter().map(scan)).await;
+            assert_eq!(trace::counted("fetched a chunk"), 25);
+            // The store repeats a request that is late.
+            assert!(reads.keys().len() < 2 * 25, "{}", reads.keys().len());
+        },
+    );
+}
+
+#[test]
+fn a_miss_does_not_wait_for_the_chunks_ahead_of_it() {
+    script(
+        || one_node(100, 16 << 20),
+        async |clients| {
+            load(&clients).await;
+            let is_read =
+                |request: Request<'_>| request.kind == Kind::Get && request.key.contains(".upload");
+            // The two chunks that the window has room for hang.
+            let stuck = Trap::hold(&clients.cluster, is_read);
+            change(&clients, &[]).await;
+            stuck.sprung().await;
+            sleep(ms(300)).await;
+            assert_eq!(trace::counted("fetched a chunk"), 0);
+            stuck.disarm();
+            let (slowest, _) = read(&clients, 0, &shop(), 200..201).await;
+            assert!(slowest < ms(250), "{slowest:?}");
+            stuck.release().await;
+        },
+    );
+}
+
+#[test]
+fn a_scan_or_a_bulk_load_leaves_the_hot_pages_in_memory() {
+    script(
+        || one_node(100, 0),
+        async |clients| {
+            load(&clients).await;
+            for _ in 0..4 {
+                read(&clients, 0, &shop(), 0..20).await;
+            }
+            read(&clients, 0, &shop(), 20..400).await;
+            for start in (400..800).step_by(20) {
+                let pages = whole_pages(&clients, start..start + 20);
+                clients.commit(&clients.cluster.node(0), &pages).await.unwrap().unwrap();
+            }
+            assert_eq!(bucket_reads(&clients, 0..20).await, 0);
+            assert!(bucket_reads(&clients, 100..120).await > 0);
+        },
+    );
+}
+
+#[test]
+fn a_node_that_missed_commits_keeps_its_pages() {
+    let setup = || {
+        Setup::nodes(3).configured(|_, config| {
+            fencepost_sim::compact_briskly(config);
+            config.disk = None;
+        })
+    };
+    script(setup, async |clients| {
+        let (warm, other) = warm_and_cold(&clients).await;
+        clients.cluster.process(warm).pause();
+        sleep(ms(30_000)).await;
+        sell_many(&clients, other, 30).await;
+        sleep(ms(3000)).await;
+        clients.cluster.process(warm).resume();
+        sleep(ms(5000)).await;
+        assert_eq!(trace::counted("recovered a cache"), 1);
+        let chunks = trace::counted("fetched a chunk");
+        let (_, calls) = read(&clients, warm, &shop(), PAGES).await;
+        assert_eq!((calls, trace::counted("fetched a chunk")), (0, chunks));
     });
 }

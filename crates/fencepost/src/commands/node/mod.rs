@@ -1,5 +1,6 @@
 //! `fencepost node`.
 
+mod disk;
 mod memory;
 mod options;
 
@@ -8,8 +9,7 @@ use std::{io::IsTerminal, sync::Arc, time::Duration};
 use anyhow::Context;
 use fencepost_bucket::{Identity, Store, check_format, prove_conditions};
 use fencepost_core::{Error, Lane};
-use fencepost_engine::{Config, Engine, Tuning};
-use fencepost_history::open_disk_cache;
+use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::{Parts, PeerNetwork, Server, access::Keys};
 use futures::future::try_join;
@@ -17,8 +17,8 @@ use tracing_subscriber::EnvFilter;
 
 pub use options::Args;
 
-/// `FENCEPOST_LOG` is applied over this. The disk cache's library tells of its routine work.
-const LOG_DEFAULT: &str = "info,foyer=warn";
+/// `FENCEPOST_LOG` is applied over this.
+const LOG_DEFAULT: &str = "info";
 const RETRY_WAIT: Duration = Duration::from_millis(50);
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(2);
 
@@ -52,7 +52,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let (keys, address) = (Keys::new(&identity), args.address(server.address()));
     let tls = args.tls(&keys)?;
     let network = Arc::new(PeerNetwork::new(address.clone(), keys.clone(), tls.clone()));
-    let engine = Engine::start(config(&args, &address, &identity).await, store.clone(), network);
+    let engine = Engine::start(config(&args, &address, &identity), store.clone(), network);
     let (service, peer) = (engine.clone(), engine.clone());
     server.open(Parts { service, peer, store, address, keys, tls, gate: args.gate() });
     let scheme = if args.demands_tls() { "https" } else { "http" };
@@ -64,11 +64,16 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn config(args: &Args, address: &str, identity: &Identity) -> Config {
+fn config(args: &Args, address: &str, identity: &Identity) -> Config {
     let cache_bytes = args.cache_bytes();
-    let disk = open_disk_cache(&args.cache_dir, cache_bytes, identity.id).await;
+    let opened = disk::Folder::open(&args.cache_dir).and_then(|folder| {
+        let bytes = args.disk_cache_size.map_or(folder.default_bytes()?, |size| size.as_u64());
+        Ok((Arc::new(folder) as Arc<dyn Disk>, bytes))
+    });
     // The cache is disposable, so a full or broken disk only makes the node slower.
-    let warn = |error: &Error| tracing::warn!("going on without a disk cache: {error}");
+    let dir = args.cache_dir.display();
+    let warn = |error: &_| tracing::warn!("going on without a disk cache in {dir}: {error}");
+    let (disk, disk_bytes) = opened.inspect_err(warn).ok().unzip();
     let mut tuning = Tuning::default();
     tuning.lane_aim = args.lane_rate.map_or(tuning.lane_aim, |rate| rate.get().into());
     Config {
@@ -77,7 +82,9 @@ async fn config(args: &Args, address: &str, identity: &Identity) -> Config {
         window_bytes: args.feed_window.as_u64() as usize,
         sequences: !args.no_lanes,
         lanes_min: args.min_lanes.into(),
-        disk: disk.inspect_err(warn).ok(),
+        disk,
+        disk_bytes: disk_bytes.unwrap_or(0),
+        store_id: identity.id,
         ..Config::new(address.into())
     }
 }

@@ -32,9 +32,13 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ADVERTISE", value_name = "HOST:PORT", value_parser = authority)]
     advertise: Option<Authority>,
 
-    /// Keep at most this much in memory, and as much on disk [default: a quarter of RAM, up to 4GiB].
+    /// Memory for cached pages [default: a quarter of RAM, up to 4GiB].
     #[arg(long, env = "FENCEPOST_CACHE_SIZE", value_name = "SIZE")]
     cache_size: Option<ByteSize>,
+
+    /// Disk for cached pages, in --cache-dir [default: a quarter of the free space].
+    #[arg(long, env = "FENCEPOST_DISK_CACHE_SIZE", value_name = "SIZE")]
+    pub disk_cache_size: Option<ByteSize>,
 
     /// Memory for recent commits. Subscribers that are further behind read from the bucket.
     #[arg(long, env = "FENCEPOST_FEED_WINDOW", value_name = "SIZE", default_value = "256MiB")]

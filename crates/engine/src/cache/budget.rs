@@ -1,0 +1,65 @@
+//! The memory that the caches of all of a node's volumes share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// A limit, and how much of it is in use.
+pub struct Budget {
+    pub limit_bytes: usize,
+    used_bytes: AtomicUsize,
+    /// The part of `used_bytes` that is patches to pages on disk.
+    patch_bytes: AtomicUsize,
+}
+
+impl Budget {
+    /// Patches to pages on disk should keep within one part in this many.
+    const PATCH_SHARE: usize = 8;
+
+    pub fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { limit_bytes, used_bytes: 0.into(), patch_bytes: 0.into() })
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    /// The share that is in use.
+    pub fn fill(&self) -> f64 {
+        self.used_bytes() as f64 / self.limit_bytes.max(1) as f64
+    }
+
+    /// How much of their own share the patches take. It can pass 1.
+    pub fn patch_fill(&self) -> f64 {
+        (Self::PATCH_SHARE * self.patch_bytes.load(Relaxed)) as f64 / self.limit_bytes.max(1) as f64
+    }
+}
+
+/// One owner's part of a [`Budget`], which it gives back when dropped.
+pub struct Charge {
+    pub budget: Arc<Budget>,
+    bytes: usize,
+    patch_bytes: usize,
+}
+
+impl Charge {
+    pub fn new(budget: Arc<Budget>) -> Self {
+        Self { budget, bytes: 0, patch_bytes: 0 }
+    }
+
+    /// Says what the owner holds now, and how much of that is patches.
+    pub fn set(&mut self, bytes: usize, patch_bytes: usize) {
+        let change = |total: &AtomicUsize, own: &mut usize, now: usize| {
+            if now != *own {
+                total.fetch_add(now.wrapping_sub(std::mem::replace(own, now)), Relaxed);
+            }
+        };
+        change(&self.budget.used_bytes, &mut self.bytes, bytes);
+        change(&self.budget.patch_bytes, &mut self.patch_bytes, patch_bytes);
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0, 0);
+    }
+}

@@ -1,0 +1,110 @@
+//! One volume's cached pages, in memory and on disk. This module decides, and does no I/O.
+//!
+//! | module | job |
+//! |---|---|
+//! | `images` | Pages in memory: at the head, a little behind it, and which to evict. |
+//! | `stored` | Pages on disk: the hash of each image there, and the patches since. |
+//! | `index` | Those hashes and patches as a checkpoint writes them. |
+//! | `budget` | The memory that all volumes share. |
+//!
+//! Each commit passes through both halves, so both are always right at the head. A commit that cuts
+//! pages off, or whose writes were uploaded, *sweeps* those pages: both halves forget them.
+
+mod budget;
+mod images;
+mod index;
+mod stored;
+#[cfg(test)]
+mod tests;
+
+use std::{ops::Range, sync::Arc};
+
+use fencepost_core::{Commit, Head, Page, PageNo, Write};
+
+pub use budget::Budget;
+pub use images::{Images, Queue};
+pub use index::{Index, Owner};
+pub use stored::{Listing, Stored, hash};
+
+pub struct Cache {
+    pub images: Images,
+    pub stored: Stored,
+}
+
+impl Cache {
+    pub fn new(budget: &Arc<Budget>, listing: Listing) -> Self {
+        Self { images: Images::new(budget.clone()), stored: Stored::new(budget.clone(), listing) }
+    }
+
+    /// Applies the next commit. With `adopt`, pages that need no earlier content enter memory.
+    pub fn advance(&mut self, commit: &Commit, adopt: bool) {
+        self.images.advance(commit, adopt);
+        self.stored.advance(commit, |page| self.images.has(page));
+    }
+
+    /// Whether it has pages in memory, or has written any to disk.
+    pub fn is_used(&self) -> bool {
+        !self.images.is_empty() || !self.stored.is_unused()
+    }
+
+    /// Those of `pages` that are neither in memory nor on disk.
+    pub fn missing(&self, pages: Range<PageNo>) -> impl Iterator<Item = PageNo> {
+        pages.filter(|page| !self.stored.has(*page) && !self.images.has(*page))
+    }
+
+    /// Those of `pages` that are only in memory.
+    pub fn unstored(&self, pages: Range<PageNo>) -> Vec<(PageNo, Page)> {
+        let unstored = pages.filter(|page| !self.stored.has(*page));
+        unstored.filter_map(|page| Some((page, self.images.get(page)?))).collect()
+    }
+
+    /// Takes in the pages of an older cache that has caught up.
+    pub fn absorb(&mut self, older: Self) {
+        self.images.absorb(older.images);
+        self.stored.absorb(older.stored);
+    }
+}
+
+/// A cache that has missed commits: it is from before a restart, or from before a lost link.
+pub struct Behind {
+    pub cache: Cache,
+    /// The last commit applied.
+    pub at: Head,
+    /// Its pages are right from this state on.
+    pub until: Head,
+}
+
+impl Behind {
+    pub fn of_index(budget: &Arc<Budget>, Index { from, until, listing }: Index) -> Self {
+        Self { cache: Cache::new(budget, listing), at: from, until }
+    }
+
+    /// Applies the next commits. `None` if they are not of its history.
+    pub fn catch_up(mut self, commits: &[Arc<Commit>]) -> Option<Self> {
+        for commit in commits {
+            let contradicts = commit.lsn() == self.until.lsn && commit.head != self.until;
+            if contradicts || !commit.follows(&self.at) {
+                return None;
+            }
+            self.cache.advance(commit, true);
+            self.cache.images.forget_undos(|_, _| true);
+            self.at = commit.head;
+        }
+        Some(self)
+    }
+}
+
+/// The pages that a commit's own writes change, each with its writes.
+pub fn by_page(commit: &Commit) -> impl Iterator<Item = (PageNo, &[Write])> {
+    let groups = commit.changes.inline().chunk_by(|one, next| one.page == next.page);
+    groups.map(|writes| (writes[0].page, writes))
+}
+
+fn is_sweeping(commit: &Commit) -> bool {
+    commit.changes.bulk().is_some() || !commit.cut().is_empty()
+}
+
+fn sweeps(commit: &Commit, page: PageNo) -> bool {
+    commit.cut().contains(&page)
+        || commit.changes.bulk().is_some_and(|bulk| bulk.pages.contains(page))
+}

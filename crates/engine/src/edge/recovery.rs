@@ -1,0 +1,210 @@
+//! Lets a volume's cache outlast a restart of the node, or a gap in its commits.
+//!
+//! A *checkpoint* writes the pages that only memory has, and then an index of all that is on disk.
+//! *Recovery* takes such an index, or the cache from before a gap, and applies the commits that it
+//! has missed. Their checksums prove that it is of this volume's history. The log is the bucket's,
+//! so nothing on disk has to be flushed.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use fencepost_core::{Error, Lsn, PAGE_BYTES};
+use futures::{FutureExt, channel::oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::eviction::IDLE_SECONDS_MAX;
+use super::replica::{After, Rejoined, Replica};
+use super::{Edge, disk::DiskCache, in_time, warming::Flight};
+use crate::cache::{Behind, Index, Listing};
+
+const TICK: Duration = Duration::from_secs(1);
+/// A checkpoint lists and writes this many pages at a time.
+const STEP_PAGES: u32 = 256;
+/// Checkpoints fill new room on disk at the first rate, in bytes a second. They write over old
+/// pages at the second, so a busy node makes them less often.
+const FILL_RATE: f64 = (128 << 20) as f64;
+const REWRITE_RATE: f64 = (8 << 20) as f64;
+/// A node that starts recovers the volumes written this recently, without waiting for a client.
+const RECENT_MICROS: u64 = 600_000_000;
+/// A commit costs about as much to fetch as a page. So a cache is given up if it has missed more
+/// commits than the volume has pages, and more than this many.
+const MISSED_COMMITS_MIN: u64 = 256;
+/// Missed commits are applied in steps of this size, and only the last few under the replica's lock.
+const STEP_BYTES: usize = 4 << 20;
+const REJOIN_COMMITS_MAX: u64 = 256;
+/// A cache that has not caught up by then is given up.
+const RECOVERY_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// Where one replica stands with the cache that it had before.
+#[derive(Default)]
+pub struct Recovery {
+    has_looked_on_disk: bool,
+    under_way: Option<Flight>,
+    checkpointed_at: Option<Instant>,
+}
+
+impl Edge {
+    /// The recovery that is under way. It starts now if there is an older cache.
+    pub(super) fn recover(self: &Arc<Self>, replica: &Arc<Replica>) -> Option<Flight> {
+        let recovery = &mut *replica.recovery.lock();
+        if recovery.under_way.is_some() || replica.head().is_none() {
+            return recovery.under_way.clone();
+        }
+        let behind = replica.take_behind();
+        let is_first = !mem::replace(&mut recovery.has_looked_on_disk, true);
+        if behind.is_none() && !(is_first && self.disk.as_ref()?.has(&replica.volume)) {
+            return None;
+        }
+        let (done, flight) = oneshot::channel();
+        let (edge, replica) = (self.clone(), replica.clone());
+        self.env.host.detach(async move {
+            let is_recovered = edge.bring_back(&replica, behind).await.is_some();
+            if is_recovered {
+                tracing::debug!(volume = %replica.volume, "recovered a cache");
+            } else if let Some(disk) = &edge.disk {
+                disk.remove(&replica.volume).await;
+            }
+            replica.recovery.lock().under_way = None;
+            _ = done.send(is_recovered);
+        });
+        Some(recovery.under_way.insert(flight.shared()).clone())
+    }
+
+    async fn bring_back(self: &Arc<Self>, replica: &Replica, behind: Option<Behind>) -> Option<()> {
+        let mut behind = match behind {
+            Some(behind) => behind,
+            None => self.read_index(self.disk.as_ref()?, replica).await?,
+        };
+        let head = replica.head()?;
+        if head.lsn.since(behind.at.lsn) > MISSED_COMMITS_MIN.max(head.page_count.into()) {
+            return None;
+        }
+        let deadline = Instant::now() + RECOVERY_TIME_MAX;
+        while Instant::now() < deadline {
+            behind = match replica.rejoin(behind, REJOIN_COMMITS_MAX) {
+                Rejoined::Yes => return Some(()),
+                Rejoined::Never => return None,
+                Rejoined::NotYet(behind) => *behind,
+            };
+            let after = behind.at.lsn;
+            let commits = match replica.after(after, usize::MAX, STEP_BYTES) {
+                After::Commits(commits, _) => commits,
+                After::Gap => {
+                    let upto = replica.well_inside_window().max(after.next());
+                    match in_time(self.archived_log(&replica.volume, after, upto)).await {
+                        Ok(commits) => commits,
+                        Err(Error::Unavailable(_)) => sleep(TICK).map(|()| Vec::new()).await,
+                        Err(_) => return None,
+                    }
+                }
+            };
+            behind = self.env.host.compute(move || behind.catch_up(&commits)).await?;
+        }
+        None
+    }
+
+    async fn read_index(&self, disk: &DiskCache, replica: &Replica) -> Option<Behind> {
+        let (bytes, owner) = (disk.read_index(&replica.volume).await?, disk.owner(&replica.volume));
+        let budget = self.replicas.budget.clone();
+        let open = move || Some(Behind::of_index(&budget, Index::decode(&bytes, &owner)?));
+        self.env.host.compute(open).await
+    }
+
+    /// Recovers the volumes that were in use when the last process ended.
+    pub(super) async fn recover_recent_volumes(self: Arc<Self>) {
+        let Some(disk) = &self.disk else { return };
+        self.make_room_on(disk).await;
+        let since = self.env.host.now().0.saturating_sub(RECENT_MICROS);
+        for (volume, _) in disk.volumes().into_iter().filter(|(_, files)| files.written.0 > since) {
+            let edge = self.clone();
+            self.env.host.detach(async move {
+                if let Ok((replica, _)) = in_time(edge.replica(&volume)).await {
+                    edge.recover(&replica);
+                }
+            });
+        }
+    }
+
+    /// Starts the recoveries and passes that no client has asked for yet, as after a large commit.
+    pub(super) async fn run_refills(self: Arc<Self>) {
+        loop {
+            sleep(TICK).await;
+            for replica in self.replicas.all() {
+                if replica.has_behind() {
+                    self.recover(&replica);
+                }
+                self.start_pass(&replica);
+            }
+        }
+    }
+
+    pub(super) async fn run_checkpoints(self: Arc<Self>) {
+        let (Some(disk), gap) = (&self.disk, self.env.config.tuning.checkpoint_gap) else { return };
+        loop {
+            sleep(TICK.min(gap)).await;
+            let is_due = |replica: &Arc<Replica>| {
+                let last = replica.recovery.lock().checkpointed_at;
+                last.is_none_or(|last| last.elapsed() >= gap) && !replica.warmth.lock().has_pass()
+            };
+            for replica in Vec::from_iter(self.unsaved().filter(is_due)) {
+                self.checkpoint(disk, &replica, true).await;
+            }
+        }
+    }
+
+    /// Makes a checkpoint of each volume at full speed, for a node that is stopping.
+    pub async fn checkpoint_all(&self) {
+        for replica in self.unsaved() {
+            let Some(disk) = &self.disk else { return };
+            self.checkpoint(disk, &replica, false).await;
+        }
+    }
+
+    /// The replicas that have changed since their last checkpoint, and are worth another. A small
+    /// volume that fits in memory is as quickly fetched as recovered.
+    fn unsaved(&self) -> impl Iterator<Item = Arc<Replica>> {
+        self.replicas.all().into_iter().filter(|replica| {
+            let is_worth = replica.with_cache(|cache, window| {
+                cache.is_used() && !(cache.stored.is_unused() && self.is_small(window.end()))
+            });
+            is_worth == Some(true)
+                && replica.is_unsaved()
+                && replica.idle_seconds() <= IDLE_SECONDS_MAX
+                && replica.recovery.lock().under_way.is_none()
+        })
+    }
+
+    async fn checkpoint(&self, disk: &DiskCache, replica: &Replica, is_paced: bool) -> Option<()> {
+        let (from, restarts) = replica.begin_checkpoint()?;
+        let (mut listing, mut pace) = (Listing::default(), Instant::now());
+        for start in (0..from.page_count).step_by(STEP_PAGES as usize) {
+            let pages = start..from.page_count.min(start + STEP_PAGES);
+            let (head, unstored, new) = replica.with_cache(|cache, window| {
+                cache.stored.list_into(pages.clone(), &mut listing);
+                let unstored = cache.unstored(pages);
+                let new = unstored.iter().filter(|(page, _)| !cache.stored.has_room_for(*page));
+                (window.end(), unstored.clone(), new.count())
+            })?;
+            let written = self.store_pages(replica, head, unstored).await;
+            written.iter().for_each(|(page, hash)| listing.add(*page, *hash));
+            let [new, old] = [new.min(written.len()), written.len().saturating_sub(new)]
+                .map(|pages| (pages * PAGE_BYTES) as f64);
+            pace += Duration::from_secs_f64(new / FILL_RATE + old / REWRITE_RATE);
+            match is_paced {
+                true => sleep_until(pace).await,
+                false => tokio::task::consume_budget().await,
+            }
+        }
+        let until = replica.head_unless_restarted(restarts).filter(|head| head.lsn > Lsn::EMPTY)?;
+        let (index, owner) = (Index { from, until, listing }, disk.owner(&replica.volume));
+        let index = self.env.host.compute(move || index.encode(&owner)).await;
+        pace += Duration::from_secs_f64(index.len() as f64 / REWRITE_RATE);
+        if disk.write_index(&replica.volume, index).await {
+            tracing::debug!(volume = %replica.volume, "made a checkpoint");
+        }
+        replica.recovery.lock().checkpointed_at = Some(Instant::now());
+        if is_paced {
+            sleep_until(pace).await;
+        }
+        Some(())
+    }
+}
