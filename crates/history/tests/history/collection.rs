@@ -62,6 +62,31 @@ async fn a_sweep_that_runs_tenures_late_deletes_nothing_in_use() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sweep_spares_a_quarantine_and_the_uploads_of_its_commits() {
+    let mut world = World::new(6, 1, Tuning::tiny());
+    world.trade(2, 5, 4).await;
+    for _ in 0..8 {
+        let writes = vec![world.whole(0)];
+        world.commit(0, writes, Resize::Fit);
+    }
+    let writes = (0..9).map(|page| world.whole(page)).collect();
+    world.commit_uploaded(0, writes).await;
+    let (name, volume) = world.volumes.first_key_value().unwrap();
+    let waiting = &volume.commits[volume.flushed..];
+    let commits: Vec<_> = waiting.iter().map(|commit| (name.clone(), commit.clone())).collect();
+    let edit = world.history.quarantine(world.shard, world.tenure, &commits).await.unwrap();
+    world.apply(&edit).await;
+    let listed = world.keys().await;
+    assert!(listed.iter().filter(|key| key.ends_with(".quarantine")).count() > 1);
+
+    world.take_over();
+    world.history.sweep(world.shard, world.tenure, &world.state, &[]).await.unwrap();
+    assert_eq!(world.keys().await, listed);
+    let kept = world.history.quarantined(&world.state).await.unwrap();
+    assert!(kept.into_iter().map(|(_, commit)| commit).eq(commits));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_delete_delayed_past_a_restart_cannot_hit_a_newer_object() {
     let mut world = World::new(5, 2, Tuning::tiny());
     let mut deleted = BTreeSet::new();
