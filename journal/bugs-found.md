@@ -53,3 +53,11 @@ None of these lost, repeated or reordered a commit. Each test failed before its 
 | `overloaded` for every transaction on a volume, until a long turn ended. | Waiters that had given up were counted until then. | They are dropped when the queue looks full. `turns::tests::transactions_that_have_given_up_do_not_crowd_a_volume` |
 | A very hot shard paused again and again, for no gain. | A lane kept its first shard, and its busiest went to whichever lane was lightest just then. | A lane keeps its busiest. `plan::a_shard_that_is_too_hot_for_any_lane_is_left_in_peace` |
 | Lanes were started and given nothing. | The planner opened as many as the load called for, even if it could not be split. | It opens only those that get a shard. `plan::lanes_follow_the_load_and_then_rest` |
+
+## In files that go in and out
+
+| what a user saw | cause | fix |
+|---|---|---|
+| An export at a time before the first commit replaced the backup with 0 bytes, and exited 0. So would one at an LSN or a time at which the volume was deleted. | Both are valid states with no pages. | Both are refused, in Python too. `files::an_export_replaces_its_file_whole_or_not_at_all` |
+| A truncated SQLite file imported. | The header's count of pages was not read. | It is, where the header's two change counters vouch for it. `files::an_sqlite_file_that_lacks_pages_or_commits_is_refused` |
+| A database in WAL mode from a pipe lost the commits in its `-wal` file. | A pipe has no folder to look in. | It is refused, though it may be whole: a warning would go unread in a nightly job. The same test. |
