@@ -68,6 +68,8 @@ pub enum Scenario {
     Steady,
     /// The same on real stores: SQL sales at tills, on SQLite databases.
     Stores,
+    /// A price update, an index build, a bulk load and a report, beside a real store's sales.
+    Chores,
     /// The middle third of the run has --surge times the rate.
     Overload,
     /// 40 writers change one page, --round-trip-ms from the sequencer.
@@ -80,6 +82,8 @@ pub enum Scenario {
     Cut,
     /// It is told to stop.
     Stop,
+    /// A node that carries no lane restarts with its disk, --trials times.
+    Restart,
     /// Subscribers that are --behind return at once to restarted, empty nodes.
     Stampede,
     /// Half of the subscribers stop reading for the whole timed part.
@@ -213,7 +217,8 @@ pub(crate) struct Variations {
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Real stores")]
 pub(crate) struct RealStores {
-    /// How many there are. One in 280 is hot, and at least one. [default: 200, or 14,000 x scale]
+    /// How many there are. One in 280 is hot, and at least one. With this, the
+    /// scenarios of failures have real stores too. [default: 200, 2 for chores, or 14,000 x scale]
     #[arg(long, env = "FENCEPOST_BENCH_STORES", conflicts_with = "scale", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub stores: Option<u32>,
     /// The size of a hot store.
@@ -246,7 +251,8 @@ pub(crate) struct Knobs {
     /// stores: from the tills to their nodes [default: 0].
     #[arg(long, env = "FENCEPOST_BENCH_ROUND_TRIP_MS", value_parser = between(0.0, 1000.0))]
     pub round_trip_ms: Option<f64>,
-    /// kill, freeze, cut, stop: how many faults. --seconds is not used. history: tens of restarts.
+    /// kill, freeze, cut, stop, restart: how many faults. --seconds is not used. history:
+    /// tens of restarts.
     #[arg(long, env = "FENCEPOST_BENCH_TRIALS", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub trials: u16,
     /// stampede: the seconds for which subscribers are away.
@@ -274,11 +280,12 @@ impl Options {
 
     /// Whether the volumes are SQLite databases, and the sales SQL.
     pub(crate) fn has_stores(&self) -> bool {
-        self.scenario == Scenario::Stores || self.stores.stores.is_some()
+        matches!(self.scenario, Scenario::Stores | Scenario::Chores) || self.stores.stores.is_some()
     }
 
     pub(crate) fn scale(&self) -> f64 {
-        let stores = f64::from(self.stores.stores.unwrap_or(STORES_USUAL));
+        let usual = if self.scenario == Scenario::Chores { 2 } else { STORES_USUAL };
+        let stores = f64::from(self.stores.stores.unwrap_or(usual));
         self.scale.unwrap_or(if self.has_stores() { stores / STORES_AT_SCALE_1 } else { 1.0 })
     }
 

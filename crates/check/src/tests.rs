@@ -297,3 +297,19 @@ fn a_feed_shows_only_what_stays() {
         run.history.pop();
     });
 }
+
+#[test]
+fn commits_that_are_known_only_by_their_lsns() {
+    let broken = |answers: &[Option<u64>]| {
+        let mut run = Run::new();
+        run.append(&proposal("c", 2, &[], &[(1, 3)]));
+        answers.iter().for_each(|lsn| run.record.unseen(40..50, lsn.map(Lsn)));
+        let verdict = run.record.check(run.history.iter().map(Event::of));
+        verdict.broken.into_keys().collect::<Vec<_>>()
+    };
+    assert_eq!(broken(&[Some(3)]), []);
+    assert_eq!(broken(&[None, None]), []);
+    assert_eq!(broken(&[]), [Rule::Whole]);
+    assert_eq!(broken(&[Some(3), Some(3)]), [Rule::Linear]);
+    assert_eq!(broken(&[Some(3), Some(4)]), [Rule::Durable]);
+}

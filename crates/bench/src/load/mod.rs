@@ -48,7 +48,7 @@ pub struct Chain {
     /// For each of the plan's volumes.
     ledgers: Vec<Arc<Ledger>>,
     /// With real stores, the volumes' tills.
-    stores: Option<Stores>,
+    stores: Option<Arc<Stores>>,
     threads: Threads,
     timed_start: AtomicU64,
     timed_end: AtomicU64,
@@ -163,7 +163,7 @@ impl Load {
             broadcast_every_s: options.broadcast,
         };
         let pacer = Pacer::start(rig, &chain, &writers, pace);
-        let tills = chain.stores.as_ref().map(Stores::pids).unwrap_or_default();
+        let tills = chain.stores.as_deref().map(Stores::pids).unwrap_or_default();
         let (extras, timeline) =
             (Extras::start(rig, &chain, &writers)?, Timeline::new(rig, start, tills).await);
         let mut load = Self {
@@ -189,6 +189,18 @@ impl Load {
     /// Lets the traffic run for some time.
     pub async fn watch(&mut self, rig: &Rig, seconds: f64) {
         self.watch_until(rig, clock::now() + clock::micros(seconds)).await;
+    }
+
+    /// Lets the traffic run until some work is done.
+    pub async fn watch_while<T>(&mut self, rig: &Rig, work: impl Future<Output = T>) -> T {
+        tokio::select! {
+            done = work => done,
+            () = self.watch_until(rig, Micros::MAX) => unreachable!("that time never comes"),
+        }
+    }
+
+    pub fn stores(&self) -> Option<Arc<Stores>> {
+        self.chain.stores.clone()
     }
 
     async fn watch_until(&mut self, rig: &Rig, end: Micros) {
@@ -313,7 +325,7 @@ async fn preload(rig: &Rig, shape: &Shape, threads: Threads) -> Result<Arc<Chain
         // Every sale of a real store changes its last pages, so none is more contended than another.
         let hot = plan.volumes.iter_mut().filter(|volume| volume.heat == Heat::Contended);
         hot.for_each(|volume| volume.heat = Heat::Hot);
-        Some(Stores::load(rig, &mut plan, &ledgers).await?)
+        Some(Arc::new(Stores::load(rig, &mut plan, &ledgers).await?))
     } else {
         fill(rig, &plan, &ledgers).await?;
         None

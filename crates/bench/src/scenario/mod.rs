@@ -1,9 +1,11 @@
 //! One module for each kind of measurement.
 
+mod chores;
 mod failover;
 mod history;
 mod idle;
 mod overload;
+mod restart;
 mod stampede;
 mod stores;
 mod transfer;
@@ -15,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use fencepost_cluster::Link;
 
-use crate::clock::Micros;
+use crate::clock::{Micros, SECOND};
 use crate::latencies::Latencies;
 use crate::load::{Load, Run, Sample, Shape};
 use crate::rig::{Needs, Rig};
@@ -47,6 +49,8 @@ pub async fn run(options: &Options) -> Result<Report> {
     let run = match options.scenario {
         Scenario::Steady => steady(options, false).await?,
         Scenario::Stores => stores::run(options, &mut report).await?,
+        Scenario::Chores => chores::run(options, &mut report).await?,
+        Scenario::Restart => restart::run(options, &mut report).await?,
         Scenario::Stalled => steady(options, true).await?,
         Scenario::Contended => contended(options, &mut report).await?,
         Scenario::Overload => overload::run(options, &mut report).await?,
@@ -88,6 +92,25 @@ async fn contended(options: &Options, report: &mut Report) -> Result<Run> {
         ..Shape::usual(&rig)
     };
     Load::start(&mut rig, shape).await?.complete(&rig).await
+}
+
+/// The waits of the sales that were due in each second of a span of time.
+fn waits_by_second<'a>(
+    samples: impl Iterator<Item = &'a Sample>,
+    span: &Range<Micros>,
+) -> Vec<Latencies> {
+    let mut seconds = vec![Latencies::default(); (span.end - span.start).div_ceil(SECOND) as usize];
+    for sample in samples.filter(|sample| span.contains(&sample.due)) {
+        seconds[((sample.due - span.start) / SECOND) as usize].add(sample.wait);
+    }
+    seconds
+}
+
+/// After how many seconds no p99 is above `usual_ms_max`. It is infinite if the last one is.
+fn recovery_s(seconds: &[Latencies], usual_ms_max: f64) -> f64 {
+    let slow = seconds.iter().rposition(|second| second.ms(0.99) > usual_ms_max);
+    let recovery_s = slow.map_or(0, |last| last + 1);
+    if recovery_s < seconds.len() { recovery_s as f64 } else { f64::INFINITY }
 }
 
 impl Run {

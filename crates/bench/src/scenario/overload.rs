@@ -28,9 +28,6 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     report.percentiles("surge_commit", &during);
 
     let after = &run.measured.each_second[(2 * third / SECOND) as usize..];
-    let slow = after.iter().rposition(|second| second.ms(0.99) > RECOVERED_FACTOR * usual.ms(0.99));
-    let recovery_s = slow.map_or(0, |last| last + 1);
-    let recovered = recovery_s < after.len();
-    report.figure("recovery_s", if recovered { recovery_s as f64 } else { f64::INFINITY });
+    report.figure("recovery_s", super::recovery_s(after, RECOVERED_FACTOR * usual.ms(0.99)));
     Ok(run)
 }

@@ -1,6 +1,6 @@
 //! What a store's tills were told, and the check of its final database against that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fencepost_check::{Rule, Verdict};
 use fencepost_core::Lsn;
@@ -21,7 +21,7 @@ enum Receipt {
 }
 
 pub struct Books {
-    pub shop: Shop,
+    shop: Shop,
     /// By the basket's seed.
     receipts: BTreeMap<u64, Receipt>,
     verdict: Verdict,
@@ -59,11 +59,16 @@ impl Books {
             Statement::new("SELECT id, receipt FROM sales WHERE id > ?", &past),
             Statement::new("SELECT sale, item, quantity, price FROM lines WHERE sale > ?", &past),
             Statement::new("SELECT item, quantity FROM stock", &[]),
+            Statement::new("SELECT barcode, price FROM items", &[]),
+            Statement::new("SELECT after_sale FROM price_updates", &[]),
         ]
     }
 
     pub fn check(&self, answers: &[Rows]) -> Verdict {
-        let [_, integrity, sales, lines, stock] = answers else { panic!("five questions") };
+        let [_, integrity, sales, lines, stock, prices, updates] = answers else {
+            panic!("each question has its answer")
+        };
+        let updates: Vec<_> = integers(updates).map(|[after_sale]| after_sale).collect();
         let mut verdict = self.verdict.clone();
         if *integrity != [[Value::from("ok")]] {
             verdict.report(Rule::Snapshot, format!("integrity_check says {integrity:?}"));
@@ -78,12 +83,16 @@ impl Books {
         for [sale, item, quantity, price] in integers(lines) {
             lines_by_sale.entry(sale).or_default().push([item, quantity, price]);
         }
-        let left = self.check_sales(&mut ids, &mut lines_by_sale, &mut verdict);
+        let left = self.check_sales(&mut ids, &mut lines_by_sale, &updates, &mut verdict);
         for id in ids.values().chain(lines_by_sale.keys()) {
             verdict.report(Rule::Whole, format!("no till made sale {id}, or its lines"));
         }
         if !integers(stock).eq(left.into_iter().map(|(item, quantity)| [item, quantity])) {
             verdict.report(Rule::Serializable, "the stock does not balance with the sales");
+        }
+        let listed = self.shop.items().map(|item| [item.barcode, item.price_after(updates.len())]);
+        if !integers(prices).eq(BTreeSet::from_iter(listed)) {
+            verdict.report(Rule::Whole, "the prices are not those that were set");
         }
         verdict
     }
@@ -93,6 +102,7 @@ impl Books {
         &self,
         ids: &mut BTreeMap<i64, i64>,
         lines: &mut BTreeMap<i64, Vec<Line>>,
+        price_updates: &[i64],
         verdict: &mut Verdict,
     ) -> BTreeMap<i64, i64> {
         let mut stock: BTreeMap<_, _> =
@@ -107,9 +117,11 @@ impl Books {
                 }
                 continue;
             };
+            let updates = price_updates.iter().filter(|after_sale| **after_sale < id).count();
             let bought = basket.lines.iter();
-            let expected: Vec<Line> =
-                bought.map(|(item, quantity)| [item.barcode, *quantity, item.price]).collect();
+            let expected: Vec<Line> = bought
+                .map(|(item, quantity)| [item.barcode, *quantity, item.price_after(updates)])
+                .collect();
             for [item, quantity, _] in &expected {
                 *stock.entry(*item).or_default() -= quantity;
             }
@@ -139,4 +151,111 @@ impl Books {
 /// A value of another type becomes one that no check expects.
 fn integers<const N: usize>(rows: &Rows) -> impl Iterator<Item = [i64; N]> {
     rows.iter().map(|row| std::array::from_fn(|column| row[column].as_i64().unwrap_or(i64::MIN)))
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::Connection;
+
+    use super::*;
+    use crate::stores::sql::{Done, Failure};
+    use crate::stores::worker::run;
+
+    /// A small store that has made sales 1 to 3, with a price update before the last.
+    struct Day {
+        file: Connection,
+        books: Books,
+    }
+
+    impl Day {
+        fn new() -> Self {
+            let (shop, file) = (Shop::new(7, 100_000), Connection::open_in_memory().unwrap());
+            shop.make(&file).unwrap();
+            let mut day = Self { file, books: Books::new(shop) };
+            for seed in [1, 2, 3] {
+                if seed == 3 {
+                    run(&day.file, &shop.price_update()).unwrap();
+                }
+                let done = day.sell(seed << 8);
+                day.books.file(seed << 8, &Ok(Done { lsn: Some(Lsn(seed)), ..done }));
+            }
+            day
+        }
+
+        fn sell(&self, seed: u64) -> Done {
+            Done { rows: run(&self.file, &self.books.shop.basket(seed).sale()).unwrap(), lsn: None }
+        }
+
+        fn fail(&mut self, seed: u64, cause: Cause) {
+            self.books.file(seed, &Err(Failure { cause, message: String::new() }));
+        }
+
+        fn broken(&self) -> Vec<Rule> {
+            let answers = run(&self.file, &self.books.questions()).unwrap();
+            self.books.check(&answers).broken.into_keys().collect()
+        }
+    }
+
+    #[test]
+    fn a_sale_in_doubt_may_appear_or_not() {
+        let mut day = Day::new();
+        day.sell(10);
+        [10, 20].into_iter().for_each(|seed| day.fail(seed, Cause::Unknown));
+        day.fail(30, Cause::Busy);
+        assert_eq!(day.broken(), []);
+    }
+
+    #[test]
+    fn each_change_to_the_database_is_found() {
+        use Rule::*;
+        let last = "(SELECT max(id) FROM sales)";
+        let lost =
+            format!("DELETE FROM lines WHERE sale = {last}; DELETE FROM sales WHERE id = {last}");
+        let twice =
+            format!("INSERT INTO sales SELECT NULL, receipt, 0, '' FROM sales WHERE id = {last}");
+        let index = "PRAGMA writable_schema = ON;
+            UPDATE sqlite_schema SET sql = replace(sql, '(item)', '(price)') WHERE name = 'lines_by_item';
+            PRAGMA writable_schema = RESET";
+        let cases: [(&str, &[Rule]); 8] = [
+            (&lost, &[Durable, Serializable]),
+            (&twice, &[Whole, Once, Serializable]),
+            (&format!("DELETE FROM lines WHERE sale = {last} AND line = 1"), &[Whole]),
+            ("INSERT INTO sales VALUES (NULL, 5, 0, '')", &[Whole]),
+            (
+                "UPDATE stock SET quantity = quantity + 1 WHERE item = (SELECT min(item) FROM stock)",
+                &[Serializable],
+            ),
+            ("UPDATE items SET price = 1 WHERE barcode = (SELECT min(item) FROM stock)", &[Whole]),
+            ("UPDATE price_updates SET after_sale = 0", &[Whole, Serializable]),
+            (index, &[Snapshot]),
+        ];
+        for (change, rules) in cases {
+            let day = Day::new();
+            day.file.execute_batch(change).unwrap();
+            assert_eq!(day.broken(), rules, "{change}");
+        }
+    }
+
+    #[test]
+    fn each_wrong_answer_to_a_till_is_found() {
+        let broken_by = |mislead: fn(&mut Day, Done)| {
+            let mut day = Day::new();
+            let done = day.sell(10);
+            mislead(&mut day, done);
+            day.broken()
+        };
+        let stale_price = |day: &mut Day, mut done: Done| {
+            done.rows[2][0][0] = 1.into();
+            day.books.file(10, &Ok(done));
+        };
+        let old_lsn =
+            |day: &mut Day, done| day.books.file(10, &Ok(Done { lsn: Some(Lsn(2)), ..done }));
+        assert_eq!(broken_by(stale_price), [Rule::Serializable]);
+        assert_eq!(broken_by(old_lsn), [Rule::Linear]);
+        assert_eq!(broken_by(|day, _| day.fail(10, Cause::Refused)), [Rule::Refused]);
+        assert_eq!(
+            broken_by(|day, _| day.fail(10, Cause::Corrupt)),
+            [Rule::Refused, Rule::Snapshot]
+        );
+    }
 }

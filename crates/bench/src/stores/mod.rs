@@ -1,11 +1,14 @@
 //! The traffic of real stores: each volume is an SQLite database, and each sale is SQL at a till.
 
 mod books;
+mod chores;
 mod shop;
 mod sql;
 mod tills;
 mod worker;
 
+use std::fs::File;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::LogNormal;
-use tempfile::NamedTempFile;
+use tempfile::TempDir;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,6 +32,7 @@ use crate::options::{STORE_MIB_MAX, cores};
 use crate::rig::Rig;
 use crate::traffic::{Heat, Plan, Volume};
 use books::Books;
+pub use chores::Shift;
 use shop::Shop;
 use sql::{Cause, Outcome, Statement};
 pub use tills::extension;
@@ -46,11 +50,12 @@ const SALE_S: f64 = 0.08;
 pub struct Stores {
     /// For each of the plan's volumes.
     all: Vec<Arc<Store>>,
-    _wiring: Wiring,
+    wiring: Wiring,
 }
 
 pub struct Store {
     ledger: Arc<Ledger>,
+    shop: Shop,
     books: Mutex<Books>,
     tills: Tills,
 }
@@ -72,13 +77,12 @@ impl Stores {
                 volume.writers = nodes.take(till_count(rig, volume)).collect();
                 let tills = volume.writers.iter().map(|node| wiring.till(&volume.name, *node));
                 let tills = Tills::new(try_join_all(tills).await?);
-                let books = Mutex::new(Books::new(shop));
-                anyhow::Ok((number, Arc::new(Store { ledger: ledger.clone(), books, tills })))
+                anyhow::Ok((number, Store::new(ledger.clone(), shop, tills)))
             }
         });
         let mut all: Vec<_> = stream::iter(loads).buffer_unordered(cores()).try_collect().await?;
         all.sort_by_key(|(number, _)| *number);
-        Ok(Self { all: all.into_iter().map(|(_, store)| store).collect(), _wiring: wiring })
+        Ok(Self { all: all.into_iter().map(|(_, store)| store).collect(), wiring })
     }
 
     pub fn store(&self, volume: usize) -> &Store {
@@ -139,10 +143,23 @@ fn till_count(rig: &Rig, volume: &Volume) -> usize {
     volume.writers.len().max((1.0 + busy + 4.0 * busy.sqrt()).ceil() as usize)
 }
 
+/// A temporary database. It has a directory to itself, for the files that SQLite puts beside it.
+struct Scratch(TempDir);
+
+impl Scratch {
+    fn new() -> Result<Self> {
+        Ok(Self(TempDir::with_prefix("fencepost-store-")?))
+    }
+
+    fn path(&self) -> PathBuf {
+        self.0.path().join("store.db")
+    }
+}
+
 /// Makes a store's database in a temporary file.
-async fn make(shop: Shop) -> Result<NamedTempFile> {
-    let file = NamedTempFile::with_prefix("fencepost-store-")?;
-    let mut maker = Worker::start(Database::file(file.path(), Duration::ZERO)).await?;
+async fn make(shop: Shop) -> Result<Scratch> {
+    let file = Scratch::new()?;
+    let mut maker = Worker::start(Database::file(&file.path(), Duration::ZERO)).await?;
     maker.make(shop).await.context("cannot make a store's database")?;
     Ok(file)
 }
@@ -150,18 +167,30 @@ async fn make(shop: Shop) -> Result<NamedTempFile> {
 /// Gives the volume's size in pages.
 async fn import(shop: Shop, ledger: Arc<Ledger>, client: Client) -> Result<u32> {
     let file = make(shop).await?;
-    let pages = (file.as_file().metadata()?.len() / PAGE_BYTES as u64).try_into()?;
-    ledger.import(&client, pages, file.path()).await?;
+    let pages = (file.path().metadata()?.len() / PAGE_BYTES as u64).try_into()?;
+    ledger.import(&client, pages, &file.path()).await?;
     Ok(pages)
 }
 
 impl Store {
+    fn new(ledger: Arc<Ledger>, shop: Shop, tills: Tills) -> Arc<Self> {
+        Arc::new(Self { ledger, shop, books: Mutex::new(Books::new(shop)), tills })
+    }
+
     /// Sells the basket of this seed. Gives the number of attempts, or the code of the failure.
     pub async fn sell(&self, seed: u64, deadline: Micros) -> Result<u32, &'static str> {
-        let sale = self.books.lock().shop.basket(seed).sale();
-        let sell = async |till: &mut Till| self.transact(till, &sale, deadline).await;
-        let sold = self.tills.with(clock::until(deadline), sell).await;
-        let (outcome, attempts) = sold.ok_or("no_free_till")?;
+        let sell = async |till: &mut Till| self.sell_at(till, seed, deadline).await;
+        self.tills.with(clock::until(deadline), sell).await.ok_or("no_free_till")?
+    }
+
+    async fn sell_at(
+        &self,
+        till: &mut Till,
+        seed: u64,
+        deadline: Micros,
+    ) -> Result<u32, &'static str> {
+        let sale = self.shop.basket(seed).sale();
+        let (outcome, attempts) = self.transact(till, &sale, deadline).await;
         self.books.lock().file(seed, &outcome);
         outcome.map(|_| attempts).map_err(|failure| failure.cause.code())
     }
@@ -189,10 +218,11 @@ impl Store {
     /// Exports the final snapshot through one node, and holds the books against it. Holds that
     /// snapshot and the subscribers against the feed from another node.
     async fn audit(&self, [snapshots, history]: &[Client; 2]) -> Result<Verdict> {
-        let file = NamedTempFile::with_prefix("fencepost-store-")?;
-        let mut verdict = self.ledger.audit(snapshots, history, Some(file.as_file())).await?;
+        let file = Scratch::new()?;
+        let mut verdict =
+            self.ledger.audit(snapshots, history, Some(&File::create(file.path())?)).await?;
         let questions = self.books.lock().questions();
-        let mut auditor = Worker::start(Database::file(file.path(), Duration::ZERO)).await?;
+        let mut auditor = Worker::start(Database::file(&file.path(), Duration::ZERO)).await?;
         match auditor.run(questions).await {
             Ok(answers) => verdict.absorb("the books", self.books.lock().check(&answers.rows)),
             Err(failure) => verdict.report(Rule::Snapshot, format!("its export: {failure}")),

@@ -18,7 +18,8 @@ const TABLES: &str = "
     CREATE TABLE sales(id INTEGER PRIMARY KEY, receipt INTEGER NOT NULL, time INTEGER NOT NULL,
         payment TEXT NOT NULL);
     CREATE TABLE lines(sale INTEGER, line INTEGER, item INTEGER NOT NULL, name TEXT NOT NULL,
-        quantity INTEGER NOT NULL, price INTEGER NOT NULL, PRIMARY KEY(sale, line)) WITHOUT ROWID;";
+        quantity INTEGER NOT NULL, price INTEGER NOT NULL, PRIMARY KEY(sale, line)) WITHOUT ROWID;
+    CREATE TABLE price_updates(after_sale INTEGER NOT NULL);";
 /// Made last, so that each index is one sort, and past sales leave the stock alone.
 const INDEXES: &str = "
     CREATE INDEX items_by_name ON items(name);
@@ -43,6 +44,9 @@ const SALE_BYTES: u64 = 741;
 const ITEMS: std::ops::RangeInclusive<u64> = 20_000..=60_000;
 const LINES_MAX: usize = 12;
 const ZIPF_EXPONENT: f64 = 0.8;
+/// A price update changes this many items, the best seller and every other one after it.
+const REPRICED: u64 = 10_000;
+const PRICE_RISE: i64 = 7;
 const AISLES: u64 = 120;
 const FIRST_SALE_TIME: i64 = 1_600_000_000;
 /// Barcodes have 13 digits. The step shares no factor with their range, so no two items meet.
@@ -69,8 +73,10 @@ pub struct Shop {
 #[derive(Clone, Copy)]
 pub struct Item {
     pub barcode: i64,
-    pub price: i64,
+    price: i64,
     pub stock: i64,
+    /// What each price update adds.
+    rise: i64,
     traits: u64,
 }
 
@@ -99,7 +105,8 @@ impl Shop {
         let place = (self.seed % BARCODE_RANGE + rank * BARCODE_STEP) % BARCODE_RANGE;
         let [barcode, price, stock] =
             [BARCODE_MIN + place, 29 + (traits >> 32) % 2500, 100 + (traits >> 48) % 900];
-        Item { barcode: barcode as i64, price: price as i64, stock: stock as i64, traits }
+        let rise = if rank % 2 == 1 && rank < 2 * REPRICED { PRICE_RISE } else { 0 };
+        Item { rise, barcode: barcode as i64, price: price as i64, stock: stock as i64, traits }
     }
 
     pub fn basket(&self, seed: u64) -> Basket {
@@ -114,6 +121,14 @@ impl Shop {
     pub fn past(&self) -> impl Iterator<Item = (i64, Basket)> {
         let seed = |id: i64| xxh3_64_with_seed(&id.to_le_bytes(), !self.seed);
         (1..=self.past_sales).map(move |id| (id, self.basket(seed(id))))
+    }
+
+    /// Raises the prices of 10,000 scattered items, and notes which sale was the last before that.
+    pub fn price_update(&self) -> Vec<Statement> {
+        let sql = "UPDATE items SET price = price + ? WHERE barcode = ?";
+        let rises = self.items().filter(|item| item.rise > 0);
+        let note = Statement::new("INSERT INTO price_updates SELECT max(id) FROM sales", &[]);
+        rises.map(|item| Statement::new(sql, &[item.rise, item.barcode])).chain([note]).collect()
     }
 
     /// Fills an empty database.
@@ -147,11 +162,14 @@ impl Shop {
 }
 
 impl Item {
+    pub fn price_after(&self, updates: usize) -> i64 {
+        self.price + self.rise * updates as i64
+    }
+
     fn name(&self) -> String {
         let word = |place: usize| WORDS[place][(self.traits >> (3 * place)) as usize % 8];
-        let mut name = [0, 1, 2, 3, 4].map(word).join(" ");
-        name.push(' ');
-        name + &(10 + (self.traits >> 16) % 1990).to_string() + " g"
+        let grams = 10 + (self.traits >> 16) % 1990;
+        format!("{} {grams} g", [0, 1, 2, 3, 4].map(word).join(" "))
     }
 
     fn aisle(&self) -> i64 {

@@ -1,5 +1,7 @@
 //! `fencepost bench` at a tiny scale. These tests check what it reports, not how fast anything is.
 
+mod stores;
+
 use std::process::Output;
 use std::time::{Duration, SystemTime};
 
@@ -119,9 +121,16 @@ async fn a_commit_that_no_writer_sent_fails_the_run() {
 
 #[tokio::test]
 async fn options_out_of_range_are_refused() {
-    for args in
-        ["--scale 0", "--scale NaN", "--seconds -1", "--warmup 61", "--pages 8", "--part 2/2"]
-    {
+    for args in [
+        "--scale 0",
+        "--scale NaN",
+        "--seconds -1",
+        "--warmup 61",
+        "--pages 8",
+        "--part 2/2",
+        "--stores 0",
+        "--hot-mib 2049",
+    ] {
         assert_eq!(bench(args).await.status.code(), Some(2), "{args}");
     }
 }
