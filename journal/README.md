@@ -11,6 +11,8 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Turns: 300 commits a second on one page](turns.md)
 - [Staying up at the peak, and past it](overload.md)
 - [A failure that other volumes do not feel](failover.md)
+- [A throttled store is not a dead one](throttling.md)
+- [A checksum on every put](put-checksums.md)
 - [Thin networks](congestion.md)
 - [Whole pages or changed bytes](whole-pages-or-changed-bytes.md)
 - [The shape of the tiers](tiers.md)

@@ -1,9 +1,10 @@
 //! A store that throttles or is slow costs time, and deposes nobody.
 
-use std::rc::Rc;
+use std::{rc::Rc, sync::OnceLock};
 
 use fencepost_sim::world::{Fate, Kind, Weather, dice, ms};
 use fencepost_sim::{Clients, script};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::recovery::{assert_within, slowest_commits};
@@ -47,6 +48,29 @@ fn a_store_that_turns_slow_and_throttles_deposes_nobody() {
         let (store, mishaps) = (&clients.cluster.store, vec![(|| Fate::Throttled) as fn() -> Fate]);
         let weather = Weather { latency_ms: 150..400, mishap_rate: 0.2, mishaps };
         keeps_its_lane(&clients, 5000, async { store.set_weather(weather) }).await;
+    });
+}
+
+#[test]
+fn one_slot_that_is_stuck_among_answered_puts_deposes_nobody() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+        let (epoch, node) = (manifest(cluster).await.epoch, cluster.node(others[0]));
+        let first = OnceLock::new();
+        let stuck = Trap::hold(cluster, move |request| {
+            puts_commits(request) && first.get_or_init(|| request.key.to_owned()) == request.key
+        });
+        let till = async |number: u64| {
+            sleep(ms(number * 50)).await;
+            let sold = clients.sell(&node, &format!("till-{number}").parse().unwrap()).await;
+            assert!(matches!(sold, Some(Ok(_))), "{sold:?}");
+        };
+        let release = async {
+            sleep(ms(2000)).await;
+            stuck.release().await;
+        };
+        futures::join!(join_all((0..40).map(till)), release);
+        assert_eq!(manifest(cluster).await.epoch, epoch);
     });
 }
 
