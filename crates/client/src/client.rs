@@ -11,7 +11,7 @@ const PAGE_CACHE_BYTES: u64 = 256 << 20;
 /// How to reach the nodes.
 #[derive(Clone)]
 pub struct Options {
-    /// From `fencepost token`. A node on loopback needs none.
+    /// From `fencepost token`. A node on loopback needs none until its store has issued one.
     pub token: Option<String>,
     /// The certificates, in PEM form, that `https` nodes are checked against. By default the
     /// system's.

@@ -32,7 +32,7 @@ pub struct Parts {
     /// This node's certificates.
     pub tls: Tls,
     /// Who may come in.
-    pub gate: Gate,
+    pub gate: Arc<Gate>,
 }
 
 pub struct Front {
@@ -46,7 +46,13 @@ impl Front {
     pub fn new(parts: Parts, stopping: CancellationToken) -> Self {
         let consumers = Consumers::new(parts.store.clone());
         let observer = Observer::new(parts.service.clone(), parts.store.clone());
-        let node = Arc::new(Node::new(parts.service.clone(), consumers, observer, stopping));
+        let node = Arc::new(Node::new(
+            parts.service.clone(),
+            consumers,
+            observer,
+            parts.gate.clone(),
+            stopping,
+        ));
         Self { parts, node, http: http::router(), grpc: grpc::Service::new() }
     }
 

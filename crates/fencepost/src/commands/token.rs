@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use fencepost_core::VolumeName;
-use fencepost_node::access::{Authority, Grant, Keys, Scope};
+use fencepost_node::access::{Authority, Grant, Keys, Scope, guard};
 
 use super::store_options::StoreOptions;
 
@@ -52,6 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         print!("{}", Authority::new(&keys)?.pem());
         return Ok(());
     }
+    guard(&store).await.context("cannot record in the bucket that the store has issued a token")?;
     let prefix = args.prefix.map(|prefix| prefix.to_string()).unwrap_or_default();
     let expires = Duration::from_micros(store.host().now().0) + args.expires;
     let grant = Grant {

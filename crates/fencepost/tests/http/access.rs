@@ -322,3 +322,56 @@ async fn a_web_page_from_another_origin_cannot_use_a_loopback_node() {
     assert_eq!(commit(&[("host", "LocalHost:8000")]).await.lsn(), 2);
     assert_eq!(commit(&[("host", "[::1]:7400")]).await.lsn(), 3);
 }
+
+/// Waits until a node refuses a request that has no token.
+async fn closes(site: &Site, node: usize) {
+    let refused = async {
+        while site.get(node, "v").await.status == 200 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(10), refused).await.expect("the node stays open");
+    site.get(node, "v").await.refused(401, "unauthenticated");
+}
+
+#[tokio::test]
+async fn once_a_store_has_issued_a_token_its_loopback_nodes_demand_one() {
+    let mut site = Site::with(Options::new(BINARY, 2)).await;
+    site.fill("v", 0, 0, 1).await;
+    token(&site, "--ca");
+    site.cluster.restart(1, fencepost_cluster::Disk::Empty).await.unwrap();
+    let mut feed = site.follow(1, "v/feed?after=1").await;
+
+    let reader = token(&site, "--all");
+    closes(&site, 0).await;
+    closes(&site, 1).await;
+    assert_eq!(feed.expect("error").await["error"], "unauthenticated");
+    site.cluster.restart(1, fencepost_cluster::Disk::Empty).await.unwrap();
+    site.get(1, "v").await.refused(401, "unauthenticated");
+    // As a reverse proxy would pass it on.
+    let proxied = |method| site.request(1, method, "v").header("x-forwarded-for", "192.0.2.1");
+    assert_eq!(send(proxied(Method::GET).bearer_auth(&reader)).await.status, 200);
+    send(proxied(Method::DELETE).bearer_auth(&reader)).await.refused(403, "forbidden");
+}
+
+#[tokio::test]
+async fn a_token_that_left_no_marker_guards_the_store_once_it_is_used() {
+    use fencepost_bucket::{Identity, S3Bucket, Store, SystemHost};
+    use fencepost_node::access::{Grant, Keys, Scope};
+    let site = Site::with(Options::new(BINARY, 2)).await;
+    site.fill("v", 0, 0, 1).await;
+    let bucket = S3Bucket::new(&site.cluster.store().s3_options("old")).unwrap();
+    let store = Store::new(std::sync::Arc::new(bucket), SystemHost::shared());
+    let identity = Identity::load(&store).await.unwrap().unwrap();
+    let scope = Scope::Prefix(String::new());
+    let old = Keys::new(&identity).issue(&Grant {
+        scope,
+        write: false,
+        consumer: None,
+        expires_s: 1 << 40,
+    });
+    assert_eq!(send(site.request(0, Method::GET, "v").bearer_auth("nonsense")).await.status, 200);
+    assert_eq!(send(site.request(0, Method::GET, "v").bearer_auth(old)).await.status, 200);
+    site.get(0, "v").await.refused(401, "unauthenticated");
+    closes(&site, 1).await;
+}

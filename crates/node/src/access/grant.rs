@@ -43,6 +43,11 @@ impl Grant {
         }
     }
 
+    /// Whether this is [`Grant::everything`]. Every token expires.
+    pub(crate) fn is_tokenless(&self) -> bool {
+        self.expires_s == u64::MAX
+    }
+
     pub(crate) fn may_read(&self, volume: &VolumeName) -> Result<()> {
         let covered = match &self.scope {
             Scope::Prefix(prefix) => volume.as_str().starts_with(prefix),
@@ -98,9 +103,6 @@ impl Grant {
     pub(crate) fn expired(&self) -> impl Future<Output = Error> + use<> {
         let expires_s = self.expires_s;
         async move {
-            if expires_s == u64::MAX {
-                return std::future::pending().await;
-            }
             loop {
                 match time_left(expires_s) {
                     Ok(left) => tokio::time::sleep(left.min(EXPIRY_CHECK)).await,

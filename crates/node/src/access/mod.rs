@@ -3,9 +3,11 @@
 mod gate;
 mod grant;
 mod keys;
+mod marker;
 mod tls;
 
 pub use gate::Gate;
 pub use grant::{Grant, Scope};
 pub use keys::Keys;
+pub use marker::{guard, is_guarded};
 pub use tls::{Authority, Tls};

@@ -18,7 +18,7 @@ use fencepost_core::{
     Resize, Result, VolumeName, Write,
 };
 use fencepost_service::{At, Service};
-use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -27,7 +27,7 @@ pub use compare::{Diff, Restore};
 pub use consumers::Consumer;
 pub use feed::{Detail, Part, Step};
 
-use crate::access::Grant;
+use crate::access::{Gate, Grant};
 use crate::bounds::{Budget, Client, SMALL_BYTES_MAX, Ticket, check_name_part};
 use crate::observe::{Observer, Operation};
 
@@ -67,6 +67,7 @@ pub struct Node {
     read_sets: Budget,
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
+    gate: Arc<Gate>,
     stopping: CancellationToken,
 }
 
@@ -75,6 +76,7 @@ impl Node {
         service: Arc<dyn Service>,
         consumers: Consumers,
         observer: Observer,
+        gate: Arc<Gate>,
         stopping: CancellationToken,
     ) -> Self {
         Self {
@@ -87,6 +89,7 @@ impl Node {
             read_sets: Budget::new(READ_SETS_BYTES_MAX),
             diffs: Default::default(),
             restores: Default::default(),
+            gate,
             stopping,
         }
     }
@@ -289,7 +292,10 @@ impl Caller {
     pub fn ended(&self) -> impl Future<Output = Error> + Send + use<> {
         // A child, so that streams do not all contend for one lock.
         let stopping = self.node().stopping.child_token();
-        let expired = self.grant().expired();
+        let expired = match self.grant().is_tokenless() {
+            true => self.node().gate.closed().left_future(),
+            false => self.grant().expired().right_future(),
+        };
         async move {
             tokio::select! {
                 () = stopping.cancelled() => {

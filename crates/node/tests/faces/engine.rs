@@ -47,14 +47,15 @@ impl Scripted {
     /// Makes `server` serve a new engine, as a node of store 1 that advertises `address`.
     pub fn behind(server: &Server, address: String) -> Arc<Self> {
         let (engine, (keys, tls)) = (Arc::<Self>::default(), keys(1));
+        let store = Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared());
         server.open(Parts {
             service: engine.clone(),
             peer: engine.clone(),
-            store: Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared()),
+            gate: Arc::new(Gate::new(store.clone(), false)),
+            store,
             address,
             keys,
             tls,
-            gate: Gate::Loopback,
         });
         engine
     }

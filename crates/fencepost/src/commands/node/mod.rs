@@ -11,8 +11,9 @@ use fencepost_bucket::{Identity, Store, check_format, prove_conditions};
 use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
-use fencepost_node::{Parts, PeerNetwork, Server, access::Keys};
-use futures::future::try_join;
+use fencepost_node::access::{Gate, Keys, is_guarded};
+use fencepost_node::{Parts, PeerNetwork, Server};
+use futures::future::try_join3;
 use tracing_subscriber::EnvFilter;
 
 pub use options::Args;
@@ -45,8 +46,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let store = args.store.open()?;
     let server =
         Server::bind(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
-    let identity = tokio::select! {
-        identity = join(&store) => identity?,
+    let (identity, has_tokens) = tokio::select! {
+        joined = join(&store) => joined?,
         () = &mut stop => return Ok(()),
     };
     let (keys, address) = (Keys::new(&identity), args.address(server.address()));
@@ -54,7 +55,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let network = Arc::new(PeerNetwork::new(address.clone(), keys.clone(), tls.clone()));
     let engine = Engine::start(config(&args, &address, &identity), store.clone(), network);
     let (service, peer) = (engine.clone(), engine.clone());
-    server.open(Parts { service, peer, store, address, keys, tls, gate: args.gate() });
+    let gate = Arc::new(Gate::new(store.clone(), has_tokens || args.is_guarded()));
+    server.open(Parts { service, peer, store, address, keys, tls, gate });
     let scheme = if args.demands_tls() { "https" } else { "http" };
     tracing::info!("serving {} at {scheme}://{}", args.store.store, server.address());
     stop.await;
@@ -89,14 +91,16 @@ fn config(args: &Args, address: &str, identity: &Identity) -> Config {
     }
 }
 
-/// Waits for the store, however long it is away, and refuses one that is unfit or too new.
-async fn join(store: &Store) -> anyhow::Result<Identity> {
+/// Waits for the store, however long it is away, and refuses one that is unfit or too new. Also
+/// tells whether it has issued a token.
+async fn join(store: &Store) -> anyhow::Result<(Identity, bool)> {
     let (manifest, mut wait) = (Manifest::key(Lane::FIRST), RETRY_WAIT);
     loop {
-        let settle = try_join(prove_conditions(store), Identity::establish(store));
+        let settle =
+            try_join3(prove_conditions(store), Identity::establish(store), is_guarded(store));
         let (format, settled) = tokio::join!(check_format(store, &manifest), settle);
         match format.and(settled) {
-            Ok(((), identity)) => return Ok(identity),
+            Ok(((), identity, has_tokens)) => return Ok((identity, has_tokens)),
             Err(Error::Unavailable(cause)) => tracing::warn!("waiting for the store: {cause}"),
             Err(error) => return Err(error.into()),
         }

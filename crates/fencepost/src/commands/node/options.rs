@@ -6,7 +6,7 @@ use std::{num::NonZeroUsize, path::PathBuf};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
-use fencepost_node::access::{Gate, Keys, Tls};
+use fencepost_node::access::{Keys, Tls};
 use http::{Uri, uri::Authority};
 
 use crate::commands::store_options::StoreOptions;
@@ -91,16 +91,12 @@ impl Args {
         self.cache_size.unwrap_or(ByteSize(ram / 4).min(ByteSize::gib(4))).as_u64()
     }
 
-    fn is_guarded(&self) -> bool {
+    pub fn is_guarded(&self) -> bool {
         self.guard || !self.listen.ip().to_canonical().is_loopback()
     }
 
     pub fn demands_tls(&self) -> bool {
         self.is_guarded() && !self.private_network
-    }
-
-    pub fn gate(&self) -> Gate {
-        if self.is_guarded() { Gate::Tokens } else { Gate::Loopback }
     }
 
     /// What other nodes dial. `bound` has the real port, even if --listen gave 0.
@@ -153,7 +149,7 @@ mod tests {
         let matches =
             Args::augment_args(clap::Command::new("node")).get_matches_from(line.split(' '));
         let args = Args::from_arg_matches(&matches).unwrap();
-        (matches!(args.gate(), Gate::Tokens), args.address(args.listen))
+        (args.is_guarded(), args.address(args.listen))
     }
 
     #[test]
