@@ -228,8 +228,8 @@ def feeds_are_ordered_and_exact(model: Model) -> Findings:
                 yield f"{name} was not asked for", about
             elif lsn != cursors.get(name, 0) + 1:
                 yield f"LSN {lsn} of {name} came after {cursors.get(name, 0)}", about
-            elif event["event_id"] != (f"{name}:{lsn}" if is_of_many(feed) else str(lsn)):
-                yield "the event's id is not its LSN", event
+            elif event["event_id"] != f"{name}:" * is_of_many(feed) + f"{lsn}-{event['checksum']}":
+                yield "the event's id is not its LSN and checksum", event
             elif lsn > volume.ceiling(event["at"]):
                 yield "an event that is not in the history", event
             elif not describes(event, state := volume.states[lsn]) or not carries(

@@ -1,8 +1,8 @@
 //! Named consumers, whose cursors the bucket keeps.
 
-use fencepost_proto::{ConsumersRequest, Cursor, SaveCursorsRequest};
+use fencepost_proto::{self as proto, ConsumersRequest, SaveCursorsRequest};
 
-use crate::{Client, Lsn, Result, VolumeName};
+use crate::{Client, Cursor, Lsn, Result, VolumeName};
 
 /// A named consumer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,12 +26,15 @@ pub struct Position {
 
 impl Client {
     /// Saves a consumer's cursors in the bucket. Its cursors in other volumes stay.
+    ///
+    /// Each is an [`Lsn`], or a [`Cursor`], which is refused unless the history has its checksum.
     pub async fn save_cursors(
         &self,
         consumer: &str,
-        cursors: impl IntoIterator<Item = (VolumeName, Lsn)>,
+        cursors: impl IntoIterator<Item = (VolumeName, impl Into<Cursor>)>,
     ) -> Result<()> {
-        let cursors = cursors.into_iter().map(|(volume, lsn)| cursor(&volume, lsn)).collect();
+        let cursors = cursors.into_iter().map(|(volume, cursor)| (volume, Some(cursor.into())));
+        let cursors = cursors.map(|(volume, at)| proto::Cursor::new(volume.as_str(), at)).collect();
         let request = &SaveCursorsRequest { consumer: consumer.into(), cursors };
         let saved = self.nodes.ask(|this| {
             this.node.call(this.by, async |mut rpc| rpc.save_cursors(request.clone()).await)
@@ -78,8 +81,4 @@ impl Client {
 /// Checks the name, as an empty one would mean all consumers. They are named like volumes.
 fn only(name: &str) -> Result<ConsumersRequest> {
     Ok(ConsumersRequest { consumer: name.parse::<VolumeName>()?.to_string() })
-}
-
-pub(crate) fn cursor(volume: &VolumeName, after: Lsn) -> Cursor {
-    Cursor { volume: volume.as_str().into(), after: Some(after.0), ..Default::default() }
 }

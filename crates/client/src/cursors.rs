@@ -3,20 +3,22 @@
 use fencepost_proto as proto;
 use rustc_hash::FxHashMap;
 
-use crate::{ErrorKind, Event, Lsn, PAGE_BYTES, PageNo, VolumeName};
+use crate::{Checksum, Cursor, ErrorKind, Event, Lsn, PAGE_BYTES, PageNo, VolumeName};
 
 pub struct Cursors {
-    volumes: FxHashMap<VolumeName, Cursor>,
+    volumes: FxHashMap<VolumeName, Progress>,
     /// A volume with this prefix that has no cursor was made after the feed started.
     prefix: Option<String>,
 }
 
 #[derive(Default)]
-struct Cursor {
+struct Progress {
     /// The last commit delivered whole.
-    after: Lsn,
+    after: Cursor,
     /// The byte of the volume up to which parts of the next commit have been delivered.
     part_end: u64,
+    /// The checksum after that commit, while only parts of it have been delivered.
+    part_checksum: Option<Checksum>,
     /// Whether a commit was delivered, and left the volume in being.
     seen_alive: bool,
 }
@@ -28,19 +30,20 @@ impl Cursors {
 
     /// Takes the cursors that a node starts from. It may add volumes, but move none.
     pub fn start(&mut self, started: Vec<proto::Cursor>, first: bool) -> Result<(), ErrorKind> {
-        for proto::Cursor { volume, after, .. } in started {
-            let after = Lsn(after.unwrap_or_default());
-            let new =
-                || Cursor { after: if first { after } else { Lsn::EMPTY }, ..Cursor::default() };
-            let cursor = self.volumes.entry(volume.parse()?).or_insert_with(new);
-            if cursor.after != after {
-                return Err(gap(&volume, cursor.after, after.next()));
+        for cursor in started {
+            let (volume, after) = cursor.parse()?;
+            let after = after.unwrap_or_default();
+            let progress = self.volumes.entry(volume.clone()).or_default();
+            if !first && progress.after.lsn != after.lsn {
+                return Err(gap(volume.as_str(), progress.after.lsn, after.lsn.next()));
             }
+            progress.after =
+                Cursor { checksum: progress.after.checksum.or(after.checksum), ..after };
         }
         Ok(())
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&VolumeName, Lsn)> {
+    pub fn iter(&self) -> impl Iterator<Item = (&VolumeName, Cursor)> {
         self.volumes.iter().map(|(volume, cursor)| (volume, cursor.after))
     }
 
@@ -60,20 +63,27 @@ impl Cursors {
         };
         let cursor = self.volumes.entry(volume.clone()).or_default();
         let mut event = Event::decode(volume, event)?;
-        if event.head.lsn != cursor.after.next() {
-            return Err(gap(event.volume.as_str(), cursor.after, event.head.lsn));
+        if event.head.lsn != cursor.after.lsn.next() {
+            return Err(gap(event.volume.as_str(), cursor.after.lsn, event.head.lsn));
         }
         if cursor.part_end != 0 {
+            // The cursor says nothing of this commit, which may itself have been lost.
+            Cursor { lsn: event.head.lsn, checksum: cursor.part_checksum }
+                .check(&event.volume, &event.head)?;
             drop_before(&mut event, cursor.part_end);
         }
         if !event.more {
-            *cursor =
-                Cursor { after: event.head.lsn, part_end: 0, seen_alive: !event.head.deleted };
+            *cursor = Progress {
+                after: event.head.into(),
+                seen_alive: !event.head.deleted,
+                ..Progress::default()
+            };
             return Ok(Some(event));
         }
         let written_end = event.writes.last().map(|last| byte(last.page, last.span().end));
         let end = written_end.unwrap_or(byte(event.pages.end(), 0));
         cursor.part_end = cursor.part_end.max(end);
+        cursor.part_checksum = Some(event.head.checksum);
         Ok((end != 0).then_some(event))
     }
 }
@@ -97,7 +107,7 @@ fn gap(volume: &str, after: Lsn, found: Lsn) -> ErrorKind {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Head, consumers::cursor};
+    use crate::Head;
 
     fn started(prefix: Option<&str>) -> Cursors {
         let mut cursors = Cursors::new(prefix.map(Into::into));
@@ -106,7 +116,7 @@ mod tests {
     }
 
     fn at(volume: &str, after: u64) -> proto::Cursor {
-        cursor(&volume.parse().unwrap(), Lsn(after))
+        proto::Cursor::new(volume, Some(Lsn(after).into()))
     }
 
     fn event(volume: &str, lsn: u64) -> proto::Event {
@@ -148,6 +158,24 @@ mod tests {
         assert_eq!(sent[1], None);
         let got = sent.into_iter().flatten().flat_map(|event| event.writes);
         assert_eq!(Vec::from_iter(got.map(|write| (write.page, write.offset.into()))), spots);
+    }
+
+    #[test]
+    fn parts_of_two_commits_with_one_lsn_are_not_joined() {
+        let part = |end, checksum| proto::Event {
+            state: Some(
+                Head { lsn: Lsn(5), checksum: Checksum([checksum; 16]), ..Head::default() }.into(),
+            ),
+            pages: vec![proto::PageRun { start: 0, end }],
+            more: true,
+            ..event("a", 5)
+        };
+        let mut cursors = started(None);
+        cursors.deliver(part(3, 1)).unwrap();
+        assert!(matches!(
+            cursors.deliver(part(5, 2)),
+            Err(ErrorKind::Diverged { lsn: Lsn(5), .. })
+        ));
     }
 
     #[test]

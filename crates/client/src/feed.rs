@@ -9,8 +9,8 @@ use tonic::Streaming;
 
 use crate::node::{Seat, fault_of, silence, within};
 use crate::route::{Nodes, Tries, Try};
-use crate::{Client, ErrorKind, Event, Lsn, Result, VolumeName};
-use crate::{consumers::cursor, cursors::Cursors, error::Fault};
+use crate::{Client, Cursor, ErrorKind, Event, Lsn, Result, VolumeName};
+use crate::{cursors::Cursors, error::Fault};
 
 /// A node sends a heartbeat about every 2 s. After this long without one, the feed moves on.
 const SILENCE_MAX: Duration = Duration::from_secs(7);
@@ -41,11 +41,14 @@ impl Follow {
     /// Adds a volume, from the commit after `after`. With `None` it starts from now, or from the
     /// [consumer](Follow::consumer)'s cursor.
     pub fn volume(mut self, name: &str, after: Option<Lsn>) -> Self {
-        self.0.cursors.push(proto::Cursor {
-            volume: name.into(),
-            after: after.map(|lsn| lsn.0),
-            ..Default::default()
-        });
+        self.0.cursors.push(proto::Cursor::new(name, after.map(Into::into)));
+        self
+    }
+
+    /// Adds a volume, from the commit after a cursor. If the history has another checksum there,
+    /// the feed fails with [`ErrorKind::Diverged`] and delivers nothing of the volume.
+    pub fn resume(mut self, name: &str, after: Cursor) -> Self {
+        self.0.cursors.push(proto::Cursor::new(name, Some(after)));
         self
     }
 
@@ -129,7 +132,8 @@ impl Feed {
     ///
     /// When its node fails, the feed goes on through another. If none serves it within the
     /// timeout, the error is returned, and the next call tries again from the same place. Dropping
-    /// the future loses nothing.
+    /// the future loses nothing. If the history is no longer the one delivered so far, the error is
+    /// [`ErrorKind::Diverged`], or [`ErrorKind::NoSuchLsn`] while the history is shorter.
     pub async fn next(&mut self) -> Result<Option<Event>> {
         loop {
             match &mut self.state {
@@ -176,6 +180,11 @@ impl Feed {
 
     /// For each volume, the last commit that [`Feed::next`] has returned whole.
     pub fn cursors(&self) -> impl Iterator<Item = (&VolumeName, Lsn)> {
+        self.cursors.iter().map(|(volume, cursor)| (volume, cursor.lsn))
+    }
+
+    /// The same with their checksums, to keep for [`Follow::resume`].
+    pub fn checked_cursors(&self) -> impl Iterator<Item = (&VolumeName, Cursor)> {
         self.cursors.iter()
     }
 
@@ -183,7 +192,8 @@ impl Feed {
     /// have been handled.
     pub fn save(&self) -> impl Future<Output = Result<()>> + Send + use<> {
         let (client, consumer) = (self.client.clone(), self.request.consumer.clone());
-        let cursors: Vec<_> = self.cursors().map(|(volume, lsn)| (volume.clone(), lsn)).collect();
+        let cursors: Vec<_> =
+            self.cursors.iter().map(|(volume, at)| (volume.clone(), at)).collect();
         async move {
             if consumer.is_empty() {
                 return Err(ErrorKind::Invalid("the feed has no consumer name".into()).into());
@@ -194,8 +204,9 @@ impl Feed {
 
     fn reopen(&mut self, mut failure: Option<(usize, Fault)>) {
         // "From now" was fixed by the first answer. A volume that it did not name is newer.
+        let cursor = |(name, at): (&VolumeName, _)| proto::Cursor::new(name.as_str(), Some(at));
         let request = FollowRequest {
-            cursors: self.cursors().map(|(volume, lsn)| cursor(volume, lsn)).collect(),
+            cursors: self.cursors.iter().map(cursor).collect(),
             prefix: self.request.prefix.clone(),
             prefix_from_head: false,
             detail: self.request.detail,

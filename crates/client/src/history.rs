@@ -79,7 +79,12 @@ impl Client {
     /// Up to `limit` commits after `after`, without their bytes. Empty only at the head.
     pub async fn log(&self, volume: &str, after: Lsn, limit: u32) -> Result<Vec<Event>> {
         let name: VolumeName = volume.parse()?;
-        let request = &LogRequest { volume: volume.into(), after: after.0, limit: limit.max(1) };
+        let request = &LogRequest {
+            volume: volume.into(),
+            after: after.0,
+            limit: limit.max(1),
+            ..Default::default()
+        };
         let reply = self
             .nodes
             .ask(|this| this.node.call(this.by, async |mut rpc| rpc.log(request.clone()).await));

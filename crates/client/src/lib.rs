@@ -34,8 +34,8 @@ pub use consumers::{Consumer, Position};
 pub use error::{Error, Result};
 pub use feed::{Detail, Feed, Follow};
 pub use fencepost_core::{
-    Base, Checksum, CommitId, Error as ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet,
-    Timestamp, VolumeName, Write, limits,
+    Base, Checksum, CommitId, Cursor, Error as ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo,
+    PageSet, Timestamp, VolumeName, Write, limits,
 };
 pub use history::{Diff, Event};
 pub use patches::changed_bytes;

@@ -6,7 +6,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Client, ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, Timestamp, VolumeName,
+    Client, Cursor, ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, Timestamp, VolumeName,
 };
 use crate::{error::Fault, session::Reply};
 
@@ -27,6 +27,8 @@ pub enum At {
 }
 
 /// A volume as of one LSN. It never changes, and holds nothing on the nodes.
+///
+/// If a bucket is put back from a copy that lacks this state, reads fail.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     client: Client,
@@ -155,7 +157,10 @@ impl Snapshot {
     }
 
     async fn read_batch(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
-        Ok(self.client.read_once(self.volume.as_str(), Some(self.lsn()), pages).await?.1)
+        let (state, pages) =
+            self.client.read_once(self.volume.as_str(), Some(self.lsn()), pages).await?;
+        Cursor::from(self.head).check(&self.volume, &state)?;
+        Ok(pages)
     }
 }
 

@@ -5,6 +5,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod commit;
+mod cursor;
 mod error;
 pub mod limits;
 mod names;
@@ -15,6 +16,7 @@ mod stretch;
 mod update;
 
 pub use commit::{Bulk, Changes, Commit, ContentHasher, Head, VolumeCommit, VolumeCommits};
+pub use cursor::Cursor;
 pub use error::{Error, Result};
 pub use limits::PAGE_BYTES;
 pub use names::{CommitId, VolumeName};

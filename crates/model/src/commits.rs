@@ -2,7 +2,8 @@
 //!
 //! Two clients each run one transaction, in two attempts at most. An attempt's number is its
 //! commit's id. A send may be delayed for any time, and a resend may also arrive many times. The
-//! sequencer is replaced once, which loses the commits that were not durable.
+//! sequencer is replaced once, which loses the commits that were not durable. The old one goes on
+//! answering for ever, as it would if its clock had stopped within its lease.
 
 use crate::{Protocol, Rules, Steps};
 
@@ -19,8 +20,10 @@ pub enum Rule {
     FoundIdWaitsUntilDurable,
     /// A final conflict waits until the commit that caused it is durable.
     ConflictWaitsUntilDurable,
-    /// A final conflict needs proof that the sequencer is not deposed.
-    ConflictIsFresh,
+    /// A proposal from a later tenure is refused only on new proof that there is no such tenure.
+    LaterTenureNeedsNewProof,
+    /// So is one whose base is past the head.
+    LaterBaseNeedsNewProof,
     /// After an unknown outcome a client sends the same bytes until it has an answer.
     ResendsUntilAnswered,
     /// Only a first send may be refused at once.
@@ -230,7 +233,12 @@ impl Commits {
         if rules.lack(Rule::ResendIsNeverRefusedAtOnce) && conflicts(&self.sequencer) {
             steps.add(id, "has a resend refused at once", |next| next.tell(id, Told::NotCommitted));
         }
-        let deposed = self.deposed.as_ref().map(|old| old.decide(id, proposal, rules));
+        let waits_for_proof = |old: &&Sequencer| match proposal.tip {
+            Some(tip) => tip.tenure > old.tenure && rules.keep(Rule::LaterTenureNeedsNewProof),
+            None => proposal.lsn > old.durable && rules.keep(Rule::LaterBaseNeedsNewProof),
+        };
+        let deposed = self.deposed.as_ref().filter(|old| !waits_for_proof(old));
+        let deposed = deposed.map(|old| old.decide(id, proposal, rules));
         if matches!(deposed, Some(Decision::Conflict { durable: true })) {
             steps.add(id, "hears a deposed sequencer", |next| next.tell(id, Told::NotCommitted));
         }
@@ -284,7 +292,7 @@ impl Protocol for Commits {
         }
         if self.sequencer.tenure == 0 {
             steps.add(SEQUENCER, "is replaced", |next| {
-                next.deposed = rules.lack(Rule::ConflictIsFresh).then(|| self.sequencer.clone());
+                next.deposed = Some(Sequencer { turn: None, ..self.sequencer.clone() });
                 next.sequencer.log.truncate(self.sequencer.durable);
                 (next.sequencer.tenure, next.sequencer.turn) = (1, None);
             });

@@ -90,7 +90,8 @@ model! {
     needs_looks_up_ids: LooksUpIds,
     needs_found_id_waits_until_durable: FoundIdWaitsUntilDurable,
     needs_conflict_waits_until_durable: ConflictWaitsUntilDurable,
-    needs_conflict_is_fresh: ConflictIsFresh,
+    needs_later_tenure_needs_new_proof: LaterTenureNeedsNewProof,
+    needs_later_base_needs_new_proof: LaterBaseNeedsNewProof,
     needs_resends_until_answered: ResendsUntilAnswered,
     needs_resend_is_never_refused_at_once: ResendIsNeverRefusedAtOnce,
     needs_resend_voids_refusal: ResendVoidsRefusal,
@@ -100,6 +101,13 @@ model! {
     needs_chain_needs_its_turn: ChainNeedsItsTurn,
     needs_conflict_ends_the_turn: ConflictEndsTheTurn,
     needs_place_is_never_reused: PlaceIsNeverReused,
+}
+
+model! {
+    bases::Bases,
+    needs_changed_page_conflicts: ChangedPageConflicts,
+    needs_deletion_conflicts: DeletionConflicts,
+    needs_base_names_its_checksum: BaseNamesItsChecksum,
 }
 
 model! {

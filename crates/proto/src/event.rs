@@ -1,8 +1,9 @@
 //! States and feed events on the wire.
 
+use fencepost_core as core;
 use fencepost_core::{Checksum, Commit, Error, Head, Lsn, PageSet, Result, Timestamp, VolumeName};
 
-use crate::{Event, PageRun, VolumeState};
+use crate::{Cursor, Event, PageRun, VolumeState};
 
 /// The state that a reply must carry.
 pub fn state(state: Option<VolumeState>) -> Result<Head> {
@@ -81,5 +82,23 @@ impl Event {
     pub fn page_set(&self) -> PageSet {
         let written = self.writes.iter().map(|write| write.page..write.page.saturating_add(1));
         self.pages.iter().map(|run| run.start..run.end).chain(written).collect()
+    }
+}
+
+impl Cursor {
+    /// A volume's cursor. Without one, a feed starts at a fresh head.
+    pub fn new(volume: &str, cursor: Option<core::Cursor>) -> Self {
+        let checksum = checksum_bytes(cursor.and_then(|cursor| cursor.checksum));
+        Self { volume: volume.into(), after: cursor.map(|cursor| cursor.lsn.0), checksum }
+    }
+
+    /// The reverse of [`Cursor::new`].
+    pub fn parse(&self) -> Result<(VolumeName, Option<core::Cursor>)> {
+        let cursor = match (self.after, checksum(&self.checksum)?) {
+            (Some(after), checksum) => Some(core::Cursor { lsn: Lsn(after), checksum }),
+            (None, None) => None,
+            (None, Some(_)) => return Err(Error::Invalid("a checksum needs `after`".into())),
+        };
+        Ok((self.volume.parse()?, cursor))
     }
 }

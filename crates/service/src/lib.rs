@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use fencepost_core::{
-    Base, Bulk, Changes, Commit, Have, Head, Lsn, Page, PageNo, PageSet, Proposal, Result,
+    Base, Bulk, Changes, Commit, Cursor, Have, Head, Lsn, Page, PageNo, PageSet, Proposal, Result,
     Timestamp, VolumeName, Write,
 };
 use futures::stream::BoxStream;
@@ -161,7 +161,7 @@ pub enum Outcome {
 #[derive(Clone, Debug, Default)]
 pub struct Follow {
     /// Volumes with their cursors. `None` starts at a fresh head.
-    pub cursors: Vec<(VolumeName, Option<Lsn>)>,
+    pub cursors: Vec<(VolumeName, Option<Cursor>)>,
     /// Also every other volume whose name starts with this, those made later included.
     pub prefix: Option<String>,
     /// Whether those other volumes start at their heads, if they exist already, and not at 0.
@@ -176,8 +176,8 @@ pub type Feed = BoxStream<'static, Result<FeedItem>>;
 /// One step of a feed.
 #[derive(Clone, Debug)]
 pub enum FeedItem {
-    /// The cursors from which delivery starts.
-    Started(Vec<(VolumeName, Lsn)>),
+    /// The cursors from which delivery starts. One that has no commit to come has its checksum.
+    Started(Vec<(VolumeName, Cursor)>),
     /// The next commits of one volume: at least one, and the first is its cursor plus one.
     Commits(VolumeName, Vec<Arc<Commit>>),
     /// The feed has every commit that was acknowledged before its previous heartbeat, or its start.

@@ -4,6 +4,7 @@ from ._client import Client
 from ._errors import (
     Conflict,
     Damaged,
+    Diverged,
     Error,
     Expired,
     FeedGap,
@@ -21,7 +22,7 @@ from ._errors import (
 from ._feed import Detail, Feed
 from ._snapshot import Snapshot
 from ._transaction import Transaction
-from ._values import PAGE_BYTES, PAGES_MAX, Committed, Event, Position, State, Write
+from ._values import PAGE_BYTES, PAGES_MAX, Committed, Cursor, Event, Position, State, Write
 
 __all__ = [
     "PAGES_MAX",
@@ -29,8 +30,10 @@ __all__ = [
     "Client",
     "Committed",
     "Conflict",
+    "Cursor",
     "Damaged",
     "Detail",
+    "Diverged",
     "Error",
     "Event",
     "Expired",

@@ -20,6 +20,8 @@ from ._values import (
     State,
     Write,
     checked_page,
+    checksum_of,
+    cursor_messages,
     event_of,
     microseconds,
     pages_of,
@@ -97,12 +99,14 @@ class Client:
         """Commits on top of the LSN `base`, and returns the new LSN, or raises `Conflict`.
 
         Without `reads`, `base` must be the head. With them, no page that is read or written may
-        have changed since `base`. The same commit with the same `id` applies once.
+        have changed since `base`. The same commit with the same `id` and `base` applies once.
+        If `base` is a `Cursor`, a history with another checksum there is a conflict too.
         """
         request = pb.CommitRequest(
             volume=volume,
             id=id or _commit.new_id(),
             base=base,
+            base_checksum=checksum_of(base),
             reads=None if reads is None else pb.Reads(pages=map(checked_page, reads)),
             writes=(
                 pb.Write(page=checked_page(w.page), offset=w.offset, data=w.data) for w in writes
@@ -138,10 +142,12 @@ class Client:
 
     def log(self, volume: str, after: int = 0) -> Iterator[Event]:
         """The commits after an LSN, up to the head, without their bytes."""
-        request = pb.LogRequest(volume=volume, after=after, limit=_LIST_LIMIT)
+        request = pb.LogRequest(
+            volume=volume, after=after, checksum=checksum_of(after), limit=_LIST_LIMIT
+        )
         while events := self._nodes.call("Log", request, pb.LogReply).events:
             yield from map(event_of, events)
-            request.after = events[-1].state.lsn
+            request.after, request.checksum = events[-1].state.lsn, events[-1].state.checksum
 
     def diff(self, volume: str, first: int, second: int) -> list[int]:
         """The pages whose content differs between two LSNs."""
@@ -167,8 +173,9 @@ class Client:
 
     def delete(self, volume: str) -> int:
         """Deletes a volume, by a commit: its history stays. A commit meanwhile is a `Conflict`."""
-        base = self.head(volume).lsn
+        base = self.head(volume).cursor
         request = pb.CommitRequest(volume=volume, id=_commit.new_id(), base=base, delete=True)
+        request.base_checksum = checksum_of(base)
         return _commit.plain(request).send(self._nodes)
 
     def import_file(
@@ -188,6 +195,7 @@ class Client:
         request = pb.CommitRequest(
             volume=volume, id=_commit.new_id(), base=base, page_count=page_count, note=note
         )
+        request.base_checksum = checksum_of(base)
         return _commit.from_file(request, path).send(self._nodes)
 
     def follow(
@@ -212,7 +220,7 @@ class Client:
         names = [volumes] if isinstance(volumes, str) else volumes
         cursors = names if isinstance(names, Mapping) else dict.fromkeys(names)
         request = pb.FollowRequest(
-            cursors=[pb.Cursor(volume=name, after=after) for name, after in cursors.items()],
+            cursors=cursor_messages(cursors),
             prefix=prefix,
             prefix_from_head=from_head,
             detail=DETAILS[detail],
@@ -239,6 +247,6 @@ class Client:
     def _last(self, volume: str) -> tuple[int, bool]:
         """The last LSN used under this name, and whether the volume exists."""
         try:
-            return self.head(volume).lsn, True
+            return self.head(volume).cursor, True
         except NoSuchVolume as gone:
             return gone.head, False

@@ -68,6 +68,17 @@ class Conflict(Error):
     head: int
 
 
+class Diverged(Error):
+    """`lsn` of `volume` no longer has the checksum that a feed, a cursor or a snapshot knew.
+
+    The bucket was put back from a copy. Drop what you kept of the volume, and read it afresh.
+    """
+
+    code = "diverged"
+    volume: str
+    lsn: int
+
+
 class Expired(Error):
     """Older than the retention. `oldest` is the first LSN that is kept."""
 
@@ -122,7 +133,7 @@ _KINDS[Overloaded.code] = Overloaded
 def from_failure(failure: pb.Failure) -> Error:
     kind = _KINDS.get(failure.code, Error)
     error = kind(failure.message)
-    for field in ("head", "oldest", "page_count", "object", "id"):
+    for field in ("head", "oldest", "page_count", "object", "id", "volume", "lsn"):
         if field in kind.__annotations__:
             setattr(error, field, getattr(failure, field))
     return error

@@ -7,7 +7,7 @@ from typing import Literal
 from ._errors import FeedGap, Invalid, NoSuchVolume, Unavailable, Unreachable
 from ._nodes import Node, Nodes, Patience, Stream, log
 from ._saver import Saver, save_cursors
-from ._values import Event, event_of
+from ._values import Cursor, Event, cursor_messages, event_of
 from .v1 import fencepost_pb2 as pb
 
 Detail = Literal["numbers", "changes", "pages"]
@@ -18,13 +18,14 @@ class Feed:
     """An iterator of commits: each volume's in LSN order, each once, none left out.
 
     When its node fails it goes on from its cursors on another, and it never stops trying.
+    If the history is no longer the one that it has delivered, it raises `Diverged` or `NoSuchLsn`.
     It ends when it is closed, or when it has no prefix and all its volumes are deleted.
     """
 
     def __init__(self, nodes: Nodes, request: pb.FollowRequest) -> None:
         self._nodes = nodes
         self._request = request
-        self._cursors: dict[str, int] = {}
+        self._cursors: dict[str, Cursor] = {}
         self._closed = False
         self._saver: Saver | None = None
         self._stream = nodes.insist(lambda node: self._open(node, request))
@@ -36,7 +37,7 @@ class Feed:
         self._events = self._follow(connected=True)
 
     @property
-    def cursors(self) -> Mapping[str, int]:
+    def cursors(self) -> Mapping[str, Cursor]:
         """For each volume, the LSN last delivered, or else the one from which it started."""
         return dict(self._cursors)
 
@@ -45,7 +46,7 @@ class Feed:
 
         It does not wait. The cursor is saved within a few seconds, and by `save` and `close`.
         """
-        self._named().advance(event.volume, event.lsn)
+        self._named().advance(event.volume, event.cursor)
 
     def save(self) -> None:
         """Returns once every `ack` so far is in the bucket."""
@@ -95,12 +96,12 @@ class Feed:
 
     def _start(self, message: pb.FeedMessage) -> None:
         for cursor in message.started:
-            self._cursors.setdefault(cursor.volume, cursor.after)
+            self._cursors.setdefault(cursor.volume, Cursor(cursor.after, cursor.checksum.hex()))
 
     def _resumption(self) -> pb.FollowRequest:
         """Every volume that existed at the start has a cursor, so any other is wanted from 0."""
         return pb.FollowRequest(
-            cursors=[pb.Cursor(volume=name, after=lsn) for name, lsn in self._cursors.items()],
+            cursors=cursor_messages(self._cursors),
             prefix=self._request.prefix if self._request.HasField("prefix") else None,
             detail=self._request.detail,
         )
@@ -141,8 +142,9 @@ class Feed:
                     whole.pages.extend(part.pages)
                     whole.writes.extend(part.writes)
                 if not part.more:
-                    self._cursors[part.volume] = due
-                    yield event_of(partial.pop(part.volume))
+                    event = event_of(partial.pop(part.volume))
+                    self._cursors[part.volume] = event.cursor
+                    yield event
 
     def _is_complete(self) -> bool:
         """A stream that ends cleanly proves nothing, as a stopping node or a proxy may end it."""

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from ._errors import Error, Unavailable
 from ._nodes import Nodes, log
+from ._values import cursor_messages
 from .v1 import fencepost_pb2 as pb
 
 # The bucket takes one write a second for each consumer.
@@ -12,7 +13,7 @@ _SAVE_EVERY_S = 1.0
 
 
 def save_cursors(nodes: Nodes, consumer: str, cursors: Mapping[str, int]) -> None:
-    listed = [pb.Cursor(volume=volume, after=after) for volume, after in cursors.items()]
+    listed = cursor_messages(cursors)
     nodes.call("SaveCursors", pb.SaveCursorsRequest(consumer=consumer, cursors=listed), pb.Empty)
 
 

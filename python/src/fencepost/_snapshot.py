@@ -8,7 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 from . import _sqlite_file
-from ._errors import Invalid, Unreachable
+from ._errors import Diverged, Invalid, Unreachable
 from ._nodes import Node, Nodes
 from ._values import PAGE_BYTES, State, checked_page, in_messages
 from .v1 import fencepost_pb2 as pb
@@ -33,7 +33,7 @@ class Snapshot:
         found: list[bytes] = []
         for some in in_messages([checked_page(page) for page in pages]):
             request = pb.ReadRequest(volume=self.volume, lsn=self.lsn, pages=some)
-            found += self._nodes.call("Read", request, pb.ReadReply).pages
+            found += self._pages_of(self._nodes.call("Read", request, pb.ReadReply))
         return found
 
     def export(self, path: str | os.PathLike[str]) -> None:
@@ -54,6 +54,16 @@ class Snapshot:
                 shutil.copymode(target, partial)
             partial.replace(target)
 
+    def _pages_of(self, reply: pb.ReadReply) -> Iterable[bytes]:
+        if reply.HasField("state") and reply.state.checksum.hex() != self.state.checksum:
+            error = Diverged(
+                f"LSN {self.lsn} of {self.volume} no longer has the checksum that it had, as "
+                "happens when a bucket is put back from a copy; take a new snapshot"
+            )
+            error.volume, error.lsn = self.volume, self.lsn
+            raise error
+        return reply.pages
+
     def _download(self, node: Node, path: Path) -> None:
         request = pb.HeadRequest(volume=self.volume, lsn=self.lsn)
         with (
@@ -61,7 +71,7 @@ class Snapshot:
             closing(node.stream("Export", [request], pb.ReadReply)) as got,
         ):
             for reply in got:
-                file.writelines(reply.pages)
+                file.writelines(self._pages_of(reply))
             if file.tell() != self.page_count * PAGE_BYTES:
                 raise Unreachable(f"{node.url} ended the export early")
             file.flush()

@@ -114,6 +114,7 @@ class Transaction:
             volume=volume,
             id=new_id(),
             base=self._attempt.base,
+            base_checksum=self._attempt.checksum,
             tip=self._attempt.tip if self._attempt.HasField("tip") else None,
             reads=pb.Reads(pages=sorted(self._reads)),
             writes=self._writes(),

@@ -1,6 +1,6 @@
 """Plain values that calls take and return."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from typing import Generic, TypeVar
@@ -19,6 +19,17 @@ _MICROSECOND = timedelta(microseconds=1)
 T = TypeVar("T")
 
 
+class Cursor(int):
+    """An LSN that knows the volume's checksum there, so that it fits no other history."""
+
+    checksum: str
+
+    def __new__(cls, lsn: int, checksum: str = "") -> "Cursor":
+        cursor = super().__new__(cls, lsn)
+        cursor.checksum = checksum
+        return cursor
+
+
 @dataclass(frozen=True)
 class State:
     """A volume as of one LSN. Equal histories have equal checksums."""
@@ -28,6 +39,11 @@ class State:
     checksum: str
     time: datetime
     deleted: bool
+
+    @property
+    def cursor(self) -> Cursor:
+        """The LSN with its checksum, to follow from, to save, or to commit on."""
+        return Cursor(self.lsn, self.checksum)
 
 
 @dataclass(frozen=True)
@@ -74,6 +90,18 @@ class Position:
 def state_of(state: pb.VolumeState) -> State:
     time = _EPOCH + state.time_us * _MICROSECOND
     return State(state.lsn, state.page_count, state.checksum.hex(), time, state.deleted)
+
+
+def checksum_of(lsn: int | None) -> bytes:
+    """Empty for a plain LSN."""
+    try:
+        return bytes.fromhex(lsn.checksum) if isinstance(lsn, Cursor) else b""
+    except ValueError:
+        raise Invalid("a checksum has 32 hexadecimal digits") from None
+
+
+def cursor_messages(cursors: Mapping[str, int | None]) -> list[pb.Cursor]:
+    return [pb.Cursor(volume=v, after=at, checksum=checksum_of(at)) for v, at in cursors.items()]
 
 
 def event_of(event: pb.Event) -> Event:

@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use fencepost_core::{Commit, Error, Lsn, Result, Shard, VolumeName};
+use fencepost_core::{Commit, Cursor, Error, Lsn, Result, Shard, VolumeName};
 use fencepost_service::{Feed, FeedItem, Follow};
 use futures::{
     FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered,
@@ -29,13 +29,13 @@ const ITEM_BYTES_MAX: usize = 512 << 10;
 const FETCHES_MAX: usize = 8;
 /// A read of the archive that takes longer, waiting for its share included, ends the feed.
 const FETCH_PATIENCE: Duration = Duration::from_secs(60);
-/// How long the start of a feed waits to learn whether its cursor has expired.
-const EXPIRY_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the start of a feed waits to learn whether its cursor has expired or diverged.
+const FIRST_COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 const STARTS_AT_ONCE: usize = 1024;
 
 struct Followed {
     replica: Arc<Replica>,
-    cursor: Lsn,
+    cursor: Cursor,
     /// Whether it waits for the archive.
     is_behind: bool,
     /// Whether it has delivered a deletion as its head.
@@ -85,7 +85,7 @@ impl Edge {
                 feed.shards.extend(Shard::all());
                 feed.discover(prefix, request.prefix_from_head).await?;
             }
-            None => feed.refuse_if_expired().await?,
+            None => feed.refuse_if_lost().await?,
         }
         let started = feed.volumes.iter().map(|v| (v.replica.volume.clone(), v.cursor)).collect();
         let items = stream::try_unfold(feed, |mut feed| async {
@@ -97,20 +97,26 @@ impl Edge {
     async fn start_cursor(
         self: Arc<Self>,
         volume: VolumeName,
-        cursor: Option<Lsn>,
-    ) -> Result<(Arc<Replica>, Lsn)> {
+        cursor: Option<Cursor>,
+    ) -> Result<(Arc<Replica>, Cursor)> {
         let (replica, known) = self.replica(&volume).await?;
-        let cursor = match cursor {
-            None => self.head(&volume, fencepost_service::At::Head).await?.lsn,
-            Some(cursor) if cursor <= known.lsn && known.lsn > Lsn::EMPTY => cursor,
-            Some(cursor) => self.head_reaching(&volume, cursor).await.map(|_| cursor)?,
+        let Some(cursor) = cursor else {
+            return Ok((replica, self.head(&volume, fencepost_service::At::Head).await?.into()));
         };
-        Ok((replica, cursor))
+        let head = match known {
+            known if cursor.lsn <= known.lsn && known.lsn > Lsn::EMPTY => known,
+            _ => self.head_reaching(&volume, cursor.lsn).await?,
+        };
+        match Some(head).filter(|head| head.lsn == cursor.lsn).or(replica.state_at(cursor.lsn)) {
+            Some(state) => cursor.check(&volume, &state).map(|()| (replica, state.into())),
+            // The next commit shows whether the cursor is right, and has to be read anyway.
+            None => Ok((replica, cursor)),
+        }
     }
 }
 
 impl Cursors {
-    async fn add(&mut self, mut cursors: Vec<(VolumeName, Option<Lsn>)>) -> Result<()> {
+    async fn add(&mut self, mut cursors: Vec<(VolumeName, Option<Cursor>)>) -> Result<()> {
         cursors.retain(|(volume, _)| self.names.insert(volume.clone()));
         let starts: Vec<_> =
             cursors.into_iter().map(|(v, c)| self.edge.clone().start_cursor(v, c)).collect();
@@ -119,7 +125,8 @@ impl Cursors {
             replica.watch(&self.alerts, self.volumes.len());
             self.alerts.raise(self.volumes.len());
             self.shards.insert(replica.volume.shard());
-            let is_deleted = replica.head().is_some_and(|head| head.deleted && head.lsn == cursor);
+            let is_deleted =
+                replica.head().is_some_and(|head| head.deleted && head.lsn == cursor.lsn);
             self.deleted += usize::from(is_deleted);
             self.volumes.push(Followed { replica, cursor, is_behind: false, is_deleted });
         }
@@ -132,21 +139,21 @@ impl Cursors {
         let listed = self.edge.list(&prefix, "", usize::MAX, true).await?;
         self.prefix = Some((prefix, version));
         let start = |(volume, head): (_, fencepost_core::Head)| {
-            (volume, Some(if from_head { head.lsn } else { Lsn::EMPTY }))
+            (volume, Some(if from_head { head.into() } else { Cursor::default() }))
         };
         self.add(listed.into_iter().map(start).collect()).await
     }
 
     /// Lets a single volume's feed fail before it starts, when it can still have a status code.
-    async fn refuse_if_expired(&mut self) -> Result<()> {
-        if let [Followed { replica, cursor, .. }] = &self.volumes[..]
-            && let After::Gap = replica.after(*cursor, 0, 0)
-            && let first = self.edge.archived_log(&replica.volume, *cursor, cursor.next())
-            && let Ok(Err(expired @ Error::Expired { .. })) = timeout(EXPIRY_PATIENCE, first).await
-        {
-            return Err(expired);
+    async fn refuse_if_lost(&mut self) -> Result<()> {
+        let [Followed { replica, cursor, .. }] = &self.volumes[..] else { return Ok(()) };
+        let After::Gap = replica.after(cursor.lsn, 0, 0) else { return Ok(()) };
+        let first = self.edge.archived_log(&replica.volume, cursor.lsn, cursor.lsn.next());
+        match timeout(FIRST_COMMIT_PATIENCE, first).await {
+            Ok(Err(expired @ Error::Expired { .. })) => Err(expired),
+            Ok(Ok(first)) if !first.is_empty() => cursor.check_next(&replica.volume, &first[0]),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     async fn next(&mut self) -> Result<Option<FeedItem>> {
@@ -179,7 +186,7 @@ impl Cursors {
         if volume.is_behind {
             return Ok(None);
         }
-        match volume.replica.after(volume.cursor, ITEM_COMMITS_MAX, ITEM_BYTES_MAX) {
+        match volume.replica.after(volume.cursor.lsn, ITEM_COMMITS_MAX, ITEM_BYTES_MAX) {
             After::Commits(commits, _) if commits.is_empty() => Ok(None),
             After::Commits(commits, reaches_head) => {
                 self.deliver(number, commits, reaches_head).map(Some)
@@ -201,13 +208,19 @@ impl Cursors {
     ) -> Result<FeedItem> {
         let volume = &mut self.volumes[number];
         let name = volume.replica.volume.clone();
-        let follows_on =
-            commits.iter().zip(volume.cursor.next().0..).all(|(commit, lsn)| commit.lsn().0 == lsn);
+        let follows_on = commits
+            .iter()
+            .zip(volume.cursor.lsn.next().0..)
+            .all(|(commit, lsn)| commit.lsn().0 == lsn);
         let Some(last) = commits.last().filter(|_| follows_on) else {
-            let reason = format!("its segments lack LSN {} of {name}", volume.cursor.next());
+            let reason = format!("its segments lack LSN {} of {name}", volume.cursor.lsn.next());
             return Err(Error::damaged(format!("shards/{}/", name.shard()), reason));
         };
-        volume.cursor = last.lsn();
+        match volume.replica.state_at(volume.cursor.lsn) {
+            Some(state) => volume.cursor.check(&name, &state)?,
+            None => volume.cursor.check_next(&name, &commits[0])?,
+        }
+        volume.cursor = last.head.into();
         let is_deleted = last.head.deleted && volume.replica.head() == Some(last.head);
         self.deleted = self.deleted + usize::from(is_deleted) - usize::from(volume.is_deleted);
         volume.is_deleted = is_deleted;
@@ -222,7 +235,7 @@ impl Cursors {
             && let Some(number) = self.behind.pop_front()
         {
             let Followed { replica, cursor, .. } = &self.volumes[number];
-            let (edge, replica, after) = (self.edge.clone(), replica.clone(), *cursor);
+            let (edge, replica, after) = (self.edge.clone(), replica.clone(), cursor.lsn);
             let fetch = async move {
                 let fetched = timeout(FETCH_PATIENCE, edge.missed_commits(&replica, after)).await;
                 (number, fetched.unwrap_or_else(|_| Err(super::out_of_time())))
@@ -246,7 +259,7 @@ impl Cursors {
         {
             self.heartbeat_at = Instant::now();
             let is_current = |volume: &Followed| {
-                volume.replica.head().is_some_and(|head| head.lsn <= volume.cursor)
+                volume.replica.head().is_some_and(|head| head.lsn <= volume.cursor.lsn)
             };
             Ok(Some(if self.volumes.iter().all(is_current) {
                 FeedItem::Heartbeat

@@ -3,6 +3,7 @@
 mod failover;
 mod feeds;
 mod history;
+mod put_back;
 mod transactions;
 mod wire;
 

@@ -11,6 +11,8 @@ on_both_stores!(
     resizing_changes_the_pages_between_the_sizes,
     writes_change_bytes_and_grow_the_volume,
     an_id_applies_once_through_any_node,
+    without_an_id_a_resend_is_told_of_its_like,
+    a_base_from_before_a_deletion_conflicts,
     a_bad_commit_changes_nothing,
     a_commit_is_read_however_it_was_typed,
     a_body_has_up_to_64_mib,
@@ -83,6 +85,32 @@ async fn an_id_applies_once_through_any_node(site: Site) {
         site.commit(1, "v", reused).await.refused(400, "invalid");
     }
     assert_eq!(site.get(0, "v").await.json()["head"], 2);
+}
+
+async fn without_an_id_a_resend_is_told_of_its_like(site: Site) {
+    site.fill("v", 0, 0, 10).await;
+    site.fill("v", 1, 5, 1).await;
+    let mut sale = json!({"base": 1, "reads": [0], "writes": [whole(0, 9)]});
+    assert_eq!(site.commit(0, "v", &sale).await.lsn(), 3);
+    site.fill("v", 3, 0, 20).await;
+    // This is a resend, or another till's sale of the same item. Nothing tells the two apart.
+    let refusal = site.commit(1, "v", &sale).await.refused(409, "conflict");
+    assert_eq!((&refusal["identical"], &refusal["head"]), (&json!(3), &json!(4)));
+    sale["id"] = "till-2".into();
+    assert_eq!(site.commit(1, "v", &sale).await.refused(409, "conflict").get("identical"), None);
+    let other = json!({"base": 1, "reads": [0], "writes": [whole(0, 8)]});
+    assert_eq!(site.commit(1, "v", other).await.refused(409, "conflict").get("identical"), None);
+}
+
+async fn a_base_from_before_a_deletion_conflicts(site: Site) {
+    site.fill("v", 0, 0, 1).await;
+    site.delete(1, "v").await.lsn();
+    let append = json!({"base": 1, "reads": [], "writes": [whole(4, 2)]});
+    assert_eq!(site.commit(2, "v", &append).await.refused(409, "conflict")["head"], 2);
+    site.get(0, "v").await.refused(404, "no_such_volume");
+    site.fill("v", 2, 0, 3).await;
+    assert_eq!(site.commit(2, "v", &append).await.refused(409, "conflict")["head"], 3);
+    assert_eq!(site.get(0, "v/export").await.bytes(), pages(&[3]));
 }
 
 async fn a_bad_commit_changes_nothing(site: Site) {

@@ -76,7 +76,8 @@ impl Events {
         let mut commits = Vec::new();
         for lsn in lsns {
             let commit = self.expect("commit").await;
-            assert_eq!((&commit["lsn"], &self.last_id), (&lsn.into(), &Some(lsn.to_string())));
+            let id = format!("{lsn}-{}", commit["checksum"].as_str().unwrap());
+            assert_eq!((&commit["lsn"], &self.last_id), (&lsn.into(), &Some(id)));
             commits.push(commit);
         }
         commits

@@ -81,11 +81,15 @@ async fn a_subscriber_from_now_that_received_nothing_skips_nothing(site: Site) {
     assert_eq!(feed.expect("started").await, json!({"cursors": {"v": 1}}));
     site.fill("v", 1, 0, 2).await;
     site.fill("v", 2, 0, 3).await;
-    let resume =
-        site.request(2, Method::GET, "v/feed").header("last-event-id", feed.last_id.unwrap());
+    let id = feed.last_id.unwrap();
+    assert_eq!(
+        id,
+        format!("1-{}", site.get(0, "v?lsn=1").await.json()["checksum"].as_str().unwrap())
+    );
+    let resume = site.request(2, Method::GET, "v/feed").header("last-event-id", &id);
     let mut feed = Events::open(resume).await;
     feed.expect("started").await;
-    assert_eq!(feed.last_id.as_deref(), Some("1"));
+    assert_eq!(feed.last_id, Some(id));
     feed.commits(2..=3).await;
 }
 
@@ -101,8 +105,8 @@ async fn one_feed_follows_many_volumes_and_a_prefix(site: Site) {
     }
     let mut ids = Vec::new();
     for _ in 0..4 {
-        feed.expect("commit").await;
-        ids.extend(feed.last_id.clone());
+        let checksum = format!("-{}", feed.expect("commit").await["checksum"].as_str().unwrap());
+        ids.extend(feed.last_id.as_ref().unwrap().strip_suffix(&checksum).map(str::to_owned));
     }
     ids.sort();
     assert_eq!(ids, ["a:1", "b:2", "s-1:2", "s-2:1"]);

@@ -60,7 +60,7 @@ async fn a_restore_is_a_new_commit_that_applies_once(site: Site) {
         site.post(node, "v/restore", json!({"id": id, "base": base, "lsn": lsn})).await
     };
     assert_eq!(restore(1, "undo", 1, 1).await.refused(409, "conflict")["head"], 2);
-    restore(1, "undo", 3, 1).await.refused(400, "invalid");
+    restore(1, "undo", 3, 1).await.refused(404, "no_such_lsn");
     restore(1, "undo", 2, 3).await.refused(404, "no_such_lsn");
     assert_eq!(restore(1, "undo", 2, 1).await.lsn(), 3);
     assert_eq!(restore(2, "undo", 2, 1).await.lsn(), 3);

@@ -180,6 +180,7 @@ async fn spot_check(world: &mut World, volume: usize, oldest: Lsn) {
     world.assert_pages(&node, volume, at, &pages).await;
     world.assert_feed(&node, volume, at, limit).await;
     check_heads(world, &node, volume, at, oldest).await;
+    check_first_change(world, &node, volume, at, limit as PageNo % PAGES).await;
 
     let (name, state) = (&world.names[volume], &world.state);
     let model = &world.volumes[name];
@@ -210,5 +211,19 @@ async fn check_heads(world: &World, node: &History, volume: usize, at: Lsn, olde
         let head = model.head(Lsn(count as u64));
         let expected = if head.lsn < oldest { Err(Error::Expired { oldest }) } else { Ok(head) };
         assert_eq!(sendable(node.head_at_time(state, name, time)).await, expected);
+    }
+}
+
+async fn check_first_change(world: &World, node: &History, volume: usize, at: Lsn, page: PageNo) {
+    let (name, state) = (&world.names[volume], &world.state);
+    let model = &world.volumes[name];
+    for (pages, cuts_below) in [(page..page + 1, 0), (page..PAGES, page), (0..0, PAGES)] {
+        let pages: PageSet = pages.collect();
+        let expected = model.commits[at.0 as usize..model.flushed].iter().find(|commit| {
+            let is_cut = !commit.cut().is_empty() && commit.head.page_count < cuts_below;
+            is_cut || commit.changes.overlaps(&pages)
+        });
+        let found = node.first_change(state, name, model.head(at), &pages, cuts_below);
+        assert_eq!(sendable(found).await, Ok(expected.map(|commit| commit.lsn())), "{pages:?}");
     }
 }

@@ -71,7 +71,9 @@ async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
         other => other?.lsn,
     };
     if base > head {
-        return Err(Error::Invalid(format!("the base, {base}, is past the head, {head}")));
+        // Clients take `invalid` to mean that no sending was saved. This head rests on a lease, so
+        // it cannot prove that.
+        return Err(Error::NoSuchLsn { lsn: base, head });
     }
     if base < head {
         // A restore can only follow its base directly, so this settles it without an upload.

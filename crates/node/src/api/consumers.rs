@@ -1,10 +1,16 @@
 //! Named consumers.
 
+use std::collections::BTreeMap;
+
 use fencepost_consumers::{Cursors, heads};
-use fencepost_core::{Error, Lsn, Result, VolumeName};
-use fencepost_service::Follow;
+use fencepost_core::{Cursor, Error, Lsn, Result, VolumeName};
+use fencepost_service::{At, Follow};
+use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 
 use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES};
+
+/// The cursors of one save whose checksums are looked up side by side.
+const CHECKS_AT_ONCE: usize = 512;
 
 /// A consumer, with those of its volumes that the caller may read.
 pub struct Consumer {
@@ -20,22 +26,62 @@ pub struct Position {
 }
 
 impl Caller {
-    pub async fn save_cursors(&self, name: &str, cursors: Cursors) -> Result<()> {
+    pub async fn save_cursors(
+        &self,
+        name: &str,
+        cursors: BTreeMap<VolumeName, Cursor>,
+    ) -> Result<()> {
         self.grant().may_steer(name)?;
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
         let bytes = cursors.len() * CURSOR_BYTES;
+        // Cursors never move back, so one past the head or from a lost history would skip commits
+        // for good.
         let save = async {
-            // Cursors never move back, so one past the head would skip commits for good.
-            for (volume, head) in
-                heads(&**self.service(), cursors.keys().cloned().collect()).await?
-            {
-                if cursors[&volume] > head {
-                    return Err(Error::NoSuchLsn { lsn: cursors[&volume], head });
+            let heads = heads(&**self.service(), cursors.keys().cloned().collect());
+            let (heads, ()) = try_join(heads, self.check_advancing(name, &cursors)).await?;
+            for (volume, head) in heads {
+                if cursors[&volume].lsn > head {
+                    return Err(Error::NoSuchLsn { lsn: cursors[&volume].lsn, head });
                 }
             }
-            self.node().consumers.save(name, cursors).await
+            let lsns = cursors.into_iter().map(|(volume, cursor)| (volume, cursor.lsn));
+            self.node().consumers.save(name, lsns.collect()).await
         };
         self.answer(bytes, save).await
+    }
+
+    /// Refuses a cursor whose checksum is not the history's.
+    pub async fn check_cursor(&self, volume: &VolumeName, cursor: Cursor) -> Result<()> {
+        self.grant().may_read(volume)?;
+        self.answer(0, self.compare(volume, cursor)).await
+    }
+
+    /// The same for those of a save that move. Their commits have just been delivered, so a cache
+    /// has them, whereas a consumer's other cursors may be many and old.
+    async fn check_advancing(
+        &self,
+        name: &str,
+        cursors: &BTreeMap<VolumeName, Cursor>,
+    ) -> Result<()> {
+        if cursors.values().all(|cursor| cursor.checksum.is_none()) {
+            return Ok(());
+        }
+        let saved = self.node().consumers.load(name).await?.unwrap_or_default();
+        let advancing = cursors.iter().filter(|(v, cursor)| Some(&cursor.lsn) > saved.get(*v));
+        let checks: Vec<_> =
+            advancing.map(|(volume, cursor)| self.compare(volume, *cursor)).collect();
+        stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
+    }
+
+    async fn compare(&self, volume: &VolumeName, cursor: Cursor) -> Result<()> {
+        if cursor.checksum.is_none() {
+            return Ok(());
+        }
+        match self.service().head(volume, At::Lsn(cursor.lsn)).await {
+            // Nothing is left to compare with, and whatever uses the cursor says that it expired.
+            Err(Error::Expired { .. }) => Ok(()),
+            state => cursor.check(volume, &state?),
+        }
     }
 
     /// The consumer with this name, if there is one. Without a name, all of them.
@@ -73,14 +119,16 @@ impl Caller {
     pub(super) async fn resume(&self, name: &str, follow: &mut Follow) -> Result<()> {
         let mut saved = self.cursors(name).await?.unwrap_or_default();
         for (volume, after) in &mut follow.cursors {
-            *after = after.or(saved.remove(volume)).or(Some(Lsn::EMPTY));
+            *after = after.or(Some(saved.remove(volume).unwrap_or_default().into()));
         }
         follow.prefix_from_head = false;
         let prefix = follow.prefix.as_deref().or(follow.cursors.is_empty().then_some(""));
         saved.retain(|volume, _| prefix.is_some_and(|prefix| volume.as_str().starts_with(prefix)));
         // The prefix starts these at 0 anyway, and also waits for those that do not exist yet.
         saved.retain(|_, after| follow.prefix.is_none() || *after > Lsn::EMPTY);
-        follow.cursors.extend(saved.into_iter().map(|(volume, after)| (volume, Some(after))));
+        follow
+            .cursors
+            .extend(saved.into_iter().map(|(volume, after)| (volume, Some(after.into()))));
         Ok(())
     }
 

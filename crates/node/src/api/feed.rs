@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, Error, Lsn, PageNo, Result, VolumeName, Write};
+use fencepost_core::{Commit, Cursor, Error, PageNo, Result, VolumeName, Write};
 use fencepost_service::{FeedItem, Follow};
 use futures::{StreamExt, stream::BoxStream};
 
@@ -24,7 +24,7 @@ pub enum Detail {
 /// One step of a feed.
 pub enum Step {
     /// The first step: the cursors from which delivery starts.
-    Started(Vec<(VolumeName, Lsn)>),
+    Started(Vec<(VolumeName, Cursor)>),
     Part(Part),
     Heartbeat,
     /// The last step.

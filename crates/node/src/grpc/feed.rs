@@ -1,6 +1,6 @@
 //! Feeds as gRPC messages.
 
-use fencepost_core::{Error, Lsn, Result};
+use fencepost_core::{Error, Result};
 use fencepost_proto::{self as proto, FeedMessage, status_of};
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
@@ -16,9 +16,8 @@ pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Rep
         Ok(proto::Detail::Pages) => Detail::Pages,
         Err(_) => return Err(Error::Invalid(format!("there is no detail {}", request.detail))),
     };
-    let cursor = |cursor: &proto::Cursor| Ok((cursor.volume.parse()?, cursor.after.map(Lsn)));
     let follow = Follow {
-        cursors: request.cursors.iter().map(cursor).collect::<Result<_>>()?,
+        cursors: request.cursors.iter().map(proto::Cursor::parse).collect::<Result<_>>()?,
         prefix: request.prefix,
         prefix_from_head: request.prefix_from_head,
     };
@@ -33,11 +32,9 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
     for step in steps {
         match step {
             Step::Started(cursors) => {
-                let started = cursors.into_iter().map(|(volume, after)| proto::Cursor {
-                    volume: volume.to_string(),
-                    after: Some(after.0),
-                    ..Default::default()
-                });
+                let started = cursors
+                    .into_iter()
+                    .map(|(volume, after)| proto::Cursor::new(volume.as_str(), Some(after)));
                 start = Some(FeedMessage { started: started.collect(), events: Vec::new() });
             }
             Step::Part(part) => events.push(event(&part)),

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use axum::{body::Body, response::IntoResponse};
 use fencepost_core::limits::REQUEST_BYTES_MAX;
-use fencepost_core::{Error, Lsn, Result, Write};
+use fencepost_core::{Cursor, Error, Lsn, Result, Write};
 use fencepost_proto::fencepost_server::{Fencepost, FencepostServer};
 use fencepost_proto::{self as proto, status_of};
 use futures::stream::BoxStream;
@@ -174,6 +174,9 @@ impl Fencepost for Face {
         serve(request, async |caller, request| {
             let volume = request.volume.parse()?;
             let commits = caller.log(&volume, Lsn(request.after), request.limit as usize).await?;
+            let after =
+                Cursor { lsn: Lsn(request.after), checksum: proto::checksum(&request.checksum)? };
+            commits.first().map_or(Ok(()), |next| after.check_next(&volume, next))?;
             let events = commits.iter().map(|commit| proto::Event::numbers(&volume, commit));
             Ok(proto::LogReply { events: events.collect() })
         })
@@ -210,7 +213,8 @@ impl Fencepost for Face {
         serve(request, async |caller, request| {
             let missing = || Error::Invalid("a cursor to save needs `after`".into());
             let cursor = |cursor: &proto::Cursor| {
-                Ok((cursor.volume.parse()?, Lsn(cursor.after.ok_or_else(missing)?)))
+                let (volume, after) = cursor.parse()?;
+                Ok((volume, after.ok_or_else(missing)?))
             };
             let cursors = request.cursors.iter().map(cursor).collect::<Result<_>>()?;
             caller.save_cursors(&request.consumer, cursors).await.map(|()| proto::Empty {})

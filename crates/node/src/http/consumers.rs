@@ -1,7 +1,10 @@
 //! Named consumers.
 
+use std::collections::BTreeMap;
+
 use axum::{Extension, Json, body::Body};
-use fencepost_consumers::{CURSORS_MAX, Cursors};
+use fencepost_consumers::CURSORS_MAX;
+use fencepost_core::{Cursor, Lsn, VolumeName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -9,13 +12,29 @@ use super::Answer;
 use super::request::{self, Params};
 use crate::api::{Caller, Consumer};
 
-/// A cursor may be an object of two values.
+/// With room to spare, so that a few cursors too many get the error that names their limit.
 const VALUES_MAX: usize = 2 * CURSORS_MAX;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SaveBody {
-    cursors: Cursors,
+    cursors: BTreeMap<VolumeName, CursorBody>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a cursor is an LSN, or a string of the form LSN-CHECKSUM")]
+enum CursorBody {
+    Lsn(Lsn),
+    Text(String),
+}
+
+impl CursorBody {
+    fn parse(self) -> fencepost_core::Result<Cursor> {
+        match self {
+            Self::Lsn(lsn) => Ok(lsn.into()),
+            Self::Text(text) => text.parse(),
+        }
+    }
 }
 
 pub async fn list(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Value>> {
@@ -38,7 +57,8 @@ pub async fn save(
     let name = name(params)?;
     caller.grant().may_steer(&name)?;
     let (SaveBody { cursors }, _hold) = request::json(&caller, body, VALUES_MAX).await?;
-    caller.save_cursors(&name, cursors).await?;
+    let cursors = cursors.into_iter().map(|(volume, cursor)| Ok((volume, cursor.parse()?)));
+    caller.save_cursors(&name, cursors.collect::<fencepost_core::Result<_>>()?).await?;
     Ok(Json(json!({"saved": true})))
 }
 

@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, body::Body};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use fencepost_core::{Commit, CommitId, Error, Lsn, Result, VolumeName};
+use fencepost_core::{Commit, CommitId, Cursor, Error, Lsn, Result, VolumeName};
 use fencepost_service::Follow;
 use futures::stream::{BoxStream, StreamExt};
 use serde::Serialize;
@@ -42,15 +42,15 @@ impl<'a> Summary<'a> {
     }
 }
 
-/// `NAME` or `NAME:LSN`.
-struct Cursor(VolumeName, Option<Lsn>);
+/// `NAME` or `NAME:CURSOR`.
+struct Start(VolumeName, Option<Cursor>);
 
-impl FromStr for Cursor {
+impl FromStr for Start {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
         Ok(match text.split_once(':') {
-            Some((name, lsn)) => Self(name.parse()?, Some(Lsn(request::parse("LSN", lsn)?))),
+            Some((name, cursor)) => Self(name.parse()?, Some(cursor.parse()?)),
             None => Self(text.parse()?, None),
         })
     }
@@ -69,7 +69,7 @@ pub async fn one(
     if let Some(id) = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty()) {
         after = Some(request::parse("Last-Event-ID", &String::from_utf8_lossy(id.as_bytes()))?);
     }
-    let follow = Follow { cursors: vec![(volume, after.map(Lsn))], ..Follow::default() };
+    let follow = Follow { cursors: vec![(volume, after)], ..Follow::default() };
     let encoder = Encoder { single: true, announce, detail, ..Encoder::default() };
     Ok(respond(encoder, caller.follow(follow, None, detail).await?))
 }
@@ -80,7 +80,11 @@ pub async fn many(
     headers: HeaderMap,
 ) -> Answer {
     let follow = Follow {
-        cursors: params.list("volume")?.into_iter().map(|Cursor(name, lsn)| (name, lsn)).collect(),
+        cursors: params
+            .list("volume")?
+            .into_iter()
+            .map(|Start(name, cursor)| (name, cursor))
+            .collect(),
         prefix: params.optional("prefix")?,
         prefix_from_head: params.flag("from_head")?,
     };
@@ -91,6 +95,11 @@ pub async fn many(
     if headers.contains_key(LAST_EVENT_ID) && consumer.is_none() {
         let why = "one Last-Event-ID cannot resume many volumes; give each as volume=NAME:LSN";
         return Err(Error::Invalid(why.into()).into());
+    }
+    // The consumer's cursors went back with the bucket, so only this id can show a lost history.
+    let last_id = headers.get(LAST_EVENT_ID).and_then(|id| id.to_str().ok()?.parse().ok());
+    if let Some(Start(volume, Some(cursor))) = last_id {
+        caller.check_cursor(&volume, cursor).await?;
     }
     let encoder = Encoder { announce: true, detail, ..Encoder::default() };
     Ok(respond(encoder, caller.follow(follow, consumer.as_deref(), detail).await?))
@@ -111,7 +120,7 @@ fn respond(mut encoder: Encoder, mut batches: BoxStream<'static, Vec<Step>>) -> 
             steps.into_iter().for_each(|step| encoder.step(step));
             yield std::mem::take(&mut encoder.text);
         }
-        if let Some((volume, head)) = encoder.last.take() {
+        if let Some((volume, Cursor { lsn: head, .. })) = encoder.last.take() {
             encoder.step(Step::Failed(Error::NoSuchVolume { volume, head }));
             yield encoder.text;
         }
@@ -128,14 +137,14 @@ fn respond(mut encoder: Encoder, mut batches: BoxStream<'static, Vec<Step>>) -> 
 #[derive(Default)]
 struct Encoder {
     text: String,
-    /// Whether an event's id is a bare LSN, from which the feed can resume.
+    /// Whether an event's id is a bare cursor, from which the feed can resume.
     single: bool,
     /// Whether the client needs to be told where delivery starts.
     announce: bool,
     detail: Detail,
     open: Option<Open>,
     /// The last cursor reached. A feed that ends without failing ends at a deletion.
-    last: Option<(VolumeName, Lsn)>,
+    last: Option<(VolumeName, Cursor)>,
 }
 
 /// A commit whose event is unfinished.
@@ -161,16 +170,16 @@ impl Encoder {
         }
     }
 
-    fn started(&mut self, cursors: &[(VolumeName, Lsn)]) {
+    fn started(&mut self, cursors: &[(VolumeName, Cursor)]) {
         self.last = cursors.first().cloned();
         if !self.announce {
             return self.text.push_str(": started\n\n");
         }
         let id = match cursors {
-            [(_, lsn)] if self.single => lsn.to_string(),
+            [(_, cursor)] if self.single => cursor.to_string(),
             _ => "started".into(),
         };
-        let cursors: BTreeMap<_, _> = cursors.iter().cloned().collect();
+        let cursors: BTreeMap<_, _> = cursors.iter().map(|(name, at)| (name, at.lsn)).collect();
         let data = json!({"cursors": cursors});
         let _ = write!(self.text, "event: started\nid: {id}\ndata: {data}\n\n");
     }
@@ -195,18 +204,21 @@ impl Encoder {
         if !part.more {
             // The id comes last. Some clients keep an id as soon as they have read its line, and
             // would resume after a commit whose data a broken connection took from them.
-            let id = self.id(&part.volume, part.commit.lsn());
+            let cursor = part.commit.head.into();
+            let id = self.id(&part.volume, cursor);
             let _ = write!(self.text, "]}}\nid: {id}\n\n");
-            (self.open, self.last) = (None, Some((part.volume, part.commit.lsn())));
+            (self.open, self.last) = (None, Some((part.volume, cursor)));
         }
     }
 
-    fn id(&self, volume: &VolumeName, lsn: Lsn) -> String {
-        if self.single { lsn.to_string() } else { format!("{volume}:{lsn}") }
+    fn id(&self, volume: &VolumeName, cursor: Cursor) -> String {
+        if self.single { cursor.to_string() } else { format!("{volume}:{cursor}") }
     }
 
     fn open(&mut self, volume: &VolumeName, commit: &Commit) {
-        let id_before = self.id(volume, commit.lsn().previous());
+        let reached = self.last.as_ref().filter(|(last, _)| last == volume);
+        let before = reached.map_or(commit.lsn().previous().into(), |(_, cursor)| *cursor);
+        let id_before = self.id(volume, before);
         let summary = serde_json::to_string(&Summary::new(volume, commit));
         let summary = summary.expect("a summary is text and numbers");
         let unclosed = &summary[..summary.len() - 1];

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use fencepost_consumers::Cursors;
-use fencepost_core::{Lsn, VolumeName};
+use fencepost_core::{Cursor, Lsn, VolumeName};
 use parking_lot::Mutex;
 
 use super::Meters;
@@ -44,8 +44,9 @@ impl Subscribers {
 }
 
 impl Watch {
-    pub fn started(&self, cursors: &[(VolumeName, Lsn)]) {
-        self.subscriber.cursors.lock().extend(cursors.iter().cloned());
+    pub fn started(&self, cursors: &[(VolumeName, Cursor)]) {
+        let lsns = cursors.iter().map(|(volume, cursor)| (volume.clone(), cursor.lsn));
+        self.subscriber.cursors.lock().extend(lsns);
     }
 
     pub fn sent(&self, volume: &VolumeName, lsn: Lsn) {

@@ -176,7 +176,7 @@ impl Service for Scripted {
     async fn follow(&self, request: Follow) -> Result<Feed> {
         let (volume, given) = (request.cursors[0].0.clone(), self.pages_given.clone());
         behave(&volume).await?;
-        let started = FeedItem::Started(vec![(volume.clone(), Lsn::EMPTY)]);
+        let started = FeedItem::Started(vec![(volume.clone(), Lsn::EMPTY.into())]);
         if has_sales(&volume) {
             return Ok(stream::iter([started]).chain(sales(volume)).map(Ok).boxed());
         }

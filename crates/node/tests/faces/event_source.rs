@@ -19,17 +19,17 @@ async fn open(address: &str, path: &str, last_id: &str) -> reqwest::Response {
 async fn an_id_is_sent_only_after_the_data_of_its_commit() {
     let node = Node::start("");
     let (mut feed, mut text) = (open(&node.address, "v/feed", "0").await, String::new());
-    while !text.contains("\nid: 20\n") {
+    while !text.contains("\nid: 20-") {
         text += str::from_utf8(&feed.chunk().await.unwrap().unwrap()).unwrap();
     }
     assert!(text.starts_with("id: 0\n\n"), "{text}");
     let mut received = 0;
-    for line in text.lines().take_while(|line| *line != "id: 20") {
+    for line in text.lines().take_while(|line| !line.starts_with("id: 20-")) {
         if let Some(data) = line.strip_prefix("data: ") {
             let event: serde_json::Value = serde_json::from_str(data).unwrap();
             received = event["lsn"].as_u64().unwrap_or(received);
         } else if let Some(id) = line.strip_prefix("id: ") {
-            assert_eq!(id, received.to_string());
+            assert_eq!(id.split('-').next().unwrap(), received.to_string());
         }
     }
     assert_eq!(received, 20);

@@ -4,4 +4,5 @@ mod commits;
 mod loans;
 mod plan;
 mod rig;
+mod scans;
 mod turns;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Base, Changes, Error, Lsn, PageNo, Proposal, Resize, Result, Tenure, Timestamp, Tip,
+    Base, Changes, Error, Head, Lsn, PageNo, Proposal, Resize, Result, Tenure, Timestamp, Tip,
     VolumeName, Write,
 };
 use fencepost_sequencer::{Answer, LinkId, Question, Reply, Request, Sequencer};
@@ -42,12 +42,17 @@ pub fn in_turn(lsn: u64, turn: u64, position: u32) -> Base {
 impl Rig {
     /// The shop has ten pages, at LSN 1.
     pub fn new() -> Self {
-        let mut sequencer = Sequencer::default();
-        sequencer.carry(shop().shard(), TENURE, Arc::default(), Ok(Vec::new()));
-        let mut rig = Self { sequencer, now: Duration::ZERO, asked: 0, answers: BTreeMap::new() };
+        let mut rig = Self::compacted_at(Head::default());
         rig.commit(sale("opening", Lsn::EMPTY, 9));
         rig.store();
         rig
+    }
+
+    /// The shop is at `head`, and all its commits are in segments.
+    pub fn compacted_at(head: Head) -> Self {
+        let mut sequencer = Sequencer::default();
+        sequencer.carry(shop().shard(), TENURE, Arc::default(), Ok(vec![(shop(), head)]));
+        Self { sequencer, now: Duration::ZERO, asked: 0, answers: BTreeMap::new() }
     }
 
     pub fn wait(&mut self, time: Duration) {

@@ -68,7 +68,8 @@ impl Follower {
 
     /// Opens a feed from its cursors, and takes the first item.
     pub async fn connect(&mut self, clients: &Clients, node: Node) -> Option<()> {
-        let cursors = self.subscriptions.keys().map(|name| (name.clone(), self.cursor(name)));
+        let cursors =
+            self.subscriptions.keys().map(|name| (name.clone(), self.cursor(name).map(Into::into)));
         let (prefix, prefix_from_head) = (self.prefix.clone(), self.prefix_from_head);
         let request = Follow { cursors: cursors.collect(), prefix, prefix_from_head };
         let (asked, about) = (clients.tick(), request.clone());
@@ -88,7 +89,9 @@ impl Follower {
         match &item {
             FeedItem::Started(cursors) => {
                 trace::tell(format_args!("feed from n{} starts at {cursors:?}", node.number()));
-                cursors.iter().for_each(|(name, lsn)| self.start(clients, &span, name, *lsn));
+                cursors
+                    .iter()
+                    .for_each(|(name, cursor)| self.start(clients, &span, name, cursor.lsn));
                 self.prefix_from_head = false;
             }
             FeedItem::Commits(name, commits) => {

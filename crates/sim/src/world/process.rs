@@ -18,6 +18,8 @@ const CALENDAR_START_US: u64 = 1_800_000_000_000_000;
 struct State {
     paused_at: Option<Duration>,
     time_paused: Duration,
+    /// Whether its uptime leaves out the time spent paused.
+    has_faulty_clock: bool,
     sleepers: Vec<Waker>,
     skew_us: i64,
 }
@@ -70,6 +72,13 @@ impl Process {
     /// Stops every task where it stands. The clocks run on.
     pub fn pause(&self) {
         self.state.lock().paused_at.get_or_insert(now());
+    }
+
+    /// Pauses the process with its uptime, as some hypervisors do. That breaks the assumption of
+    /// the lease, so what it calls fresh afterwards may be stale. Use it for a first pause only.
+    pub fn pause_with_its_clock(&self) {
+        self.state.lock().has_faulty_clock = true;
+        self.pause();
     }
 
     /// Ends a pause.
@@ -132,7 +141,9 @@ impl Host for Process {
     }
 
     fn uptime(&self) -> Duration {
-        self.machine_uptime + now().mul_f64(self.clock_rate)
+        let has_faulty_clock = self.state.lock().has_faulty_clock;
+        let elapsed = if has_faulty_clock { self.running_time() } else { now() };
+        self.machine_uptime + elapsed.mul_f64(self.clock_rate)
     }
 
     fn now(&self) -> Timestamp {

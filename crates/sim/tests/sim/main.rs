@@ -8,6 +8,7 @@ mod feeds;
 mod inbox;
 mod planted;
 mod recovery;
+mod resends;
 mod retention;
 mod seeds;
 mod stage;

@@ -396,14 +396,16 @@ class FeedMessage(_message.Message):
     def __init__(self, started: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class LogRequest(_message.Message):
-    __slots__ = ("volume", "after", "limit")
+    __slots__ = ("volume", "after", "limit", "checksum")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     volume: str
     after: int
     limit: int
-    def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
+    checksum: bytes
+    def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., limit: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class LogReply(_message.Message):
     __slots__ = ("events",)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use fencepost::{Client, Detail, Feed, Follow, Lsn};
+use fencepost::{Client, Cursor, Detail, Feed, Follow, Lsn};
 use futures::FutureExt;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -20,8 +20,10 @@ pub struct Args {
     #[arg(required_unless_present_any = ["prefix", "consumer"])]
     volume: Vec<String>,
     /// Starts after this LSN. By default from now, or from the consumer's cursor.
-    #[arg(long, env = "FENCEPOST_AFTER", value_name = "LSN")]
-    after: Option<u64>,
+    ///
+    /// With the checksum that --json printed for that LSN, it fails if the history has another.
+    #[arg(long, env = "FENCEPOST_AFTER", value_name = "LSN[-CHECKSUM]")]
+    after: Option<Cursor>,
     /// Follows every volume whose name starts with this, those made later included.
     #[arg(long, env = "FENCEPOST_PREFIX")]
     prefix: Option<String>,
@@ -49,7 +51,8 @@ enum DetailName {
 impl Args {
     fn request(&self) -> Result<Follow> {
         ensure!(
-            self.after.unwrap_or(0) == 0 || (self.volume.len() == 1 && self.prefix.is_none()),
+            self.after.unwrap_or_default().lsn == Lsn::EMPTY
+                || (self.volume.len() == 1 && self.prefix.is_none()),
             "each volume counts its own LSNs, so with several volumes --after can only be 0"
         );
         let mut follow = Follow::new().detail(match self.detail {
@@ -58,7 +61,10 @@ impl Args {
             DetailName::Pages => Detail::Pages,
         });
         for volume in &self.volume {
-            follow = follow.volume(volume, self.after.map(Lsn));
+            follow = match self.after {
+                Some(after) => follow.resume(volume, after),
+                None => follow.volume(volume, None),
+            };
         }
         if let Some(name) = &self.consumer {
             follow = follow.consumer(name);

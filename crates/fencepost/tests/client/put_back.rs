@@ -1,0 +1,66 @@
+//! Clients that stay open while the bucket is put back from a copy.
+
+use std::{fs, process::Command};
+
+use fencepost::{At, Commit, Cursor, ErrorKind, Follow, Lsn};
+use fencepost_cluster::{Cluster, Disk, StoreKind};
+
+use crate::{bump, client, filled, next, patiently, start, stock};
+
+/// Stops the nodes, replaces one of the cluster's folders with another, and starts everything.
+async fn copy(cluster: &mut Cluster, from: &str, to: &str) {
+    cluster.stop_nodes().await;
+    let (from, to) = (cluster.dir().join(from), cluster.dir().join(to));
+    if to.exists() {
+        fs::remove_dir_all(&to).unwrap();
+    }
+    assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+    cluster.restart_store().await.unwrap();
+    cluster.restart_all(Disk::Old).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_goes_on_from_a_state_that_was_lost() {
+    let mut cluster = start(StoreKind::Disk, 2).await;
+    let client = client(&cluster, 0);
+    bump(&client, "shop", 10).await;
+    let kept = client.snapshot("shop", At::Head).await.unwrap();
+    copy(&mut cluster, "store", "copy").await;
+
+    let mut feed =
+        client.follow(Follow::new().volume("shop", None).consumer("audit")).await.unwrap();
+    bump(&client, "shop", -7).await;
+    assert_eq!([next(&mut feed).await.head.lsn, next(&mut feed).await.head.lsn], [Lsn(1), Lsn(2)]);
+    let mut from_now = client.follow(Follow::new().volume("shop", None)).await.unwrap();
+    let lost = client.snapshot("shop", At::Head).await.unwrap();
+    copy(&mut cluster, "copy", "store").await;
+    for page in [1, 2] {
+        client.transact("shop", async |tx| tx.write(page, filled(1))).await.unwrap();
+    }
+
+    let diverged = ErrorKind::Diverged { volume: "shop".parse().unwrap(), lsn: Lsn(2) };
+    for feed in [&mut feed, &mut from_now] {
+        assert_eq!(patiently(feed.next()).await.unwrap_err().into_kind(), diverged);
+    }
+    assert_eq!(feed.save().await.unwrap_err().into_kind(), diverged);
+    assert_eq!(client.consumer("audit").await.unwrap(), None);
+    assert_eq!(lost.read(0).await.unwrap_err().into_kind(), diverged);
+    let sale = Commit::new("shop", lost.lsn()).unwrap().reads([0]).patch(0, 0, vec![2]);
+    let refusal = client.commit(sale.base_checksum(lost.head().checksum)).await.unwrap_err();
+    assert_eq!(refusal.into_kind(), ErrorKind::Conflict { head: Lsn(3) });
+    assert_eq!(stock(&client, "shop").await, 10);
+
+    // After a restart the cursors' states are only in segments, and a feed of many volumes learns
+    // of them from the next commit.
+    bump(&client, "other", 1).await;
+    cluster.restart_all(Disk::Empty).await.unwrap();
+    let resume = |cursor: Cursor| Follow::new().volume("other", None).resume("shop", cursor);
+    let first_after = async |cursor| -> fencepost::Result<Lsn> {
+        let event = patiently(client.follow(resume(cursor)).await?.next()).await?;
+        Ok(event.unwrap().head.lsn)
+    };
+    assert_eq!(first_after((*lost.head()).into()).await.unwrap_err().into_kind(), diverged);
+    assert_eq!(first_after((*kept.head()).into()).await.unwrap(), Lsn(2));
+    assert_eq!(first_after(Lsn(2).into()).await.unwrap(), Lsn(3));
+    assert_eq!(kept.read(0).await.unwrap()[0], 10);
+}
