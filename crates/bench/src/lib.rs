@@ -8,6 +8,7 @@ mod latencies;
 mod ledger;
 mod load;
 mod measured;
+mod network;
 mod options;
 mod report;
 mod rig;

@@ -12,6 +12,7 @@ use crate::checks::Checks;
 use crate::clock::{self, Micros, SECOND};
 use crate::latencies::Latencies;
 use crate::load::Sample;
+use crate::network::Traffic;
 use crate::rig::Rig;
 use crate::traffic::{Heat, Part, Volume};
 use crate::usage::Used;
@@ -53,6 +54,7 @@ pub struct Measured {
     /// Why sales failed, the warm-up's included.
     pub errors: BTreeMap<String, u64>,
     pub store: Option<StoreUse>,
+    pub network: Option<Traffic>,
     pub used: BTreeMap<String, Used>,
     pub threads: usize,
     pub cores: usize,
@@ -117,12 +119,21 @@ impl Measured {
             commits_min: BTreeMap::new(),
             errors: BTreeMap::new(),
             store: None,
+            network: None,
             used: BTreeMap::new(),
             threads: rig.threads(),
             cores: options::cores(),
             checks: Checks::default(),
         };
         volumes.iter().for_each(|(volume, samples)| measured.add_volume(timed, volume, samples));
+        let failing = &rig.options.running.failing;
+        if !failing.is_empty() {
+            let samples = volumes.iter().flat_map(|(_, samples)| samples);
+            for sample in samples.filter(|sample| timed.contains(&sample.due)) {
+                let class = if failing.contains(&sample.node) { "failing" } else { "healthy" };
+                measured.waits(&format!("{class}_commit")).add(sample.wait);
+            }
+        }
         measured
     }
 
@@ -224,6 +235,9 @@ impl Measured {
         }
         // Each part that watched the store counted all of it.
         self.store = self.store.take().or(part.store);
+        if let Some(theirs) = &part.network {
+            self.network.get_or_insert_default().absorb(theirs);
+        }
         for (group, theirs) in part.used {
             let ours = self.used.entry(group).or_default();
             ours.cpu_seconds += theirs.cpu_seconds;
@@ -262,6 +276,9 @@ impl Measured {
         self.errors.iter().for_each(|(code, count)| report.put(format!("errors_{code}"), *count));
         report.figure("attempts_per_commit", self.attempts as f64 / commits);
         self.waits.iter().for_each(|(kind, waits)| report.percentiles(kind, waits));
+        if let Some(healthy) = self.waits.get("healthy_commit") {
+            report.figure("healthy_commit_worst_ms", healthy.ms(1.0));
+        }
         for (list, (volume, waits)) in &self.worst {
             report.put(list, volume.as_str());
             report.put(format!("{list}_sales"), waits.count());
@@ -276,6 +293,9 @@ impl Measured {
             self.waits.get("feed").map_or(0, Latencies::count) as f64 / seconds,
         );
         self.report_store(commits / seconds, report);
+        if let Some(network) = &self.network {
+            network.report(commits, seconds, report);
+        }
         for (group, used) in &self.used {
             report.figure(format!("{group}_cores"), used.cpu_seconds / seconds);
             report.figure(

@@ -49,6 +49,9 @@ pub struct Options {
     /// its share of the scale, and at most the nodes or the cores]
     #[arg(long, env = "FENCEPOST_BENCH_THREADS", value_parser = clap::value_parser!(u16).range(2..=1024))]
     pub threads: Option<u16>,
+    /// Counts the bytes and packets of the nodes on this machine, with `ss`.
+    #[arg(long, env = "FENCEPOST_BENCH_NETWORK", value_parser = BoolishValueParser::new())]
+    pub network: bool,
     #[command(flatten)]
     pub(crate) own: OwnCluster,
     #[command(flatten)]
@@ -151,6 +154,10 @@ pub(crate) struct RunningCluster {
     /// Its nodes. The run's volumes stay in its bucket.
     #[arg(long, env = "FENCEPOST_BENCH_NODE", value_name = "URL", num_args = 1.., value_delimiter = ',')]
     pub node: Vec<String>,
+    /// The nodes that you will make fail, by their places in --node from 0. Their writers' sales
+    /// are reported apart from the others.
+    #[arg(long, env = "FENCEPOST_BENCH_FAILING", value_name = "N", num_args = 1.., value_delimiter = ',', requires = "node")]
+    pub failing: Vec<u16>,
     /// A token that writes volumes whose names start with "bench-".
     #[arg(long, env = "FENCEPOST_TOKEN", hide_env_values = true)]
     pub token: Option<String>,

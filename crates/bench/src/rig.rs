@@ -61,6 +61,8 @@ impl Rig {
         }
         fencepost_cluster::raise_open_file_limit();
         let urls = fencepost_client::node_urls(&running.node.join(","))?;
+        let stray = running.failing.iter().find(|node| usize::from(**node) >= urls.len());
+        ensure!(stray.is_none(), "--failing takes the numbers 0 to {}", urls.len() - 1);
         let (addresses, parts) = (running.beside.len(), options.part().count);
         ensure!(
             addresses == 0 || (addresses == parts && parts <= urls.len()),

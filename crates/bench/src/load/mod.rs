@@ -24,6 +24,7 @@ use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
 use crate::clock::{self, Micros};
 use crate::ledger::{Ledger, STALL_MAX, has_stalled};
 use crate::measured::{Measured, StoreUse};
+use crate::network::Traffic;
 use crate::rig::{Lane, Rig};
 use crate::stores::Stores;
 use crate::traffic::{Arrivals, Census, Heat, Pace, Placement, Plan, Volume};
@@ -85,6 +86,7 @@ pub struct Load {
     pacer: Pacer,
     _threads: DropGuard,
     timeline: Timeline,
+    traffic: Option<Traffic>,
     store_at_start: Option<(Micros, Stats)>,
     lanes_at_start: Option<Vec<Lane>>,
     /// The store's counts and the lanes, as the timed part ended.
@@ -165,7 +167,7 @@ impl Load {
         let pacer = Pacer::start(rig, &chain, &writers, pace);
         let tills = chain.stores.as_deref().map(Stores::pids).unwrap_or_default();
         let (extras, timeline) =
-            (Extras::start(rig, &chain, &writers)?, Timeline::new(rig, start, tills).await);
+            (Extras::start(rig, &chain, &writers)?, Timeline::new(rig, start, tills).await?);
         let mut load = Self {
             subscribers,
             chain,
@@ -175,6 +177,7 @@ impl Load {
             pacer,
             _threads,
             timeline,
+            traffic: None,
             store_at_start: None,
             lanes_at_start: None,
             ended: None,
@@ -182,6 +185,7 @@ impl Load {
         load.watch_until(rig, start).await;
         load.timeline.meter.reset(rig.cluster());
         load.store_at_start = store_now(rig).await;
+        load.timeline.take_traffic().await;
         load.lanes_at_start = rig.lanes().await.ok();
         Ok(load)
     }
@@ -226,6 +230,7 @@ impl Load {
         self.chain.timed_end.fetch_min(clock::now(), Relaxed);
         self.timeline.meter.sample(rig.cluster());
         let store = self.store_at_start.take().zip(store_now(rig).await);
+        self.traffic = self.timeline.take_traffic().await;
         let lanes = rig.lanes().await.ok();
         let store = store.map(|(start, end)| StoreUse::between(&start, &end, &rig.options));
         self.ended = Some((store, lanes));
@@ -258,6 +263,7 @@ impl Load {
             takeovers: self.lanes_at_start.zip(lanes).map(|(start, end)| takeovers(&start, &end)),
             errors: self.writers.errors.lock().clone(),
             store,
+            network: self.traffic,
             used: self.timeline.meter.groups,
             ..Measured::of_sales(rig, &timed, &volumes)
         };

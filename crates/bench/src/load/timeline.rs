@@ -7,11 +7,13 @@ use fencepost_cluster::Stats;
 
 use super::writers::Writers;
 use crate::clock::{self, Micros, SECOND};
+use crate::network::{Network, Traffic};
 use crate::rig::Rig;
 use crate::usage::Meter;
 
 pub struct Timeline {
     pub meter: Meter,
+    network: Option<Network>,
     origin: Micros,
     last: Micros,
     store: Option<Stats>,
@@ -19,11 +21,29 @@ pub struct Timeline {
 
 impl Timeline {
     /// Seconds are counted from `origin`.
-    pub async fn new(rig: &Rig, origin: Micros, tills: Vec<u32>) -> Self {
+    pub async fn new(rig: &Rig, origin: Micros, tills: Vec<u32>) -> anyhow::Result<Self> {
         let mut meter = Meter::default();
         meter.tills = tills;
         meter.reset(rig.cluster());
-        Self { meter, origin, last: clock::now(), store: rig.store_stats().await.ok().flatten() }
+        let mut network = rig.options.network.then(|| Network::new(rig)).transpose()?;
+        if let Some(network) = &mut network {
+            network.sample().await?;
+        }
+        let store = rig.store_stats().await.ok().flatten();
+        Ok(Self { meter, network, origin, last: clock::now(), store })
+    }
+
+    /// With `--network`, what the nodes carried since the last call.
+    pub async fn take_traffic(&mut self) -> Option<Traffic> {
+        self.sample_network().await;
+        self.network.as_mut().map(Network::take)
+    }
+
+    /// A sample fails while the watched nodes are down, which is when they carry nothing.
+    async fn sample_network(&mut self) {
+        if let Some(network) = &mut self.network {
+            let _ = network.sample().await;
+        }
     }
 
     /// Prints the next line, if a second has begun since the last.
@@ -61,5 +81,6 @@ impl Timeline {
         }
         eprintln!("{line}");
         (self.last, self.store) = (now, store);
+        self.sample_network().await;
     }
 }

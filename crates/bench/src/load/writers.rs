@@ -128,13 +128,16 @@ impl Writers {
             while clock::now() < self.chain.timed().end {
                 let arrival =
                     Arrival { due_s: 0.0, volume, node, seed: rng.random(), broadcast: false };
-                self.sell(clock::now(), arrival, true).await;
+                if !self.sell(clock::now(), arrival, true).await {
+                    tokio::time::sleep(RETRY_GAP).await;
+                }
             }
             self.unanswered.fetch_sub(1, Relaxed);
         });
     }
 
-    async fn sell(&self, due: Micros, arrival: Arrival, room: bool) {
+    /// Tells whether the sale was acknowledged.
+    async fn sell(&self, due: Micros, arrival: Arrival, room: bool) -> bool {
         let lateness = (clock::now() - due).try_into().unwrap_or(u32::MAX);
         let (result, pages_written) = match &self.chain.stores {
             _ if !room => (Err("not_sent"), 0),
@@ -158,6 +161,7 @@ impl Writers {
             pages_written,
             broadcast: arrival.broadcast,
         });
+        result.is_ok()
     }
 
     /// Gives the number of attempts or the code of the failure, and how many pages the sale writes.

@@ -106,11 +106,16 @@ fn waits_by_second<'a>(
     seconds
 }
 
-/// After how many seconds no p99 is above `usual_ms_max`. It is infinite if the last one is.
+/// After how many seconds no p99 is above `usual_ms_max`. It is infinite if the last one is, or
+/// if the usual was no healthy state to return to.
 fn recovery_s(seconds: &[Latencies], usual_ms_max: f64) -> f64 {
     let slow = seconds.iter().rposition(|second| second.ms(0.99) > usual_ms_max);
     let recovery_s = slow.map_or(0, |last| last + 1);
-    if recovery_s < seconds.len() { recovery_s as f64 } else { f64::INFINITY }
+    if recovery_s < seconds.len() && usual_ms_max.is_finite() {
+        recovery_s as f64
+    } else {
+        f64::INFINITY
+    }
 }
 
 impl Run {
@@ -124,5 +129,18 @@ impl Run {
             .filter(|sample| due.contains(&sample.due))
             .map(|sample| sample.wait)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recovery_ends_with_the_last_slow_second() {
+        let seconds = [900, 100, 900, 100, 100].map(|wait| Latencies::from_iter([wait]));
+        assert_eq!(recovery_s(&seconds, 0.5), 3.0);
+        assert_eq!(recovery_s(&seconds[..3], 0.5), f64::INFINITY);
+        assert_eq!(recovery_s(&seconds, f64::INFINITY), f64::INFINITY);
     }
 }

@@ -39,7 +39,7 @@ impl Books {
     pub fn file(&mut self, seed: u64, outcome: &Outcome) {
         let receipt = match outcome {
             Ok(done) => Receipt::Saved { read: done.integers(), lsn: done.lsn },
-            Err(failure) if failure.cause == Cause::Unknown => Receipt::Unknown,
+            Err(failure) if failure.cause.leaves_doubt() => Receipt::Unknown,
             Err(failure) => {
                 if failure.cause == Cause::Corrupt {
                     self.verdict.report(Rule::Snapshot, format!("a till met: {failure}"));

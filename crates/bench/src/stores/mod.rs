@@ -206,7 +206,7 @@ impl Store {
             let (span, outcome) = clock::timed(till.run(batch.to_vec())).await;
             match outcome.as_ref().map(|done| done.lsn).map_err(|failure| failure.cause) {
                 Ok(lsn) => self.ledger.answered_unseen(span.start, lsn),
-                Err(Cause::Unknown) => self.ledger.answered_unseen(span.start, None),
+                Err(cause) if cause.leaves_doubt() => self.ledger.answered_unseen(span.start, None),
                 Err(Cause::Busy) if span.end < deadline => continue,
                 Err(_) => {}
             }

@@ -9,8 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::sql::Statement;
 
 const TABLES: &str = "
-    PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -65536;
-    PRAGMA threads = 4;
+    PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -16384;
     BEGIN;
     CREATE TABLE items(barcode INTEGER PRIMARY KEY, name TEXT NOT NULL, aisle INTEGER NOT NULL,
         price INTEGER NOT NULL);
@@ -21,7 +20,9 @@ const TABLES: &str = "
         quantity INTEGER NOT NULL, price INTEGER NOT NULL, PRIMARY KEY(sale, line)) WITHOUT ROWID;
     CREATE TABLE price_updates(after_sale INTEGER NOT NULL);";
 /// Made last, so that each index is one sort, and past sales leave the stock alone.
+/// A small cache makes the sorter's runs fit the processor's.
 const INDEXES: &str = "
+    PRAGMA cache_size = -1024; PRAGMA threads = 4;
     CREATE INDEX items_by_name ON items(name);
     CREATE INDEX items_by_aisle ON items(aisle);
     CREATE INDEX sales_by_time ON sales(time);

@@ -57,16 +57,23 @@ pub enum Cause {
     Refused,
     /// It may have been saved.
     Unknown,
+    /// It may have been saved, and the till's process has ended.
+    Crashed,
     /// SQLite met a malformed database or a broken constraint, which no batch here can cause.
     Corrupt,
 }
 
 impl Cause {
+    pub fn leaves_doubt(self) -> bool {
+        matches!(self, Self::Unknown | Self::Crashed)
+    }
+
     pub fn code(self) -> &'static str {
         match self {
             Self::Busy => "sqlite_busy",
             Self::Refused => "sqlite_error",
             Self::Unknown => "outcome_unknown",
+            Self::Crashed => "till_crashed",
             Self::Corrupt => "sqlite_corrupt",
         }
     }

@@ -83,7 +83,7 @@ impl Worker {
             anyhow::Ok(serde_json::from_str(&answer)?)
         };
         exchange.await.unwrap_or_else(|error| {
-            Err(Failure { cause: Cause::Unknown, message: format!("a till is gone: {error}") })
+            Err(Failure { cause: Cause::Crashed, message: format!("a till is gone: {error}") })
         })
     }
 }

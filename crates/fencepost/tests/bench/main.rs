@@ -38,13 +38,15 @@ async fn clean_run(args: &str) -> Value {
 
 #[tokio::test]
 async fn a_run_reports_every_promised_figure() {
-    let figures = clean_run(&format!("{TINY} --nodes 3 --latency 2-5")).await;
+    let figures = clean_run(&format!("{TINY} --nodes 3 --latency 2-5 --network")).await;
     let promised = "offered_per_s commits_per_s commit_p50_ms commit_p99_ms commit_p999_ms \
         hot_commit_p99_ms hot_min_commits_per_s feed_p99_ms store_writes_per_s store_reads_per_s \
         store_put_p99_ms";
     for key in promised.split_whitespace() {
         assert!(figures[key].is_number(), "{key} in {figures}");
     }
+    let counted = ["peer", "store", "client"].map(|to| format!("{to}_bytes_per_commit"));
+    assert!(counted.iter().all(|key| figures[key].as_f64() > Some(100.0)), "{figures}");
     assert_eq!(["volumes", "subscribers", "nodes"].map(|key| &figures[key]), [29, 30, 3]);
 }
 
@@ -62,12 +64,18 @@ async fn parts_merge_into_one_run() {
     let part = async |index: usize| {
         let shared =
             format!("{TINY} --node {nodes} --store-url {store} --seed 5 --start-at {start_at}");
-        clean_run(&format!("{shared} --part {index}/2 --save {}", files[index])).await
+        clean_run(&format!("{shared} --failing 1 --part {index}/2 --save {}", files[index])).await
     };
     let (first, second) = tokio::join!(part(0), part(1));
     let whole = clean_run(&format!("merge {} --json", files.join(" "))).await;
     let offered = |figures: &Value| figures["offered_per_s"].as_f64().unwrap();
-    let classes = ["ordinary_commit_p99_ms", "contended_min_commits_per_s", "uncontended_failed"];
+    let classes = [
+        "ordinary_commit_p99_ms",
+        "contended_min_commits_per_s",
+        "uncontended_failed",
+        "healthy_commit_worst_ms",
+        "failing_commit_p99_ms",
+    ];
     assert!(classes.iter().all(|key| whole[key].is_number()), "{whole}");
     assert_eq!(offered(&whole), offered(&first) + offered(&second));
     assert!(whole["volumes"] == 29 && whole["store_writes_per_s"] == first["store_writes_per_s"]);
@@ -117,6 +125,14 @@ async fn a_commit_that_no_writer_sent_fails_the_run() {
 
     let again = bench(&args).await;
     assert!(String::from_utf8_lossy(&again.stderr).contains("choose another --seed"));
+}
+
+#[tokio::test]
+async fn a_node_restarts_under_load() {
+    let figures =
+        clean_run(&format!("{TINY} --scenario restart --trials 1 --nodes 3 --latency 2-5")).await;
+    assert!(figures["its_writers_commit_p99_ms"].is_number(), "{figures}");
+    assert_eq!(figures["trial_1_each_second_p99_ms"].as_array().unwrap().len(), 20);
 }
 
 #[tokio::test]
