@@ -58,6 +58,10 @@ Wrong guess: that `xOpen` sees `SQLITE_OPEN_SHAREDCACHE`. SQLite masks it. A sha
 
 ## Waiting
 
+- **A waiter got an I/O error after 30 s.** A node ends each wait after 8 s, and the client's timeout cut
+  the fourth one short, which looked like a silent node. Each new request also went to the back of the
+  queue. A request with no deadline would have broken the promise of an answer in 10 s, and needed its own
+  way to notice a failed node. So the node keeps a numbered waiter's place for 500 ms.
 - **Calling the busy handler while waiting** would give SQLite's exact rules. But the handler sleeps for
   up to 100 ms, and a turn that came meanwhile would idle with every writer behind it. So the extension
   reads the timeout, once a wait has lasted 100 ms, and times the wait itself.

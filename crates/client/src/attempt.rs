@@ -117,7 +117,9 @@ impl Client {
         let begun = self.nodes.ask_within(tries, |this| async move {
             let session = this.node.session(this.by).await?;
             let (name, have) = (volume.as_str().into(), Some(have(held)));
-            let begin = Begin { volume: name, pages: pages.to_vec(), turn_ms, have };
+            let number = waiter.map_or(0, NonZeroU64::get);
+            let begin =
+                Begin { volume: name, pages: pages.to_vec(), turn_ms, have, waiter: number };
             let asked = Instant::now();
             let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { this.by };
             let reply = match session.begin(volume, begin, by).await {

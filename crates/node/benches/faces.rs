@@ -90,8 +90,12 @@ async fn transact(mut rpc: FencepostClient<Channel>, per_s: f64) {
     let send =
         |number, kind| queue.unbounded_send(proto::Call { number, kind: Some(kind) }).unwrap();
     let (volume, pages) = ("quiet", Vec::from_iter(0..5));
-    let begin =
-        proto::Begin { volume: volume.into(), pages: pages.clone(), turn_ms: 0, have: None };
+    let begin = proto::Begin {
+        volume: volume.into(),
+        pages: pages.clone(),
+        turn_ms: 0,
+        ..Default::default()
+    };
     let commit = proto::CommitRequest {
         volume: volume.into(),
         id: "0123456789012345678901".into(),

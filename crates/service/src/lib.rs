@@ -120,6 +120,14 @@ pub trait Transaction: Send + Sync {
     /// if that is a recent durable state, and otherwise from the last durable one.
     fn commits_since(&self, have: Have) -> CommitsSince;
 
+    /// Exchanges an attempt that has just begun for one in a turn on the whole volume. If the wait
+    /// runs out of time, a prompt call with the same `waiter` goes on from its place in the queue.
+    async fn wait_for_turn(
+        self: Box<Self>,
+        hold: Duration,
+        waiter: std::num::NonZeroU64,
+    ) -> Result<Box<dyn Transaction>>;
+
     /// Pages as this attempt sees them, in the order asked for. Those past the end are zeros.
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>>;
 

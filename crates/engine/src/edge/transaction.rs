@@ -1,6 +1,6 @@
 //! One attempt at a transaction: first on the replica's state, and after a conflict in a turn.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use fencepost_core::limits::REQUEST_TIME_MAX;
@@ -45,6 +45,8 @@ struct Attempt {
     /// How many earlier attempts conflicted.
     losses: u32,
     began: Instant,
+    /// The number under which its place in the queue for a turn is kept.
+    waiter: Option<NonZeroU64>,
 }
 
 impl Edge {
@@ -74,8 +76,15 @@ impl Edge {
             replica.foresight.lock().expects_conflict(first_pages) && link.hears_directly();
         let (base, page_count) = (head.into(), head.page_count);
         let view = View { base, durable: head, provisional: Arc::default(), page_count };
-        let attempt =
-            Box::new(Attempt { edge: self.clone(), replica, view, seat: None, losses: 0, began });
+        let attempt = Box::new(Attempt {
+            edge: self.clone(),
+            replica,
+            view,
+            seat: None,
+            losses: 0,
+            began,
+            waiter: None,
+        });
         match turn {
             None if is_doomed => {
                 let pages: PageSet = first_pages.iter().copied().collect();
@@ -122,9 +131,8 @@ impl Attempt {
     ) -> Result<Box<dyn Transaction>> {
         self.seat = None;
         let wish = Wish { pages, writes, hold, losses: self.losses };
-        let (view, seat) = timeout_at(deadline, self.edge.await_turn(&self.replica, wish))
-            .await
-            .map_err(|_| crowded())??;
+        let turn = self.edge.await_turn(&self.replica, wish, self.waiter.take(), deadline);
+        let (view, seat) = turn.await.ok_or_else(crowded)??;
         (self.view, self.seat, self.losses) = (view, Some(seat), self.losses + 1);
         self.began = Instant::now();
         Ok(self)
@@ -152,6 +160,16 @@ impl Transaction for Attempt {
         };
         commits.extend_from_slice(&self.view.provisional);
         CommitsSince { from, commits, durable: self.view.durable.lsn }
+    }
+
+    async fn wait_for_turn(
+        mut self: Box<Self>,
+        hold: Duration,
+        waiter: NonZeroU64,
+    ) -> Result<Box<dyn Transaction>> {
+        self.waiter = Some(waiter);
+        let deadline = self.began + REQUEST_TIME_MAX;
+        self.in_turn(PageSet::all(), PageSet::all(), hold, deadline).await
     }
 
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {

@@ -1,12 +1,12 @@
 //! Takes one turn for all of a node's waiting transactions on a volume, so that it costs one round
 //! trip to the sequencer however many it serves. Those that come later wait for the next turn.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, PageSet, Result, Tip};
 use fencepost_sequencer::{Answer, Grant, Question, Request};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::table::{Seat, Table, Waiter, Wish};
 use super::{Edge, out_of_time, replica::Replica, transaction::View};
@@ -27,11 +27,19 @@ const INBOX_LAPSE: Duration = Duration::from_millis(1200);
 const INBOX_REST: Duration = Duration::from_millis(350);
 /// How often a node that waits for a turn checks that somebody still wants it.
 const INTEREST_GAP: Duration = Duration::from_secs(1);
+/// How long a waiter that has run out of time has to ask again. Its seat may idle for that long.
+const PLACE_KEPT: Duration = Duration::from_millis(500);
+
+/// A place in the queue, at which the seat arrives.
+type Place = oneshot::Receiver<Result<(View, Seat)>>;
 
 /// The transactions that wait for a turn on one volume.
 #[derive(Default)]
 pub struct Waiting {
     waiters: Vec<Waiter>,
+    /// The places of those who are to ask again, by the numbers that they gave. A place may hold a
+    /// seat, so it must not be dropped under the lock.
+    kept: BTreeMap<NonZeroU64, Place>,
     has_task: bool,
     spoiled_turn: Option<u64>,
 }
@@ -63,20 +71,35 @@ pub struct Turn {
 }
 
 impl Edge {
+    /// `None` if no turn has come by `deadline`. A `waiter` then keeps its place for a moment.
     pub(super) async fn await_turn(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         wish: Wish,
-    ) -> Result<(View, Seat)> {
-        let (waiter, seated) = oneshot::channel();
-        {
-            let mut waiting = replica.waiting.lock();
-            waiting.waiters.push((wish, waiter));
-            if !mem::replace(&mut waiting.has_task, true) {
-                self.env.host.detach(self.clone().take_turns(replica.clone()));
-            }
+        waiter: Option<NonZeroU64>,
+        deadline: Instant,
+    ) -> Option<Result<(View, Seat)>> {
+        let kept = waiter.and_then(|waiter| replica.waiting.lock().kept.remove(&waiter));
+        let mut place = kept.unwrap_or_else(|| self.join_queue(replica, wish));
+        if let Ok(seated) = timeout_at(deadline, &mut place).await {
+            return Some(seated.unwrap_or_else(|_| Err(out_of_time())));
         }
-        seated.await.unwrap_or_else(|_| Err(out_of_time()))
+        let (waiter, replica) = (waiter?, replica.clone());
+        let _replaced = replica.waiting.lock().kept.insert(waiter, place);
+        self.env.host.detach(async move {
+            sleep(PLACE_KEPT).await;
+            let _unclaimed = replica.waiting.lock().kept.remove(&waiter);
+        });
+        None
+    }
+
+    fn join_queue(self: &Arc<Self>, replica: &Arc<Replica>, wish: Wish) -> Place {
+        let ((waiter, place), mut waiting) = (oneshot::channel(), replica.waiting.lock());
+        waiting.waiters.push((wish, waiter));
+        if !mem::replace(&mut waiting.has_task, true) {
+            self.env.host.detach(self.clone().take_turns(replica.clone()));
+        }
+        place
     }
 
     async fn take_turns(self: Arc<Self>, replica: Arc<Replica>) {

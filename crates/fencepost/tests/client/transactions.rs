@@ -228,6 +228,26 @@ async fn a_dropped_attempt_gives_up_its_turn() {
 }
 
 #[tokio::test]
+async fn a_waiter_keeps_its_place_for_longer_than_one_request() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let (client, turn) = (client(&cluster, 0), Duration::from_secs(60));
+    let held = client.wait_for_turn("v", &[], turn).await.unwrap();
+    let order = std::sync::Mutex::new(Vec::new());
+    let wait = async |name, from| {
+        tokio::time::sleep(from).await;
+        let _attempt = client.wait_for_turn("v", &[], turn).await.unwrap();
+        order.lock().unwrap().push(name);
+    };
+    // By then the first has had to ask again, and the second has not.
+    let release = async {
+        tokio::time::sleep(fencepost::limits::REQUEST_TIME_MAX + Duration::from_secs(1)).await;
+        drop(held);
+    };
+    tokio::join!(wait("first", Duration::ZERO), wait("second", Duration::from_secs(4)), release);
+    assert_eq!(*order.lock().unwrap(), ["first", "second"]);
+}
+
+#[tokio::test]
 async fn bad_input_is_refused_and_changes_nothing() {
     let cluster = start(StoreKind::Memory, 1).await;
     let client = client(&cluster, 0);

@@ -39,7 +39,12 @@ fn part(first: bool, pages: impl IntoIterator<Item = u32>, end: bool) -> proto::
 }
 
 pub fn begin(volume: &str, turn_ms: u32) -> Call {
-    Call::Begin(proto::Begin { volume: volume.into(), pages: vec![0], turn_ms, have: None })
+    Call::Begin(proto::Begin {
+        volume: volume.into(),
+        pages: vec![0],
+        turn_ms,
+        ..Default::default()
+    })
 }
 
 pub struct Session {

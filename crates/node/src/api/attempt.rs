@@ -1,6 +1,6 @@
 //! Transactions.
 
-use std::time::Duration;
+use std::{num::NonZeroU64, time::Duration};
 
 use fencepost_core::{Base, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName};
 use fencepost_service::{CommitsSince, Outcome, Transaction};
@@ -52,6 +52,23 @@ impl Caller {
         read_bytes(first_pages)?;
         let first_pages = if self.grant().may_write(&volume).is_ok() { first_pages } else { &[] };
         let transaction = self.answer(0, self.service().begin(&volume, turn, first_pages)).await?;
+        Ok(Attempt { volume, transaction })
+    }
+
+    /// [`Caller::begin`] with a turn, for a client that asks again for as long as it has to wait.
+    pub async fn wait_for_turn(
+        &self,
+        volume: VolumeName,
+        hold: Duration,
+        waiter: NonZeroU64,
+        first_pages: &[PageNo],
+    ) -> Result<Attempt> {
+        self.grant().may_write(&volume)?;
+        read_bytes(first_pages)?;
+        let wait = async {
+            self.service().begin(&volume, None, &[]).await?.wait_for_turn(hold, waiter).await
+        };
+        let transaction = self.answer(0, wait).await?;
         Ok(Attempt { volume, transaction })
     }
 

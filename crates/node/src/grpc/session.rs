@@ -185,9 +185,13 @@ impl Session {
                 let fetching = Arc::downgrade(&self.fetching);
                 Box::pin(async move {
                     let began = Instant::now();
-                    let attempt = caller
-                        .begin(request.volume.parse()?, turn(request.turn_ms), &request.pages)
-                        .await?;
+                    let (volume, pages) = (request.volume.parse()?, &request.pages);
+                    let attempt = match (turn(request.turn_ms), request.waiter.try_into()) {
+                        (Some(hold), Ok(waiter)) => {
+                            caller.wait_for_turn(volume, hold, waiter, pages).await?
+                        }
+                        (turn, _) => caller.begin(volume, turn, pages).await?,
+                    };
                     let _fetching = fetching.upgrade();
                     since(began, offer(&caller, attempt, &request.pages, request.have)).await
                 })

@@ -220,6 +220,14 @@ impl Transaction for Attempt {
         fencepost_service::CommitsSince { from, ..Default::default() }
     }
 
+    async fn wait_for_turn(
+        self: Box<Self>,
+        _: Duration,
+        _: std::num::NonZeroU64,
+    ) -> Result<Box<dyn Transaction>> {
+        Ok(self)
+    }
+
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
         if let Some(warmed) = &self.warmed {
             warmed.cancelled().await;

@@ -102,8 +102,12 @@ async fn a_flooding_session_is_refused_early_and_leaves_room_for_others() {
 #[tokio::test]
 async fn starts_that_wait_for_their_pages_hold_the_next_ones_back() {
     let node = Node::start("");
-    let begin =
-        Kind::Begin(proto::Begin { volume: "cold".into(), pages: vec![0], turn_ms: 0, have: None });
+    let begin = Kind::Begin(proto::Begin {
+        volume: "cold".into(),
+        pages: vec![0],
+        turn_ms: 0,
+        ..Default::default()
+    });
     let mut answers = session(node.grpc().await, 500, begin).await;
     let mut next = async || answers.message().await.unwrap().unwrap();
     let mut begun = 0;
@@ -127,7 +131,7 @@ async fn a_frozen_client_loses_its_attempts() {
         volume: "v".into(),
         pages: Vec::new(),
         turn_ms: 30_000,
-        have: None,
+        ..Default::default()
     });
     let _answers = tokio::select! {
         _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the connection ended"),

@@ -268,16 +268,18 @@ class Call(_message.Message):
     def __init__(self, number: _Optional[int] = ..., head: _Optional[_Union[HeadRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., attempt_read: _Optional[_Union[AttemptRead, _Mapping]] = ..., finish: _Optional[_Union[Finish, _Mapping]] = ..., abandon: _Optional[int] = ..., sync: _Optional[_Union[SyncRequest, _Mapping]] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("volume", "pages", "turn_ms", "have")
+    __slots__ = ("volume", "pages", "turn_ms", "have", "waiter")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     PAGES_FIELD_NUMBER: _ClassVar[int]
     TURN_MS_FIELD_NUMBER: _ClassVar[int]
     HAVE_FIELD_NUMBER: _ClassVar[int]
+    WAITER_FIELD_NUMBER: _ClassVar[int]
     volume: str
     pages: _containers.RepeatedScalarFieldContainer[int]
     turn_ms: int
     have: Have
-    def __init__(self, volume: _Optional[str] = ..., pages: _Optional[_Iterable[int]] = ..., turn_ms: _Optional[int] = ..., have: _Optional[_Union[Have, _Mapping]] = ...) -> None: ...
+    waiter: int
+    def __init__(self, volume: _Optional[str] = ..., pages: _Optional[_Iterable[int]] = ..., turn_ms: _Optional[int] = ..., have: _Optional[_Union[Have, _Mapping]] = ..., waiter: _Optional[int] = ...) -> None: ...
 
 class AttemptRead(_message.Message):
     __slots__ = ("attempt", "pages")
