@@ -4,8 +4,8 @@
 //! |---|---|
 //! | 4 | kind |
 //! | 2 | format version, little-endian |
-//! | 4 | size of the postcard encoding, little-endian |
-//! | rest | that encoding, as one LZ4 block |
+//! | 4 | size of the postcard encoding, little-endian, or 0 if it is not compressed |
+//! | rest | that encoding, as one LZ4 block or as it is |
 //! | 8 | CRC-64/NVME of all before it, little-endian |
 
 use bytes::Bytes;
@@ -13,9 +13,11 @@ use fencepost_core::{Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of the stored format that this release writes, and the newest that it reads.
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u16 = 2;
 
-const HEADER_BYTES: usize = 10;
+const HEADER_BYTES: usize = 6;
+/// In place of the size of an encoding that is not compressed.
+const PLAIN: [u8; 4] = [0; 4];
 /// LZ4 cannot shrink data more than this, so a larger claimed size is damage.
 const RATIO_MAX: usize = 255;
 
@@ -24,34 +26,59 @@ pub trait Stored: Serialize + DeserializeOwned {
     /// The object's first bytes.
     const KIND: [u8; 4];
 
+    /// False for a value whose bulk is compressed already.
+    const COMPRESSES: bool = true;
+
     /// The object's content.
     fn seal(&self) -> Bytes {
-        let plain = postcard::to_stdvec(self).expect("stored types have no unsized sequences");
-        let size = u32::try_from(plain.len()).expect("a sealed object is far below 4 GiB");
-        let header = [&Self::KIND[..], &FORMAT_VERSION.to_le_bytes(), &size.to_le_bytes()].concat();
-        let mut bytes = [header, lz4_flex::block::compress(&plain)].concat();
+        let header = [&Self::KIND[..], &FORMAT_VERSION.to_le_bytes()].concat();
+        let mut bytes = match Self::COMPRESSES {
+            true => [header, pack(self)].concat(),
+            false => encode(self, [&header[..], &PLAIN].concat()),
+        };
         bytes.extend(checksum(&bytes).to_le_bytes());
         bytes.into()
     }
 
     /// Reads the object that has `key`. Bad bytes are an error that names the key.
     fn open(key: &str, bytes: &[u8]) -> Result<Self> {
-        let Envelope { kind, version, size, packed } = Envelope::of(key, bytes)?;
+        let Envelope { kind, version, packed } = Envelope::of(key, bytes)?;
         check_version(key, version)?;
-        if kind != Self::KIND || size > packed.len() * RATIO_MAX {
+        if kind != Self::KIND {
             return Err(Error::damaged(key, "its header is wrong"));
         }
-        let plain =
-            lz4_flex::block::decompress(packed, size).map_err(|e| Error::damaged(key, e))?;
-        postcard::from_bytes(&plain).map_err(|e| Error::damaged(key, e))
+        unpack(key, packed)
     }
+}
+
+/// The size of a value's encoding, and then that encoding compressed.
+pub fn pack(value: &impl Serialize) -> Vec<u8> {
+    let plain = encode(value, Vec::new());
+    assert!(u32::try_from(plain.len()).is_ok(), "a stored value is far below 4 GiB");
+    lz4_flex::block::compress_prepend_size(&plain)
+}
+
+/// Reads what [`pack`] made, or an encoding that is not compressed, from the object that has `key`.
+pub fn unpack<T: DeserializeOwned>(key: &str, packed: &[u8]) -> Result<T> {
+    let decode = |plain: &[u8]| postcard::from_bytes(plain).map_err(|e| Error::damaged(key, e));
+    match packed.split_first_chunk() {
+        Some((&PLAIN, plain)) => decode(plain),
+        Some((size, block)) if u32::from_le_bytes(*size) as usize <= block.len() * RATIO_MAX => {
+            let plain = lz4_flex::block::decompress_size_prepended(packed);
+            decode(&plain.map_err(|e| Error::damaged(key, e))?)
+        }
+        _ => Err(Error::damaged(key, "its header is wrong")),
+    }
+}
+
+fn encode(value: &impl Serialize, after: Vec<u8>) -> Vec<u8> {
+    postcard::to_io(value, after).expect("stored types have no unsized sequences")
 }
 
 /// An object whose checksum holds.
 pub(crate) struct Envelope<'a> {
     kind: [u8; 4],
     pub version: u16,
-    size: usize,
     packed: &'a [u8],
 }
 
@@ -64,9 +91,8 @@ impl<'a> Envelope<'a> {
         }
         let (header, packed): (&[u8; HEADER_BYTES], _) =
             covered.split_first_chunk().ok_or_else(|| damaged("it is cut short"))?;
-        let [kind @ .., v0, v1, s0, s1, s2, s3] = *header;
-        let size = u32::from_le_bytes([s0, s1, s2, s3]) as usize;
-        Ok(Self { kind, version: u16::from_le_bytes([v0, v1]), size, packed })
+        let [kind @ .., v0, v1] = *header;
+        Ok(Self { kind, version: u16::from_le_bytes([v0, v1]), packed })
     }
 }
 

@@ -1,11 +1,12 @@
 //! A lane in the bucket: its slots and manifest, and how a node takes it.
 //!
-//! A lane's log is a chain of epochs. Each is one sequencer's run of numbered slots, and ends at
-//! its first slot that is a fence. The manifest says where the log starts, who appends to it, and
-//! which shards it carries.
+//! A lane's log is a chain of epochs. Each is one sequencer's run of numbered slots, which hold
+//! batches of commits. Fences end it, by the rule in [`overlap`]. The manifest says where the log
+//! starts, who appends to it, and which shards it carries.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod batch;
 mod collect;
 mod manifest;
 pub mod overlap;
@@ -14,8 +15,9 @@ mod takeover;
 mod verify;
 mod walk;
 
+pub use batch::{Batch, PackedBatch};
 pub use collect::collect_epoch;
 pub use manifest::{Claim, Manifest, Save};
-pub use slot::{Content, Epoch, Fence, Position, Slot};
+pub use slot::{Content, Epoch, Fence, FenceKind, Position, Slot};
 pub use takeover::{Taken, Takeover};
 pub use verify::{Report, verify};

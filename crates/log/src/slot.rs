@@ -6,6 +6,9 @@ use fencepost_bucket::{Race, Store, envelope::Stored};
 use fencepost_core::{Error, Lane, Result, VolumeCommit};
 use serde::{Deserialize, Serialize};
 
+use crate::PackedBatch;
+use crate::overlap::{Holds, REACH};
+
 /// One sequencer's run of slots. Epoch 0 has no sequencer: a lane's first one fences it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
@@ -71,45 +74,119 @@ pub struct Slot {
 /// What a slot holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
-    /// Commits of many volumes.
-    Commits {
-        /// How many of the epoch's slots were known to be durable when this one was sent.
+    /// The slot's own batch, as format 1 stored it.
+    Format1 {
+        /// As in [`Content::Commits`].
         durable: u64,
         /// In the order in which they were accepted.
         commits: Vec<VolumeCommit>,
     },
-    /// The end of the epoch, if no earlier slot is one too.
+    /// A mark that keeps the sequencer out of this slot.
     Fence(Fence),
+    /// Commits of many volumes.
+    Commits {
+        /// How many of the epoch's batches were known to be durable when this slot was sent.
+        durable: u64,
+        /// The batches that the slot carries, oldest first, and then its own.
+        batches: Vec<PackedBatch>,
+    },
 }
 
-/// Ends an epoch and names the next.
+/// If its slot's batch is shut out, it ends the epoch and names the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
     /// The nonce of the next epoch.
     pub successor: u64,
-    /// Set by a sequencer that fences itself after giving up its lease.
-    pub lease_released: bool,
+    /// Who wrote it, and so what it takes to end the epoch.
+    pub kind: FenceKind,
+}
+
+/// The ways in which an epoch is fenced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FenceKind {
+    /// By a successor, in an epoch whose slots carry nothing: epoch 0, or one of format 1.
+    Single,
+    /// By the sequencer itself, which has given up its lease and starts no later slot.
+    HandOver,
+    /// By a successor, as one of a run: later slots may carry this one's batch.
+    Run,
 }
 
 impl Stored for Slot {
     const KIND: [u8; 4] = *b"FPSL";
+    const COMPRESSES: bool = false;
 }
 
 impl Slot {
-    /// Reads a slot. Absence proves little: it may be on its way, or collected.
+    /// Reads a slot. Absence proves little: it may be on its way, carried by another, or collected.
     pub async fn load(store: &Store, lane: Lane, position: Position) -> Result<Option<Self>> {
-        let key = position.key(lane);
-        match store.load::<Self>(&key).await? {
-            Some((slot, _)) if slot.position != position => {
-                Err(Error::damaged(key, "it holds another slot"))
-            }
-            found => Ok(found.map(|(slot, _)| slot)),
-        }
+        let object = store.get(&position.key(lane)).await?;
+        object.map(|object| Self::open_at(lane, position, &object.bytes)).transpose()
     }
 
     /// Creates this slot, and says whether its key now holds it.
     pub async fn create(&self, store: &Store, lane: Lane) -> Result<bool> {
         let race = store.create(&self.position.key(lane), self.seal()).await?;
         Ok(matches!(race, Race::Won(_)))
+    }
+
+    /// Whether an object is a readable slot, and no fence.
+    pub fn holds_commits(key: &str, bytes: &[u8]) -> bool {
+        Self::open(key, bytes).is_ok_and(|slot| !matches!(slot.content, Content::Fence(_)))
+    }
+
+    /// Creates this slot, and gives whichever slot its key now holds.
+    pub(crate) async fn contest(self, store: &Store, lane: Lane) -> Result<Self> {
+        match store.create(&self.position.key(lane), self.seal()).await? {
+            Race::Won(_) => Ok(self),
+            Race::Lost(first) => Self::open_at(lane, self.position, &first.bytes),
+        }
+    }
+
+    pub(crate) fn holds(&self) -> Holds {
+        match self.content {
+            Content::Fence(fence) => Holds::Fence { stands_alone: fence.kind != FenceKind::Run },
+            _ => Holds::BatchesFrom(self.position.slot - self.carried()),
+        }
+    }
+
+    /// The commits of a batch that this slot holds.
+    pub(crate) fn batch(&self, lane: Lane, number: u64) -> Result<Vec<VolumeCommit>> {
+        match &self.content {
+            Content::Format1 { commits, .. } => Ok(commits.clone()),
+            Content::Commits { batches, .. } => {
+                let index = self.carried() - (self.position.slot - number);
+                batches[index as usize].unpack(&self.position.key(lane))
+            }
+            Content::Fence(_) => unreachable!("a fence holds no batch"),
+        }
+    }
+
+    /// Whether its sequencer knew `batch` to be durable when it sent this slot.
+    pub(crate) fn calls_durable(&self, batch: u64) -> bool {
+        match self.content {
+            Content::Format1 { durable, .. } | Content::Commits { durable, .. } => durable > batch,
+            Content::Fence(_) => false,
+        }
+    }
+
+    /// How many earlier batches it carries. For a slot with no batch at all, more than any may.
+    fn carried(&self) -> u64 {
+        match &self.content {
+            Content::Commits { batches, .. } => (batches.len() as u64).wrapping_sub(1),
+            Content::Format1 { .. } | Content::Fence(_) => 0,
+        }
+    }
+
+    fn open_at(lane: Lane, position: Position, bytes: &[u8]) -> Result<Self> {
+        let key = position.key(lane);
+        let slot = Self::open(&key, bytes)?;
+        if slot.position != position {
+            Err(Error::damaged(key, "it holds another slot"))
+        } else if slot.carried() > REACH.min(position.slot) {
+            Err(Error::damaged(key, "it has the wrong number of batches"))
+        } else {
+            Ok(slot)
+        }
     }
 }

@@ -1,19 +1,24 @@
 //! Becoming a lane's sequencer: walk the log, fence it, claim the manifest.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, pin::pin, time::Duration};
 
 use fencepost_bucket::Store;
 use fencepost_core::{Lane, Result, VolumeCommit};
-use futures::future::try_join_all;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 
-use crate::{Content, Epoch, Fence, Manifest, Position, Save, Slot, walk::Walk};
+use crate::overlap::{REACH, holders};
+use crate::walk::{STRIDE, Walk};
+use crate::{Content, Epoch, Fence, FenceKind, Manifest, Position, Save, Slot};
 
 /// A rival's time to claim the lane is counted in reads, so that it is longer on a slow store.
 const RIVAL_GRACE_READS: u32 = 6;
 const RIVAL_GRACE_GAP: Duration = Duration::from_millis(40);
-/// How far past the end of the log fences go. Whatever a live sequencer's pace, one is just ahead.
-const LEAD_SLOTS: [u64; 7] = [0, 2, 4, 8, 16, 32, 96];
+/// How far past the end of the log more fences go. Whatever a live sequencer's pace, one is just
+/// ahead, and it stops when it meets any.
+const LEAD_SLOTS: [u64; 3] = [16, 32, 96];
+/// How far past the last slot that a skim found the reads go that are sent with the first fences.
+const READS_AHEAD: u64 = 16;
 
 /// A lane whose manifest names our epoch.
 pub struct Taken {
@@ -21,7 +26,7 @@ pub struct Taken {
     pub manifest: Manifest,
     /// The commits above the floor, in order, each with its slot.
     pub commits: Vec<(Position, VolumeCommit)>,
-    /// The fences above the floor, ours last.
+    /// Where each epoch above the floor ended, the one that we fenced last.
     pub fences: Vec<Position>,
     /// The uptime before which every earlier lease began, unless the last one was given up.
     pub leases_began_before: Option<Duration>,
@@ -56,7 +61,12 @@ impl Takeover {
     }
 
     /// Reads the log as far as it goes now.
-    pub async fn catch_up(&mut self) -> Result<()> {
+    pub async fn read_log(&mut self) -> Result<()> {
+        self.walk.skim(&self.store).await?;
+        self.catch_up().await
+    }
+
+    async fn catch_up(&mut self) -> Result<()> {
         self.walk.advance(&self.store, Some(self.nonce)).await
     }
 
@@ -72,6 +82,10 @@ impl Takeover {
 
     /// Fences the log, unless that is done, and claims it for `address`. `None` if another has it.
     pub async fn finish(mut self, address: &str) -> Result<Option<Taken>> {
+        if self.walk.next.epoch == self.deposing && self.deposing.number > 0 {
+            self.walk.skim(&self.store).await?;
+            self.fence_past_skim().await?;
+        }
         loop {
             if !self.fence().await? {
                 return Ok(None);
@@ -99,6 +113,20 @@ impl Takeover {
         }
     }
 
+    /// After a skim, the log of a dead sequencer ends within one stride. Fencing all of that while
+    /// the skipped slots are read saves the lane's writers a round trip.
+    async fn fence_past_skim(&mut self) -> Result<()> {
+        let is_uncontested = self.walk.next.epoch == self.deposing
+            && self.walk.manifest.epoch == self.deposing
+            && !self.walk.sees_a_fence();
+        if !is_uncontested {
+            return Ok(());
+        }
+        let first = self.deposing.slot(self.walk.frontier());
+        let reads = self.walk.wanted(first.ahead(READS_AHEAD).slot);
+        self.put_fences(first.slot..=first.ahead(STRIDE - 1 + REACH).slot, reads).await
+    }
+
     /// Makes the walk end in a fence of ours. False if a rival has claimed the lane meanwhile.
     async fn fence(&mut self) -> Result<bool> {
         let mut graced = None;
@@ -117,17 +145,41 @@ impl Takeover {
                 }
                 continue;
             }
-            // Fences ahead stop a sequencer that always wins the next slot. Like any fence, one
-            // counts only when the walk reaches it.
-            let leads = if self.walk.commits().next().is_some() { &LEAD_SLOTS[..] } else { &[0] };
-            let mut fences: Vec<_> =
-                leads.iter().map(|lead| self.fence_at(end.ahead(*lead))).collect();
-            let (store, lane) = (&self.store, self.lane());
-            let creates: Vec<_> = fences.iter().map(|fence| fence.create(store, lane)).collect();
-            if try_join_all(creates).await?[0] {
-                self.walk.push(fences.swap_remove(0));
-            }
+            let reach = if end.epoch.number == 0 { 0 } else { REACH };
+            self.put_fences(holders(end.slot, reach), Vec::new()).await?;
         }
+    }
+
+    /// Tries to fence a run of slots while it reads others, and walks on with what it finds.
+    async fn put_fences(&mut self, run: RangeInclusive<u64>, reads: Vec<Position>) -> Result<()> {
+        let (store, lane, epoch) = (&self.store.clone(), self.lane(), self.walk.next.epoch);
+        let was_writing =
+            self.walk.commits().next().is_some() || self.walk.next.slot < *run.start();
+        let leads = if was_writing { &LEAD_SLOTS[..] } else { &[] };
+        let leads = Vec::from_iter(leads.iter().map(|lead| run.start().saturating_add(*lead)));
+        let kind = if epoch.number == 0 { FenceKind::Single } else { FenceKind::Run };
+        let content = Content::Fence(Fence { successor: self.nonce, kind });
+        let mut puts: FuturesUnordered<_> = (run.chain(leads))
+            .filter_map(|slot| self.walk.unseen(slot))
+            .map(|position| Slot { position, content: content.clone() }.contest(store, lane))
+            .collect();
+        // Every read comes first, since any of them may show that a slot has been removed.
+        let mut found = Vec::new();
+        let mut reads = pin!(try_join_all(reads.into_iter().map(|at| Slot::load(store, lane, at))));
+        let read = loop {
+            tokio::select! {
+                biased;
+                Some(slot) = puts.next() => found.push(slot?),
+                read = &mut reads => break read?,
+            }
+        };
+        self.walk.learn(read.into_iter().flatten().chain(found))?;
+        while !self.is_fenced()
+            && let Some(slot) = puts.next().await
+        {
+            self.walk.learn([slot?])?;
+        }
+        Ok(())
     }
 
     /// Gives a rival whose fence came first the time to claim the lane.
@@ -142,11 +194,6 @@ impl Takeover {
         Ok(false)
     }
 
-    fn fence_at(&self, position: Position) -> Slot {
-        let fence = Fence { successor: self.nonce, lease_released: false };
-        Slot { position, content: Content::Fence(fence) }
-    }
-
     fn is_fenced(&self) -> bool {
         self.walk.next.epoch.nonce == self.nonce
     }
@@ -156,7 +203,8 @@ impl Takeover {
     }
 
     fn taken(&self, manifest: Manifest, fenced_at: Duration) -> Taken {
-        let released = self.walk.fences().next_back().is_some_and(|(_, last)| last.lease_released);
+        let last = self.walk.fences().next_back();
+        let released = last.is_some_and(|(_, last)| last.kind == FenceKind::HandOver);
         Taken {
             manifest,
             commits: self.walk.commits().map(|(slot, commit)| (slot, commit.clone())).collect(),

@@ -8,7 +8,7 @@ use fencepost_history::{History, upload_stretches};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
 
-use crate::{Content, Manifest, Slot, walk::Walk};
+use crate::{Manifest, Slot, walk::Walk};
 
 /// Shards checked at once.
 const SHARDS_AT_ONCE: usize = 8;
@@ -94,7 +94,7 @@ async fn verify_log(
     let numbers = listed.iter().filter_map(|object| object.key.strip_prefix(&folder)?.parse().ok());
     for number in numbers.filter(|number| *number > walk.next.slot) {
         if let Some(later) = Slot::load(store, lane, walk.next.epoch.slot(number)).await?
-            && matches!(later.content, Content::Commits { durable, .. } if durable > walk.next.slot)
+            && later.calls_durable(walk.next.slot)
         {
             return Err(Error::damaged(walk.next.key(lane), "it is missing"));
         }

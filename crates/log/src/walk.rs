@@ -1,87 +1,159 @@
 //! Reads a lane's log from the floor to its end.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Result, VolumeCommit};
 use futures::future::try_join_all;
 
+use crate::overlap::{REACH, Standing, holders, standing};
 use crate::{Content, Fence, Manifest, Position, Slot};
 
-/// Slots read at once, at first: enough for a quiet lane.
-const WIDTH_FIRST: u64 = 48;
-/// Slots read at once when those were all there: a busy lane's slots between two compactions.
-const WIDTH_MAX: u64 = 400;
-/// How far past a missing slot to look for one that calls it durable.
+/// Slots read at once past the last that was found: enough for a quiet lane.
+const WIDTH: u64 = 48;
+/// Slots that a skim reads at once. They span a busy lane's log between two compactions.
+const SKIM_WIDTH: u64 = 112;
+/// A skim reads one slot in this many. On a busy lane, most carry the batches in between.
+pub(crate) const STRIDE: u64 = 4;
+/// How far past a missing batch to look for a slot that carries it, or calls it durable.
 const LOOKAHEAD: u64 = 16;
 
-/// The slots that follow on from a manifest's floor.
+const _: () = assert!(LOOKAHEAD > REACH);
+
+/// One step of the log.
+pub(crate) enum Step {
+    /// A batch, and the slot in which it was found.
+    Batch(Position, Vec<VolumeCommit>),
+    /// The fence that ended an epoch.
+    Fence(Fence),
+}
+
+/// The batches and ending fences that follow on from a manifest's floor.
 ///
 /// Collection can run under a walk, and a late fence can land in a collected slot. So nothing
 /// here is believed until the floor is seen still to lie on the path.
 pub(crate) struct Walk {
     pub manifest: Manifest,
-    pub path: Vec<Slot>,
-    /// The first slot not seen yet.
+    pub path: Vec<(Position, Step)>,
+    /// The first batch not found yet.
     pub next: Position,
-    /// How many slots the next read takes.
-    width: u64,
+    /// What is known to be in that epoch's slots, by number, from `next` on.
+    seen: BTreeMap<u64, Slot>,
 }
 
 impl Walk {
     pub fn new(manifest: Manifest) -> Self {
-        // A lane that has written many slots is probably busy, and its writers are waiting.
-        let width = if manifest.floor.slot > WIDTH_MAX { WIDTH_MAX } else { WIDTH_FIRST };
-        Self { next: manifest.floor, manifest, path: Vec::new(), width }
+        Self { next: manifest.floor, manifest, path: Vec::new(), seen: BTreeMap::new() }
     }
 
-    /// Reads on to the first missing slot, or to the start of the epoch with the nonce `until`.
-    pub async fn advance(&mut self, store: &Store, until: Option<u64>) -> Result<()> {
-        let lane = self.manifest.lane;
-        let mut suspect = None;
-        while Some(self.next.epoch.nonce) != until {
-            let (start, width) = (self.next, self.width);
-            let reads = (0..width).map(|ahead| Slot::load(store, lane, start.ahead(ahead)));
-            let mut slots = try_join_all(reads).await?.into_iter();
-            while self.next.epoch == start.epoch
-                && let Some(Some(slot)) = slots.next()
-            {
-                self.push(slot);
-            }
-            let read = self.next.slot.saturating_sub(start.slot);
-            self.width = if read == width { WIDTH_MAX } else { WIDTH_FIRST };
-            if self.next.epoch != start.epoch || (slots.len() as u64) < LOOKAHEAD {
+    /// Reads every few slots of the current epoch, until it is past the last.
+    pub async fn skim(&mut self, store: &Store) -> Result<()> {
+        let (epoch, mut from) = (self.next.epoch, self.frontier());
+        while self.next.epoch == epoch && self.frontier() >= from {
+            let slots = (1..=SKIM_WIDTH).map(|count| epoch.slot(from).ahead(count * STRIDE - 1));
+            self.read(store, slots.collect()).await?;
+            from = from.saturating_add(SKIM_WIDTH * STRIDE);
+        }
+        Ok(())
+    }
+
+    /// Reads on to the first batch that no slot holds.
+    ///
+    /// A `successor` gives its nonce. It stops at the start of its own epoch, and skims a long log.
+    /// Without one, every slot is read.
+    pub async fn advance(&mut self, store: &Store, successor: Option<u64>) -> Result<()> {
+        let (lane, mut suspect) = (self.manifest.lane, None);
+        while Some(self.next.epoch.nonce) != successor {
+            let (epoch, limit) = (self.next.epoch, self.frontier().saturating_add(WIDTH));
+            self.read(store, self.wanted(limit)).await?;
+            if self.next.epoch != epoch {
                 continue;
             }
-            let called_durable = slots.flatten().any(|later| match later.content {
-                Content::Commits { durable, .. } => durable > self.next.slot,
-                Content::Fence(_) => false,
-            });
-            if !called_durable && self.next.epoch.number >= self.manifest.epoch.number {
+            if self.next.ahead(LOOKAHEAD).slot > limit {
+                if successor.is_some() {
+                    self.skim(store).await?;
+                }
+                continue;
+            }
+            if !self.is_next_called_durable() && epoch.number >= self.manifest.epoch.number {
                 break;
             }
             // The slot may have landed after we looked, so it is damage only the second time.
             if suspect.replace(self.next) == Some(self.next)
                 && self.rebase(Manifest::load(store, lane).await?)
             {
-                return Err(Error::damaged(self.next.key(lane), "it is missing"));
+                let missing = holders(self.next.slot, REACH).find_map(|slot| self.unseen(slot));
+                let missing = missing.filter(|_| !self.is_next_called_durable());
+                return Err(Error::damaged(
+                    missing.unwrap_or(self.next).key(lane),
+                    "it is missing",
+                ));
             }
         }
         Ok(())
     }
 
-    /// Adds the slot at [`Walk::next`].
-    pub fn push(&mut self, slot: Slot) {
-        assert_eq!(slot.position, self.next, "a walk skips no slot");
-        self.next = match slot.content {
-            Content::Commits { .. } => self.next.ahead(1),
-            Content::Fence(fence) => self.next.epoch.next(fence.successor).slot(0),
-        };
-        self.path.push(slot);
+    /// The slot after the last one that has been seen or passed.
+    pub fn frontier(&self) -> u64 {
+        self.seen.keys().next_back().map_or(self.next.slot, |last| last.saturating_add(1))
+    }
+
+    /// The slots before `limit` that have not been seen, and may hold a batch that is still lacking.
+    pub fn wanted(&self, limit: u64) -> Vec<Position> {
+        let lacking = (self.next.slot..limit).filter(|n| self.standing(*n) == Standing::Open);
+        let slots: BTreeSet<_> = lacking.flat_map(|batch| holders(batch, REACH)).collect();
+        slots.range(..limit).filter_map(|slot| self.unseen(*slot)).collect()
+    }
+
+    /// The position of a slot of the current epoch, unless its content is known.
+    pub fn unseen(&self, slot: u64) -> Option<Position> {
+        (!self.seen.contains_key(&slot)).then_some(self.next.epoch.slot(slot))
+    }
+
+    /// Whether a fence has been seen ahead in the current epoch.
+    pub fn sees_a_fence(&self) -> bool {
+        self.seen.values().any(|slot| matches!(slot.content, Content::Fence(_)))
+    }
+
+    /// Reads slots at once, and goes as far as they allow.
+    async fn read(&mut self, store: &Store, slots: Vec<Position>) -> Result<()> {
+        let lane = self.manifest.lane;
+        let found = try_join_all(slots.into_iter().map(|at| Slot::load(store, lane, at))).await?;
+        self.learn(found.into_iter().flatten())
+    }
+
+    /// Notes slots that are in the bucket, and goes as far as they allow.
+    pub fn learn(&mut self, slots: impl IntoIterator<Item = Slot>) -> Result<()> {
+        let is_ahead = |at: Position| at.epoch == self.next.epoch && at.slot >= self.next.slot;
+        let ahead = slots.into_iter().filter(|slot| is_ahead(slot.position));
+        self.seen.extend(ahead.map(|slot| (slot.position.slot, slot)));
+        loop {
+            let at = self.next;
+            match (self.standing(at.slot), self.seen.get(&at.slot).map(|slot| &slot.content)) {
+                (Standing::HeldBy(holder), _) => {
+                    let holder = &self.seen[&holder];
+                    let commits = holder.batch(self.manifest.lane, at.slot)?;
+                    self.path.push((at, Step::Batch(holder.position, commits)));
+                    self.seen.remove(&at.slot);
+                    self.next = at.ahead(1);
+                }
+                // A fence in the place of a batch that was durable covers up a missing slot.
+                (Standing::ShutOut, Some(&Content::Fence(fence)))
+                    if !self.is_next_called_durable() =>
+                {
+                    self.path.push((at, Step::Fence(fence)));
+                    self.seen.clear();
+                    self.next = at.epoch.next(fence.successor).slot(0);
+                }
+                _ => return Ok(()),
+            }
+        }
     }
 
     /// Moves to a newer manifest, and says whether its floor lies on the path. If not, the walk
     /// starts again from there.
     pub fn rebase(&mut self, manifest: Manifest) -> bool {
-        let mut positions = self.path.iter().map(|slot| slot.position).chain([self.next]);
+        let mut positions = self.path.iter().map(|(position, _)| *position).chain([self.next]);
         let Some(covered) = positions.position(|position| position == manifest.floor) else {
             *self = Self::new(manifest);
             return false;
@@ -93,20 +165,26 @@ impl Walk {
 
     /// The fences on the path, in order.
     pub fn fences(&self) -> impl DoubleEndedIterator<Item = (Position, Fence)> {
-        self.path.iter().filter_map(|slot| match slot.content {
-            Content::Fence(fence) => Some((slot.position, fence)),
-            Content::Commits { .. } => None,
+        self.path.iter().filter_map(|(position, step)| match step {
+            Step::Fence(fence) => Some((*position, *fence)),
+            Step::Batch(..) => None,
         })
     }
 
-    /// The commits on the path, in order, each with its slot.
+    /// The commits on the path, in order, each with the slot in which it was found.
     pub fn commits(&self) -> impl Iterator<Item = (Position, &VolumeCommit)> {
-        self.path.iter().flat_map(|slot| {
-            let commits = match &slot.content {
-                Content::Commits { commits, .. } => &commits[..],
-                Content::Fence(_) => &[],
-            };
-            commits.iter().map(|commit| (slot.position, commit))
-        })
+        let batches = self.path.iter().filter_map(|(_, step)| match step {
+            Step::Batch(slot, commits) => Some(commits.iter().map(|commit| (*slot, commit))),
+            Step::Fence(_) => None,
+        });
+        batches.flatten()
+    }
+
+    fn standing(&self, batch: u64) -> Standing {
+        standing(batch, REACH, |slot| self.seen.get(&slot).map(Slot::holds))
+    }
+
+    fn is_next_called_durable(&self) -> bool {
+        self.seen.values().any(|later| later.calls_durable(self.next.slot))
     }
 }

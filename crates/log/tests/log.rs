@@ -1,21 +1,24 @@
 //! Taking a lane from states planted in a bucket, and reading damaged objects.
 
-use std::{fmt::Debug, sync::Arc};
+use std::{fmt::Debug, ops::RangeInclusive, sync::Arc};
 
 use fencepost_bucket::envelope::{FORMAT_VERSION, Stored, checksum};
 use fencepost_bucket::{MemoryBucket, Store, SystemHost};
 use fencepost_core::{
-    Changes, CommitId, Error, Head, Lane, Lsn, Proposal, Resize, Result, Timestamp, Write,
+    Changes, CommitId, Error, Head, Lane, Lsn, Proposal, Resize, Result, Timestamp, VolumeCommit,
+    Write,
 };
-use fencepost_log::{Content, Epoch, Manifest, Slot, Taken, Takeover, collect_epoch};
+use fencepost_log::overlap::REACH;
+use fencepost_log::{Batch, Content, Epoch, Fence, FenceKind, Manifest, Slot};
+use fencepost_log::{Save, Taken, Takeover, collect_epoch};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
 const LANE: Lane = Lane::FIRST;
 
-/// A slot with one commit, whose LSN is one more than the slot's number.
-fn slot(epoch: Epoch, number: u64, durable: u64) -> Slot {
+/// One commit, whose LSN is one more than the batch's number.
+fn batch(number: u64) -> Vec<VolumeCommit> {
     let proposal = Proposal {
         volume: "shop".parse().unwrap(),
         id: CommitId::from_random(number.into()),
@@ -26,8 +29,28 @@ fn slot(epoch: Epoch, number: u64, durable: u64) -> Slot {
         note: "till 4".into(),
     };
     let (volume, before) = (proposal.volume.clone(), Head { lsn: Lsn(number), ..Head::default() });
-    let commits = vec![(volume, Arc::new(proposal.into_commit(&before, Timestamp(1))))];
-    Slot { position: epoch.slot(number), content: Content::Commits { durable, commits } }
+    vec![(volume, Arc::new(proposal.into_commit(&before, Timestamp(1))))]
+}
+
+/// A slot that carries nothing.
+fn slot(epoch: Epoch, number: u64, durable: u64) -> Slot {
+    carrier(epoch, number..=number, durable)
+}
+
+fn carrier(epoch: Epoch, numbers: RangeInclusive<u64>, durable: u64) -> Slot {
+    let position = epoch.slot(*numbers.end());
+    let batches = numbers.map(|number| Batch::new(batch(number)).packed()).collect();
+    Slot { position, content: Content::Commits { durable, batches } }
+}
+
+fn fence(epoch: Epoch, number: u64, successor: u64, kind: FenceKind) -> Slot {
+    Slot { position: epoch.slot(number), content: Content::Fence(Fence { successor, kind }) }
+}
+
+async fn plant(store: &Store, slots: impl IntoIterator<Item = Slot>) {
+    for slot in slots {
+        assert!(slot.create(store, LANE).await.unwrap());
+    }
 }
 
 async fn take(store: &Store, address: &str) -> Result<Option<Taken>> {
@@ -38,9 +61,7 @@ async fn take(store: &Store, address: &str) -> Result<Option<Taken>> {
 async fn lane_with(slots: impl IntoIterator<Item = (u64, u64)>) -> (Store, Epoch) {
     let store = Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared());
     let epoch = take(&store, "first").await.unwrap().unwrap().manifest.epoch;
-    for (number, durable) in slots {
-        assert!(slot(epoch, number, durable).create(&store, LANE).await.unwrap());
-    }
+    plant(&store, slots.into_iter().map(|(number, durable)| slot(epoch, number, durable))).await;
     (store, epoch)
 }
 
@@ -51,7 +72,7 @@ fn lsns(taken: &Taken) -> Vec<u64> {
 #[tokio::test(start_paused = true)]
 async fn a_successor_recovers_the_slots_before_the_first_gap_and_fences_it_for_good() {
     // Around the widths in which a walk reads.
-    for count in [0, 1, 31, 32, 33, 47, 48, 49, 448, 500] {
+    for count in [0, 1, 2, 3, 4, 31, 32, 33, 47, 48, 49, 446, 447, 448, 449, 1000] {
         let stored = (0..count).map(|number| (number, number)).chain([(count + 1, count)]);
         let (store, old) = lane_with(stored).await;
         let taken = take(&store, "second").await.unwrap().unwrap();
@@ -60,9 +81,75 @@ async fn a_successor_recovers_the_slots_before_the_first_gap_and_fences_it_for_g
         assert!(taken.leases_began_before.is_some());
 
         collect_epoch(&store, LANE, old.slot(count)).await.unwrap();
-        assert_eq!(store.list(&old.folder(LANE)).await.unwrap().len(), 1);
-        assert!(!slot(old, count, count).create(&store, LANE).await.unwrap());
+        let left = store.list(&old.folder(LANE)).await.unwrap();
+        let fences = (count..=count + REACH).filter(|number| *number != count + 1);
+        let keys = fences.clone().map(|number| old.slot(number).key(LANE));
+        assert_eq!(Vec::from_iter(left.into_iter().map(|left| left.key)), Vec::from_iter(keys));
+        for number in fences {
+            assert!(!carrier(old, count..=number, count).create(&store, LANE).await.unwrap());
+        }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_counts_if_a_later_slot_carries_it_past_holes_and_fences() {
+    for last in 2..=1 + REACH {
+        let (store, old) = lane_with([(0, 0)]).await;
+        plant(&store, [fence(old, 1, 77, FenceKind::Run), carrier(old, 1..=last, 0)]).await;
+        let taken = take(&store, "second").await.unwrap().unwrap();
+        assert_eq!(lsns(&taken), Vec::from_iter(1..=last + 1));
+        assert_eq!(taken.fences.last(), Some(&old.slot(last + 1)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_reads_a_fraction_of_a_busy_lanes_slots_and_each_batch_once() {
+    let (store, old) = lane_with([]).await;
+    let mut manifest = Manifest::load(&store, LANE).await.unwrap();
+    manifest.floor = old.slot(3);
+    assert!(matches!(manifest.save(&store).await, Ok(Save::Won)));
+    plant(&store, (0..440_u64).map(|last| carrier(old, last.saturating_sub(5)..=last, 0))).await;
+    let before = store.counts().reads;
+    assert_eq!(lsns(&take(&store, "second").await.unwrap().unwrap()), Vec::from_iter(4..=440));
+    assert!(store.counts().reads - before < 150, "{:?}", store.counts());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_a_rival_began_hands_the_lane_to_the_rival_first() {
+    let (store, old) = lane_with([(0, 0)]).await;
+    plant(&store, [fence(old, 1, 77, FenceKind::Run)]).await;
+    let taken = take(&store, "second").await.unwrap().unwrap();
+    assert_eq!(taken.fences[1..], [old.slot(1), old.next(77).slot(0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_epoch_of_format_1_ends_at_its_first_fence() {
+    let (store, old) = lane_with([]).await;
+    let stored = |epoch: Epoch, slot, number| {
+        let content = Content::Format1 { durable: 0, commits: batch(number) };
+        Slot { position: epoch.slot(slot), content }
+    };
+    let ended = [stored(old, 0, 0), fence(old, 1, 77, FenceKind::Single), stored(old, 2, 9)];
+    plant(&store, ended.into_iter().chain([stored(old.next(77), 0, 1)])).await;
+    assert_eq!(lsns(&take(&store, "third").await.unwrap().unwrap()), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_that_carries_past_the_reach_is_damage() {
+    let (store, old) = lane_with([]).await;
+    plant(&store, [carrier(old, 0..=REACH + 1, 0)]).await;
+    let damage =
+        Error::damaged(old.slot(REACH + 1).key(LANE), "it has the wrong number of batches");
+    assert_eq!(take(&store, "second").await.err(), Some(damage));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_that_is_removed_from_an_ending_run_is_named() {
+    let (store, old) = lane_with([(0, 0)]).await;
+    take(&store, "second").await.unwrap().unwrap();
+    store.delete(&[old.slot(3).key(LANE)]).await.unwrap();
+    let damage = Error::damaged(old.slot(3).key(LANE), "it is missing");
+    assert_eq!(take(&store, "third").await.err(), Some(damage));
 }
 
 #[tokio::test(start_paused = true)]
@@ -124,7 +211,8 @@ fn alter<T: Stored + PartialEq + Debug>(value: &T, edits: &[(Index, u8)], end: O
 async fn altered_slots_and_manifests_are_damage_and_never_a_panic() {
     let (store, epoch) = lane_with([]).await;
     let stored = store.get(&Manifest::key(LANE)).await.unwrap().unwrap();
-    let (slot, manifest) = (slot(epoch, 7, 5), Manifest::open("key", &stored.bytes).unwrap());
+    let (slot, manifest) =
+        (carrier(epoch, 6..=7, 5), Manifest::open("key", &stored.bytes).unwrap());
     let config = ProptestConfig {
         cases: 4000,
         rng_seed: RngSeed::Fixed(1),

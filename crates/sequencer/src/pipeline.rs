@@ -1,8 +1,16 @@
-//! Groups commits into slots, keeps many puts in flight, and knows how fresh the sequencer is.
+//! Groups commits into batches, keeps many puts in flight, and knows how fresh the sequencer is.
+//!
+//! Each batch has a slot of its own, with the same number. That slot also carries the batches
+//! before it that are not durable yet, as far as [`Room`] allows. [`fencepost_log::overlap`] has
+//! the rule that makes this safe.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use fencepost_core::VolumeCommit;
+use fencepost_log::Batch;
+use fencepost_log::overlap::{REACH, is_stored};
+
+use crate::room::Room;
 
 /// For this long after it sent a request that showed it unfenced, a sequencer may call its heads
 /// fresh. A successor waits it out, with a margin for clocks that run at different rates.
@@ -11,24 +19,33 @@ pub const LEASE: Duration = Duration::from_millis(300);
 const PROBE_GAP: Duration = Duration::from_millis(110);
 /// The gap between puts aims at this many commits in a slot, which sets the cost of a commit.
 const SLOT_COMMITS: f64 = 64.0;
-/// A shorter gap gains nothing: slots are acknowledged in order, so each waits for the slowest.
-const GAP_MIN: Duration = Duration::from_millis(8);
+/// A lane with more commits than this gap allows for is due to be split, and has no CPU to spare.
+const GAP_MIN: Duration = Duration::from_millis(6);
 /// A longer gap would cost more time than it saves money.
 const GAP_MAX: Duration = Duration::from_millis(14);
+/// The gap while most of the lane's commits are on hot volumes. Their writers are few and each
+/// waits for its commit, so the time to durable bounds their rate. journal/overlap.md has the cost.
+const GAP_HOT: Duration = Duration::from_millis(3);
+/// A volume is hot from this many commits a second.
+const HOT_COMMITS_PER_S: f64 = 400.0;
 /// A slot this full is sent without waiting for the gap.
 const SLOT_FULL_BYTES: usize = 2 << 20;
 /// With this many puts unacknowledged, the open slot waits.
 const DEPTH_MAX: usize = 64;
+/// The most that a slot carries of earlier batches. More would make its own put slow.
+const CARRIED_BYTES_MAX: usize = 512 << 10;
+/// A larger batch is sent once only.
+const CARRIED_BATCH_BYTES_MAX: usize = 256 << 10;
 
 /// A slot to create.
 #[derive(Debug)]
-pub struct Batch {
+pub struct Put {
     /// Its number in the epoch.
     pub slot: u64,
-    /// How many slots are known to be durable.
+    /// How many batches are known to be durable.
     pub durable: u64,
-    /// Its commits.
-    pub commits: Vec<VolumeCommit>,
+    /// The batches that it carries, oldest first, and then its own.
+    pub batches: Vec<Arc<Batch>>,
 }
 
 /// A read of the next slot. If that is missing, nobody had taken the lane when the read was sent.
@@ -39,10 +56,13 @@ pub struct Probe {
     sent_at: Duration,
 }
 
+/// A batch that is not durable yet, and its own slot.
 struct Flying {
     sent_at: Duration,
-    commits: Vec<VolumeCommit>,
+    batch: Arc<Batch>,
     weight_bytes: usize,
+    /// The first batch that the slot holds.
+    first: u64,
     stored: bool,
 }
 
@@ -53,9 +73,11 @@ pub(crate) struct Pipeline {
     /// The slots from `durable` on that have been started.
     flying: VecDeque<Flying>,
     flying_bytes: usize,
-    /// How many slots are known to be ours, with none missing.
+    /// How many batches are known to be in slots of ours, with none missing.
     durable: u64,
-    gap: Duration,
+    pub room: Room,
+    /// `None` until the load has been measured.
+    gap: Option<Duration>,
     next_put_at: Duration,
     next_probe_at: Duration,
     /// When the latest request that showed us unfenced was first sent.
@@ -97,8 +119,12 @@ impl Pipeline {
         self.proven_at.is_some_and(|proven_at| asked_at < proven_at + LEASE)
     }
 
-    pub fn set_rate(&mut self, commits_per_s: f64) {
-        self.gap = Duration::from_secs_f64(SLOT_COMMITS / commits_per_s.max(1.0)).min(GAP_MAX);
+    /// Sets the gap between puts, given each volume's commits a second.
+    pub fn set_rates(&mut self, rates: impl Iterator<Item = f64> + Clone) {
+        let all: f64 = rates.clone().sum();
+        let hot: f64 = rates.filter(|rate| *rate >= HOT_COMMITS_PER_S).sum();
+        let gap = Duration::from_secs_f64(SLOT_COMMITS / all.max(1.0)).clamp(GAP_MIN, GAP_MAX);
+        self.gap = Some(if hot > all / 2.0 { GAP_HOT } else { gap });
     }
 
     /// When there will be a put or a probe to start, if nothing else happens.
@@ -111,22 +137,34 @@ impl Pipeline {
         }
     }
 
-    pub fn poll_put(&mut self, now: Duration) -> Option<Batch> {
+    pub fn poll_put(&mut self, now: Duration) -> Option<Put> {
         if self.open.is_empty() || now < self.due_at()? {
             return None;
         }
-        let (commits, weight_bytes) = (mem::take(&mut self.open), mem::take(&mut self.open_bytes));
-        let batch =
-            Batch { slot: self.next_slot(), durable: self.durable, commits: commits.clone() };
-        self.flying.push_back(Flying { sent_at: now, commits, weight_bytes, stored: false });
+        let (slot, carried) = (self.next_slot(), self.carried());
+        let batch = Arc::new(Batch::new(mem::take(&mut self.open)));
+        let (weight_bytes, first) = (mem::take(&mut self.open_bytes), slot - carried as u64);
+        self.flying.push_back(Flying { sent_at: now, batch, weight_bytes, first, stored: false });
         self.flying_bytes += weight_bytes;
-        self.next_put_at = now + self.gap.max(GAP_MIN);
+        self.next_put_at = now + self.gap.unwrap_or(GAP_MIN);
         self.next_probe_at = now + PROBE_GAP;
-        Some(batch)
+        let held = self.flying.range((first - self.durable) as usize..);
+        let batches = held.map(|flying| flying.batch.clone()).collect();
+        Some(Put { slot, durable: self.durable, batches })
     }
 
-    /// A probe proves something only while every started slot is acknowledged: otherwise a fence
-    /// could sit in one of those.
+    /// How many of the batches in flight the next slot carries.
+    fn carried(&self) -> usize {
+        let mut bytes = 0;
+        let fits = |earlier: &&Flying| {
+            bytes += earlier.weight_bytes;
+            earlier.weight_bytes <= CARRIED_BATCH_BYTES_MAX && bytes <= CARRIED_BYTES_MAX
+        };
+        self.flying.iter().rev().take(self.room.batches()).take_while(fits).count()
+    }
+
+    /// A probe proves something only while every started batch is durable: otherwise the epoch
+    /// could have ended at one of those.
     pub fn poll_probe(&mut self, now: Duration) -> Option<Probe> {
         if !self.flying.is_empty() || now < self.next_probe_at {
             return None;
@@ -140,15 +178,24 @@ impl Pipeline {
     }
 
     pub fn slot_stored(&mut self, slot: u64) {
-        self.flying[(slot - self.durable) as usize].stored = true;
+        // A later slot may have made its batch durable already.
+        if let Some(index) = slot.checked_sub(self.durable) {
+            self.flying[index as usize].stored = true;
+        }
     }
 
-    /// The commits of the next slot, once it and all before it are known to be ours.
-    pub fn pop_durable(&mut self) -> Option<Vec<VolumeCommit>> {
-        let slot = self.flying.pop_front_if(|slot| slot.stored)?;
+    /// The next batch, once it and all before it are known to be in slots of ours.
+    pub fn pop_durable(&mut self) -> Option<Arc<Batch>> {
+        let flying = |slot: u64| self.flying.get((slot - self.durable) as usize);
+        let own = |slot| flying(slot).filter(|slot| slot.stored).map(|slot| slot.first);
+        if !is_stored(self.durable, REACH, own) {
+            return None;
+        }
+        let popped = self.flying.pop_front()?;
         self.durable += 1;
-        self.flying_bytes -= slot.weight_bytes;
-        self.proven_at = self.proven_at.max(Some(slot.sent_at));
-        Some(slot.commits)
+        self.flying_bytes -= popped.weight_bytes;
+        // No successor had shut this batch out when it was first sent.
+        self.proven_at = self.proven_at.max(Some(popped.sent_at));
+        Some(popped.batch)
     }
 }

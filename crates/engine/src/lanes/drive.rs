@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_log::{Content, Slot};
-use fencepost_sequencer::{Batch, Probe};
-use tokio::time::timeout;
+use fencepost_sequencer::{Probe, Put};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, Running, running::Core};
 use crate::transport::FromLane;
@@ -49,8 +49,8 @@ impl Running {
                 core.roster.send(link, FromLane::Reply(reply));
             }
         }
-        if let Some(batch) = core.sequencer.poll_put() {
-            self.spawn(self.clone().put(batch));
+        if let Some(put) = core.sequencer.poll_put() {
+            self.spawn(self.clone().put(put));
         }
         if let Some(probe) = core.sequencer.poll_probe() {
             self.spawn(self.clone().probe(probe));
@@ -61,16 +61,33 @@ impl Running {
         outcome
     }
 
-    async fn put(self: Arc<Self>, Batch { slot, durable, commits }: Batch) {
-        let (position, content) = (self.epoch.slot(slot), Content::Commits { durable, commits });
-        let stored = Slot { position, content }.create(&self.env.store, self.lane).await;
+    async fn put(self: Arc<Self>, Put { slot, durable, batches }: Put) {
+        let (store, began) = (&self.env.store, Instant::now());
+        let batches = batches.into_iter().map(|batch| batch.packed()).collect();
+        let (position, content) = (self.epoch.slot(slot), Content::Commits { durable, batches });
+        let own = Slot { position, content };
+        // A late put is not repeated once a later slot has made its batch durable. One that is
+        // still in time runs to its end, since dropping it would close its connection.
+        let needless = async {
+            sleep(store.usual_put_time()).await;
+            self.drained(slot + 1).await;
+        };
+        let stored = tokio::select! {
+            biased;
+            () = needless => None,
+            stored = own.create(store, self.lane) => Some(stored),
+        };
         match stored {
-            Ok(true) => {
-                self.with(|core| core.sequencer.slot_stored(slot));
+            None => self.with(|core| core.sequencer.put_took(began.elapsed())),
+            Some(Ok(true)) => {
+                self.with(|core| {
+                    core.sequencer.put_took(began.elapsed());
+                    core.sequencer.slot_stored(slot);
+                });
                 self.stored.notify_waiters();
             }
-            Ok(false) => self.end(Departure::Fenced),
-            Err(error) => self.end(error.into()),
+            Some(Ok(false)) => self.end(Departure::Fenced),
+            Some(Err(error)) => self.end(error.into()),
         }
     }
 

@@ -19,6 +19,8 @@ const TICK: Duration = Duration::from_millis(100);
 const SAVE_GAP: Duration = Duration::from_secs(1);
 /// With this much to compact, a lane does not wait for its usual time.
 const FLUSH_BYTES: usize = 32 << 20;
+/// The same with this many slots above the floor, which a successor would have to read.
+const FLUSH_SLOTS: u64 = 600;
 /// The sequencer keeps what a flush wrote until the next one, unless it is more than this.
 const KEPT_BYTES_MAX: usize = 2 * FLUSH_BYTES;
 /// Shards are flushed together, so their merges fall due together. They start at random within this
@@ -132,7 +134,9 @@ impl Keeper {
         if waiting_bytes == 0 && !inherited {
             self.flushed_at = Instant::now();
         }
+        let slots = self.lane.with(|core| core.sequencer.slots_durable());
         if waiting_bytes > FLUSH_BYTES
+            || slots - self.first_uncompacted_slot() > FLUSH_SLOTS
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
             self.forget_adopted_gifts().await;
@@ -230,9 +234,14 @@ impl Keeper {
         Ok(())
     }
 
+    /// The first slot of this sequencer's own that lies above the floor.
+    fn first_uncompacted_slot(&self) -> u64 {
+        let floor = self.manifest.floor;
+        if floor.epoch == self.lane.epoch { floor.slot } else { 0 }
+    }
+
     fn raise_floor(&mut self, slots: u64) {
-        let (lane, epoch, floor) = (self.lane.lane, self.lane.epoch, self.manifest.floor);
-        let first = if floor.epoch == epoch { floor.slot } else { 0 };
+        let (lane, epoch, first) = (self.lane.lane, self.lane.epoch, self.first_uncompacted_slot());
         self.garbage.extend((first..slots).map(|slot| epoch.slot(slot).key(lane)));
         self.manifest.floor = epoch.slot(slots);
         self.manifest.ended.append(&mut self.fences);

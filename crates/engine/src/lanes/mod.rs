@@ -107,7 +107,7 @@ impl Lanes {
             let manifest = Manifest::load(&env.store, lane).await?;
             let mut takeover = Takeover::begin(&env.store, manifest.clone()).await?;
             let arrivals = Arrival::load_all(&env, manifest.held().collect());
-            let ((), arrivals) = futures::try_join!(takeover.catch_up(), arrivals)?;
+            let ((), arrivals) = futures::try_join!(takeover.read_log(), arrivals)?;
             let fenced = ready.send(takeover.nonce()).is_ok()
                 && takeover.await_fence(HAND_OVER_PATIENCE).await?;
             Ok(fenced.then_some((takeover, arrivals)))

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_core::{Lane, Shard};
-use fencepost_log::{Claim, Content, Fence, Manifest, Slot};
+use fencepost_log::{Claim, Content, Fence, FenceKind, Manifest, Slot};
 use futures::future::join;
 use tokio::time::timeout;
 
@@ -115,7 +115,7 @@ impl Keeper {
             timeout(RECEIVE_PATIENCE, call::<Option<u64>>(env, &successor, Call::Receive(lane)));
         let Ok(Some(Some(nonce))) = ready.await else { return Ok(()) };
         let slots = self.close(Shard::all(), Some(successor));
-        let content = Content::Fence(Fence { successor: nonce, lease_released: true });
+        let content = Content::Fence(Fence { successor: nonce, kind: FenceKind::HandOver });
         let fence = Slot { position: self.lane.epoch.slot(slots), content };
         drop(join(fence.create(&env.store, lane), self.lane.drained(slots)).await);
         Err(Departure::HandedOver)

@@ -62,7 +62,9 @@ impl Running {
             sleep(TICK).await;
             let (proof, is_strained, better_home) = self.with(|core| {
                 core.sequencer.lapse_turns();
-                core.valve.look(core.roster.usual_wait(core.now));
+                let wait = core.roster.usual_wait(core.now);
+                core.valve.look(wait);
+                core.sequencer.nodes_wait(wait);
                 core.roster.silent(core.now).into_iter().for_each(|link| core.close_link(link));
                 let is_strained = core.roster.keeps_waiting();
                 let has_new_standby = core.roster.choose_standby(core.now);

@@ -5,9 +5,9 @@
 use std::fs;
 
 use fencepost::{At, Client, Detail, ErrorKind, Event, Follow, Lsn};
-use fencepost_bucket::envelope::{FORMAT_VERSION, Stored, checksum};
+use fencepost_bucket::envelope::{FORMAT_VERSION, checksum};
 use fencepost_cluster::Disk;
-use fencepost_log::{Content, Slot};
+use fencepost_log::Slot;
 use futures::{TryStreamExt, future::join_all};
 use serde_json::json;
 
@@ -128,7 +128,8 @@ async fn a_bucket_of_format_1_opens_whole_and_takes_commits() {
     }
     // Once the inherited slots are gone, old and new commits lie in segments together.
     let (store, inherited) = (shell.store(), Path::new(FIXTURE).join("bucket"));
-    let is_old = |key: &str| fs::read(inherited.join(key)).is_ok_and(|b| holds_commits(key, &b));
+    let is_old =
+        |key: &str| fs::read(inherited.join(key)).is_ok_and(|b| Slot::holds_commits(key, &b));
     eventually("the inherited slots are compacted", async || {
         !store.list("lanes/").await.unwrap().iter().any(|listed| is_old(&listed.key))
     })
@@ -140,10 +141,6 @@ async fn a_bucket_of_format_1_opens_whole_and_takes_commits() {
     }
     shell.cluster.stop_nodes().await;
     shell.ok(VERIFY);
-}
-
-fn holds_commits(key: &str, bytes: &[u8]) -> bool {
-    Slot::open(key, bytes).is_ok_and(|slot| matches!(slot.content, Content::Commits { .. }))
 }
 
 /// Raises the version of a small object, or of each frame of a segment, and mends the checksums.
@@ -197,7 +194,7 @@ async fn a_node_tells_its_clients_of_a_lane_that_a_newer_release_has_taken() {
 #[tokio::test]
 async fn a_newer_segment_or_slot_is_logged_and_not_read() {
     let is_segment = |key: &str, _: &[u8]| key.starts_with("shards/");
-    for chosen in [is_segment, holds_commits] {
+    for chosen in [is_segment, Slot::holds_commits] {
         let (mut shell, cause) = with_newer(chosen).await;
         start_node(&mut shell).await;
         let process = shell.cluster.node(0).process();

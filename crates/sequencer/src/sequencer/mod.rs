@@ -14,7 +14,7 @@ use fencepost_core::{Error, Proposal, Result, Shard, Tenure, Timestamp, VolumeNa
 use fencepost_history::ShardHistory;
 use rustc_hash::FxHashMap;
 
-use crate::pipeline::{Batch, Pipeline, Probe};
+use crate::pipeline::{Pipeline, Probe, Put};
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
 use deferred::Deferred;
 pub use scans::ScanStep;
@@ -141,7 +141,7 @@ impl Sequencer {
     }
 
     /// The next slot to create.
-    pub fn poll_put(&mut self) -> Option<Batch> {
+    pub fn poll_put(&mut self) -> Option<Put> {
         self.pipeline.poll_put(self.now)
     }
 
@@ -163,10 +163,20 @@ impl Sequencer {
     /// The slot is in the bucket with our bytes.
     pub fn slot_stored(&mut self, slot: u64) {
         self.pipeline.slot_stored(slot);
-        while let Some(commits) = self.pipeline.pop_durable() {
-            commits.into_iter().for_each(|commit| self.publish(commit));
+        while let Some(batch) = self.pipeline.pop_durable() {
+            batch.commits().iter().for_each(|commit| self.publish(commit.clone()));
         }
         self.release_deferred();
+    }
+
+    /// A slot's put took this long, or was abandoned after so long.
+    pub fn put_took(&mut self, took: Duration) {
+        self.pipeline.room.put_took(took);
+    }
+
+    /// Most nodes' messages wait this long on their links. Call it about ten times a second.
+    pub fn nodes_wait(&mut self, wait: Duration) {
+        self.pipeline.room.look(wait);
     }
 
     /// The probed slot was missing.

@@ -145,7 +145,7 @@ impl Sequencer {
         let rate =
             |(count, name): &(u32, &VolumeName)| ((*name).clone(), f64::from(*count) / seconds);
         load.hottest = busy.iter().take(HOTTEST).map(rate).collect();
-        self.pipeline.set_rate(load.commits_per_s);
+        self.pipeline.set_rates(busy.iter().map(|(count, _)| f64::from(*count) / seconds));
         load
     }
 }

@@ -7,18 +7,6 @@ use fencepost_sequencer::{LEASE, Question};
 use crate::rig::*;
 
 #[test]
-fn a_slot_is_acknowledged_only_after_those_before_it() {
-    let mut rig = Rig::new();
-    let (first, first_slot) = (rig.commit(sale("a", Lsn(1), 0)), rig.put());
-    let (second, second_slot) = (rig.commit(sale("b", Lsn(1), 1)), rig.put());
-    rig.sequencer.slot_stored(second_slot);
-    let head = rig.ask(Question::Head(shop()));
-    assert_eq!(rig.answers([first, second, head]), ["waits", "waits", "head 1"]);
-    rig.sequencer.slot_stored(first_slot);
-    assert_eq!(rig.answers([first, second]), ["saved 2", "saved 3"]);
-}
-
-#[test]
 fn a_copy_gets_the_first_lsn_once_that_is_durable_and_a_reused_id_is_invalid() {
     let mut rig = Rig::new();
     let sent = [0, 0, 1].map(|page| rig.commit(sale("a", Lsn(1), page)));

@@ -2,6 +2,7 @@
 
 mod commits;
 mod loans;
+mod overlap;
 mod plan;
 mod rig;
 mod scans;

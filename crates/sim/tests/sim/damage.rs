@@ -149,13 +149,15 @@ fn a_commit_that_no_segment_can_take_is_set_aside() {
             cluster.kill(0);
             for key in slots_with_commits(cluster) {
                 let mut slot = Slot::open(&key, &cluster.store.read(&key).unwrap()).unwrap();
-                let Content::Commits { commits, .. } = &mut slot.content else { continue };
-                for (_, commit) in commits {
+                let Content::Commits { batches, .. } = &mut slot.content else { continue };
+                let mut commits = batches[0].unpack(&key).unwrap();
+                for (_, commit) in &mut commits {
                     let commit: &mut Commit = Arc::make_mut(commit);
                     if let Changes::Bulk(bulk) = &mut commit.changes {
                         bulk.layout = Bytes::new();
                     }
                 }
+                batches[0] = fencepost_log::Batch::new(commits).packed();
                 cluster.store.tamper(&key, Some(slot.seal()));
             }
             assert_suffers_alone(&clients, &upload.volume).await;

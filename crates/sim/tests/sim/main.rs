@@ -6,6 +6,7 @@ mod damage;
 mod disk;
 mod feeds;
 mod inbox;
+mod overlap;
 mod planted;
 mod recovery;
 mod resends;

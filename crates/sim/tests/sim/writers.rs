@@ -1,7 +1,7 @@
 //! Ways in which writers of such systems have lost or repeated commits.
 
 use fencepost_core::{Changes, Error, Lsn, PAGE_BYTES, Proposal, Write};
-use fencepost_log::Content;
+use fencepost_log::{Content, overlap::REACH};
 use fencepost_service::{At, Service};
 use fencepost_sim::world::{Fate, Kind, ms, spawn};
 use fencepost_sim::{sale, script};
@@ -10,6 +10,13 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::stage::*;
+
+/// The keys of so many slots in a row.
+fn slots_from(first: &str, count: u64) -> Vec<String> {
+    let (epoch, number) = first.rsplit_once('/').unwrap();
+    let number: u64 = number.parse().unwrap();
+    (number..number + count).map(|slot| format!("{epoch}/{slot:012}")).collect()
+}
 
 #[test]
 fn a_sequencer_that_wakes_after_collection_acknowledges_nothing() {
@@ -22,9 +29,9 @@ fn a_sequencer_that_wakes_after_collection_acknowledges_nothing() {
         let slot = trap.sprung().await;
 
         let epoch = &slot[..=slot.rfind('/').unwrap()];
-        let collected = || cluster.store.keys(epoch) == [slot.clone()];
+        let collected = || cluster.store.keys(epoch) == slots_from(&slot, REACH + 1);
         sell(&clients, others[0]).await;
-        sell_until(&clients, others[0], "only the fence is left", collected).await;
+        sell_until(&clients, others[0], "only the fences are left", collected).await;
         sleep(ms(300_000)).await;
         trap.release().await;
         cluster.process(old).resume();
@@ -46,9 +53,11 @@ fn a_fence_that_lands_in_a_collected_slot_takes_nothing() {
             let slot = trap.sprung().await;
             cluster.process(holder).resume();
 
-            sell_many(&clients, holder, 3).await;
-            sell_until(&clients, holder, "it is collected", || cluster.store.read(&slot).is_none())
-                .await;
+            // The contender's whole run of fences falls within these.
+            let run = slots_from(&slot, 2 * REACH);
+            sell_many(&clients, holder, run.len() + 2).await;
+            let collected = || run.iter().all(|slot| cluster.store.read(slot).is_none());
+            sell_until(&clients, holder, "they are collected", collected).await;
             trap.release().await;
             let landed = content(&slot, &cluster.store.read(&slot).unwrap());
             assert!(matches!(landed, Some(Content::Fence(_))));
