@@ -6,13 +6,13 @@
 //!
 //! Run it once for each new format. Page contents are expected from a plain model of the writes.
 
-use std::{cell::RefCell, fs, path::Path, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, fs, path::Path, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use fencepost_bucket::envelope::{Stored, checksum};
 use fencepost_consumers::{Consumers, set_retention};
 use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Resize, VolumeName, Write};
-use fencepost_log::{Manifest, Slot};
+use fencepost_log::{Content, Manifest, Slot};
 use fencepost_service::{At, Service};
 use fencepost_sim::world::{Fate, Kind, block_on, dice, ms, trace};
 use fencepost_sim::{Cluster, Setup, compact_briskly, sale};
@@ -27,7 +27,7 @@ const OLDEST: Lsn = Lsn(7);
 const RETENTION: Duration = Duration::from_secs(1000 * 365 * 24 * 3600);
 
 /// What the keys, the manifests and the slots must show, in their `Debug` form.
-const WANTED: [&str; 19] = [
+const WANTED: [&str; 21] = [
     "lanes/01/manifest",
     "moves: 1",
     "level: 0",
@@ -40,9 +40,11 @@ const WANTED: [&str; 19] = [
     "merges: [Merge",
     "Inline(",
     "Bulk(",
-    "Fence(",
+    "kind: Run",
+    "carries: true",
+    "has a hole before it: true",
     "log of two epochs: true",
-    "lease_released: true",
+    "kind: HandOver",
     ".upload1",
     "expiry/",
     "/inbox/",
@@ -162,7 +164,11 @@ async fn age(cluster: &Cluster) -> Volume {
 
 async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
     cluster.start_all().await;
-    let mut volumes = Vec::from(["shop-1", "shop-2", "reborn", "deleted"].map(Volume::new));
+    // Two volumes share a shard, and so a lane, where their slots can overlap.
+    let shard = |name: &str| Volume::new(name).name.shard();
+    let twin = (2..).map(|n| format!("shop-{n}")).find(|name| shard(name) == shard("shop-1"));
+    let names = ["shop-1", &twin.unwrap(), "reborn", "deleted"];
+    let mut volumes = Vec::from(names.map(Volume::new));
     volumes.push(age(cluster).await);
     sell_all(cluster, &mut volumes, 20).await;
     for volume in &mut volumes[2..4] {
@@ -179,7 +185,19 @@ async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
         let is_segment = request.key.ends_with(".young") || request.key.ends_with(".old");
         (request.kind == Kind::Put && is_segment).then_some(Fate::Lost)
     });
-    sell_all(cluster, &mut volumes, 4).await;
+    // Some slots are lost once, and never sent again if a later one carries their commits.
+    let mut seen = BTreeSet::new();
+    let holes = cluster.store.intercept(move |request| {
+        let is_new =
+            Slot::holds_commits(request.key, request.body) && seen.insert(request.key.to_owned());
+        (is_new && dice::chance(0.4)).then_some(Fate::Lost)
+    });
+    let staggered = (0..).zip(&mut volumes).map(async |(place, volume)| {
+        sleep(ms(20 * place)).await;
+        volume.sell(cluster, 4).await;
+    });
+    join_all(staggered).await;
+    holes.cancel();
     cluster.restart_cold().await;
     sell_all(cluster, &mut volumes, 2).await;
     let lonely = (first_sequencer(cluster) + 1) % 3;
@@ -215,11 +233,24 @@ fn run(seed: u64) -> (Objects, Vec<Value>) {
     made.take()
 }
 
+fn show_batches(key: &str, slot: &Slot, objects: &Objects) -> String {
+    let Content::Commits { batches, .. } = &slot.content else { return String::new() };
+    let commits = Vec::from_iter(batches.iter().map(|batch| batch.unpack(key)));
+    let is_stored = |back: u64| {
+        let key = format!("{}{:012}", &key[..key.len() - 12], slot.position.slot - back);
+        objects.iter().any(|(each, _)| *each == key)
+    };
+    let carries = batches.len() > 1;
+    let has_hole = carries && slot.position.slot > 1 && !is_stored(1) && is_stored(2);
+    format!("{commits:?} carries: {carries}, has a hole before it: {has_hole}")
+}
+
 fn lacking(objects: &Objects) -> Vec<&'static str> {
     let show = |(key, bytes): &(String, Bytes)| {
         let (manifest, slot) = (Manifest::open(key, bytes), Slot::open(key, bytes));
         let spans = manifest.as_ref().is_ok_and(|m| m.floor.epoch != m.epoch && m.floor.slot > 0);
-        format!("{key} {manifest:?} {slot:?} log of two epochs: {spans}")
+        let batches = slot.as_ref().map(|slot| show_batches(key, slot, objects));
+        format!("{key} {manifest:?} {slot:?} {batches:?} log of two epochs: {spans}")
     };
     let shown: String = objects.iter().map(show).collect();
     WANTED.into_iter().filter(|wanted| !shown.contains(wanted)).collect()

@@ -1,8 +1,9 @@
-//! A bucket that release 0.1 wrote opens whole, and one from a later release is refused.
+//! A bucket of each format opens whole, and one from a later release is refused.
 //!
-//! Never write `fixtures/format-1` again: if a test here fails, users' buckets would not open.
+//! Never write the fixture of a released format again: if a test here fails, users' buckets would
+//! not open.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use fencepost::{At, Client, Detail, ErrorKind, Event, Follow, Lsn};
 use fencepost_bucket::envelope::{FORMAT_VERSION, checksum};
@@ -14,15 +15,18 @@ use serde_json::json;
 use super::waiting::{PATIENCE, eventually};
 use super::*;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
 const VERIFY: &str = "fencepost verify --store $STORE";
 /// The oldest LSN of the volume `aged`, and the cursor of the consumer `audit` in it.
 const OLDEST: Lsn = Lsn(7);
 
-/// A store that holds the fixture, and no node. `alter` sees each object on its way there.
-async fn planted(alter: impl Fn(&str, &mut [u8])) -> Shell {
+fn fixture(format: u16) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}"))
+}
+
+/// A store that holds a fixture, and no node. `alter` sees each object on its way there.
+async fn planted(format: u16, alter: impl Fn(&str, &mut [u8])) -> Shell {
     let shell = Shell::on(Options::new(BINARY, 0)).await;
-    let (store, bucket) = (shell.store(), Path::new(FIXTURE).join("bucket"));
+    let (store, bucket) = (shell.store(), fixture(format).join("bucket"));
     let entries = walkdir::WalkDir::new(&bucket).into_iter().map(Result::unwrap);
     for file in entries.filter(|entry| entry.file_type().is_file()) {
         let key = file.path().strip_prefix(&bucket).unwrap().to_str().unwrap();
@@ -40,8 +44,8 @@ async fn start_node(shell: &mut Shell) -> Client {
 }
 
 /// Each volume's commits, as their writer recorded them.
-fn histories() -> Vec<Vec<Value>> {
-    let lines = fs::read_to_string(Path::new(FIXTURE).join("commits.jsonl")).unwrap();
+fn histories(format: u16) -> Vec<Vec<Value>> {
+    let lines = fs::read_to_string(fixture(format).join("commits.jsonl")).unwrap();
     let commits: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
     commits.chunk_by(|a, b| a["volume"] == b["volume"]).map(Vec::from).collect()
 }
@@ -101,7 +105,16 @@ async fn assert_histories(client: &Client, histories: &[Vec<Value>]) {
 
 #[tokio::test]
 async fn a_bucket_of_format_1_opens_whole_and_takes_commits() {
-    let (mut shell, histories) = (planted(|_, _| {}).await, histories());
+    opens_whole_and_takes_commits(1).await;
+}
+
+#[tokio::test]
+async fn a_bucket_of_format_2_opens_whole_and_takes_commits() {
+    opens_whole_and_takes_commits(2).await;
+}
+
+async fn opens_whole_and_takes_commits(format: u16) {
+    let (mut shell, histories) = (planted(format, |_, _| {}).await, histories(format));
     let report = shell.json(VERIFY).remove(0);
     assert!(report["lanes"].as_u64() > Some(1) && report["slots"].as_u64() > Some(1), "{report}");
     let volumes = report["volumes"].as_array().unwrap();
@@ -127,7 +140,7 @@ async fn a_bucket_of_format_1_opens_whole_and_takes_commits() {
         written.push((volume, Lsn(base + 1), pages));
     }
     // Once the inherited slots are gone, old and new commits lie in segments together.
-    let (store, inherited) = (shell.store(), Path::new(FIXTURE).join("bucket"));
+    let (store, inherited) = (shell.store(), fixture(format).join("bucket"));
     let is_old =
         |key: &str| fs::read(inherited.join(key)).is_ok_and(|b| Slot::holds_commits(key, &b));
     eventually("the inherited slots are compacted", async || {
@@ -164,7 +177,7 @@ async fn with_newer(chosen: impl Fn(&str, &[u8]) -> bool) -> (Shell, String) {
             make_newer(key, bytes);
         }
     };
-    let (shell, version) = (planted(alter).await, FORMAT_VERSION + 1);
+    let (shell, version) = (planted(FORMAT_VERSION, alter).await, FORMAT_VERSION + 1);
     let cause = format!(
         "has format version {version}, and this release reads up to {FORMAT_VERSION}; upgrade"
     );
