@@ -110,6 +110,8 @@ fn the_disk_is_no_use_to_a_bucket_that_was_put_back_from_a_copy() {
                 let lost = Proposal { base: base.into(), ..whole_pages(&clients, 0..50) };
                 node.call("commit", node.engine.commit(lost)).await.unwrap().unwrap();
             }
+            // Until the node has recovered its cache, the disk holds only what both histories share.
+            sleep(ms(1000)).await;
             cluster.stop(0).await;
 
             cluster.store.keys("").iter().for_each(|key| _ = cluster.store.tamper(key, None));
