@@ -113,17 +113,24 @@ pub struct Store {
     host: Arc<dyn Host>,
     shared: Arc<Shared>,
     urgency_max: Urgency,
+    is_wanted: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Store {
     /// Wraps a bucket.
     pub fn new(bucket: Arc<dyn Bucket>, host: Arc<dyn Host>) -> Self {
-        Self { bucket, host, shared: Arc::default(), urgency_max: Urgency::Commit }
+        Self { bucket, host, shared: Arc::default(), urgency_max: Urgency::Commit, is_wanted: None }
     }
 
     /// The same store, for requests that are at most this urgent.
     pub fn at_most(&self, urgency: Urgency) -> Self {
         Self { urgency_max: urgency, ..self.clone() }
+    }
+
+    /// The same store, for requests that may become needless. Once `is_wanted` is false, one that is
+    /// late or has failed is not sent again, and its call fails.
+    pub fn repeating_while(&self, is_wanted: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_wanted: Some(Arc::new(is_wanted)), ..self.clone() }
     }
 
     /// Has `observe` told the time of each request that succeeds. A store keeps its first observer.
@@ -285,7 +292,13 @@ impl Store {
                     continue;
                 }
                 None if Instant::now() >= give_up_at => return Err(unavailable(&cause)),
-                None => {}
+                None if self.is_wanted.as_ref().is_none_or(|is_wanted| is_wanted()) => {}
+                // A copy that is merely late runs on, since dropping it would close its connection.
+                None if is_early => {
+                    (is_early, again_at) = (false, began + overdue_after);
+                    continue;
+                }
+                None => return Err(unavailable(&cause)),
             }
             let spare = || connections.try_acquire(call.urgency);
             if own.is_terminated() {

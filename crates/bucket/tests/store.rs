@@ -199,3 +199,12 @@ async fn when_every_connection_hangs_new_ones_replace_them() {
     assert!(races.iter().all(|race| matches!(race, Ok(Race::Won(_)))));
     assert!(began.elapsed() < Duration::from_millis(1100));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_has_become_needless_is_not_sent_again() {
+    for (fate, lands) in [(Fate::Slow, true), (Fate::Fails, false), (Fate::Hangs, false)] {
+        let store = store(&[fate]).0.repeating_while(|| false);
+        assert_eq!(store.create("key", "ours".into()).await.is_ok(), lands, "{fate:?}");
+        assert_eq!(store.counts().puts, 1, "{fate:?}");
+    }
+}

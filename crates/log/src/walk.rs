@@ -12,7 +12,7 @@ use crate::{Content, Fence, Manifest, Position, Slot};
 /// Slots read at once past the last that was found: enough for a quiet lane.
 const WIDTH: u64 = 48;
 /// Slots that a skim reads at once. They span a busy lane's log between two compactions.
-const SKIM_WIDTH: u64 = 112;
+const SKIM_WIDTH: u64 = 104;
 /// A skim reads one slot in this many. On a busy lane, most carry the batches in between.
 pub(crate) const STRIDE: u64 = 4;
 /// How far past a missing batch to look for a slot that carries it, or calls it durable.

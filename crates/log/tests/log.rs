@@ -72,7 +72,7 @@ fn lsns(taken: &Taken) -> Vec<u64> {
 #[tokio::test(start_paused = true)]
 async fn a_successor_recovers_the_slots_before_the_first_gap_and_fences_it_for_good() {
     // Around the widths in which a walk reads.
-    for count in [0, 1, 2, 3, 4, 31, 32, 33, 47, 48, 49, 446, 447, 448, 449, 1000] {
+    for count in [0, 1, 2, 3, 4, 31, 32, 33, 47, 48, 49, 414, 415, 416, 417, 1000] {
         let stored = (0..count).map(|number| (number, number)).chain([(count + 1, count)]);
         let (store, old) = lane_with(stored).await;
         let taken = take(&store, "second").await.unwrap().unwrap();
@@ -108,9 +108,9 @@ async fn a_successor_reads_a_fraction_of_a_busy_lanes_slots_and_each_batch_once(
     let mut manifest = Manifest::load(&store, LANE).await.unwrap();
     manifest.floor = old.slot(3);
     assert!(matches!(manifest.save(&store).await, Ok(Save::Won)));
-    plant(&store, (0..440_u64).map(|last| carrier(old, last.saturating_sub(5)..=last, 0))).await;
+    plant(&store, (0..400_u64).map(|last| carrier(old, last.saturating_sub(5)..=last, 0))).await;
     let before = store.counts().reads;
-    assert_eq!(lsns(&take(&store, "second").await.unwrap().unwrap()), Vec::from_iter(4..=440));
+    assert_eq!(lsns(&take(&store, "second").await.unwrap().unwrap()), Vec::from_iter(4..=400));
     assert!(store.counts().reads - before < 150, "{:?}", store.counts());
 }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_log::{Content, Slot};
 use fencepost_sequencer::{Probe, Put};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::{Departure, Running, running::Core};
 use crate::transport::FromLane;
@@ -62,32 +62,23 @@ impl Running {
     }
 
     async fn put(self: Arc<Self>, Put { slot, durable, batches }: Put) {
-        let (store, began) = (&self.env.store, Instant::now());
         let batches = batches.into_iter().map(|batch| batch.packed()).collect();
         let (position, content) = (self.epoch.slot(slot), Content::Commits { durable, batches });
-        let own = Slot { position, content };
-        // A late put is not repeated once a later slot has made its batch durable. One that is
-        // still in time runs to its end, since dropping it would close its connection.
-        let needless = async {
-            sleep(store.usual_put_time()).await;
-            self.drained(slot + 1).await;
-        };
-        let stored = tokio::select! {
-            biased;
-            () = needless => None,
-            stored = own.create(store, self.lane) => Some(stored),
-        };
-        match stored {
-            None => self.with(|core| core.sequencer.put_took(began.elapsed())),
-            Some(Ok(true)) => {
+        // A later slot may make this one's batch durable first.
+        let (lane, began) = (self.clone(), Instant::now());
+        let is_wanted = move || lane.core.lock().sequencer.slots_durable() <= slot;
+        let store = self.env.store.repeating_while(is_wanted.clone());
+        match (Slot { position, content }).create(&store, self.lane).await {
+            Ok(true) => {
                 self.with(|core| {
                     core.sequencer.put_took(began.elapsed());
                     core.sequencer.slot_stored(slot);
                 });
                 self.stored.notify_waiters();
             }
-            Some(Ok(false)) => self.end(Departure::Fenced),
-            Some(Err(error)) => self.end(error.into()),
+            Ok(false) => self.end(Departure::Fenced),
+            Err(error) if is_wanted() => self.end(error.into()),
+            Err(_) => {}
         }
     }
 

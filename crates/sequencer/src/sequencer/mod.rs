@@ -169,7 +169,7 @@ impl Sequencer {
         self.release_deferred();
     }
 
-    /// A slot's put took this long, or was abandoned after so long.
+    /// A slot's put took this long.
     pub fn put_took(&mut self, took: Duration) {
         self.pipeline.room.put_took(took);
     }
