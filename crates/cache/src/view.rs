@@ -121,8 +121,9 @@ impl View {
 
     /// Moves the copy on to the last durable state, if it is on the way there.
     fn pass_on_durable(&mut self) {
-        let (copies, Update { changes, durable, .. }) = (&mut *self.cache.0.lock(), &self.update);
+        let copies = &mut *self.cache.0.lock();
         let Some(position) = self.copy_position(copies) else { return };
+        let Update { from, changes, durable } = &mut self.update;
         let end = changes.partition_point(|change| change.head.lsn <= *durable).max(position);
         copies.advance(&self.volume, &changes[position..end]);
         if end == changes.len() {
@@ -134,6 +135,7 @@ impl View {
                 }
             }
         }
+        *from = changes.drain(..end).next_back().map_or(*from, |last| last.head);
     }
 
     /// How many of the changes the copy includes, if it is at one of this view's states.

@@ -9,7 +9,6 @@ use fencepost_client::{
 use libsqlite3_sys as sys;
 
 use crate::{
-    cache::PageCache,
     draft::Draft,
     fault::{Fault, Result},
     ffi::Connection,
@@ -19,11 +18,12 @@ use crate::{
     patience::Patience,
     pragma,
     process::{Bound, Claim, two_databases},
-    remote::{Remote, State},
-    replica::Replica,
+    read_ahead::ReadAhead,
+    remote::Remote,
     schema::Schema,
+    state::{Durable, State},
     statement::Kind,
-    turn::{LikelyPages, Turn},
+    turn::Turn,
 };
 
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -35,7 +35,7 @@ const RERUNS_MAX: u32 = 10;
 
 enum Phase {
     Unlocked,
-    /// At the replica's state.
+    /// At the durable state.
     Reading,
     Turn(Box<Turn>),
     /// The transaction has failed, and so does all but its rollback, until SQLite unlocks.
@@ -45,7 +45,8 @@ enum Phase {
 pub struct Database {
     pub connection: Connection,
     remote: Remote,
-    replica: Replica,
+    durable: Durable,
+    ahead: ReadAhead,
     read_only: bool,
     phase: Phase,
     /// Held while SQLite has its write lock.
@@ -58,7 +59,6 @@ pub struct Database {
     sqlite_is_stale: bool,
     /// SQLite has no cache before its first lock, and does not check it then.
     has_locked: bool,
-    likely: LikelyPages,
     /// Whether the last transaction read, and then found that it was too late to write.
     lost_race: bool,
     turn_is_spare: bool,
@@ -78,17 +78,19 @@ struct Note {
 
 impl Database {
     pub fn open(options: Options, read_only: bool, create: bool) -> Result<Self> {
-        let (at, cache) = (options.at, PageCache::new(options.page_cache));
+        let (at, ahead) = (options.at, ReadAhead::new(options.page_cache));
         let read_only = read_only || at != At::Head;
         let mut remote = Remote::new(options)?;
-        let state = remote.state(at)?;
-        if state.page_count == 0 && at != At::Lsn(state.lsn) && (read_only || !create) {
+        let durable = remote.state(&[0])?;
+        let head = durable.state.head;
+        if head.page_count == 0 && at != At::Lsn(head.lsn) && (read_only || !create) {
             return Err(Fault::refused("there is no such volume, or it is empty"));
         }
         Ok(Self {
             connection: Connection::default(),
             remote,
-            replica: Replica::new(state, cache),
+            durable,
+            ahead,
             read_only,
             phase: Phase::Unlocked,
             claim: None,
@@ -97,7 +99,6 @@ impl Database {
             shown: State::default(),
             sqlite_is_stale: false,
             has_locked: false,
-            likely: LikelyPages::default(),
             lost_race: false,
             turn_is_spare: false,
             reruns: 0,
@@ -117,12 +118,12 @@ impl Database {
 
     /// The last durable LSN that this connection read or committed.
     pub fn lsn(&self) -> Lsn {
-        self.replica.state().lsn
+        self.durable.state.head.lsn
     }
 
     pub fn head(&mut self) -> Result<Lsn> {
         self.remote.follow_fork()?;
-        Ok(self.remote.state(At::Head)?.lsn)
+        Ok(self.remote.head(At::Head)?.lsn)
     }
 
     pub fn set_note(&mut self, text: String) -> Result<()> {
@@ -156,7 +157,7 @@ impl Database {
     /// as [`Schema::survives`].
     fn show(&mut self) -> Result<()> {
         let state = self.state().clone();
-        if state != self.shown || !self.has_locked {
+        if !state.is(&self.shown.head) || !self.has_locked {
             let schema = Schema::read(|page| self.stored_page(page))?;
             self.lens.observe(&state, schema);
             self.sqlite_is_stale = std::mem::replace(&mut self.has_locked, true);
@@ -165,8 +166,13 @@ impl Database {
         Ok(())
     }
 
+    /// The pages that every transaction reads: the first, and the rest of the schema.
+    fn first_pages(&self) -> Vec<PageNo> {
+        [0].into_iter().chain(self.lens.schema_pages().filter(|page| *page > 0)).collect()
+    }
+
     fn take_turn(&mut self, length: Duration) -> Result<Turn> {
-        let wanted = self.likely.with(self.lens.schema_pages());
+        let wanted = self.first_pages();
         Turn::take(&mut self.remote, &wanted, length, &Patience::new(&self.connection))
     }
 
@@ -190,19 +196,24 @@ impl Database {
                 Err(fault) => return Err(fault),
             }
         }
-        self.replica.advance(self.remote.state(At::Head)?);
+        self.read_head()
+    }
+
+    fn read_head(&mut self) -> Result<Phase> {
+        self.durable = self.remote.state(&self.first_pages())?;
         Ok(Phase::Reading)
     }
 
     /// A spare turn waits for its tip to be durable, since a reader has no COMMIT that could fail.
     fn enter(&mut self, mut turn: Turn, spare: bool) -> Result<Phase> {
-        if turn.provisional.is_none() {
-            self.replica.advance(turn.state.clone());
-        } else if spare {
-            self.replica.advance(self.remote.head_from(turn.state.lsn)?);
-            if !turn.settle_at(self.replica.state()) {
-                return Ok(Phase::Reading);
+        if turn.is_provisional && spare {
+            if !turn.state.is(&self.remote.head_from(turn.state.head.lsn)?) {
+                return self.read_head();
             }
+            turn.is_provisional = false;
+        }
+        if !turn.is_provisional {
+            self.durable = Durable::new(turn.state.clone(), None);
         }
         self.turn_is_spare = spare;
         Ok(Phase::Turn(turn.into()))
@@ -220,7 +231,7 @@ impl Database {
             Phase::Turn(_) => {}
             Phase::Unlocked | Phase::Reading => {
                 let turn = self.take_turn(self.remote.options.turn)?;
-                if turn.state != *self.replica.state() {
+                if !turn.state.is(&self.durable.state.head) {
                     self.lost_race = true;
                     return Err(Fault::lost(
                         "another commit came between this transaction's reads and its first write, \
@@ -278,9 +289,8 @@ impl Database {
             // SQLite cuts the file only after it has committed.
             draft.truncate(header::page_count(&stored));
             draft.write(0, stored);
-            turn.commit(&mut this.remote, &mut this.replica, draft, &this.note.text)
+            turn.commit(&this.remote, draft, &this.note.text)
         })?;
-        self.shown = self.replica.state().clone();
         self.lens.accept(&self.shown, schema);
         self.note = Note::default();
         Ok(())
@@ -328,23 +338,18 @@ impl Database {
     }
 
     fn confirm(&mut self) -> Result<()> {
-        self.end_turn(|this, turn| {
-            this.shown = turn.confirm(&mut this.remote)?;
-            this.replica.advance(this.shown.clone());
-            Ok(())
-        })
+        self.end_turn(|this, turn| turn.confirm(&mut this.remote))
     }
 
-    fn end_turn(&mut self, end: impl FnOnce(&mut Self, Turn) -> Result<()>) -> Result<()> {
+    fn end_turn(&mut self, end: impl FnOnce(&mut Self, Turn) -> Result<Durable>) -> Result<()> {
         let result = match std::mem::replace(&mut self.phase, Phase::Reading) {
-            Phase::Turn(turn) => {
-                self.likely.add(&turn, self.lens.schema_pages());
-                end(self, *turn)
-            }
+            Phase::Turn(turn) => end(self, *turn),
             Phase::Failed(fault) => Err(fault),
             Phase::Unlocked | Phase::Reading => Err(pragma::exclusive_locking()),
         };
-        result.map_err(|fault| self.fail(fault))
+        self.durable = result.map_err(|fault| self.fail(fault))?;
+        self.shown = self.durable.state.clone();
+        Ok(())
     }
 
     /// The draft goes too: SQLite syncs after a rollback, even one that found nothing to undo.
@@ -364,7 +369,7 @@ impl Database {
     fn state(&self) -> &State {
         match &self.phase {
             Phase::Turn(turn) => &turn.state,
-            _ => self.replica.state(),
+            _ => &self.durable.state,
         }
     }
 
@@ -383,16 +388,16 @@ impl Database {
     }
 
     fn stored_page(&mut self, page: PageNo) -> Result<Option<Page>> {
-        let State { page_count, first, .. } = self.state().clone();
+        let page_count = self.state().head.page_count;
         let data = match &mut self.phase {
             Phase::Failed(fault) => return Err(fault.clone()),
             // SQLite peeks at the page size when it opens a file, and does without.
             Phase::Unlocked => return Ok(None),
             _ if page >= page_count => return Ok(None),
-            _ if page == 0 => return Ok(first),
-            Phase::Reading => self.replica.read(&mut self.remote, page)?,
+            _ if page == 0 => return Ok(self.state().first.clone()),
+            Phase::Reading => self.durable.read(&mut self.remote, &mut self.ahead, page)?,
             Phase::Turn(turn) => {
-                let read = turn.read(&mut self.remote, &mut self.replica, page);
+                let read = turn.read(&mut self.ahead, page);
                 read.map_err(|fault| self.fail(fault))?
             }
         };
@@ -444,7 +449,7 @@ impl File for Database {
     }
 
     fn size(&mut self) -> Result<u64> {
-        Ok(u64::from(self.draft.page_count(self.shown.page_count)) * PAGE)
+        Ok(u64::from(self.draft.page_count(self.shown.head.page_count)) * PAGE)
     }
 }
 

@@ -35,15 +35,11 @@ impl Draft {
     }
 
     /// The changed bytes of each page whose `old` content is at hand, and the others whole.
-    pub fn writes<'a>(&self, old: impl Fn(PageNo) -> Option<&'a Page>) -> Vec<Write> {
-        let writes = self.pages.iter().flat_map(|(&page, new)| match old(page) {
-            Some(old) => changed_bytes(page, old, new),
-            None => vec![Write::whole(page, new.clone())],
+    pub fn into_writes(self, old: impl Fn(PageNo) -> Option<Page>) -> Vec<Write> {
+        let writes = self.pages.into_iter().flat_map(|(page, new)| match old(page) {
+            Some(old) => changed_bytes(page, &old, &new),
+            None => vec![Write::whole(page, new)],
         });
         writes.collect()
-    }
-
-    pub fn into_pages(self) -> impl Iterator<Item = (PageNo, Page)> {
-        self.pages.into_iter()
     }
 }

@@ -6,8 +6,8 @@ use fencepost_client::{PAGE_BYTES, Page, PageNo};
 
 use crate::{
     fault::{Fault, Result},
-    remote::State,
     schema::Schema,
+    state::State,
 };
 
 pub const HEADER_BYTES: usize = 100;

@@ -4,7 +4,6 @@
 //! fixes a fresh head, a writer's lock is a turn on the whole volume, and the sync that ends a
 //! transaction is one commit. [`database`] decides all of that; [`ffi`] only translates.
 
-mod cache;
 mod database;
 mod draft;
 mod fault;
@@ -19,7 +18,7 @@ mod pragma;
 mod process;
 mod read_ahead;
 mod remote;
-mod replica;
 mod schema;
+mod state;
 mod statement;
 mod turn;

@@ -11,7 +11,7 @@ use crate::{
 };
 
 const NODE_DEFAULT: &str = "http://127.0.0.1:7400";
-const PAGE_CACHE_DEFAULT: ByteSize = ByteSize::mib(256);
+const PAGE_CACHE_DEFAULT: ByteSize = ByteSize::mib(512);
 const TURN_DEFAULT: Duration = Duration::from_secs(30);
 /// Parameters that SQLite handles itself, and that do no harm on a volume.
 const SQLITES_OWN: [&str; 4] = ["vfs", "mode", "psow", "modeof"];

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use fencepost_client::PageNo;
+use bytesize::ByteSize;
+use fencepost_client::{PAGE_BYTES, PageNo};
 
 /// 8 MiB, which the client asks for in several parallel requests.
 const STEP_PAGES_MAX: u64 = 2048;
@@ -23,13 +24,28 @@ struct Scan {
 }
 
 impl ReadAhead {
-    pub fn new(step_max: u64) -> Self {
-        Self { scans: Vec::new(), step_max: step_max.min(STEP_PAGES_MAX) as u32 }
+    /// Pages that are not read yet live in the quarter of the cache that is not hot, which must have
+    /// room for several steps.
+    pub fn new(cache: ByteSize) -> Self {
+        let step_max = (cache.0 / PAGE_BYTES as u64 / 32).clamp(8, STEP_PAGES_MAX);
+        Self { scans: Vec::new(), step_max: step_max as u32 }
+    }
+
+    /// A page that is missing, and then those that a scan will want next and that it `lacks` too.
+    pub fn with(
+        &mut self,
+        page: PageNo,
+        end: PageNo,
+        lacks: impl Fn(PageNo) -> bool,
+    ) -> Vec<PageNo> {
+        let others =
+            self.around(page).filter(|&other| other != page && other < end && lacks(other));
+        std::iter::once(page).chain(others).collect()
     }
 
     /// A lone miss fetches one page. A miss near either end of a scan takes four times the last
     /// step: `ORDER BY ... DESC` and `integrity_check` go backwards.
-    pub fn around(&mut self, page: PageNo) -> Range<PageNo> {
+    fn around(&mut self, page: PageNo) -> Range<PageNo> {
         let continued = self.scans.iter().position(|scan| scan.leads_to(page));
         let (pages, scan) = match continued.map(|index| self.scans.remove(index)) {
             None => (page..page + 1, Scan { covered: page..page + 1, step: 1 }),
@@ -54,5 +70,50 @@ impl Scan {
         let reach = self.step + GAP_PAGES;
         let near = self.covered.start.saturating_sub(reach)..self.covered.end + reach;
         near.contains(&page) && !self.covered.contains(&page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_cache::PageCache;
+    use fencepost_client::Head;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    const PAGES: u32 = 40_000;
+
+    /// The requests made and the pages fetched, with a cache of a fifth of the volume.
+    fn cost(reads: impl Iterator<Item = PageNo>) -> (usize, usize) {
+        let (size, head) = (ByteSize::mib(32), Head { page_count: PAGES, ..Head::default() });
+        let mut view = PageCache::new(size.0).view_at(&"shop".parse().unwrap(), head);
+        let (mut ahead, mut requests, mut fetched) = (ReadAhead::new(size), 0, 0);
+        for page in reads {
+            if view.page(page).is_none() {
+                let pages = ahead.with(page, PAGES, |page| view.page(page).is_none());
+                assert!(pages[0] == page && pages.iter().all(|page| *page < PAGES));
+                (requests, fetched) = (requests + 1, fetched + pages.len());
+                pages.iter().for_each(|page| view.keep(*page, &page.to_le_bytes()));
+            }
+        }
+        (requests, fetched)
+    }
+
+    #[test]
+    fn scans_in_any_direction_take_few_requests() {
+        let rows_last_to_first = (0..PAGES / 100).rev().flat_map(|row| row * 100..row * 100 + 100);
+        let two_in_step = (0..PAGES / 2).flat_map(|page| [page, PAGES / 2 + page]);
+        let costs =
+            [cost(0..PAGES), cost((0..PAGES).rev()), cost(rows_last_to_first), cost(two_in_step)];
+        for (requests, fetched) in costs {
+            assert!(requests < 400 && fetched < PAGES as usize * 11 / 10, "{costs:?}");
+        }
+    }
+
+    #[test]
+    fn random_reads_fetch_little_else() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let (requests, fetched) = cost((0..50_000).map(|_| rng.random_range(0..PAGES)));
+        assert!(fetched < requests * 11 / 10, "{fetched} pages in {requests} requests");
     }
 }

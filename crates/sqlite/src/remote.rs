@@ -3,59 +3,23 @@
 use std::{
     cell::Cell,
     pin::pin,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use fencepost_client::{At, Attempt, Checksum, Client, ErrorKind, Event, Lsn, Page, PageNo};
-use libsqlite3_sys as sys;
+use fencepost_client::{At, Attempt, Client, Error, ErrorKind, Head, Lsn, PageNo, View};
 use tokio::time::timeout;
 
 use crate::{
-    fault::{Fault, Result},
+    fault::Result,
     options::Options,
     patience::{CHECK_EVERY, Patience},
     process::{Bound, Process},
+    state::{Durable, State},
 };
 
 /// How long, and how often, to ask whether a tip has become durable.
 const DURABLE_WAIT: Duration = Duration::from_secs(1);
 const DURABLE_POLL: Duration = Duration::from_millis(5);
-
-/// A volume at one LSN. The first page is part of it, as every transaction starts there.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct State {
-    pub lsn: Lsn,
-    pub page_count: u32,
-    pub first: Option<Page>,
-    pub name: Name,
-}
-
-/// Tells apart the states of one LSN: a tip can be lost, and a bucket can be put back from a copy.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Name {
-    Checksum(Checksum),
-    /// For a state whose checksum is not known. No other state has this number.
-    Serial(u64),
-}
-
-impl Default for Name {
-    fn default() -> Self {
-        Self::Checksum(Checksum::default())
-    }
-}
-
-impl State {
-    pub fn unnamed(lsn: Lsn, page_count: u32, first: Option<Page>) -> Self {
-        static SERIAL: AtomicU64 = AtomicU64::new(0);
-        Self { lsn, page_count, first, name: Name::Serial(SERIAL.fetch_add(1, Relaxed)) }
-    }
-
-    /// Whether the two differ at most in name. That makes them one only if both are current.
-    pub fn resembles(&self, other: &Self) -> bool {
-        (self.lsn, self.page_count, &self.first) == (other.lsn, other.page_count, &other.first)
-    }
-}
 
 pub struct Remote {
     pub options: Options,
@@ -79,15 +43,15 @@ impl Remote {
         Ok(())
     }
 
-    pub fn state(&mut self, at: At) -> Result<State> {
-        self.call(async |client, volume| state(client, volume, at).await)
+    pub fn head(&mut self, at: At) -> Result<Head> {
+        self.call(async |client, volume| head(client, volume, at).await)
     }
 
     /// A fresh head, once it has reached `lsn` or has had the time to.
-    pub fn head_from(&mut self, lsn: Lsn) -> Result<State> {
+    pub fn head_from(&mut self, lsn: Lsn) -> Result<Head> {
         let deadline = Instant::now() + DURABLE_WAIT;
         loop {
-            let head = self.state(At::Head)?;
+            let head = self.head(At::Head)?;
             if head.lsn >= lsn || Instant::now() >= deadline {
                 return Ok(head);
             }
@@ -95,35 +59,27 @@ impl Remote {
         }
     }
 
-    /// A state that has just become durable, with its checksum if a node tells that promptly.
-    pub fn named(&mut self, durable: State) -> State {
-        let at = At::Lsn(durable.lsn);
-        let asked = self.call(async |client, volume| {
-            Ok(timeout(DURABLE_WAIT, state(client, volume, at)).await)
-        });
-        match asked {
-            Ok(Ok(Ok(named))) if named.resembles(&durable) => named,
-            _ => durable,
-        }
+    /// The state that the connection's URI asks for: a past one, or a fresh head. `wanted` are
+    /// cached with a head, and start with the first page.
+    pub fn state(&mut self, wanted: &[PageNo]) -> Result<Durable> {
+        let (at, name) = (self.options.at, self.options.volume.clone());
+        let (view, first) = self.call(async |client, volume| {
+            let mut view = match at {
+                At::Head => client
+                    .view(volume, wanted)
+                    .await
+                    .or_else(|error| absent(error).map(|head| client.view_at(&name, head)))?,
+                _ => client.view_at(&name, head(client, volume, at).await?),
+            };
+            let first = view.read(&[0]).await?.remove(0);
+            Ok((view, first))
+        })?;
+        Ok(Durable::new(State::new(view.head(), first), Some(self.process().bind(view))))
     }
 
-    pub fn read(&mut self, state: &State, pages: &[PageNo]) -> Result<Vec<Page>> {
-        let at = At::Lsn(state.lsn);
-        let (head, pages) =
-            self.call(async |client, volume| client.read(volume, at, pages).await)?;
-        if matches!(state.name, Name::Checksum(known) if known != head.checksum) {
-            let message = format!(
-                "LSN {} has changed since this connection read it, as happens when a bucket is put \
-                 back from a copy",
-                state.lsn
-            );
-            return Err(Fault::new(sys::SQLITE_IOERR, message));
-        }
-        Ok(pages)
-    }
-
-    pub fn log(&mut self, after: Lsn, limit: u32) -> Result<Vec<Event>> {
-        self.call(async |client, volume| client.log(volume, after, limit).await)
+    pub fn view_at(&mut self, head: Head) -> Result<Bound<View>> {
+        let view = self.client.get()?.view_at(&self.options.volume, head);
+        Ok(self.process().bind(view))
     }
 
     /// Waits for a turn, however many writers are ahead. `pages` come along with it, and so does a
@@ -133,19 +89,12 @@ impl Remote {
         pages: &[PageNo],
         turn: Duration,
         patience: &Patience,
-    ) -> Result<(Attempt, State)> {
+    ) -> Result<(Attempt, Head)> {
         let (runtime, served) = (&self.process().runtime, Cell::new(None));
         let (client, volume) = (&*self.client.get()?, self.options.volume.as_str());
-        let begin = async {
-            loop {
-                match client.begin(volume, pages, Some(turn)).await {
-                    Err(error) if matches!(error.kind(), ErrorKind::Overloaded(_)) => {}
-                    answer => return answer,
-                }
-            }
-        };
+        let begin = client.wait_for_turn(volume, pages, turn);
         let head = async {
-            state(client, volume, At::Head).await.inspect(|_| served.set(Some(Instant::now())))
+            head(client, volume, At::Head).await.inspect(|_| served.set(Some(Instant::now())))
         };
         let mut both = pin!(async { tokio::try_join!(begin, head) });
         loop {
@@ -165,32 +114,21 @@ impl Remote {
     }
 }
 
+async fn head(client: &Client, volume: &str, at: At) -> fencepost_client::Result<Head> {
+    client.snapshot(volume, at).await.map(|snapshot| *snapshot.head()).or_else(absent)
+}
+
 /// A volume that does not exist is empty.
-async fn state(client: &Client, volume: &str, at: At) -> fencepost_client::Result<State> {
-    let (head, first) = match client.read(volume, at, &[0]).await {
-        Ok((head, mut pages)) => (head, pages.pop()),
-        Err(error) => match *error.kind() {
-            ErrorKind::NoSuchVolume { head, .. } => {
-                return Ok(State { lsn: head, ..State::default() });
-            }
-            ErrorKind::NoSuchPage { .. } => {
-                let snapshot = client.snapshot(volume, at).await?;
-                let pages: &[_] = if snapshot.page_count() > 0 { &[0] } else { &[] };
-                (*snapshot.head(), snapshot.read_many(pages).await?.pop())
-            }
-            _ => return Err(error),
-        },
-    };
-    Ok(State {
-        lsn: head.lsn,
-        page_count: head.page_count,
-        first,
-        name: Name::Checksum(head.checksum),
-    })
+fn absent(error: Error) -> fencepost_client::Result<Head> {
+    match *error.kind() {
+        ErrorKind::NoSuchVolume { head, .. } => Ok(Head { lsn: head, ..Head::default() }),
+        _ => Err(error),
+    }
 }
 
 fn connect(options: &Options) -> Result<Bound<Client>> {
     let process = Process::current()?;
     let _inside = process.runtime.enter();
-    Ok(process.bind(Client::with_options(&options.nodes, options.client.clone())?))
+    let client = Client::with_options(&options.nodes, options.client.clone())?;
+    Ok(process.bind(client.with_page_cache(options.page_cache.0)))
 }

@@ -2,51 +2,28 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use fencepost_client::{At, Attempt, Commit, CommitId, Lsn, Outcome, Page, PageNo};
+use fencepost_client::{At, Attempt, Commit, CommitId, Outcome, Page, PageNo};
 use rand::{TryRng, rngs::SysRng};
 
 use crate::{
-    cache::PageCache,
     draft::Draft,
     fault::{Fault, Result},
     patience::Patience,
     process::Bound,
-    remote::{Remote, State},
-    replica::Replica,
+    read_ahead::ReadAhead,
+    remote::Remote,
+    state::{Durable, State},
 };
 
-/// Pages asked for with a turn. Each costs far less than a round trip while others wait.
-const LIKELY_PAGES_MAX: usize = 24;
 /// A sequencer that has been replaced grants turns until it finds out.
 const STALE_TURNS_MAX: usize = 10;
-
-/// The pages that recent write transactions read, latest first.
-#[derive(Default)]
-pub struct LikelyPages(Vec<PageNo>);
-
-impl LikelyPages {
-    pub fn add(&mut self, turn: &Turn, schema: impl Iterator<Item = PageNo>) {
-        let reads = &turn.reads - &schema.collect();
-        // A transaction that read more than fits says little about the next.
-        if reads.len() <= LIKELY_PAGES_MAX {
-            self.0.retain(|page| !reads.contains(page));
-            self.0.splice(..0, reads);
-            self.0.truncate(LIKELY_PAGES_MAX);
-        }
-    }
-
-    /// What to ask for with a turn: the first page, these, and the schema's.
-    pub fn with(&self, schema: impl Iterator<Item = PageNo>) -> Vec<PageNo> {
-        [0].into_iter().chain(self.0.clone()).chain(schema.filter(|page| *page > 0)).collect()
-    }
-}
 
 pub struct Turn {
     attempt: Bound<Attempt>,
     /// It has every commit that was acknowledged before the turn was asked for.
     pub state: State,
-    /// Pages of a state that is not known to be durable. Without it, `state` is, or was, the head.
-    pub provisional: Option<PageCache>,
+    /// Whether the state is not known to be durable. Otherwise it is, or was, the head.
+    pub is_provisional: bool,
     /// The pages read, apart from the first.
     reads: BTreeSet<PageNo>,
 }
@@ -61,108 +38,69 @@ impl Turn {
     ) -> Result<Self> {
         for _ in 0..STALE_TURNS_MAX {
             let (mut attempt, head) = remote.begin(wanted, length, patience)?;
-            let (base, page_count) = (attempt.base(), attempt.page_count());
-            let lsn = Lsn(base.lsn.0 + base.tip.map_or(0, |tip| tip.position.into()));
-            let pages = remote.process().runtime.block_on(attempt.read(wanted))?;
-            let tip = State::unnamed(lsn, page_count, (page_count > 0).then(|| pages[0].clone()));
-            let (state, provisional) = if tip.resembles(&head) {
-                (head, None)
-            } else if lsn > head.lsn {
-                let mut cache = PageCache::new(remote.options.page_cache);
-                wanted.iter().zip(&pages).for_each(|(page, data)| cache.insert(*page, data));
-                (tip, Some(cache))
-            } else {
-                continue;
-            };
-            let attempt = remote.process().bind(attempt);
-            return Ok(Self { attempt, state, provisional, reads: BTreeSet::new() });
+            let first = remote.process().runtime.block_on(attempt.read(&[0]))?.remove(0);
+            let state = State::new(attempt.head(), first);
+            let is_provisional = state.head.lsn > head.lsn;
+            if is_provisional || state.is(&head) {
+                let attempt = remote.process().bind(attempt);
+                return Ok(Self { attempt, state, is_provisional, reads: BTreeSet::new() });
+            }
         }
         Err(Fault::lost("each turn was behind the head by the time that it came"))
     }
 
-    /// Whether the turn is at `head`, which is fresh and durable. If so, it is no longer provisional.
-    pub fn settle_at(&mut self, head: &State) -> bool {
-        let is_at_head = match self.provisional {
-            Some(_) => self.state.resembles(head),
-            None => self.state == *head,
-        };
-        if is_at_head {
-            (self.state, self.provisional) = (head.clone(), None);
-        }
-        is_at_head
-    }
-
-    pub fn read(
-        &mut self,
-        remote: &mut Remote,
-        replica: &mut Replica,
-        page: PageNo,
-    ) -> Result<Page> {
+    pub fn read(&mut self, ahead: &mut ReadAhead, page: PageNo) -> Result<Page> {
         self.reads.insert(page);
-        let Some(cache) = &mut self.provisional else { return replica.read(remote, page) };
-        cache.get_or_fetch(self.state.page_count, page, |pages| {
-            let read = self.attempt.get()?.read(pages);
-            remote.process().runtime.block_on(read).map_err(Fault::in_turn)
-        })
+        let (process, attempt) = (self.attempt.process, self.attempt.get()?);
+        if let Some(content) = attempt.cached(page) {
+            return Ok(content);
+        }
+        let lacks = |page| attempt.cached(page).is_none();
+        let pages = ahead.with(page, self.state.head.page_count, lacks);
+        Ok(process.runtime.block_on(attempt.read(&pages)).map_err(Fault::in_turn)?.swap_remove(0))
     }
 
-    /// Gives the turn up as the commit is sent, and moves the replica on once it is durable.
+    /// Gives the turn up as the commit is sent, and returns the state that it made.
     ///
-    /// The commit lists no reads, so that any other commit since the base is a conflict. Thus it
-    /// does not matter which pages SQLite took from its own cache.
-    pub fn commit(
-        self,
-        remote: &mut Remote,
-        replica: &mut Replica,
-        draft: Draft,
-        note: &str,
-    ) -> Result<()> {
-        let page_count = draft.page_count(self.state.page_count);
-        let writes = draft.writes(|page| match &self.provisional {
-            _ if page == 0 => self.state.first.as_ref(),
-            Some(cache) => cache.get(page),
-            None => replica.cached(page),
-        });
-        let commit = Commit::new(remote.options.volume.as_str(), self.state.lsn)?;
+    /// Any other commit since the turn began is a conflict. Thus it does not matter which pages
+    /// SQLite took from its own cache.
+    pub fn commit(self, remote: &Remote, draft: Draft, note: &str) -> Result<Durable> {
+        let (attempt, before) = (self.attempt.into_inner()?, self.state.head);
+        let page_count = draft.page_count(before.page_count);
+        let first = draft.get(0).cloned();
+        // A new page goes whole, so that every cache can take it up.
+        let writes =
+            draft.into_writes(|page| attempt.cached(page).filter(|_| page < before.page_count));
+        let commit = Commit::new(remote.options.volume.as_str(), before.lsn)?;
         let mut commit = commit.with_id(new_id()?).writes(writes).note(note);
-        if page_count != self.state.page_count {
+        if page_count != before.page_count {
             commit = commit.page_count(page_count);
         }
-        let sent = self.attempt.into_inner()?.commit(commit, None);
-        let lsn = done(remote.process().runtime.block_on(sent))?;
-        let state = remote.named(State::unnamed(lsn, page_count, draft.get(0).cloned()));
-        replica.committed(&self.state, state, draft);
-        Ok(())
+        let process = remote.process();
+        let view =
+            process.runtime.block_on(attempt.commit_alone(commit)).map_err(Fault::in_turn)?;
+        Ok(Durable::new(State { head: view.head(), first }, Some(process.bind(view))))
     }
 
-    /// Ends a turn that wrote nothing, once what it read is known to be durable. Returns that state.
-    pub fn confirm(self, remote: &mut Remote) -> Result<State> {
-        let Some(seen) = self.provisional else { return Ok(self.state) };
-        let reads: Vec<_> = self.reads.into_iter().collect();
-        let all = reads.iter().copied().chain([0]).collect();
-        let sent = self.attempt.into_inner()?.confirm(all, None);
-        let Err(fault) = done(remote.process().runtime.block_on(sent)) else {
-            return Ok(remote.named(self.state));
-        };
-        // A turn that has lapsed or lost its node confirms nothing, but the history still can.
-        let lsn = self.state.lsn;
-        if remote.head_from(lsn)?.lsn < lsn {
-            return Err(fault);
+    /// Ends a turn that wrote nothing, once what it read is known to be durable.
+    pub fn confirm(self, remote: &mut Remote) -> Result<Durable> {
+        if self.is_provisional {
+            let reads = self.reads.into_iter().chain([0]).collect();
+            let sent = self.attempt.into_inner()?.confirm(reads, None);
+            let fault = match remote.process().runtime.block_on(sent) {
+                Ok(Outcome::Done(_)) => None,
+                Ok(Outcome::Again(_)) => Some(Fault::lost("the transaction conflicted")),
+                Err(error) => Some(Fault::in_turn(error)),
+            };
+            // A turn that has lapsed or lost its node confirms nothing, but the history still can.
+            let lsn = self.state.head.lsn;
+            if let Some(fault) = fault
+                && (remote.head_from(lsn)?.lsn < lsn || !self.state.is(&remote.head(At::Lsn(lsn))?))
+            {
+                return Err(fault);
+            }
         }
-        let durable = remote.state(At::Lsn(lsn))?;
-        let holds = durable.resembles(&self.state)
-            && reads
-                .iter()
-                .zip(remote.read(&durable, &reads)?)
-                .all(|(page, data)| seen.get(*page) == Some(&data));
-        if holds { Ok(durable) } else { Err(fault) }
-    }
-}
-
-fn done(answer: fencepost_client::Result<Outcome>) -> Result<Lsn> {
-    match answer.map_err(Fault::in_turn)? {
-        Outcome::Done(lsn) => Ok(lsn),
-        Outcome::Again(_) => Err(Fault::lost("the transaction conflicted")),
+        Ok(Durable::new(self.state, None))
     }
 }
 

@@ -29,7 +29,8 @@ def test_shells_without_a_busy_timeout_wait_their_turn(shell, shop):
 
 
 def test_a_writer_without_a_busy_timeout_waits_for_a_slow_one(connect, shop):
-    waiting = connect(1)
+    # The timeout is for nodes that fail, and none does.
+    waiting = connect(1, timeout=2)
     waiting.execute("PRAGMA busy_timeout = 0")
     shop.execute("BEGIN IMMEDIATE")
     with ThreadPoolExecutor(1) as pool:
