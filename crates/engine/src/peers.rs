@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Engine;
 use crate::links::Routes;
-use crate::transport::{Call, Favours, Hello, Path, Pipe, connect, decode, encode};
+use crate::transport::{Call, Favours, Hello, Path, Pipe, connect, encode, take};
 
 /// How long a connection may take to say what it wants, and a relay to be set up.
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
@@ -27,7 +27,7 @@ impl Peer for Engine {
             let Ok(Some(frame)) = timeout(HELLO_PATIENCE, connection.stream.next()).await else {
                 return;
             };
-            let Some(mut hello) = decode::<Hello>(&frame) else { return };
+            let Some((mut hello, _)) = take::<Hello>(&frame) else { return };
             match hello.onward.take() {
                 None => lanes.attach(hello, Pipe::over(&env.host, connection)).await,
                 Some(onward) => {
@@ -43,7 +43,7 @@ impl Peer for Engine {
     }
 
     async fn answer(&self, question: Bytes) -> Bytes {
-        match decode(&question) {
+        match take(&question).map(|(call, _)| call) {
             None => Bytes::new(),
             Some(Call::Hears(lane)) => {
                 let link = self.routes.link_of(lane).filter(|link| link.hears_directly());

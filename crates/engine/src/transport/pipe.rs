@@ -10,6 +10,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::timeout;
 
+use super::bounds::{Bounded, take};
+
 /// A frame takes no more messages past this size, so that a slow link shows signs of life.
 const FRAME_BYTES: usize = 128 << 10;
 /// The messages handled under one lock.
@@ -39,7 +41,7 @@ impl<Out: Send + 'static, In: Send + 'static> Pipe<Out, In> {
     pub fn over(host: &Arc<dyn Host>, connection: Connection) -> Self
     where
         Out: Serialize,
-        In: DeserializeOwned,
+        In: Bounded,
     {
         let Connection { mut sink, stream } = connection;
         let (outbox, mut queue) = unbounded_channel::<Out>();
@@ -75,14 +77,15 @@ fn append(frame: Vec<u8>, message: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(message, frame).expect("messages have no unsized sequences")
 }
 
-fn decode_all<T: DeserializeOwned>(mut frame: &[u8]) -> Option<Vec<T>> {
-    let mut messages = Vec::new();
-    while !frame.is_empty() {
-        let (message, rest) = postcard::take_from_bytes(frame).ok()?;
+fn decode_all<T: Bounded>(frame: &[u8]) -> Option<Vec<T>> {
+    let (mut messages, mut rest) = (Vec::new(), frame);
+    // A message of one byte takes a hundred in memory, so their number needs a bound too.
+    while !rest.is_empty() && frame.len() - rest.len() < FRAME_BYTES {
+        let message;
+        (message, rest) = take(rest)?;
         messages.push(message);
-        frame = rest;
     }
-    Some(messages)
+    rest.is_empty().then_some(messages)
 }
 
 fn batches<T: Send + 'static>(queue: UnboundedReceiver<T>) -> BoxStream<'static, Vec<T>> {
@@ -131,7 +134,7 @@ mod tests {
     }
 
     /// Counts the messages of a frame. What decodes must travel on unchanged.
-    fn count<T: Serialize + DeserializeOwned>(frame: &[u8]) -> Option<usize> {
+    fn count<T: Serialize + Bounded>(frame: &[u8]) -> Option<usize> {
         let messages = decode_all::<T>(frame)?;
         let once = encode(&messages);
         assert_eq!(decode::<Vec<T>>(&once).map(|again| encode(&again)), Some(once));
@@ -143,6 +146,9 @@ mod tests {
         let (up, down) = frames();
         assert_eq!((count::<ToLane>(&up), count::<FromLane>(&down)), (Some(3), Some(3)));
         assert_eq!(count::<ToLane>(&up[..up.len() - 1]), None);
+        let pongs = |count| encode(&FromLane::Pong).repeat(count);
+        assert_eq!(count::<FromLane>(&pongs(FRAME_BYTES)), Some(FRAME_BYTES));
+        assert_eq!(count::<FromLane>(&pongs(FRAME_BYTES + 1)), None);
     }
 
     proptest! {
