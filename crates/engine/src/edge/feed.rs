@@ -2,7 +2,7 @@
 //! cannot be skipped.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Commit, Cursor, Error, Lsn, Result, Shard, VolumeName};
 use fencepost_service::{Feed, FeedItem, Follow};
@@ -12,7 +12,7 @@ use futures::{
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
 use super::replica::{After, Replica};
-use super::{Edge, alerts::Alerts, in_time};
+use super::{Edge, alerts::Alerts, catalog::Discovery, in_time};
 
 const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
 /// How often a feed with a prefix looks for new volumes, if there may be any.
@@ -53,8 +53,8 @@ struct Cursors {
     /// Volumes that wait for their turn to read the archive.
     behind: VecDeque<usize>,
     fetches: FuturesUnordered<BoxFuture<'static, Fetched>>,
-    /// The prefix, and the version of the catalog in which it was last looked up.
-    prefix: Option<(String, u64)>,
+    /// For a feed that follows a prefix.
+    discovery: Option<Discovery>,
     ticks: Interval,
     heartbeat_at: Instant,
     deleted: usize,
@@ -74,7 +74,7 @@ impl Edge {
             alerts: Arc::default(),
             behind: VecDeque::new(),
             fetches: FuturesUnordered::new(),
-            prefix: None,
+            discovery: None,
             ticks,
             heartbeat_at: now,
             deleted: 0,
@@ -83,7 +83,7 @@ impl Edge {
         match request.prefix {
             Some(prefix) => {
                 feed.shards.extend(Shard::all());
-                feed.discover(prefix, request.prefix_from_head).await?;
+                feed.add_prefix(&prefix, request.prefix_from_head).await?;
             }
             None => feed.refuse_if_lost().await?,
         }
@@ -134,10 +134,9 @@ impl Cursors {
     }
 
     /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
-    async fn discover(&mut self, prefix: String, from_head: bool) -> Result<()> {
-        let version = self.edge.routes.catalog_version.load(Relaxed);
-        let listed = self.edge.list(&prefix, "", usize::MAX, true).await?;
-        self.prefix = Some((prefix, version));
+    async fn add_prefix(&mut self, prefix: &str, from_head: bool) -> Result<()> {
+        self.discovery = Some(self.edge.catalogs.join(&self.edge, prefix));
+        let listed = self.edge.list(prefix, "", usize::MAX, true).await?;
         let start = |(volume, head): (_, fencepost_core::Head)| {
             (volume, Some(if from_head { head.into() } else { Cursor::default() }))
         };
@@ -157,7 +156,7 @@ impl Cursors {
     }
 
     async fn next(&mut self) -> Result<Option<FeedItem>> {
-        while self.prefix.is_some() || self.deleted < self.volumes.len() {
+        while self.discovery.is_some() || self.deleted < self.volumes.len() {
             if self.edge.env.is_stopping() {
                 return Err(Error::Unavailable(
                     "this node is stopping; follow on from another".into(),
@@ -246,9 +245,10 @@ impl Cursors {
 
     /// Looks for new volumes, and sends a heartbeat if one is due and can be vouched for.
     async fn tick(&mut self) -> Result<Option<FeedItem>> {
-        let version = self.edge.routes.catalog_version.load(Relaxed);
-        if let Some((prefix, _)) = self.prefix.clone().filter(|(_, seen)| *seen != version) {
-            in_time(self.discover(prefix, false)).await?;
+        if let Some(discovery) = &mut self.discovery {
+            let made = discovery.new_volumes(&self.edge).await?;
+            let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
+            in_time(self.add(cursors.collect())).await?;
         }
         if self.heartbeat_at.elapsed() < HEARTBEAT_GAP - DISCOVERY_GAP {
             return Ok(None);

@@ -3,6 +3,7 @@
 mod admission;
 mod alerts;
 mod archive;
+mod catalog;
 mod commits;
 mod disk;
 mod eviction;
@@ -37,6 +38,7 @@ pub struct Edge {
     routes: Arc<Routes>,
     pub replicas: Arc<Replicas>,
     admission: admission::Admission,
+    catalogs: catalog::Catalogs,
     disk: Option<disk::DiskCache>,
     windows: warming::Windows,
     pressure: eviction::Pressure,
@@ -47,6 +49,7 @@ impl Edge {
     pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
         let edge = Arc::new(Self {
             admission: admission::Admission::new(),
+            catalogs: catalog::Catalogs::default(),
             disk: disk::DiskCache::open(&env),
             windows: warming::Windows::new(&env.config),
             pressure: eviction::Pressure::default(),

@@ -42,7 +42,7 @@ const IN_FLIGHT_BYTES_MAX: usize = 512 << 20;
 /// The part of that which large reads and listings may take, so that commits always find room.
 const LARGE_READS_BYTES_MAX: usize = 384 << 20;
 /// The same for what feeds and sessions take for as long as they are open.
-const STREAMS_BYTES_MAX: usize = 1 << 30;
+const STREAMS_BYTES_MAX: usize = 2 << 30;
 /// The same for long lists of reads. Each crosses the link to a sequencer, ahead of other commits.
 const READ_SETS_BYTES_MAX: usize = 8 << 20;
 /// A list of reads with more runs of pages than this is long.
@@ -52,7 +52,7 @@ const ENTRY_BYTES: usize = 2 << 10;
 /// What a request counts as whose volumes are not known until they are looked up.
 const LOOKUP_BYTES: usize = 1 << 20;
 /// What a feed or a consumer counts as for each of its volumes.
-const CURSOR_BYTES: usize = 100;
+const CURSOR_BYTES: usize = 230;
 /// What an upload counts as, whatever its size.
 const UPLOAD_BYTES: usize = 16 << 20;
 

@@ -108,6 +108,7 @@ impl Wires {
         let wires = self.clone();
         let sink = sink.sink_map_err(io::Error::other).with(move |frame: Bytes| {
             trace::count("network: frame");
+            trace::add("network: byte", frame.len() as u64);
             ready(Ok((Instant::now() + wires.delay(), frame)))
         });
         Connection { sink: Box::pin(sink), stream: stream.boxed() }

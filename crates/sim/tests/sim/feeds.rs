@@ -1,10 +1,10 @@
 //! Ways in which feeds of such systems have skipped commits or gone stale.
 
 use fencepost_core::Lsn;
-use fencepost_service::{At, FeedItem};
+use fencepost_service::{At, Feed, FeedItem, Follow, Service};
 use fencepost_sim::world::{Kind, ms, now, trace};
 use fencepost_sim::{Clients, Follower, Setup, script};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -121,5 +121,40 @@ fn a_deposed_idle_sequencer_sends_no_stale_heartbeat() {
         assert!(now() - resumed < ms(15_000));
         follower.record(&clients, false);
         cluster.mend(&[old], &others);
+    });
+}
+
+#[test]
+fn feeds_of_one_prefix_share_the_search_for_new_volumes() {
+    script(three_nodes, async |clients| {
+        let (sequencer, others) = open_shop(&clients).await;
+        let make = async |name: String| {
+            let sold = clients.sell(&clients.cluster.node(sequencer), &name.parse().unwrap()).await;
+            sold.unwrap().unwrap();
+        };
+        join_all((0..300).map(|number| make(format!("till-{number}")))).await;
+        let node = clients.cluster.node(others[0]);
+        let open = async |_| {
+            let prefix = Some("till-".into());
+            let follow = Follow { prefix, prefix_from_head: true, ..Follow::default() };
+            node.wait(node.engine.follow(follow)).await.unwrap().unwrap()
+        };
+        let mut feeds = join_all((0..50).map(open)).await;
+        let before = trace::counted("network: byte");
+        for (name, readers) in [("till-new", 49), ("till-newer", 50)] {
+            make(name.into()).await;
+            let take = async |feed: &mut Feed| loop {
+                if let FeedItem::Commits(volume, _) = feed.next().await.unwrap().unwrap()
+                    && volume.as_str() == name
+                {
+                    break;
+                }
+            };
+            let all = join_all(feeds[..readers].iter_mut().map(&take));
+            node.wait(all).await.expect("every feed that is read gets the new volume");
+        }
+        // One listing of 300 volumes takes about 12 KB.
+        let bytes = trace::counted("network: byte") - before;
+        assert!(bytes < 100_000, "{bytes}");
     });
 }
