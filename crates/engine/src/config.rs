@@ -10,7 +10,8 @@ use fencepost_history::History;
 use fencepost_service::Network;
 
 use crate::edge::Disk;
-use crate::transport::{Favours, mailbox::Mailboxes};
+use crate::transport::{Favours, Path, mailbox::Mailboxes};
+use crate::twins::Twins;
 
 /// A node's settings.
 #[derive(Clone)]
@@ -113,6 +114,7 @@ pub(crate) struct Env {
     pub history: History,
     pub stopping: AtomicBool,
     pub mailboxes: Mailboxes,
+    pub twins: Twins,
 }
 
 impl Env {
@@ -122,6 +124,13 @@ impl Env {
 
     pub fn is_stopping(&self) -> bool {
         self.stopping.load(Relaxed)
+    }
+
+    /// Warns if a link over `path` leads to another node that has this node's address.
+    pub fn check_for_twin(&self, path: Path, address: &str) {
+        if path != Path::Local && address == self.config.address {
+            self.twins.warn(address, self.host.uptime());
+        }
     }
 
     pub fn is_me(&self, address: Option<&String>) -> bool {

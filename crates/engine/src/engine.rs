@@ -48,9 +48,18 @@ impl Engine {
         let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(relay))
             .with_tuning(config.tuning.history);
         let host = store.host().clone();
-        let (stopping, mailboxes) = Default::default();
-        let env =
-            Arc::new(Env { config, host, store, network, favours, history, stopping, mailboxes });
+        let (stopping, mailboxes, twins) = Default::default();
+        let env = Arc::new(Env {
+            config,
+            host,
+            store,
+            network,
+            favours,
+            history,
+            stopping,
+            mailboxes,
+            twins,
+        });
         let lanes = Lanes::new(env.clone());
         let replicas = Replicas::start(env.clone(), routes.clone(), image_bytes);
         Linker::start(env.clone(), routes.clone(), lanes.clone(), replicas.clone());

@@ -18,6 +18,7 @@ mod links;
 mod peers;
 mod planning;
 mod transport;
+mod twins;
 mod waiting;
 
 pub use config::{Config, Tuning};

@@ -146,7 +146,10 @@ impl Roster {
         let by_inbox = || self.links.values().filter(|linked| linked.hello.path == Path::Inbox);
         let near =
             1 + self.lively(now, Path::Direct).count() + self.lively(now, Path::Relay).count();
-        let mut fit = by_inbox().filter(|l| l.presence.sequences && !l.presence.isolated);
+        // Under this node's own address, the lane would be no easier to reach.
+        let own = self.links.values().find(|l| l.hello.path == Path::Local).map(|l| &l.hello.from);
+        let mut fit = by_inbox()
+            .filter(|l| l.presence.sequences && !l.presence.isolated && Some(&l.hello.from) != own);
         fit.next().filter(|_| by_inbox().count() > near).map(|linked| linked.hello.from.clone())
     }
 

@@ -53,6 +53,7 @@ impl Running {
         sequencer: Sequencer,
         speaks_at: Duration,
     ) -> (Arc<Self>, UnboundedReceiver<Order>) {
+        env.twins.begins(manifest.lane, manifest.epoch.number);
         let (orders, order_queue) = unbounded_channel();
         let this = Arc::new(Self {
             env,
@@ -79,6 +80,7 @@ impl Running {
 
     pub fn attach(self: &Arc<Self>, hello: Hello, pipe: Pipe<FromLane, ToLane>) {
         let Pipe { outbox, mut inbox } = pipe;
+        self.env.check_for_twin(hello.path, &hello.from);
         self.with(|core| {
             if self.has_ended() {
                 return drop(outbox.send(FromLane::Goodbye(None)));

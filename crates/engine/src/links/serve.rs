@@ -36,6 +36,7 @@ impl Linker {
         let (mut inbox, sequencer) = (pipe.inbox, report.sequencer.clone());
         let link = Arc::new(Link::new(lane, path, pipe.outbox, report.clone()));
         tracing::debug!(%lane, ?path, sequencer, "linked");
+        self.env.check_for_twin(path, &sequencer);
         let tolerance = clues.tolerance_for(&report, path);
         self.take_report(&link, report);
         let mut direct = pin!(self.direct_way(lane, path, &sequencer));

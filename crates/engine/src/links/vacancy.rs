@@ -86,6 +86,7 @@ impl Search<'_> {
                 }
             }
         }
+        self.env.twins.begins(self.lane, manifest.epoch.number + 1);
         self.linker.lanes.take(manifest).await?;
         let own =
             self.linker.dial(self.lane, &self.env.config.address, None, ANSWER_PATIENCE).await;
@@ -97,8 +98,14 @@ impl Search<'_> {
 
     /// Waits until it is known that the manifest's sequencer is gone, and it is this node's turn.
     async fn vacancy(&self, manifest: &Manifest) {
-        if manifest.sequencer.is_none() || self.env.is_me(manifest.sequencer.as_ref()) {
+        let may_be_own = self.env.twins.may_be_own(self.lane, manifest.epoch);
+        let names_me = self.env.is_me(manifest.sequencer.as_ref());
+        if manifest.sequencer.is_none() || (names_me && may_be_own) {
             return;
+        }
+        if names_me {
+            // Only the bucket can tell whether a twin lives: its address leads back here.
+            return std::future::pending().await;
         }
         let epoch = Some(manifest.epoch);
         let at_once = wait_for(&self.changed, || {

@@ -1,5 +1,6 @@
 //! Seeded runs, and hard cases told as scripts. Times are virtual, so they can be asserted.
 
+mod addresses;
 mod compaction;
 mod crowds;
 mod damage;
