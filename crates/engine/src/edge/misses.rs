@@ -73,8 +73,8 @@ impl Edge {
         if let Some(state) = state {
             let recovery = self.recover(&replica);
             self.look_locally(&replica, state, &mut miss, is_scan).await;
+            miss.lacking().inspect(|lacking| self.count_miss(&replica, lacking, is_scan));
             if let Some(lacking) = miss.lacking().filter(|_| !is_scan) {
-                self.count_miss(&replica, &lacking);
                 let copies = self.copy_from_siblings(&replica, at, &lacking).await;
                 miss.fill(copies.into_iter().flatten().map(Some));
             }
@@ -89,6 +89,7 @@ impl Edge {
         }
         if let Some(lacking) = miss.lacking() {
             let purpose = if lacking.len() < SCAN_PAGES { Purpose::Miss } else { Purpose::Scan };
+            tracing::debug!(pages = lacking.len(), "read pages from the bucket alone");
             let contents = self.archived_pages(&replica, at, &lacking, purpose).await?;
             if let Some(state) = state.filter(|_| !is_scan) {
                 self.admit(&replica, state, lacking.into_iter().zip(contents.clone()).collect());

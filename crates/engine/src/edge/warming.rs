@@ -21,8 +21,8 @@ use tokio::time::Instant;
 use super::{Edge, archive::Purpose, in_time, replica::Replica};
 use crate::config::Config;
 
-/// A volume that clients only read is warmed after one miss for this many of its pages. By then the
-/// misses have taken as long as warming does.
+/// A miss takes as long as warming this many pages. A volume that clients only read is warmed once
+/// its misses have cost more than that would, so one export of a large volume does not warm it.
 const PAGES_PER_MISS: u32 = 4096;
 /// Chunks in flight in the background, at least and at most. They may take this part of the cache.
 const WINDOW: Range<usize> = 2..32;
@@ -44,7 +44,8 @@ pub type Flight = Shared<oneshot::Receiver<bool>>;
 pub struct Warmth {
     /// Whether its clients have shown that it is worth having whole.
     is_wanted: bool,
-    misses: u32,
+    /// How many pages warming could have fetched in the time that its misses took.
+    spent_pages: u32,
     has_pass: bool,
     rests_until: Option<Instant>,
     /// The chunk at which the pass goes on.
@@ -102,13 +103,19 @@ impl Edge {
     }
 
     /// Notes a read that the local caches could not answer.
-    pub(super) fn count_miss(self: &Arc<Self>, replica: &Arc<Replica>, pages: &[PageNo]) {
+    pub(super) fn count_miss(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        pages: &[PageNo],
+        is_scan: bool,
+    ) {
         let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return };
         replica.note_gaps();
         {
             let warmth = &mut *replica.warmth.lock();
-            warmth.misses = warmth.misses.saturating_add(1);
-            warmth.is_wanted |= warmth.misses >= head.page_count / PAGES_PER_MISS;
+            let cost = if is_scan { pages.len() as u32 } else { PAGES_PER_MISS };
+            warmth.spent_pages = warmth.spent_pages.saturating_add(cost);
+            warmth.is_wanted |= head.page_count <= PAGES_PER_MISS.max(warmth.spent_pages - 1);
             warmth.next = chunks[0] + 1;
         }
         self.start_pass(replica);
@@ -134,7 +141,8 @@ impl Edge {
         (warmth.has_pass, warmth.next) = (true, self.chunk_count(head) - 1);
         let (edge, replica) = (self.clone(), replica.clone());
         self.env.host.detach(async move {
-            let is_done = edge.pass(&replica).await;
+            let (began, is_done) = (Instant::now(), edge.pass(&replica).await);
+            tracing::debug!(volume = %replica.volume, is_done, took = ?began.elapsed(), "ended a pass");
             if !is_done {
                 replica.note_gaps();
             }
