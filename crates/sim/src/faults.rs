@@ -1,13 +1,16 @@
 //! What a seeded run does to its cluster. Each fault lasts a while, and then undoes itself.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
+use fencepost_bucket::envelope::Stored;
+use fencepost_core::Lsn;
+use fencepost_log::{Content, Slot};
 use futures::{StreamExt, channel::mpsc};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::Cluster;
 use crate::world::{Fate, Kind, Request, Weather, dice, ms, spawn, trace};
+use crate::{Clients, Cluster, sale};
 
 /// The kinds of fault.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +23,8 @@ pub enum Fault {
     Pause,
     /// The next node to write a certain kind of object is paused or killed, with that write held.
     Ambush,
+    /// A sequencer starts many slots in a row, which land late or never, among late fences.
+    Scramble,
     CutLink,
     Isolate,
     /// Isolation with reads that come late, so that others take a lane while its holder feels well.
@@ -36,13 +41,14 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Kill,
         Self::KillAll,
         Self::PowerLoss,
         Self::CleanStop,
         Self::Pause,
         Self::Ambush,
+        Self::Scramble,
         Self::CutLink,
         Self::Isolate,
         Self::Deceive,
@@ -61,6 +67,7 @@ impl Fault {
 #[derive(Clone)]
 pub struct Saboteur {
     pub cluster: Rc<Cluster>,
+    pub clients: Rc<Clients>,
     pub heal: CancellationToken,
 }
 
@@ -107,6 +114,7 @@ impl Saboteur {
             }
             Fault::Pause => self.pause(victim, lasting).await,
             Fault::Ambush => self.ambush(lasting).await,
+            Fault::Scramble => self.scramble(victim, &others, lasting).await,
             Fault::CutLink => {
                 let links = both_ways(&[victim], &[dice::within(cluster.numbers())]);
                 self.cut(dice::some(&links), lasting).await;
@@ -207,6 +215,52 @@ impl Saboteur {
             }
         }
         release.cancel();
+    }
+
+    async fn scramble(&self, victim: usize, others: &[usize], lasting: Duration) {
+        let (release, mut fates) = (CancellationToken::new(), BTreeMap::new());
+        let (held, share) = (release.clone(), dice::pick(&[0.3, 0.7, 0.9]));
+        let rule = self.cluster.store.intercept(move |request| {
+            let is_fence =
+                matches!(Slot::open(request.key, request.body).ok()?.content, Content::Fence(_));
+            let late = Fate::Late(ms(dice::within(100..2500)));
+            // Each repeat meets the same fate as the first put, or it would mend the log.
+            let fate =
+                fates.entry((request.node, request.key.to_owned())).or_insert_with(
+                    || match is_fence {
+                        true => dice::chance(0.3).then_some(late),
+                        false => (request.node == victim && dice::chance(share))
+                            .then(|| dice::pick(&[late, Fate::Lost, Fate::Held(held.clone())])),
+                    },
+                );
+            fate.clone()
+        });
+        // The first commits to new volumes do not wait for each other. No consumer would keep
+        // those from retention, though.
+        let node = self.cluster.serving(victim).filter(|_| !self.clients.retains.get());
+        let mut commits = Vec::new();
+        for node in node.iter().cycle().take(dice::within(2..14)) {
+            let volume = format!("new-{}", dice::any()).parse().expect("it is a valid name");
+            let (clients, node) = (self.clients.clone(), node.clone());
+            commits.push(spawn(
+                async move { clients.commit(&node, &sale(&volume, Lsn::EMPTY)).await },
+            ));
+            sleep(ms(15)).await;
+        }
+        let process = self.cluster.process(victim);
+        match dice::within(0..4) {
+            0 => self.cut(both_ways(&[victim], others), lasting).await,
+            1 => self.kill(&[victim], lasting).await,
+            _ => {
+                process.pause();
+                self.wait(lasting).await;
+            }
+        }
+        rule.cancel();
+        release.cancel();
+        sleep(ms(100)).await;
+        process.resume();
+        futures::future::join_all(commits).await;
     }
 
     async fn cut(&self, links: Vec<(usize, usize)>, lasting: Duration) {

@@ -102,7 +102,11 @@ impl Run {
 
     async fn suffer(&self) {
         let plan = &self.plan;
-        let saboteur = Saboteur { cluster: self.clients.cluster.clone(), heal: self.heal.clone() };
+        let saboteur = Saboteur {
+            cluster: self.clients.cluster.clone(),
+            clients: self.clients.clone(),
+            heal: self.heal.clone(),
+        };
         if let Some(pause) = plan.long_pause {
             sleep(plan.length / 2).await;
             self.slow_down.set(200);
