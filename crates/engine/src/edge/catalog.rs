@@ -1,10 +1,10 @@
 //! Finds new volumes once for all the feeds that follow a prefix.
 //!
-//! A node learns only that some volume was made, and has to list the prefix to see which. With a
-//! listing for each feed, a few new volumes a second would keep every sequencer busy.
+//! Sequencers name each new volume to every node. When they are too many, or a link was down, the
+//! node has to list the prefix. With a listing for each feed, that would keep every sequencer busy.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak, atomic::Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use fencepost_core::{Result, VolumeName};
 use futures::future::{BoxFuture, FutureExt, Shared};
@@ -23,8 +23,8 @@ struct Catalog {
 
 #[derive(Default)]
 struct State {
-    /// Volumes made before this [version](crate::links::Routes::catalog_version) are in `names`, or
-    /// in the listing with which each feed started.
+    /// Volumes made up to this version of the node's new volumes are in `names`, or in the listing
+    /// with which each feed started.
     version: u64,
     /// In the order in which they were found, so that a feed need only look at the last.
     names: Vec<VolumeName>,
@@ -44,7 +44,7 @@ impl Catalogs {
     pub fn join(&self, edge: &Edge, prefix: &str) -> Discovery {
         let mut catalogs = self.0.lock();
         let catalog = catalogs.get(prefix).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let version = edge.routes.catalog_version.load(Relaxed);
+            let version = edge.routes.new_volumes.lock().version();
             let state = Mutex::new(State { version, ..State::default() });
             let catalog = Arc::new(Catalog { prefix: prefix.into(), state });
             catalogs.retain(|_, catalog| catalog.strong_count() > 0);
@@ -59,10 +59,11 @@ impl Catalogs {
 impl Discovery {
     /// The volumes that were made since the last call, and perhaps some that the feed has already.
     pub async fn new_volumes(&mut self, edge: &Arc<Edge>) -> Result<Vec<VolumeName>> {
-        let wanted = edge.routes.catalog_version.load(Relaxed);
+        let wanted = edge.routes.new_volumes.lock().version();
         loop {
             let listing = {
                 let mut state = self.catalog.state.lock();
+                state.take_named(edge, &self.catalog.prefix);
                 if state.version >= wanted {
                     let seen = std::mem::replace(&mut self.seen, state.names.len());
                     return Ok(state.names[seen..].to_vec());
@@ -75,18 +76,32 @@ impl Discovery {
     }
 }
 
+impl State {
+    /// Catches up without a listing, if all new volumes were named.
+    fn take_named(&mut self, edge: &Edge, prefix: &str) {
+        let new_volumes = edge.routes.new_volumes.lock();
+        if let Some(names) = new_volumes.since(self.version) {
+            let own = names.filter(|name| name.as_str().starts_with(prefix));
+            self.add(own.cloned(), new_volumes.version());
+        }
+    }
+
+    fn add(&mut self, names: impl Iterator<Item = VolumeName>, version: u64) {
+        self.names.extend(names.filter(|name| self.known.insert(name.clone())));
+        self.version = self.version.max(version);
+    }
+}
+
 fn list(edge: Arc<Edge>, catalog: &Arc<Catalog>) -> impl Future<Output = Result<()>> + use<> {
     let (prefix, catalog) = (catalog.prefix.clone(), Arc::downgrade(catalog));
     async move {
-        let version = edge.routes.catalog_version.load(Relaxed);
+        let version = edge.routes.new_volumes.lock().version();
         // Deleted volumes count: their commits are history too.
         let listed = in_time(edge.list(&prefix, "", usize::MAX, true)).await;
         let Some(catalog) = catalog.upgrade() else { return Ok(()) };
         let state = &mut *catalog.state.lock();
         state.listing = None;
-        let names = listed?.into_iter().map(|(name, _)| name);
-        state.names.extend(names.filter(|name| state.known.insert(name.clone())));
-        state.version = version;
+        state.add(listed?.into_iter().map(|(name, _)| name), version);
         Ok(())
     }
 }

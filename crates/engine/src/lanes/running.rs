@@ -165,7 +165,6 @@ impl Running {
             members: core.roster.len(),
             serving: core.sequencer.open_shards().collect(),
             claims: core.claims.clone(),
-            volumes_made: core.sequencer.volumes_made(),
             load: core.load.clone(),
         }))
     }

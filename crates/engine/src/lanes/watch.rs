@@ -7,7 +7,7 @@ use fencepost_core::Error;
 use tokio::time::sleep;
 
 use super::{Departure, Running};
-use crate::transport::{Pipe, mailbox};
+use crate::transport::{FromLane, Pipe, mailbox};
 
 /// How often turns, links and the store's health are looked at.
 const TICK: Duration = Duration::from_millis(100);
@@ -22,6 +22,8 @@ const STALL_TICKS_EXCUSED: u32 = 50;
 const SETTLING_TICKS: u32 = 2;
 /// For how many ticks most nodes must be out of reach before the lane moves to them.
 const MISPLACED_TICKS: u32 = 30;
+/// The new volumes of one tick that are named to every node. Past it, those who care list them.
+const MADE_NAMES_MAX: usize = 32;
 const INBOX_POLL_GAP: Duration = Duration::from_millis(110);
 
 /// Tells a broken path to the store from a store that is slow or throttles.
@@ -57,7 +59,7 @@ impl Running {
     /// better.
     pub(super) async fn watch(self: Arc<Self>) {
         let mut measured_at = self.env.host.uptime();
-        let (mut stall, mut misplaced, mut volumes_announced) = (Stall::default(), 0, 0);
+        let (mut stall, mut misplaced) = (Stall::default(), 0);
         loop {
             sleep(TICK).await;
             let (proof, is_strained, better_home) = self.with(|core| {
@@ -74,10 +76,13 @@ impl Running {
                     core.load = core.sequencer.measure(core.now - since);
                     core.load.is_strained = is_strained;
                 }
-                let volumes_made = core.sequencer.volumes_made();
-                if has_new_standby || has_new_load || volumes_made != volumes_announced {
-                    volumes_announced = volumes_made;
+                if has_new_standby || has_new_load {
                     self.announce(core);
+                }
+                let made = core.sequencer.take_volumes_made();
+                if !made.is_empty() {
+                    let names = (made.len() <= MADE_NAMES_MAX).then_some(made);
+                    core.roster.broadcast(&FromLane::Made(names));
                 }
                 (core.sequencer.proven_at(), is_strained, core.roster.better_home(core.now))
             });

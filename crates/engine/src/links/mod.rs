@@ -6,6 +6,7 @@
 mod clues;
 mod dial;
 mod link;
+mod new_volumes;
 mod pings;
 mod routes;
 mod search;

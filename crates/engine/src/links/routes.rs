@@ -1,7 +1,7 @@
 //! Which lane has each shard, and which link serves it now. A wrong route costs only time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Lane, Result, Shard};
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Link;
+use super::{Link, new_volumes::NewVolumes};
 use crate::transport::{Order, Placement, ToLane};
 use crate::waiting::wait_for;
 
@@ -45,8 +45,7 @@ pub struct Routes {
     /// How many starts have waited for each lane since its last report.
     backlogs: Mutex<BTreeMap<Lane, u32>>,
     changed: Notify,
-    /// Rises whenever there may be a new volume.
-    pub catalog_version: AtomicU64,
+    pub new_volumes: Mutex<NewVolumes>,
     pub members: Mutex<Vec<Member>>,
     /// The list of members grows with the cluster, so it is fetched only when somebody looks.
     pub members_wanted: AtomicBool,
@@ -67,7 +66,7 @@ impl Routes {
             troubles: Mutex::default(),
             backlogs: Mutex::default(),
             changed: Notify::new(),
-            catalog_version: AtomicU64::new(0),
+            new_volumes: Mutex::default(),
             members: Mutex::default(),
             members_wanted: AtomicBool::new(false),
         }
@@ -181,7 +180,8 @@ impl Routes {
             }
         }
         if !new.is_empty() {
-            self.catalog_version.fetch_add(1, Relaxed);
+            // Volumes may have been made while no link served these shards.
+            self.new_volumes.lock().add(None);
         }
         new
     }

@@ -164,6 +164,7 @@ impl Linker {
                 FromLane::Pong => link.pings.lock().answered(),
                 FromLane::Report(report) => self.take_report(link, report),
                 FromLane::Members(members) => *self.routes.members.lock() = members,
+                FromLane::Made(names) => self.routes.new_volumes.lock().add(names),
                 FromLane::Goodbye(successor) => return Some(Ending::Goodbye(successor)),
             }
         }
@@ -171,10 +172,7 @@ impl Linker {
     }
 
     fn take_report(self: &Arc<Self>, link: &Arc<Link>, report: Arc<Report>) {
-        let before = std::mem::replace(&mut *link.report.lock(), report.clone());
-        if before.volumes_made != report.volumes_made {
-            self.routes.catalog_version.fetch_add(1, Relaxed);
-        }
+        *link.report.lock() = report.clone();
         self.learn(link.lane, &report.claims);
         for shard in self.routes.update(link, &report.serving) {
             self.replicas.follow_again(shard, link);

@@ -71,6 +71,8 @@ pub enum FromLane {
     Pong,
     Report(std::sync::Arc<Report>),
     Members(Vec<Member>),
+    /// These volumes have had their first commits. `None` if they are too many to name.
+    Made(Option<Vec<VolumeName>>),
     /// The lane does not run here, or no longer. The node named, if any, should take it.
     Goodbye(Option<String>),
 }
@@ -87,7 +89,6 @@ pub struct Report {
     /// The shards that take questions here.
     pub serving: Vec<Shard>,
     pub claims: Vec<Placement>,
-    pub volumes_made: u64,
     pub load: Load,
 }
 

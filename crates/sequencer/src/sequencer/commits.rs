@@ -136,7 +136,9 @@ impl Sequencer {
         volume.queued_bytes -= weight_bytes;
         volume.uncut_bytes += weight_bytes;
         self.uncompacted_bytes += weight_bytes;
-        self.volumes_made += u64::from(commit.lsn() == Lsn::EMPTY.next());
+        if commit.lsn() == Lsn::EMPTY.next() {
+            self.volumes_made.push(name.clone());
+        }
         volume.loans.publish(&name, &commit, &volume.followers, &mut self.replies);
     }
 

@@ -74,7 +74,7 @@ pub struct Sequencer {
     awaiting_slots: BTreeMap<u64, Vec<(Asker, Deferred)>>,
     awaiting_proof: VecDeque<(Asker, Deferred)>,
     uncompacted_bytes: usize,
-    volumes_made: u64,
+    volumes_made: Vec<VolumeName>,
     replies: Vec<(LinkId, Reply)>,
     scans: Scans,
 }
@@ -205,9 +205,9 @@ impl Sequencer {
         self.pipeline.proven_at()
     }
 
-    /// How many volumes have had their first commit acknowledged here.
-    pub fn volumes_made(&self) -> u64 {
-        self.volumes_made
+    /// The volumes that have had their first commit acknowledged here since the last call.
+    pub fn take_volumes_made(&mut self) -> Vec<VolumeName> {
+        std::mem::take(&mut self.volumes_made)
     }
 
     fn handle_question(&mut self, asker: Asker, question: Question) {

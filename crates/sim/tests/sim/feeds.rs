@@ -124,8 +124,16 @@ fn a_deposed_idle_sequencer_sends_no_stale_heartbeat() {
     });
 }
 
+/// Reads a feed up to a commit of this volume.
+async fn reach(feed: &mut Feed, volume: &str) {
+    while !matches!(
+        feed.next().await.unwrap().unwrap(),
+        FeedItem::Commits(name, _) if name.as_str() == volume
+    ) {}
+}
+
 #[test]
-fn feeds_of_one_prefix_share_the_search_for_new_volumes() {
+fn prefix_feeds_find_new_volumes_without_a_listing_each() {
     script(three_nodes, async |clients| {
         let (sequencer, others) = open_shop(&clients).await;
         let make = async |name: String| {
@@ -133,6 +141,7 @@ fn feeds_of_one_prefix_share_the_search_for_new_volumes() {
             sold.unwrap().unwrap();
         };
         join_all((0..300).map(|number| make(format!("till-{number}")))).await;
+        sleep(ms(1000)).await;
         let node = clients.cluster.node(others[0]);
         let open = async |_| {
             let prefix = Some("till-".into());
@@ -140,21 +149,17 @@ fn feeds_of_one_prefix_share_the_search_for_new_volumes() {
             node.wait(node.engine.follow(follow)).await.unwrap().unwrap()
         };
         let mut feeds = join_all((0..50).map(open)).await;
-        let before = trace::counted("network: byte");
-        for (name, readers) in [("till-new", 49), ("till-newer", 50)] {
-            make(name.into()).await;
-            let take = async |feed: &mut Feed| loop {
-                if let FeedItem::Commits(volume, _) = feed.next().await.unwrap().unwrap()
-                    && volume.as_str() == name
-                {
-                    break;
-                }
-            };
-            let all = join_all(feeds[..readers].iter_mut().map(&take));
+        // One listing of the tills takes about 12 KB. One new volume needs none, and a crowd that is
+        // too large to name needs one for all feeds. The last feed is not read in the first round.
+        for (name, crowd, read, bytes_max) in [("till-a", 0, 49, 8000), ("till-b", 200, 50, 60_000)]
+        {
+            let before = trace::counted("network: byte");
+            let crowd = (0..crowd).map(|number| format!("depot-{number}"));
+            join_all(crowd.chain([name.into()]).map(&make)).await;
+            let all = join_all(feeds[..read].iter_mut().map(|feed| reach(feed, name)));
             node.wait(all).await.expect("every feed that is read gets the new volume");
+            let bytes = trace::counted("network: byte") - before;
+            assert!(bytes < bytes_max, "{bytes} bytes for {name}");
         }
-        // One listing of 300 volumes takes about 12 KB.
-        let bytes = trace::counted("network: byte") - before;
-        assert!(bytes < 100_000, "{bytes}");
     });
 }
