@@ -64,6 +64,8 @@ async fn a_restore_is_a_new_commit_that_applies_once(site: Site) {
     restore(1, "undo", 2, 3).await.refused(404, "no_such_lsn");
     assert_eq!(restore(1, "undo", 2, 1).await.lsn(), 3);
     assert_eq!(restore(2, "undo", 2, 1).await.lsn(), 3);
+    let without_id = site.post(2, "v/restore", json!({"base": 2, "lsn": 1})).await;
+    assert_eq!(without_id.refused(409, "conflict")["identical"], 3);
     restore(2, "undo", 2, 0).await.refused(400, "invalid");
     assert!(site.get(0, "v/export").await.bytes() == pages(&bytes));
     let log = site.get(0, "v/commits?after=2").await.json();

@@ -82,6 +82,9 @@ async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
             Some(next) if next.id == id => {
                 Err(Error::Invalid("that id names another commit".into()))
             }
+            Some(next) if id.is_stand_in() && next.note == note => {
+                Err(Error::Identical { head, lsn: next.lsn() })
+            }
             _ => Err(Error::Conflict { head }),
         };
     }
