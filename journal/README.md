@@ -9,6 +9,8 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [The plain design, and its three failures](plain-design.md)
 - [Lanes: how commits reach the bucket](lanes.md)
 - [Turns: 300 commits a second on one page](turns.md)
+- [Refusals that must be true](true-refusals.md)
+- [Judging a base that is far behind](old-bases.md)
 - [Staying up at the peak, and past it](overload.md)
 - [A failure that other volumes do not feel](failover.md)
 - [A throttled store is not a dead one](throttling.md)
@@ -26,6 +28,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 ## Interfaces
 
 - [The HTTP and gRPC faces](faces.md)
+- [Cursors that name their state](cursors-with-checksums.md)
 - [Turns over HTTP](http-turns.md)
 - [The Rust client](client.md)
 - [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md)

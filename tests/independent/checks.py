@@ -84,9 +84,7 @@ def conflicts_follow_the_rules(model: Model) -> Findings:
         if head not in volume.possible_heads(entry):
             yield f"the conflict's head is not in {volume.possible_heads(entry)}", entry
         elif "base" in entry["plan"] and not volume.conflicts(entry["plan"], head):
-            since = volume.states[entry["plan"]["base"] + 1 : head + 1]
-            cause = "a deletion" if any(not state.exists for state in since) else "no reason"
-            yield f"refused for {cause}, though none of its pages had changed", entry
+            yield "refused, though none of its pages had changed and nothing was deleted", entry
 
 
 def an_id_names_one_commit(model: Model) -> Findings:

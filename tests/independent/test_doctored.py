@@ -120,8 +120,12 @@ def a_conflict_names_an_old_head(model):
 
 @caught_by(checks.conflicts_follow_the_rules)
 def a_harmless_commit_is_refused(model):
-    entry = one(model, "commit", 409, lambda entry: "base" in entry["plan"])
-    entry["plan"] |= {"reads": [], "writes": []}
+    def crosses_no_deletion(entry):
+        states, plan = model.volumes[entry["volume"]].states, entry["plan"]
+        since = states[plan.get("base", 0) + 1 : entry["answer"]["head"] + 1]
+        return "base" in plan and all(state.exists for state in since)
+
+    one(model, "commit", 409, crosses_no_deletion)["plan"] |= {"reads": [], "writes": []}
 
 
 @caught_by(checks.an_id_names_one_commit)
