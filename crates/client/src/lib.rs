@@ -15,7 +15,6 @@ mod feed;
 mod history;
 mod import;
 mod node;
-mod patches;
 mod route;
 mod session;
 mod settle;
@@ -35,10 +34,9 @@ pub use error::{Error, Result};
 pub use feed::{Detail, Feed, Follow};
 pub use fencepost_core::{
     Base, Checksum, CommitId, Cursor, Error as ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo,
-    PageSet, Timestamp, VolumeName, Write, limits,
+    PageSet, Timestamp, VolumeName, Write, changed_bytes, limits,
 };
 pub use history::{Diff, Event};
-pub use patches::changed_bytes;
 pub use snapshot::{At, Snapshot};
 pub use transaction::{Committed, Transaction};
 pub use urls::node_urls;

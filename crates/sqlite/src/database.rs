@@ -6,21 +6,19 @@ use fencepost_client::{
     At, Lsn, PAGE_BYTES, Page, PageNo,
     limits::{NOTE_BYTES_MAX, PAGES_MAX},
 };
+use fencepost_dbfile::{Draft, Schema, file::File, header};
 use libsqlite3_sys as sys;
 
 use crate::{
-    draft::Draft,
     fault::{Fault, Result},
     ffi::Connection,
-    file::File,
-    header::{self, Lens},
+    lens::{self, Lens},
     options::Options,
     patience::Patience,
     pragma,
     process::{Bound, Claim, two_databases},
     read_ahead::ReadAhead,
     remote::Remote,
-    schema::Schema,
     state::{Durable, State},
     statement::Kind,
     turn::Turn,
@@ -268,7 +266,7 @@ impl Database {
 
     /// SQLite has written all pages of a commit, or has undone them for a rollback.
     pub fn sync(&mut self, with_others: bool) -> Result<()> {
-        let Some(shown) = self.draft.get(0).filter(|first| header::is_commit(first, &self.shown))
+        let Some(shown) = self.draft.get(0).filter(|first| lens::is_commit(first, &self.shown))
         else {
             return Ok(());
         };
@@ -406,6 +404,8 @@ impl Database {
 }
 
 impl File for Database {
+    type Error = Fault;
+
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         let span = offset as usize..offset as usize + buffer.len();
         if span == header::VERSION && std::mem::take(&mut self.sqlite_is_stale) {
@@ -427,7 +427,7 @@ impl File for Database {
     fn write(&mut self, offset: u64, data: &[u8]) -> Result<()> {
         let page = page_number(offset);
         if !offset.is_multiple_of(PAGE) || data.len() != PAGE_BYTES {
-            return Err(self.fail(header::other_page_size()));
+            return Err(self.fail(lens::other_page_size()));
         }
         if page >= PAGES_MAX {
             let message = format!("a volume has at most {PAGES_MAX} pages, which is 2 GiB");

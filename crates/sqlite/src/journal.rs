@@ -3,9 +3,10 @@
 
 use std::io::{Read, Seek, SeekFrom, Write};
 
+use fencepost_dbfile::file::File;
 use tempfile::SpooledTempFile;
 
-use crate::{fault::Result, file::File};
+use crate::fault::{Fault, Result};
 
 /// A longer journal moves to a temporary file.
 const MEMORY_BYTES_MAX: usize = 8 << 20;
@@ -19,6 +20,8 @@ impl Journal {
 }
 
 impl File for Journal {
+    type Error = Fault;
+
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         let length = self.size()?.saturating_sub(offset).min(buffer.len() as u64) as usize;
         self.0.seek(SeekFrom::Start(offset))?;

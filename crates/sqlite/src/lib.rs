@@ -5,20 +5,17 @@
 //! transaction is one commit. [`database`] decides all of that; [`ffi`] only translates.
 
 mod database;
-mod draft;
 mod fault;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 mod ffi;
-mod file;
-mod header;
 mod journal;
+mod lens;
 mod options;
 mod patience;
 mod pragma;
 mod process;
 mod read_ahead;
 mod remote;
-mod schema;
 mod state;
 mod statement;
 mod turn;

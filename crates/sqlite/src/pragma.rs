@@ -4,7 +4,7 @@ use fencepost_client::PAGE_BYTES;
 
 use crate::{
     fault::{Fault, Result},
-    header::other_page_size,
+    lens::other_page_size,
 };
 
 /// Refuses `PRAGMA name = value`, answers it, or with `None` leaves it to SQLite.

@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use fencepost_client::{At, Attempt, Commit, CommitId, Outcome, Page, PageNo};
+use fencepost_dbfile::Draft;
 use rand::{TryRng, rngs::SysRng};
 
 use crate::{
-    draft::Draft,
     fault::{Fault, Result},
     patience::Patience,
     process::Bound,

@@ -6,6 +6,7 @@ use std::{
     ptr::null,
 };
 
+use fencepost_dbfile::file::{Handle, install};
 use libsqlite3_sys as sys;
 
 use super::{api, methods, report, text};
@@ -29,7 +30,7 @@ pub unsafe fn register() -> c_int {
         // The clock, sleep, randomness and library loading stay the default's.
         let vfs = sys::sqlite3_vfs {
             iVersion: default.iVersion.min(2),
-            szOsFile: default.szOsFile.max(size_of::<methods::Handle<Database>>() as c_int),
+            szOsFile: default.szOsFile.max(size_of::<Handle<Database>>() as c_int),
             zName: NAME.as_ptr(),
             pAppData: local.cast(),
             xOpen: Some(open),
@@ -71,7 +72,7 @@ unsafe extern "C" fn open(
         let opened = if is_database {
             open_database(name, file, flags)
         } else if flags & sys::SQLITE_OPEN_MAIN_JOURNAL != 0 {
-            methods::install(file, &methods::JOURNAL, Journal::new());
+            install(file, &methods::JOURNAL, Journal::new());
             Ok(flags)
         } else {
             // What is left is the super-journal of a commit to several databases.
@@ -108,7 +109,7 @@ unsafe fn open_database(
         true => flags & !sys::SQLITE_OPEN_READWRITE | sys::SQLITE_OPEN_READONLY,
         false => flags,
     };
-    unsafe { methods::install(file, &methods::DATABASE, database) };
+    unsafe { install(file, &methods::DATABASE, database) };
     Ok(flags)
 }
 

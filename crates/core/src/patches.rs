@@ -1,6 +1,8 @@
 //! Finds what a write really changes.
 
-use crate::{Bytes, PAGE_BYTES, PageNo, Write};
+use bytes::Bytes;
+
+use crate::{PAGE_BYTES, PageNo, Write};
 
 /// Changes this close together travel as one write, since each write has a cost of its own.
 const GAP_BYTES_MAX: usize = 16;
@@ -55,6 +57,6 @@ mod tests {
             [0..17, 300..301, 4095..4096]
         );
         assert_eq!(changed_bytes(3, &old, &Bytes::copy_from_slice(&old)), []);
-        assert!(changed_bytes(3, &old, &fencepost_core::zero_page())[0].is_whole());
+        assert!(changed_bytes(3, &old, &crate::zero_page())[0].is_whole());
     }
 }

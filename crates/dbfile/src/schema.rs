@@ -6,12 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use fencepost_client::{Page, PageNo};
+use fencepost_core::{Page, PageNo};
 
-use crate::{
-    fault::Result,
-    header::{self, HEADER_BYTES, number},
-};
+use crate::header::{self, HEADER_BYTES, number};
 
 const INTERIOR: u8 = 0x05;
 const LEAF: u8 = 0x0D;
@@ -35,7 +32,7 @@ enum Link {
 
 impl Schema {
     /// Walks the table. `read` gives `None` for a page past the end.
-    pub fn read(mut read: impl FnMut(PageNo) -> Result<Option<Page>>) -> Result<Self> {
+    pub fn read<E>(mut read: impl FnMut(PageNo) -> Result<Option<Page>, E>) -> Result<Self, E> {
         let mut schema = Self::default();
         let Some(first) = read(0)? else { return Ok(schema) };
         let usable = header::usable_bytes(&first);
@@ -60,6 +57,7 @@ impl Schema {
         !self.is_garbled && !next.is_garbled && self.pages == next.pages
     }
 
+    /// The pages that hold it.
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
         self.pages.keys().copied()
     }
@@ -118,7 +116,7 @@ fn varint(page: &[u8], at: usize) -> Option<(usize, usize)> {
 
 #[cfg(test)]
 mod tests {
-    use fencepost_client::PAGE_BYTES;
+    use fencepost_core::PAGE_BYTES;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
@@ -142,7 +140,7 @@ mod tests {
 
     fn schema(file: &[u8]) -> Schema {
         let page = |page| file.chunks(PAGE_BYTES).nth(page as usize).map(Page::copy_from_slice);
-        Schema::read(|number| Ok(page(number))).unwrap()
+        Schema::read(|number| Ok::<_, ()>(page(number))).unwrap()
     }
 
     #[test]

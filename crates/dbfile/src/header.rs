@@ -1,0 +1,65 @@
+//! The database header, by <https://sqlite.org/fileformat.html#the_database_header>.
+
+use std::ops::Range;
+
+use fencepost_core::{PAGE_BYTES, Page};
+
+/// Its length, at the start of the first page.
+pub const HEADER_BYTES: usize = 100;
+const MAGIC: &[u8] = b"SQLite format 3\0";
+const PAGE_SIZE: Range<usize> = 16..18;
+/// Both bytes are 1 with a rollback journal, and 2 in WAL mode.
+const FORMAT: Range<usize> = 18..20;
+/// How many bytes at the end of each page are left to extensions.
+const RESERVED: usize = 20;
+/// Where the number is that each commit raises.
+pub const CHANGE_COUNTER: usize = 24;
+const PAGE_COUNT: usize = 28;
+/// Where the number is that each change of the schema raises.
+pub const SCHEMA_COOKIE: usize = 40;
+
+/// SQLite reads just these bytes when it takes a lock, and keeps its cache if they are unchanged.
+pub const VERSION: Range<usize> = 24..40;
+/// No header is filled with this, as it would count more pages than a volume has.
+pub const VERSION_UNSEEN: u8 = 0xEE;
+
+/// Whether the page starts as every SQLite database does.
+pub fn is_sqlite(first: &[u8]) -> bool {
+    first.starts_with(MAGIC)
+}
+
+/// The database's size.
+pub fn page_count(first: &[u8]) -> u32 {
+    number(first, PAGE_COUNT)
+}
+
+/// The bytes of each page that SQLite uses, unless its pages are not the volume's.
+pub fn usable_bytes(first: &[u8]) -> Option<usize> {
+    let fits = first[PAGE_SIZE] == (PAGE_BYTES as u16).to_be_bytes();
+    fits.then(|| PAGE_BYTES - usize::from(first[RESERVED]))
+}
+
+/// What to tell somebody whose database has pages of another size.
+pub fn other_page_size() -> String {
+    format!(
+        "a volume's pages are {PAGE_BYTES} bytes; convert a file with: sqlite3 FILE 'PRAGMA \
+         journal_mode=DELETE; PRAGMA page_size={PAGE_BYTES}; VACUUM'"
+    )
+}
+
+/// Adds `shift` to the schema cookie. Also takes the database out of WAL mode, in which a file may
+/// have been imported or restored.
+pub fn translate(first: &[u8], shift: u32) -> Page {
+    let mut page = first.to_vec();
+    let cookie = number(first, SCHEMA_COOKIE).wrapping_add(shift);
+    page[SCHEMA_COOKIE..][..4].copy_from_slice(&cookie.to_be_bytes());
+    if page[FORMAT] == [2, 2] {
+        page[FORMAT].fill(1);
+    }
+    page.into()
+}
+
+/// The four-byte number at `offset`.
+pub fn number(page: &[u8], offset: usize) -> u32 {
+    u32::from_be_bytes(std::array::from_fn(|index| page[offset + index]))
+}

@@ -1,0 +1,12 @@
+//! A volume as an SQLite database file: what the extension and the node's own SQL have in common.
+//!
+//! Nothing here does I/O or calls SQLite.
+
+mod draft;
+#[allow(unsafe_code, reason = "SQLite's interface is C")]
+pub mod file;
+pub mod header;
+mod schema;
+
+pub use draft::Draft;
+pub use schema::Schema;
