@@ -129,7 +129,7 @@ impl Copies {
         }
     }
 
-    pub fn wanted(&mut self, volume: &VolumeName, limit: usize, whole: bool) -> Vec<PageNo> {
+    pub fn wanted(&mut self, volume: &VolumeName, limit: usize) -> Vec<PageNo> {
         let Some(mut copy) = self.volumes.get_mut(volume) else { return Vec::new() };
         let (id, end) = (copy.id, copy.state.page_count);
         let lacks = |page: &PageNo| *page < end && !self.pages.contains_key(&(id, *page));
@@ -140,7 +140,7 @@ impl Copies {
         let mut wanted = noted.split_off(noted.len().saturating_sub(limit));
         // With no room to spare, each batch would evict an earlier one.
         let room = self.pages.capacity().saturating_sub(self.pages.len() as u64);
-        if whole && u64::from(end) < self.pages.capacity() && room > limit as u64 {
+        if u64::from(end) < self.pages.capacity() && room > limit as u64 {
             copy.whole_upto = (copy.whole_upto..end).find(lacks).unwrap_or(end);
             let rest = (copy.whole_upto..end).filter(lacks);
             wanted.extend(rest.take(limit - wanted.len()));

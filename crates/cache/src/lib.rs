@@ -71,8 +71,8 @@ impl PageCache {
     }
 
     /// Up to `limit` pages that are worth fetching ahead of need: first those that other writers
-    /// have changed since the last call, and with `whole` then the rest, if the volume fits.
-    pub fn wanted(&self, volume: &VolumeName, limit: usize, whole: bool) -> Vec<PageNo> {
-        self.0.lock().wanted(volume, limit, whole)
+    /// have changed since the last call, and then the rest, if the volume fits.
+    pub fn wanted(&self, volume: &VolumeName, limit: usize) -> Vec<PageNo> {
+        self.0.lock().wanted(volume, limit)
     }
 }

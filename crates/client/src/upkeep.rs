@@ -2,8 +2,8 @@
 //!
 //! A miss inside a turn holds up every writer of the volume for a round trip. Beside the node, on a
 //! quiet volume, that is nothing, and the client only caches what it reads. Once a volume's misses
-//! have cost enough, a task keeps its pages current and fetches those that other writers change.
-//! Far from the node it fetches the whole volume.
+//! have cost enough, a task keeps its pages current. It fetches those that other writers change, and
+//! then the rest of the volume if that fits.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,12 +14,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Client, VolumeName};
 
-/// Misses may cost each transaction this much for good, which is a tenth of a put.
-const FREE_WAIT: Duration = Duration::from_millis(5);
+/// Misses may cost each transaction this much for good, which is a twentieth of a put.
+const FREE_WAIT: Duration = Duration::from_micros(2500);
 /// What they may cost beyond that before the task starts.
-const DEBT_MAX: Duration = Duration::from_millis(100);
-/// A node whose quickest answer takes this long is far away.
+const DEBT_MAX: Duration = Duration::from_millis(50);
+/// A node whose quickest answer takes this long is far away, and misses count with no rival too.
 const FAR: Duration = Duration::from_millis(2);
+/// A quiet volume has this many commits on their way now and then. Nobody is waiting behind them.
+const RIVALS_BY_CHANCE: u64 = 2;
+/// A miss counts as at most this many of the quickest.
+const ROUND_TRIPS_MAX: u32 = 4;
 /// 1 MiB. One such request is in flight at a time, so a commit waits for at most one on a thin link.
 const BATCH_PAGES: usize = 256;
 /// How often the task asks for changes. A hot volume makes most of one update in this time.
@@ -93,7 +97,9 @@ impl Client {
         let is_first = state.round_trip.replace(round_trip).is_none();
         let volume = state.volume(name);
         if !is_first {
-            volume.debt += round_trip * (1 + rivals.min(64) as u32);
+            let waiting =
+                rivals.min(64).saturating_sub(RIVALS_BY_CHANCE) + u64::from(round_trip >= FAR);
+            volume.debt += took.min(ROUND_TRIPS_MAX * round_trip) * waiting as u32;
         }
         if volume.debt > DEBT_MAX && !std::mem::replace(&mut volume.has_task, true) {
             tokio::spawn(keep_up(self.clone(), name.clone()));
@@ -118,17 +124,16 @@ async fn keep_up(Client { nodes, cache, upkeep }: Client, volume: VolumeName) {
 impl Client {
     /// One step of the task, and the pause before the next. `None` if there is to be none.
     async fn refresh(&self, name: &VolumeName) -> Option<Duration> {
-        let (is_far, is_current) = {
+        let is_current = {
             let mut state = self.upkeep.0.lock();
             let volume = state.volume(name);
             if volume.used_at.elapsed() > IDLE_MAX {
                 (volume.debt, volume.has_task) = (Duration::ZERO, false);
                 return None;
             }
-            let is_current = volume.current_at.elapsed() < REFRESH_GAP;
-            (state.round_trip >= Some(FAR), is_current)
+            volume.current_at.elapsed() < REFRESH_GAP
         };
-        let pages = self.cache.wanted(name, BATCH_PAGES, is_far);
+        let pages = self.cache.wanted(name, BATCH_PAGES);
         if pages.is_empty() && is_current {
             return Some(REFRESH_GAP);
         }

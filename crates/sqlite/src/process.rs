@@ -7,14 +7,13 @@ use std::{
 
 use fencepost_client::VolumeName;
 use libsqlite3_sys as sys;
-use tokio::runtime::{Builder, Runtime};
 
+use crate::driver::Driver;
 use crate::fault::{Fault, Result};
 
 pub struct Process {
     id: u32,
-    /// It has a thread of its own, which answers the node's pings while the application is busy.
-    pub runtime: Runtime,
+    pub driver: Driver,
     writers: Mutex<Vec<Writer>>,
 }
 
@@ -32,13 +31,8 @@ impl Process {
         if let Some(process) = current.filter(|process| process.is_current()) {
             return Ok(process);
         }
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("fencepost")
-            .on_thread_start(crate::ffi::block_signals)
-            .enable_all()
-            .build()?;
-        let process = Self { id: std::process::id(), runtime, writers: Mutex::default() };
+        let process =
+            Self { id: std::process::id(), driver: Driver::start()?, writers: Mutex::default() };
         Ok(*current.insert(Box::leak(Box::new(process))))
     }
 

@@ -90,7 +90,7 @@ impl Remote {
         turn: Duration,
         patience: &Patience,
     ) -> Result<(Attempt, Head)> {
-        let (runtime, served) = (&self.process().runtime, Cell::new(None));
+        let (driver, served) = (&self.process().driver, Cell::new(None));
         let (client, volume) = (&*self.client.get()?, self.options.volume.as_str());
         let begin = client.wait_for_turn(volume, pages, turn);
         let head = async {
@@ -98,7 +98,7 @@ impl Remote {
         };
         let mut both = pin!(async { tokio::try_join!(begin, head) });
         loop {
-            match runtime.block_on(async { timeout(CHECK_EVERY, &mut both).await }) {
+            match driver.block_on(async { timeout(CHECK_EVERY, &mut both).await }) {
                 Ok(answers) => return Ok(answers?),
                 Err(_) => patience.check(served.get())?,
             }
@@ -109,8 +109,8 @@ impl Remote {
         &mut self,
         call: impl AsyncFnOnce(&Client, &str) -> fencepost_client::Result<T>,
     ) -> Result<T> {
-        let runtime = &self.process().runtime;
-        Ok(runtime.block_on(call(self.client.get()?, self.options.volume.as_str()))?)
+        let driver = &self.process().driver;
+        Ok(driver.block_on(call(self.client.get()?, self.options.volume.as_str()))?)
     }
 }
 
@@ -128,7 +128,7 @@ fn absent(error: Error) -> fencepost_client::Result<Head> {
 
 fn connect(options: &Options) -> Result<Bound<Client>> {
     let process = Process::current()?;
-    let _inside = process.runtime.enter();
+    let _inside = process.driver.enter();
     let client = Client::with_options(&options.nodes, options.client.clone())?;
     Ok(process.bind(client.with_page_cache(options.page_cache.0)))
 }

@@ -53,6 +53,6 @@ impl Durable {
         }
         let pages =
             ahead.with(page, self.state.head.page_count, |page| view.cached(page).is_none());
-        Ok(remote.process().runtime.block_on(view.read(&pages))?.swap_remove(0))
+        Ok(remote.process().driver.block_on(view.read(&pages))?.swap_remove(0))
     }
 }

@@ -7,6 +7,7 @@ use fencepost_dbfile::Draft;
 use rand::{TryRng, rngs::SysRng};
 
 use crate::{
+    driver::Driving,
     fault::{Fault, Result},
     patience::Patience,
     process::Bound,
@@ -26,6 +27,8 @@ pub struct Turn {
     pub is_provisional: bool,
     /// The pages read, apart from the first.
     reads: BTreeSet<PageNo>,
+    /// After the attempt, so that its last message is queued before this is dropped.
+    _driving: Bound<Driving>,
 }
 
 impl Turn {
@@ -36,14 +39,21 @@ impl Turn {
         length: Duration,
         patience: &Patience,
     ) -> Result<Self> {
+        let _driving = remote.process().bind(remote.process().driver.take_over());
         for _ in 0..STALE_TURNS_MAX {
             let (mut attempt, head) = remote.begin(wanted, length, patience)?;
-            let first = remote.process().runtime.block_on(attempt.read(&[0]))?.remove(0);
+            let first = remote.process().driver.block_on(attempt.read(&[0]))?.remove(0);
             let state = State::new(attempt.head(), first);
             let is_provisional = state.head.lsn > head.lsn;
             if is_provisional || state.is(&head) {
                 let attempt = remote.process().bind(attempt);
-                return Ok(Self { attempt, state, is_provisional, reads: BTreeSet::new() });
+                return Ok(Self {
+                    attempt,
+                    state,
+                    is_provisional,
+                    reads: BTreeSet::new(),
+                    _driving,
+                });
             }
         }
         Err(Fault::lost("each turn was behind the head by the time that it came"))
@@ -57,7 +67,7 @@ impl Turn {
         }
         let lacks = |page| attempt.cached(page).is_none();
         let pages = ahead.with(page, self.state.head.page_count, lacks);
-        Ok(process.runtime.block_on(attempt.read(&pages)).map_err(Fault::in_turn)?.swap_remove(0))
+        Ok(process.driver.block_on(attempt.read(&pages)).map_err(Fault::in_turn)?.swap_remove(0))
     }
 
     /// Gives the turn up as the commit is sent, and returns the state that it made.
@@ -77,8 +87,7 @@ impl Turn {
             commit = commit.page_count(page_count);
         }
         let process = remote.process();
-        let view =
-            process.runtime.block_on(attempt.commit_alone(commit)).map_err(Fault::in_turn)?;
+        let view = process.driver.block_on(attempt.commit_alone(commit)).map_err(Fault::in_turn)?;
         Ok(Durable::new(State { head: view.head(), first }, Some(process.bind(view))))
     }
 
@@ -87,7 +96,7 @@ impl Turn {
         if self.is_provisional {
             let reads = self.reads.into_iter().chain([0]).collect();
             let sent = self.attempt.into_inner()?.confirm(reads, None);
-            let fault = match remote.process().runtime.block_on(sent) {
+            let fault = match remote.process().driver.block_on(sent) {
                 Ok(Outcome::Done(_)) => None,
                 Ok(Outcome::Again(_)) => Some(Fault::lost("the transaction conflicted")),
                 Err(error) => Some(Fault::in_turn(error)),

@@ -8,13 +8,13 @@ mod databases;
 mod functions;
 mod methods;
 mod routines;
+pub mod signals;
 mod vfs;
 
 use std::{
     borrow::Cow,
     ffi::{CStr, CString, c_char, c_int},
     io::Write,
-    ptr::null_mut,
 };
 
 pub use connection::Connection;
@@ -40,16 +40,6 @@ pub unsafe extern "C" fn sqlite3_fencepostsqlite_init(
         let codes = [vfs::register(), functions::register_everywhere(db)];
         let failed = codes.into_iter().find(|code| *code != sys::SQLITE_OK);
         failed.unwrap_or(sys::SQLITE_OK_LOAD_PERMANENTLY)
-    }
-}
-
-/// Keeps signals for the application's threads. Above all, a write to a dead node must not end
-/// the process with SIGPIPE.
-pub fn block_signals() {
-    unsafe {
-        let mut all = std::mem::zeroed();
-        libc::sigfillset(&mut all);
-        libc::pthread_sigmask(libc::SIG_BLOCK, &all, null_mut());
     }
 }
 
