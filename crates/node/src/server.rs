@@ -175,5 +175,5 @@ async fn serve(
             let _ = connection.await;
         }
     };
-    client.evicted.run_until_cancelled(serve).await;
+    client.serve(serve).await;
 }

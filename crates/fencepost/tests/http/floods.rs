@@ -103,9 +103,9 @@ async fn slow_bodies_and_heads() {
         let head =
             "POST /v1/volumes/v/commits HTTP/1.1\r\nhost: localhost\r\ncontent-length: 260000";
         let body = format!("{head}\r\n\r\n{}", " ".repeat(250_000));
-        let head = format!("{head}\r\nx: {}", "x".repeat(300_000));
+        let head = format!("{head}\r\nx: {}", "x".repeat(120_000));
         let mut open = Vec::new();
-        for bytes in [body, head].iter().cycle().take(7000) {
+        for bytes in [&body, &body, &body, &head].iter().cycle().take(10_000) {
             open.push(stall(address, bytes.as_bytes()).await);
         }
         open

@@ -16,9 +16,10 @@ mod incoming;
 mod outgoing;
 mod pool;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{future::poll_fn, net::SocketAddr, pin::pin, sync::Arc, task::ready, time::Duration};
 
 use fencepost_core::Result;
+use tokio::task::yield_now;
 use tokio_util::sync::CancellationToken;
 
 pub use budget::{Budget, Ticket};
@@ -61,7 +62,7 @@ pub struct Client {
     pools: Pools,
     pub read_buffer: ReadBuffer,
     /// Cancelled in order to close the connection, which frees all that is buffered for it.
-    pub evicted: CancellationToken,
+    evicted: CancellationToken,
 }
 
 impl Client {
@@ -69,6 +70,19 @@ impl Client {
         let evicted = CancellationToken::new();
         let read_buffer = ReadBuffer::new(pools.buffers.hold(address, &evicted));
         Arc::new(Self { address, encrypted, pools, read_buffer, evicted })
+    }
+
+    /// Runs this client's connection until it ends or is evicted. It lets evicted ones go first.
+    pub async fn serve(&self, connection: impl Future<Output = ()>) {
+        let mut connection = pin!(connection);
+        let yielding = poll_fn(|cx| {
+            if self.pools.buffers.is_freeing() {
+                // A plain wake-up would have the connection's task poll this again at once.
+                ready!(pin!(yield_now()).poll(cx));
+            }
+            connection.as_mut().poll(cx)
+        });
+        self.evicted.run_until_cancelled(yielding).await;
     }
 
     /// Counts memory that is taken already, and stays so until this client sends or reads more.

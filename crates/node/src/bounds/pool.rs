@@ -20,6 +20,10 @@ const PROGRESS_BYTES: usize = 1 << 20;
 const SEARCH_GAP: Duration = Duration::from_millis(50);
 /// An eviction frees one part in this many of the limit more than it must, so searches are rare.
 const SLACK_SHARE: usize = 32;
+/// Connections pause while more than one part in this many of the limit is evicted and not yet
+/// freed, but only for this long after an eviction.
+const UNFREED_SHARE: usize = 8;
+const PAUSE_MAX: Duration = Duration::from_millis(250);
 
 pub struct Pool {
     limit_bytes: usize,
@@ -28,6 +32,9 @@ pub struct Pool {
     used_bytes: AtomicUsize,
     shares: Mutex<Slab<Arc<Share>>>,
     searched_in_vain_at: Mutex<Option<Instant>>,
+    /// Evicted, in shares that have not been dropped yet.
+    unfreed_bytes: AtomicUsize,
+    evicted_at: Mutex<Option<Instant>>,
 }
 
 struct Share {
@@ -42,8 +49,8 @@ struct State {
     /// `None` while it is the node that has work to do.
     waits_since: Option<Instant>,
     moved_bytes: usize,
-    /// Whether the pool has written these bytes off, as their connection is being closed.
-    is_evicted: bool,
+    /// What the pool has written off, as the connection is being closed.
+    evicted_bytes: usize,
 }
 
 /// A share of a [`Pool`], returned when dropped.
@@ -56,8 +63,17 @@ pub struct Hold {
 
 impl Pool {
     pub fn new(limit_bytes: usize, patience: Duration) -> Arc<Self> {
-        let (used_bytes, shares, searched_in_vain_at) = Default::default();
-        Arc::new(Self { limit_bytes, patience, used_bytes, shares, searched_in_vain_at })
+        let (used_bytes, shares, searched_in_vain_at, unfreed_bytes, evicted_at) =
+            Default::default();
+        Arc::new(Self {
+            limit_bytes,
+            patience,
+            used_bytes,
+            shares,
+            searched_in_vain_at,
+            unfreed_bytes,
+            evicted_at,
+        })
     }
 
     /// An empty share for the connection from `address`, which `evicted` closes.
@@ -82,6 +98,13 @@ impl Pool {
         if fits() { Ok(()) } else { Err(Error::Overloaded(why.into())) }
     }
 
+    /// Whether much that was evicted has yet to be freed. A connection frees its memory when its
+    /// task next runs, and in a flood thousands of others are ahead of it, each ready to take more.
+    pub fn is_freeing(&self) -> bool {
+        self.unfreed_bytes.load(Relaxed) > self.limit_bytes / UNFREED_SHARE
+            && self.evicted_at.lock().is_some_and(|at| at.elapsed() < PAUSE_MAX)
+    }
+
     /// Closes the connections that have waited longest, and at least for `patience`, until less
     /// than `target_bytes` is in use.
     fn evict(&self, target_bytes: usize, patience: Duration) {
@@ -103,11 +126,13 @@ impl Pool {
         {
             let mut state = share.state.lock();
             self.used_bytes.fetch_sub(state.bytes, Relaxed);
-            *state = State { is_evicted: true, ..State::default() };
+            self.unfreed_bytes.fetch_add(state.bytes, Relaxed);
+            *state = State { evicted_bytes: state.bytes, ..State::default() };
             share.evicted.cancel();
             slowest.get_or_insert((share.address, waited));
         }
         if let Some((client, waited)) = slowest {
+            *self.evicted_at.lock() = Some(now);
             tracing::warn!(%client, ?waited, "out of room for slow clients; closing the slowest");
         }
     }
@@ -132,7 +157,7 @@ impl Hold {
     /// Like [`Hold::set`], from the bytes that are held now.
     pub fn change(&self, bytes: impl FnOnce(usize) -> usize) {
         let mut state = self.share.state.lock();
-        if state.is_evicted {
+        if state.evicted_bytes > 0 {
             return;
         }
         let before = state.bytes;
@@ -176,6 +201,10 @@ impl Drop for Hold {
     fn drop(&mut self) {
         self.set(0);
         self.pool.shares.lock().remove(self.key);
+        let evicted_bytes = self.share.state.lock().evicted_bytes;
+        if evicted_bytes > 0 {
+            self.pool.unfreed_bytes.fetch_sub(evicted_bytes, Relaxed);
+        }
     }
 }
 
@@ -229,6 +258,9 @@ mod tests {
         }
         let evicted = clients.iter().take_while(|(_, evicted)| evicted.is_cancelled()).count();
         assert_eq!(evicted, 36);
+        assert!(pool.is_freeing());
         assert!(clients[evicted..].iter().all(|(_, evicted)| !evicted.is_cancelled()));
+        clients.drain(..evicted);
+        assert!(!pool.is_freeing());
     }
 }
