@@ -28,6 +28,8 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 ## Interfaces
 
 - [The HTTP and gRPC faces](faces.md)
+- [No request takes a node down](bounds.md)
+- [One client or node must not spoil things for the others](neighbours.md)
 - [Cursors that name their state](cursors-with-checksums.md)
 - [Turns over HTTP](http-turns.md)
 - [The Rust client](client.md)
