@@ -35,7 +35,7 @@ fn figures(place: &str, shift: &Shift, sales: &[(Micros, Micros)], report: &mut 
         let (name, took_s) = (chore.name, clock::seconds(chore.span.end - chore.span.start));
         let took_s = if chore.answer.is_some() { took_s } else { f64::INFINITY };
         report.figure(format!("{place}{name}_s"), took_s);
-        let beside = sales.iter().filter(|(due, _)| chore.span.contains(due));
+        let beside = sales.iter().filter(|(due, _)| chore.began_calm && chore.span.contains(due));
         let waits: Latencies = beside.map(|(_, wait)| *wait).collect();
         report.figure(format!("{place}{name}_sales_p99_ms"), waits.ms(0.99));
     }

@@ -18,8 +18,8 @@ use crate::ledger::Ledger;
 use crate::rig::Rig;
 use crate::traffic::{Arrivals, Pace, Volume};
 
-/// Before each chore, so that the backlog of the last one has gone.
-const PAUSE: Duration = Duration::from_secs(3);
+/// After each chore, while nodes and subscribers take its commit in.
+const PAUSE: Duration = Duration::from_secs(1);
 /// How many tills connect for one sale each.
 const VISITS: usize = 10;
 const CUSTOMERS_MAX: i64 = 500_000;
@@ -90,6 +90,8 @@ pub struct Shift {
 pub struct Finished {
     pub name: &'static str,
     pub span: Range<Micros>,
+    /// Whether no sale was queuing as it began, so that their waits are its own doing.
+    pub began_calm: bool,
     /// What it read, or what its proof read. `None` if it failed.
     pub answer: Option<Vec<Rows>>,
 }
@@ -102,6 +104,7 @@ impl Shift {
         patience: Micros,
     ) -> Result<Self> {
         let mut shift = Self::default();
+        busy.tills.calm(Duration::from_micros(patience)).await;
         for _ in 0..VISITS {
             let mut till = connect(busy).await?;
             let sale = busy.sell_at(&mut till, rand::random(), clock::now() + patience);
@@ -110,7 +113,7 @@ impl Shift {
         }
         let mut analyst = connect(largest).await?;
         for Chore { name, on_largest, statements, proof } in chores(&busy.shop, &largest.shop) {
-            tokio::time::sleep(PAUSE).await;
+            let began_calm = busy.tills.calm(Duration::from_micros(patience)).await;
             eprintln!("{name} begins");
             let till = if on_largest { &mut analyst } else { &mut connect(busy).await? };
             let begin = if proof.is_some() { "BEGIN IMMEDIATE" } else { "BEGIN" };
@@ -125,9 +128,14 @@ impl Shift {
                 outcome = connect(busy).await?.run(vec![proof]).await;
             }
             let answer = outcome.inspect_err(|failure| eprintln!("{name} failed: {failure}"));
-            shift.chores.push(Finished { name, span, answer: answer.ok().map(|done| done.rows) });
+            shift.chores.push(Finished {
+                name,
+                span,
+                began_calm,
+                answer: answer.ok().map(|done| done.rows),
+            });
+            tokio::time::sleep(PAUSE).await;
         }
-        tokio::time::sleep(PAUSE).await;
         Ok(shift)
     }
 

@@ -14,6 +14,7 @@ use url::form_urlencoded::byte_serialize;
 use super::sql::{Outcome, Statement};
 use super::worker::{Database, Worker};
 use crate::Options;
+use crate::ledger::RETRY_GAP;
 use crate::rig::Rig;
 
 /// One connection to a store's database.
@@ -115,6 +116,16 @@ impl Tills {
         let (queue, pids) =
             (Semaphore::new(tills.len()), tills.iter().flat_map(Till::pid).collect());
         Self { free: Mutex::new(tills.into()), queue, pids }
+    }
+
+    /// Waits until nobody queues, for at most `patience`. Tells whether that came about.
+    pub async fn calm(&self, patience: Duration) -> bool {
+        let calm = async {
+            while self.queue.available_permits() == 0 {
+                tokio::time::sleep(RETRY_GAP).await;
+            }
+        };
+        tokio::time::timeout(patience, calm).await.is_ok()
     }
 
     /// Waits for a free till, for at most `patience`, and lends it to `work`.
