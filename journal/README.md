@@ -45,5 +45,6 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Bugs that the tests found](bugs-found.md)
 - [The stand-in store](stand-in-store.md)
 - [Checking every answer at the peak, with a lean generator](checking-under-load.md)
+- [Measuring the real job: SQL sales on store-sized databases](stores-benchmark.md)
 - [The baseline](baseline.md)
 - [Bottlenecks at the peak](bottlenecks.md)

@@ -7,7 +7,7 @@ from the durable head, one commit fits in that time. For 300 a second, each must
 before while that is still in flight. SQLite's pager makes this awkward: it takes SHARED, reads page 1,
 and only then asks for RESERVED. From then on the VFS cannot move it to another state.
 
-All figures are from `crates/sqlite/bench.py`: release build, 4 nodes, store latency 20-80 ms, 40
+All figures are from `crates/sqlite/bench.py` (as of 3bf53a5): release build, 4 nodes, store latency 20-80 ms, 40
 writers flat out for 8 s. The 32-core machine ran other work at a load of about 80, so they are
 pessimistic. Each variant is the one-line change named, and none was committed.
 
