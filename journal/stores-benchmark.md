@@ -30,6 +30,25 @@ row is not a warm figure. The row of 90 MiB is one.
 Forty tills cannot sell more than 40 divided by a sale's time, which is 615 a second at 65 ms. To find the
 volume's own limit, give `--flat-out` more tills.
 
+## Chores
+
+One run each, at a load average of 33 to 49, with no wrong answer. 0.1 had `--rate 0.02`, 6 sales a second, and
+still failed 211 of them. c23f4fa, whose nodes warm volumes and whose clients keep pages, had `--rate 0.25`, 75 a
+second, as it did not hold 300 on the busy machine. The local files are from that run.
+
+| | 0.1 | c23f4fa | its sales' p99 | local file | its sales' p99 |
+|---|---|---|---|---|---|
+| a till connects for one sale, p50 | 7.2 s, behind other sales | 73 ms | | 3.5 ms | |
+| 10,000 prices | 2.1 s | 0.29 s | 275 ms | 0.04 s | 24 ms |
+| 1,000 scattered lookups | 44 s | 0.17 s | 106 ms | 0.008 s | 4 ms |
+| an index over 2.7 million lines | 5.5 s | 4.1 s | 6.2 s | 2.6 s | 2.9 s |
+| About 415,000 new rows | 6.3 s | 2.9 s | 3.1 s | 2.1 s | 2.5 s |
+| a report over 2 GiB | 44 s | 17.5 s | 98 ms | 5.3 s | 18 ms |
+| the report again | 32 s | 18.1 s | 97 ms | 5.5 s | 34 ms |
+
+The report is the widest gap in seconds, and it is no quicker the second time. After the index build, sales wait 2 s
+longer than the build itself took; on a file that is 0.4 s.
+
 ## Choices
 
 **A process for each till, not a thread.** The extension has one I/O thread for each process. Hundreds of tills
