@@ -25,7 +25,14 @@ pub struct Attempt {
     place: Place,
     ticket: Ticket,
     base: Base,
-    pages: cache::View,
+    pages: Pages,
+}
+
+/// The pages that an attempt has.
+enum Pages {
+    Cached(cache::View),
+    /// Those that came with its start, and the volume's size.
+    Sent(Vec<(PageNo, Page)>, u32),
 }
 
 /// What to ask for if an attempt conflicts.
@@ -52,6 +59,7 @@ struct Place {
     node: usize,
     session: Arc<Session>,
     volume: VolumeName,
+    uses_cache: bool,
 }
 
 impl Client {
@@ -65,7 +73,7 @@ impl Client {
         pages: &[PageNo],
         turn: Option<Duration>,
     ) -> Result<Attempt> {
-        self.begin_on(&volume.parse()?, pages, turn).await
+        self.start(&volume.parse()?, pages, turn, None, true).await
     }
 
     /// [`Client::begin`] with a turn, however long other writers take. The client's timeout counts
@@ -78,20 +86,23 @@ impl Client {
     ) -> Result<Attempt> {
         let (volume, waiter) = (volume.parse()?, Some(rand::random()));
         loop {
-            match self.start(&volume, pages, Some(turn), waiter).await {
+            match self.start(&volume, pages, Some(turn), waiter, true).await {
                 Err(error) if matches!(error.kind(), ErrorKind::Overloaded(_)) => {}
                 answer => return answer,
             }
         }
     }
 
+    /// An attempt that goes without the cache must not reach the application, as it has no
+    /// [`Attempt::head`].
     pub(crate) async fn begin_on(
         &self,
         volume: &VolumeName,
         pages: &[PageNo],
         turn: Option<Duration>,
+        uses_cache: bool,
     ) -> Result<Attempt> {
-        self.start(volume, pages, turn, None).await
+        self.start(volume, pages, turn, None, uses_cache).await
     }
 
     /// A `waiter` waits for as long as the node lets one call, and is then to ask again at once.
@@ -101,22 +112,23 @@ impl Client {
         pages: &[PageNo],
         turn: Option<Duration>,
         waiter: Option<NonZeroU64>,
+        uses_cache: bool,
     ) -> Result<Attempt> {
         let (pages, tries) = (along(pages), Tries::of_transaction(self.nodes.timeout).on(volume));
         let turn_ms = turn.map_or(0, milliseconds);
-        let mut held = self.cache.held(volume, pages);
-        if self.upkeep.starts_behind(volume, &held) {
+        let mut held = uses_cache.then(|| self.cache.held(volume, pages));
+        if held.as_ref().is_some_and(|held| self.upkeep.starts_behind(volume, held)) {
             match Box::pin(self.sync(volume, &[])).await {
                 Err(error) if !matches!(error.kind(), ErrorKind::NoSuchVolume { .. }) => {
                     return Err(error);
                 }
-                _ => held = self.cache.held(volume, pages),
+                _ => held = Some(self.cache.held(volume, pages)),
             }
         }
-        let held = &held;
+        let held = held.as_ref();
         let begun = self.nodes.ask_within(tries, |this| async move {
             let session = this.node.session(this.by).await?;
-            let (name, have) = (volume.as_str().into(), Some(have(held)));
+            let (name, have) = (volume.as_str().into(), held.map(have));
             let number = waiter.map_or(0, NonZeroU64::get);
             let begin =
                 Begin { volume: name, pages: pages.to_vec(), turn_ms, have, waiter: number };
@@ -130,7 +142,8 @@ impl Client {
                 }
                 reply => reply?,
             };
-            Place { client: self.clone(), node: this.index, session, volume: volume.clone() }
+            let (client, volume) = (self.clone(), volume.clone());
+            Place { client, node: this.index, session, volume, uses_cache }
                 .attempt(reply, pages, held)
         });
         begun.await
@@ -145,23 +158,41 @@ impl Attempt {
 
     /// The same with the commits that its turn has made so far. Its time is only a guess.
     pub fn head(&self) -> Head {
-        self.pages.head()
+        match &self.pages {
+            Pages::Cached(view) => view.head(),
+            Pages::Sent(..) => unreachable!("applications get only attempts that use the cache"),
+        }
     }
 
     /// The volume's size as this attempt sees it.
     pub fn page_count(&self) -> u32 {
-        self.head().page_count
+        match &self.pages {
+            Pages::Cached(view) => view.head().page_count,
+            Pages::Sent(_, page_count) => *page_count,
+        }
     }
 
     /// The page, if that costs no request.
     pub fn cached(&self, page: PageNo) -> Option<Page> {
-        self.pages.page(page)
+        match &self.pages {
+            Pages::Cached(view) => view.page(page),
+            Pages::Sent(sent, _) => {
+                sent.iter().find(|(number, _)| *number == page).map(|(_, page)| page.clone())
+            }
+        }
     }
 
     /// Pages, in the order asked for. Those past the end are zeros.
     pub async fn read(&mut self, pages: &[PageNo]) -> Result<Vec<Page>> {
-        let (place, number, rivals) = (&self.place, self.ticket.number(), self.pages.provisional());
-        fill(&mut self.pages, pages, |missing| async move {
+        let (place, number) = (&self.place, self.ticket.number());
+        let Pages::Cached(view) = &mut self.pages else {
+            return match pages.iter().map(|page| self.cached(*page)).collect() {
+                Some(sent) => Ok(sent),
+                None => Box::pin(place.fetch(number, pages)).await,
+            };
+        };
+        let rivals = view.provisional();
+        fill(view, pages, |missing| async move {
             let began = Instant::now();
             let fetched = place.fetch(number, &missing).await?;
             place.client.note_miss(&place.volume, began.elapsed(), rivals);
@@ -185,8 +216,10 @@ impl Attempt {
         let Self { place, ticket, base, mut pages } = self;
         let (client, volume, id) = (place.client.clone(), place.volume.clone(), commit.id.clone());
         commit.reads = None;
-        match place.commit(ticket, base, &mut pages, commit, None).await? {
-            Outcome::Done(lsn) if lsn == pages.head().lsn => Ok(client.view_of(volume, pages)),
+        match (place.commit(ticket, base, &mut pages, commit, None).await?, pages) {
+            (Outcome::Done(lsn), Pages::Cached(view)) if lsn == view.head().lsn => {
+                Ok(client.view_of(volume, view))
+            }
             _ => Err(ErrorKind::OutcomeUnknown { id }.into()),
         }
     }
@@ -201,15 +234,15 @@ impl Attempt {
         let reply = place.finish(ticket, kind, &next).await.map_err(Fault::before_sending);
         let reply = reply.map_err(|fault| place.failed(fault))?;
         let outcome = place.outcome(reply, &next)?;
-        if let Outcome::Done(lsn) = outcome {
-            pages.done(lsn, None);
+        if let (Outcome::Done(lsn), Pages::Cached(view)) = (&outcome, &mut pages) {
+            view.done(*lsn, None);
         }
         Ok(outcome)
     }
 }
 
 /// What to ask for after a conflict, and what the cache has of it.
-type Next = Option<(Retry, Held)>;
+type Next = Option<(Retry, Option<Held>)>;
 
 impl Place {
     fn answer_by(&self) -> Instant {
@@ -240,15 +273,20 @@ impl Place {
         self,
         ticket: Ticket,
         base: Base,
-        pages: &mut cache::View,
+        pages: &mut Pages,
         mut commit: Commit,
         retry: Option<Retry>,
     ) -> Result<Outcome> {
         (commit.volume, commit.base) = (self.volume.clone(), base);
         let proposal = commit.proposal()?;
+        let Pages::Cached(view) = pages else {
+            // They would keep the node's whole message in memory until the commit is saved.
+            *pages = Pages::Sent(Vec::new(), 0);
+            return self.send(ticket, commit, proposal, retry).await;
+        };
         let outcome = self.send(ticket, commit, proposal.clone(), retry).await?;
         if let Outcome::Done(lsn) = outcome {
-            pages.done(lsn, Some(proposal));
+            view.done(lsn, Some(proposal));
         }
         Ok(outcome)
     }
@@ -278,7 +316,12 @@ impl Place {
         };
         match (outcome, next) {
             (Err(error), Some((retry, _))) if error.is_conflict() => {
-                let again = self.client.begin_on(&self.volume, &retry.pages, Some(retry.turn));
+                let again = self.client.begin_on(
+                    &self.volume,
+                    &retry.pages,
+                    Some(retry.turn),
+                    self.uses_cache,
+                );
                 Ok(Outcome::Again(Box::pin(again).await?))
             }
             (outcome, _) => outcome.map(Outcome::Done),
@@ -288,7 +331,7 @@ impl Place {
     fn next(&self, retry: Option<Retry>) -> Next {
         let mut retry = retry?;
         retry.pages.truncate(READ_PAGES_MAX);
-        let held = self.client.cache.held(&self.volume, &retry.pages);
+        let held = self.uses_cache.then(|| self.client.cache.held(&self.volume, &retry.pages));
         Some((retry, held))
     }
 
@@ -301,7 +344,7 @@ impl Place {
         let mut finish = Finish { attempt: ticket.spend(), kind: Some(kind), ..Finish::default() };
         if let Some((retry, held)) = next {
             (finish.retry_ms, finish.retry_pages) = (milliseconds(retry.turn), retry.pages.clone());
-            finish.retry_have = Some(have(held));
+            finish.retry_have = held.as_ref().map(have);
         }
         self.session.call(call::Kind::Finish(finish), self.answer_by()).await
     }
@@ -309,16 +352,26 @@ impl Place {
     fn outcome(self, reply: Reply, next: &Next) -> Result<Outcome> {
         let again = match (reply, next) {
             (Reply::Commit(reply), _) => return Ok(Outcome::Done(Lsn(reply.lsn))),
-            (reply, Some((retry, held))) => self.attempt(reply, &retry.pages, held),
+            (reply, Some((retry, held))) => self.attempt(reply, &retry.pages, held.as_ref()),
             (_, None) => Err(Fault::misfit()),
         };
         Ok(Outcome::Again(again.map_err(Fault::into_kind)?))
     }
 
-    fn attempt(self, reply: Reply, asked: &[PageNo], held: &Held) -> Result<Attempt, Fault> {
+    fn attempt(
+        self,
+        reply: Reply,
+        asked: &[PageNo],
+        held: Option<&Held>,
+    ) -> Result<Attempt, Fault> {
         let Reply::Attempt(ticket, attempt) = reply else { return Err(Fault::misfit()) };
         let (Client { cache, upkeep, .. }, volume) = (&self.client, &self.volume);
         let base = proto::base(attempt.base, attempt.tip, &attempt.checksum)?;
+        let Some(held) = held else {
+            let sent = asked.iter().copied().zip(check_pages(attempt.pages, asked.len())?);
+            let pages = Pages::Sent(sent.collect(), attempt.page_count);
+            return Ok(Attempt { place: self, ticket, base, pages });
+        };
         let update = attempt.update.ok_or_else(Fault::misfit)?;
         let mut pages = cache.update(volume, held, update.try_into()?);
         upkeep.note_current(volume, held);
@@ -328,7 +381,7 @@ impl Place {
                 pages.keep(*page, &content);
             }
         }
-        Ok(Attempt { place: self, ticket, base, pages })
+        Ok(Attempt { place: self, ticket, base, pages: Pages::Cached(pages) })
     }
 }
 

@@ -38,6 +38,7 @@ pub struct Transaction {
     /// Whether its start was refused as overloaded, after tries of its own. A start is retried
     /// inside the read that needs it, so that the closure does not run again for each refusal.
     is_shed: bool,
+    uses_cache: bool,
 }
 
 impl Client {
@@ -58,8 +59,14 @@ impl Client {
         let volume: VolumeName = volume.parse().map_err(Error::from)?;
         let mut tries = Tries::of_transaction(self.nodes.timeout);
         let (mut attempt, mut attempts) = (None, 0);
+        let cache_user = self.upkeep.use_cache(&volume);
         loop {
-            let mut transaction = Transaction::new(self.clone(), volume.clone(), attempt.take());
+            let mut transaction = Transaction::new(
+                self.clone(),
+                volume.clone(),
+                attempt.take(),
+                cache_user.is_some(),
+            );
             let started = Instant::now();
             let result = run.clone()(&mut transaction).await;
             let ran_for = started.elapsed();
@@ -89,7 +96,7 @@ fn turn_for(ran_for: Duration, attempts: u32) -> Duration {
 }
 
 impl Transaction {
-    fn new(client: Client, volume: VolumeName, attempt: Option<Attempt>) -> Self {
+    fn new(client: Client, volume: VolumeName, attempt: Option<Attempt>, uses_cache: bool) -> Self {
         let draft = Draft::default();
         Self {
             client,
@@ -100,6 +107,7 @@ impl Transaction {
             note: None,
             spoiled: None,
             is_shed: false,
+            uses_cache,
         }
     }
 
@@ -168,7 +176,7 @@ impl Transaction {
             (Some(error), _) => Err(error.clone()),
             (None, Some(attempt)) => Ok(attempt),
             (None, None) => {
-                let begun = self.client.begin_on(&self.volume, pages, None).await;
+                let begun = self.client.begin_on(&self.volume, pages, None, self.uses_cache).await;
                 self.is_shed = begun.as_ref().is_err_and(Error::is_overloaded);
                 begun
             }

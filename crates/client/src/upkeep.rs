@@ -5,7 +5,7 @@
 //! have cost enough, a task keeps its pages current. It fetches those that other writers change, and
 //! then the rest of the volume if that fits.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use fencepost_cache::Held;
 use parking_lot::Mutex;
@@ -37,6 +37,9 @@ const CURRENT_FOR: Duration = Duration::from_secs(1);
 /// Fewer pages are cheaper to fetch again than to track.
 const TRACKED_PAGES_MIN: u64 = 256;
 const VOLUMES_MAX: usize = 4096;
+/// Each transaction that uses the cache is sent all commits since the cached state. With no limit,
+/// a backlog on a busy volume would cost as much as its length squared, and never clear.
+const CACHE_USERS_MAX: u32 = 2;
 
 /// What a client knows of the cost of its misses.
 #[derive(Default)]
@@ -47,6 +50,21 @@ struct State {
     /// The quickest miss so far. A slower one waited for the node, which no cache here would cure.
     round_trip: Option<Duration>,
     volumes: FxHashMap<VolumeName, Volume>,
+    cache_users: FxHashMap<VolumeName, u32>,
+}
+
+/// One transaction's right to use its volume's cached pages.
+pub struct CacheUser<'a>(&'a Upkeep, &'a VolumeName);
+
+impl Drop for CacheUser<'_> {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut users) = self.0.0.lock().cache_users.entry(self.1.clone()) {
+            *users.get_mut() -= 1;
+            if *users.get() == 0 {
+                users.remove();
+            }
+        }
+    }
 }
 
 struct Volume {
@@ -57,6 +75,16 @@ struct Volume {
 }
 
 impl Upkeep {
+    /// `None` if the transaction must have its pages sent whole.
+    pub fn use_cache<'a>(&'a self, volume: &'a VolumeName) -> Option<CacheUser<'a>> {
+        let mut state = self.0.lock();
+        let users = state.cache_users.entry(volume.clone()).or_default();
+        (*users < CACHE_USERS_MAX).then(|| {
+            *users += 1;
+            CacheUser(self, volume)
+        })
+    }
+
     /// Notes the start of a transaction, and says whether to bring the cache up to date first.
     pub fn starts_behind(&self, volume: &VolumeName, held: &Held) -> bool {
         let mut state = self.0.lock();

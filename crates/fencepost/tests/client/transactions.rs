@@ -6,6 +6,7 @@ use fencepost::{Commit, Detail, Error, ErrorKind, Follow, Outcome, Retry};
 use futures::future::join_all;
 use tokio::sync::Barrier;
 
+use super::wire::Wire;
 use super::*;
 
 on_both_stores!(two_tills_with_identical_pages, many_writers_keep_exact_totals);
@@ -267,4 +268,22 @@ async fn bad_input_is_refused_and_changes_nothing() {
         "too_large"
     );
     assert_eq!(client.head("v").await.unwrap_err().code(), "no_such_volume");
+}
+
+#[tokio::test]
+async fn a_backlog_on_one_page_costs_each_writer_a_few_pages() {
+    const WRITERS: usize = 200;
+    let cluster = start(StoreKind::Memory, 1).await;
+    let wire = Wire::to(cluster.node(0)).await;
+    let client = Client::new(&wire.url).unwrap();
+    bump(&client, "shop", 0).await;
+    let sales = (0..WRITERS).map(|_| {
+        client.transact("shop", async |tx| {
+            let sum = add(tx, 0, 1).await?;
+            tx.patch(0, 8, &[sum as u8; 2000])
+        })
+    });
+    join_all(sales).await.into_iter().for_each(|sale| drop(sale.unwrap()));
+    assert_eq!(stock(&client, "shop").await, WRITERS as i64);
+    assert!(wire.answered_bytes() < WRITERS * 5 * PAGE_BYTES, "{}", wire.answered_bytes());
 }

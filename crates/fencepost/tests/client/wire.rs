@@ -7,7 +7,7 @@ use fencepost_cluster::Node;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::{sync::watch, task::JoinSet};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum State {
@@ -24,6 +24,7 @@ pub struct Wire {
     pub url: String,
     state: watch::Sender<State>,
     connections: Arc<AtomicUsize>,
+    answered: Arc<AtomicUsize>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -34,15 +35,16 @@ impl Wire {
         let target = node.url().replace("http://", "");
         let (state, states) = watch::channel(State::Open);
         let connections = Arc::<AtomicUsize>::default();
-        let count = connections.clone();
+        let answered = Arc::<AtomicUsize>::default();
+        let (count, bytes) = (connections.clone(), answered.clone());
         let task = tokio::spawn(async move {
             let mut relays = JoinSet::new();
             while let Ok((client, _)) = listener.accept().await {
                 count.fetch_add(1, Relaxed);
-                relays.spawn(relay(client, target.clone(), states.clone()));
+                relays.spawn(relay(client, target.clone(), states.clone(), bytes.clone()));
             }
         });
-        Self { url, state, connections, _task: AbortOnDropHandle::new(task) }
+        Self { url, state, connections, answered, _task: AbortOnDropHandle::new(task) }
     }
 
     pub fn set(&self, state: State) {
@@ -53,12 +55,24 @@ impl Wire {
     pub fn connections(&self) -> usize {
         self.connections.load(Relaxed)
     }
+
+    /// How many bytes the node has sent.
+    pub fn answered_bytes(&self) -> usize {
+        self.answered.load(Relaxed)
+    }
 }
 
-async fn relay(mut client: TcpStream, target: String, mut state: watch::Receiver<State>) {
+async fn relay(
+    mut client: TcpStream,
+    target: String,
+    mut state: watch::Receiver<State>,
+    answered: Arc<AtomicUsize>,
+) {
     let Ok(mut node) = TcpStream::connect(target).await else { return };
     [&client, &node].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
     let ((from_client, to_client), (from_node, to_node)) = (client.split(), node.split());
+    let from_node =
+        InspectReader::new(from_node, |bytes| _ = answered.fetch_add(bytes.len(), Relaxed));
     let requests = pump(from_client, to_node, state.clone(), &[State::Open, State::Deaf]);
     let answers = pump(from_node, to_client, state.clone(), &[State::Open]);
     tokio::select! {
