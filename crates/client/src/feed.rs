@@ -2,15 +2,15 @@
 
 use std::{pin::Pin, time::Duration};
 
-use fencepost_proto::{self as proto, FeedMessage, FollowRequest};
+use fencepost_proto::{self as proto, FollowRequest};
 use futures::future::BoxFuture;
+use prost::Message;
 use tokio::time::{Instant, Sleep};
-use tonic::Streaming;
 
-use crate::node::{Seat, fault_of, silence, within};
 use crate::route::{Nodes, Tries, Try};
-use crate::{Client, Cursor, ErrorKind, Event, Lsn, Result, VolumeName};
+use crate::{Bytes, Client, Cursor, ErrorKind, Event, Lsn, Result, VolumeName};
 use crate::{cursors::Cursors, error::Fault};
+use crate::{feeds::Subscription, node::silence};
 
 /// A node sends a heartbeat about every 2 s. After this long without one, the feed moves on.
 const SILENCE_MAX: Duration = Duration::from_secs(7);
@@ -100,16 +100,15 @@ enum State {
     Ended,
 }
 
-/// One node's stream, whose first message has arrived.
+/// The feed at one node, whose first share has arrived.
 struct Stream {
     node: usize,
-    messages: Streaming<FeedMessage>,
+    subscription: Subscription,
     started: Vec<proto::Cursor>,
-    events: std::vec::IntoIter<proto::Event>,
+    events: std::vec::IntoIter<Bytes>,
     heard_at: Instant,
     /// Set again only when it rings, which is cheaper than for each message.
     alarm: Pin<Box<Sleep>>,
-    _seat: Seat,
 }
 
 impl Client {
@@ -139,8 +138,8 @@ impl Feed {
             match &mut self.state {
                 State::Open(stream) => {
                     let node = stream.node;
-                    let fault = match stream.events.next().map(|event| self.cursors.deliver(event))
-                    {
+                    let deliver = |event| self.cursors.deliver(decode(event)?);
+                    let fault = match stream.events.next().map(deliver) {
                         Some(Ok(Some(event))) => {
                             self.tries = None;
                             return Ok(Some(event));
@@ -229,6 +228,10 @@ impl Feed {
     }
 }
 
+fn decode(event: Bytes) -> Result<proto::Event, ErrorKind> {
+    proto::Event::decode(event).map_err(|_| Fault::misfit().into_kind())
+}
+
 /// A feed goes where its first volume does.
 fn tries_for(nodes: &Nodes, request: &FollowRequest) -> Tries {
     let first = request.cursors.first().and_then(|cursor| cursor.volume.parse().ok());
@@ -237,22 +240,19 @@ fn tries_for(nodes: &Nodes, request: &FollowRequest) -> Tries {
 
 impl Stream {
     async fn open(this: Try<'_>, request: FollowRequest) -> Result<Self, Fault> {
-        let (url, seat) = (&this.node.url, this.node.seat());
-        let fault = |status| fault_of(url, &status);
-        let opened = Box::pin(async {
-            let mut messages = seat.rpc().follow(request).await.map_err(fault)?.into_inner();
-            let first = messages.message().await.map_err(fault)?.ok_or_else(Fault::misfit)?;
-            Ok((messages, first))
-        });
-        let (messages, first) = within(url, this.by, opened).await?;
+        let mut subscription = this.node.feeds().subscribe(request)?;
+        let Ok(first) = tokio::time::timeout_at(this.by, subscription.next()).await else {
+            subscription.suspect_stream();
+            return Err(silence(&this.node.url));
+        };
+        let first = first?.ok_or_else(Fault::misfit)?;
         Ok(Self {
             node: this.index,
-            messages,
+            subscription,
             started: first.started,
             events: first.events.into_iter(),
             heard_at: Instant::now(),
             alarm: Box::pin(tokio::time::sleep(SILENCE_MAX)),
-            _seat: seat,
         })
     }
 
@@ -261,16 +261,17 @@ impl Stream {
         loop {
             tokio::select! {
                 biased;
-                message = self.messages.message() => {
-                    let Some(message) = message.map_err(|status| fault_of(url, &status))? else {
-                        return Ok(false);
-                    };
+                share = self.subscription.next() => {
+                    let Some(share) = share? else { return Ok(false) };
                     self.heard_at = Instant::now();
-                    self.events = message.events.into_iter();
+                    self.events = share.events.into_iter();
                     return Ok(true);
                 }
                 () = &mut self.alarm => match self.heard_at + SILENCE_MAX {
-                    due if due <= Instant::now() => return Err(silence(url)),
+                    due if due <= Instant::now() => {
+                        self.subscription.suspect_stream();
+                        return Err(silence(url));
+                    }
                     due => self.alarm.as_mut().reset(due),
                 },
             }

@@ -12,6 +12,7 @@ mod cursors;
 mod draft;
 mod error;
 mod feed;
+mod feeds;
 mod history;
 mod import;
 mod node;

@@ -1,6 +1,7 @@
 //! The connections to one node.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use fencepost_core::limits::{REQUEST_BYTES_MAX, REQUEST_TIME_MAX};
 use fencepost_proto::{error_of, fencepost_client::FencepostClient};
@@ -11,7 +12,7 @@ use tonic::service::{Interceptor, interceptor::InterceptedService};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
 
-use crate::{ErrorKind, Options, Result, error::Fault, session::Session};
+use crate::{ErrorKind, Options, Result, error::Fault, feeds::Feeds, session::Session};
 
 /// A node answers within 10 s. One that has not by now never will.
 pub const ANSWER_TIME_MAX: Duration = Duration::from_secs(11);
@@ -24,7 +25,7 @@ const SESSION_PING_TIME_MAX: Duration = Duration::from_secs(2);
 /// Longer, as a ping may wait behind an upload.
 const STREAM_PING_TIME_MAX: Duration = Duration::from_secs(5);
 const SESSION_WINDOW_BYTES: u32 = 32 << 20;
-/// What a feed that nobody reads can hold in memory.
+/// What an export that nobody reads can hold in memory.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// The most that HTTP/2 allows.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -32,7 +33,7 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 const CONNECTION_STREAMS_MAX: usize = 128;
 const FRAME_BYTES_MAX: u32 = 1 << 20;
 
-// Otherwise stalled feeds could use up their connection's window, and stall the others.
+// Otherwise stalled exports could use up their connection's window, and stall the others.
 const _: () =
     assert!(CONNECTION_STREAMS_MAX as u32 * STREAM_WINDOW_BYTES < CONNECTION_WINDOW_BYTES);
 
@@ -80,6 +81,7 @@ pub struct Node {
     endpoint: Endpoint,
     bearer: Bearer,
     session: Mutex<Arc<Opening>>,
+    feeds: Mutex<Weak<Feeds>>,
     /// For everything but the session, so that no transaction waits behind bulk data.
     connections: Mutex<Vec<Arc<Rpc>>>,
 }
@@ -106,6 +108,7 @@ impl Node {
             endpoint,
             bearer: Bearer::new(options.token.as_deref())?,
             session: Mutex::default(),
+            feeds: Mutex::default(),
             connections: Mutex::default(),
         })
     }
@@ -133,6 +136,16 @@ impl Node {
     /// See [`Session::is_committing`].
     pub fn is_committing(&self) -> bool {
         matches!(self.session.lock().get(), Some(Ok(session)) if session.is_committing())
+    }
+
+    /// The stream that new feeds join.
+    pub fn feeds(&self) -> Arc<Feeds> {
+        let mut current = self.feeds.lock();
+        current.upgrade().filter(|feeds| feeds.is_open()).unwrap_or_else(|| {
+            let feeds = Feeds::start(self.url.clone(), self.seat());
+            *current = Arc::downgrade(&feeds);
+            feeds
+        })
     }
 
     /// Room for one more stream.

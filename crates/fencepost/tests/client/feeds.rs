@@ -1,6 +1,6 @@
 //! Feeds, above all across reconnections.
 
-use fencepost::{Commit, Detail, Follow};
+use fencepost::{Commit, Detail, ErrorKind, Follow};
 use futures::future::join_all;
 
 use super::wire::{State, Wire};
@@ -105,7 +105,6 @@ async fn stalled_feeds_do_not_stall_others() {
         client.follow(Follow::new().volume(volume, Some(Lsn(0))).detail(detail)).await.unwrap()
     };
     let mut stalled = join_all((0..10).map(|_| follow("big", Detail::Pages))).await;
-    // More than one connection carries.
     let mut live = join_all((0..300).map(|_| follow("live", Detail::Numbers))).await;
     for lsn in 1..=10 {
         for feed in &mut live {
@@ -181,4 +180,41 @@ async fn a_named_consumer_goes_on_where_it_saved(store: StoreKind) {
     assert_eq!(first.remove_consumer("").await.unwrap_err().code(), "invalid");
     first.remove_consumer("audit").await.unwrap();
     assert_eq!(second.consumer("audit").await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn feeds_share_a_stream_and_its_commits_but_not_their_failures() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let (writer, wire) = (client(&cluster, 0), Wire::to(cluster.node(0)).await);
+    let reader = Client::new(&wire.url).unwrap();
+    bump(&writer, "shop", 1).await;
+    let follow = Follow::new().volume("shop", None).detail(Detail::Changes);
+    let feeds = join_all((0..200).map(|_| reader.follow(follow.clone()))).await;
+    let mut feeds: Vec<_> = feeds.into_iter().map(Result::unwrap).collect();
+    for name in ["no name".into(), "x".repeat(5000)] {
+        let refusal = reader.follow(Follow::new().volume(&name, None)).await.err().unwrap();
+        assert!(matches!(refusal.kind(), ErrorKind::Invalid(_) | ErrorKind::TooLarge(_)));
+    }
+    feeds.truncate(150);
+    let metrics = async || reqwest::get(cluster.node(0).url() + "/metrics").await?.text().await;
+    until(async || metrics().await.unwrap().contains("fencepost_subscribers 150\n")).await;
+    let before = wire.answered_bytes();
+    writer.transact("shop", async |tx| tx.write(1, filled(7))).await.unwrap();
+    for feed in &mut feeds {
+        assert_eq!(next(feed).await.writes[0].data, filled(7));
+    }
+    assert!(wire.answered_bytes() - before < 10 * PAGE_BYTES, "{}", wire.answered_bytes() - before);
+    assert_eq!(wire.connections(), 1);
+}
+
+#[tokio::test]
+async fn a_feed_that_is_not_read_is_sent_no_more_than_its_credit() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let wire = Wire::to(cluster.node(0)).await;
+    client(&cluster, 0).import("big", 3000, tokio::io::repeat(1)).await.unwrap();
+    let follow = Follow::new().volume("big", Some(Lsn(0))).detail(Detail::Pages);
+    let _stalled = Client::new(&wire.url).unwrap().follow(follow).await.unwrap();
+    until(async || wire.answered_bytes() > 3 << 20).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert!(wire.answered_bytes() < 5 << 20, "{}", wire.answered_bytes());
 }

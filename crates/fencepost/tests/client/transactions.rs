@@ -283,7 +283,7 @@ async fn a_backlog_on_one_page_costs_each_writer_a_few_pages() {
             tx.patch(0, 8, &[sum as u8; 2000])
         })
     });
-    join_all(sales).await.into_iter().for_each(|sale| drop(sale.unwrap()));
+    futures::future::try_join_all(sales).await.unwrap();
     assert_eq!(stock(&client, "shop").await, WRITERS as i64);
     assert!(wire.answered_bytes() < WRITERS * 5 * PAGE_BYTES, "{}", wire.answered_bytes());
 }

@@ -58,7 +58,6 @@ impl Stream for Delivery {
             match self.poll_step(cx) {
                 Poll::Ready(Some(step)) => {
                     bytes += weigh(&step);
-                    self.note(&step);
                     batch.push(step);
                 }
                 idle if batch.is_empty() => return idle.map(|_| None),
@@ -90,7 +89,12 @@ impl Delivery {
         delivery
     }
 
-    fn poll_step(&mut self, cx: &mut Context<'_>) -> Poll<Option<Step>> {
+    /// The next step by itself.
+    pub fn poll_step(&mut self, cx: &mut Context<'_>) -> Poll<Option<Step>> {
+        self.poll_planned(cx).map(|step| step.inspect(|step| self.note(step)))
+    }
+
+    fn poll_planned(&mut self, cx: &mut Context<'_>) -> Poll<Option<Step>> {
         loop {
             let part = match self.planned.pop_front() {
                 Some(Planned::Ready(step)) => return Poll::Ready(Some(step)),

@@ -48,6 +48,11 @@ pub(super) enum Content {
 }
 
 impl Part {
+    /// Whether it is the commit as it stands, and so the same for every feed.
+    pub fn is_whole_commit(&self) -> bool {
+        matches!(self.content, Content::Inline) && !self.more
+    }
+
     /// Empty unless the detail is [`Detail::Numbers`].
     pub fn numbers(&self) -> &[PageNo] {
         match &self.content {
@@ -70,10 +75,21 @@ impl Caller {
     /// Batches of steps. The feed does work only while it is polled.
     pub async fn follow(
         &self,
-        mut request: Follow,
+        request: Follow,
         consumer: Option<&str>,
         detail: Detail,
     ) -> Result<BoxStream<'static, Vec<Step>>> {
+        let delivery = self.open_feed(request, consumer, detail).await?;
+        Ok(self.while_allowed(delivery, |error| vec![Step::Failed(error)]))
+    }
+
+    /// The same for a stream that ends by itself when this caller's streams must.
+    pub async fn open_feed(
+        &self,
+        mut request: Follow,
+        consumer: Option<&str>,
+        detail: Detail,
+    ) -> Result<Delivery> {
         if let Some(prefix) = &mut request.prefix {
             check_name_part("prefix", prefix)?;
             *prefix = self.grant().narrow_feed(prefix)?.into();
@@ -98,8 +114,7 @@ impl Caller {
             ticket.grow(cursors.len().saturating_sub(named) * CURSOR_BYTES)?;
         }
         let watch = self.observer().watch(name);
-        let delivery = Delivery::new(self.clone(), detail, first, feed, watch, ticket);
-        Ok(self.while_allowed(delivery, |error| vec![Step::Failed(error)]))
+        Ok(Delivery::new(self.clone(), detail, first, feed, watch, ticket))
     }
 }
 

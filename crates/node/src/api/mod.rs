@@ -25,7 +25,9 @@ use tokio_util::sync::CancellationToken;
 pub use attempt::{Attempt, Ending};
 pub use compare::{Diff, Restore};
 pub use consumers::Consumer;
+pub use delivery::Delivery;
 pub use feed::{Detail, Part, Step};
+pub use streams::detached;
 
 use crate::access::{Gate, Grant};
 use crate::bounds::{Budget, Client, SMALL_BYTES_MAX, Ticket, check_name_part};
@@ -307,7 +309,7 @@ impl Caller {
     }
 
     /// Cuts a stream short when the token expires or the node stops. `last` makes its last item.
-    fn while_allowed<T: Send + 'static>(
+    pub fn while_allowed<T: Send + 'static>(
         &self,
         items: impl futures::Stream<Item = T> + Send + 'static,
         last: fn(Error) -> T,

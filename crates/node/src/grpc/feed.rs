@@ -1,6 +1,6 @@
 //! Feeds as gRPC messages.
 
-use fencepost_core::{Error, Result};
+use fencepost_core::{Cursor, Error, Result, VolumeName};
 use fencepost_proto::{self as proto, FeedMessage, status_of};
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
@@ -10,6 +10,13 @@ use super::Replies;
 use crate::api::{Caller, Detail, Part, Step};
 
 pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Replies<FeedMessage>> {
+    let (follow, consumer, detail) = parse(&request)?;
+    let batches = caller.follow(follow, consumer, detail).await?;
+    Ok(batches.flat_map(|steps| stream::iter(messages(steps))).boxed())
+}
+
+/// What to follow, as which consumer, and in what detail.
+pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Detail)> {
     let detail = match request.detail.try_into() {
         Ok(proto::Detail::Numbers) => Detail::Numbers,
         Ok(proto::Detail::Changes) => Detail::Changes,
@@ -18,12 +25,18 @@ pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Rep
     };
     let follow = Follow {
         cursors: request.cursors.iter().map(proto::Cursor::parse).collect::<Result<_>>()?,
-        prefix: request.prefix,
+        prefix: request.prefix.clone(),
         prefix_from_head: request.prefix_from_head,
     };
     let consumer = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
-    let batches = caller.follow(follow, consumer, detail).await?;
-    Ok(batches.flat_map(|steps| stream::iter(messages(steps))).boxed())
+    Ok((follow, consumer, detail))
+}
+
+pub fn cursors(started: Vec<(VolumeName, Cursor)>) -> Vec<proto::Cursor> {
+    started
+        .iter()
+        .map(|(volume, after)| proto::Cursor::new(volume.as_str(), Some(*after)))
+        .collect()
 }
 
 fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status>> {
@@ -31,11 +44,8 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
     let mut events = Vec::with_capacity(steps.len());
     for step in steps {
         match step {
-            Step::Started(cursors) => {
-                let started = cursors
-                    .into_iter()
-                    .map(|(volume, after)| proto::Cursor::new(volume.as_str(), Some(after)));
-                start = Some(FeedMessage { started: started.collect(), events: Vec::new() });
+            Step::Started(started) => {
+                start = Some(FeedMessage { started: cursors(started), events: Vec::new() });
             }
             Step::Part(part) => events.push(event(&part)),
             Step::Heartbeat => heartbeat = true,
@@ -47,7 +57,7 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
     start.into_iter().chain(delivery).map(Ok).chain(failure.map(Err))
 }
 
-fn event(part: &Part) -> proto::Event {
+pub fn event(part: &Part) -> proto::Event {
     proto::Event {
         pages: proto::page_runs(&part.numbers().iter().copied().collect()),
         writes: part.writes().iter().cloned().map(Into::into).collect(),

@@ -75,6 +75,21 @@ impl Messages {
         decode(framed.slice(PREFIX_BYTES..)).map(Some).map_err(status_of)
     }
 
+    /// The next call of a stream of feeds, with its feed's number. A refusal is that feed's alone.
+    pub async fn next_feed_call(
+        &mut self,
+    ) -> Result<Option<(u64, Result<proto::feed_call::Kind>)>, Status> {
+        let Some(framed) = self.next_framed().await? else { return Ok(None) };
+        let call = framed.slice(PREFIX_BYTES..);
+        let Numbered { number } = decode(call.clone()).map_err(status_of)?;
+        self.hold = None;
+        let kind = self.admit(&call, framed.len()).and_then(|_hold| {
+            let unknown = || Error::Invalid("this node knows no such kind of call".into());
+            decode::<proto::FeedCall>(call)?.kind.ok_or_else(unknown)
+        });
+        Ok(Some((number, kind)))
+    }
+
     /// The next few calls of a session, however many its message has. It is safe to cancel.
     pub async fn next_calls(&mut self) -> Result<Option<Vec<Taken>>, Status> {
         if self.calls.is_empty() {
@@ -190,6 +205,13 @@ struct Outline {
     begin: Option<proto::Empty>,
     #[prost(message, optional, tag = "7")]
     finish: Option<FinishOutline>,
+}
+
+/// The same of a `FeedCall`.
+#[derive(Message)]
+struct Numbered {
+    #[prost(uint64, tag = "1")]
+    number: u64,
 }
 
 #[derive(Message)]

@@ -2,6 +2,7 @@
 
 mod calls;
 mod feed;
+mod feeds;
 mod messages;
 mod session;
 
@@ -94,6 +95,7 @@ impl Fencepost for Face {
     type ExportStream = Replies<proto::ReadReply>;
     type SessionStream = Replies<proto::Answers>;
     type FollowStream = Replies<proto::FeedMessage>;
+    type FollowManyStream = Replies<proto::FeedBatch>;
 
     async fn list(&self, request: Request<proto::ListRequest>) -> Reply<proto::ListReply> {
         serve(request, async |caller, request| {
@@ -168,6 +170,13 @@ impl Fencepost for Face {
 
     async fn follow(&self, request: Request<proto::FollowRequest>) -> Reply<Self::FollowStream> {
         serve(request, feed::follow).await
+    }
+
+    async fn follow_many(
+        &self,
+        request: Request<Streaming<proto::FeedCall>>,
+    ) -> Reply<Self::FollowManyStream> {
+        serve(streamed(request), async |caller, calls| feeds::start(caller, calls)).await
     }
 
     async fn log(&self, request: Request<proto::LogRequest>) -> Reply<proto::LogReply> {

@@ -397,6 +397,42 @@ class FeedMessage(_message.Message):
     events: _containers.RepeatedCompositeFieldContainer[Event]
     def __init__(self, started: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
+class FeedCall(_message.Message):
+    __slots__ = ("number", "open", "credit", "close")
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    OPEN_FIELD_NUMBER: _ClassVar[int]
+    CREDIT_FIELD_NUMBER: _ClassVar[int]
+    CLOSE_FIELD_NUMBER: _ClassVar[int]
+    number: int
+    open: FollowRequest
+    credit: int
+    close: Empty
+    def __init__(self, number: _Optional[int] = ..., open: _Optional[_Union[FollowRequest, _Mapping]] = ..., credit: _Optional[int] = ..., close: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
+
+class FeedBatch(_message.Message):
+    __slots__ = ("events", "shares")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    SHARES_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedScalarFieldContainer[bytes]
+    shares: _containers.RepeatedCompositeFieldContainer[FeedShare]
+    def __init__(self, events: _Optional[_Iterable[bytes]] = ..., shares: _Optional[_Iterable[_Union[FeedShare, _Mapping]]] = ...) -> None: ...
+
+class FeedShare(_message.Message):
+    __slots__ = ("number", "started", "events", "bytes", "ended", "failure")
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    STARTED_FIELD_NUMBER: _ClassVar[int]
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    ENDED_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_FIELD_NUMBER: _ClassVar[int]
+    number: int
+    started: _containers.RepeatedCompositeFieldContainer[Cursor]
+    events: _containers.RepeatedScalarFieldContainer[int]
+    bytes: int
+    ended: bool
+    failure: Failure
+    def __init__(self, number: _Optional[int] = ..., started: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., events: _Optional[_Iterable[int]] = ..., bytes: _Optional[int] = ..., ended: bool = ..., failure: _Optional[_Union[Failure, _Mapping]] = ...) -> None: ...
+
 class LogRequest(_message.Message):
     __slots__ = ("volume", "after", "limit", "checksum")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
