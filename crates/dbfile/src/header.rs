@@ -15,8 +15,16 @@ const RESERVED: usize = 20;
 /// Where the number is that each commit raises.
 pub const CHANGE_COUNTER: usize = 24;
 const PAGE_COUNT: usize = 28;
+/// Where the list of free pages starts.
+pub const FIRST_FREE_TRUNK: usize = 32;
 /// Where the number is that each change of the schema raises.
 pub const SCHEMA_COOKIE: usize = 40;
+/// Where the version of the schema's format is.
+pub const SCHEMA_FORMAT: usize = 44;
+/// Where a number is that is 0 unless `auto_vacuum` is on.
+pub const LARGEST_ROOT: usize = 52;
+/// Where the number of the text's encoding is.
+pub const TEXT_ENCODING: usize = 56;
 
 /// SQLite reads just these bytes when it takes a lock, and keeps its cache if they are unchanged.
 pub const VERSION: Range<usize> = 24..40;

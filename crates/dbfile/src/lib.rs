@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O or calls SQLite.
 
+pub mod btree;
 mod draft;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 pub mod file;

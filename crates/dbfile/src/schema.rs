@@ -8,10 +8,8 @@ use std::collections::BTreeMap;
 
 use fencepost_core::{Page, PageNo};
 
-use crate::header::{self, HEADER_BYTES, number};
-
-const INTERIOR: u8 = 0x05;
-const LEAF: u8 = 0x0D;
+use crate::btree::{Node, pointer};
+use crate::header::{self, HEADER_BYTES};
 
 /// The pages of the schema table in one state. Its root is the first page.
 #[derive(Default)]
@@ -41,7 +39,7 @@ impl Schema {
             let start = if page == 0 { HEADER_BYTES } else { 0 };
             let data = read(page)?.filter(|_| !schema.pages.contains_key(&page));
             let found = data.zip(usable).and_then(|(data, usable)| {
-                Some((links(&data[..usable], start, link)?, data.slice(start..)))
+                Some((links(page, &data, usable, link)?, data.slice(start..)))
             });
             let Some((links, content)) = found else {
                 return Ok(Self { is_garbled: true, ..schema });
@@ -63,55 +61,17 @@ impl Schema {
     }
 }
 
-/// The pages that `page` points to, by <https://sqlite.org/fileformat.html#b_tree_pages>.
-fn links(page: &[u8], start: usize, link: Link) -> Option<Vec<(PageNo, Link)>> {
-    // SQLite counts pages from 1, and 0 ends a chain.
-    let pointer = |at: usize| Some(number(page.get(at..at + 4)?, 0).checked_sub(1));
-    let short = |at: usize| Some(u16::from_be_bytes([*page.get(at)?, *page.get(at + 1)?]).into());
-    let cells = |header_bytes: usize| -> Option<Vec<usize>> {
-        (0..short(start + 3)?).map(|cell| short(start + header_bytes + 2 * cell)).collect()
-    };
-    match (link, page[start]) {
-        (Link::Overflow, _) => Some(pointer(0)?.map(|next| (next, link)).into_iter().collect()),
-        (Link::Child, INTERIOR) => {
-            let places = cells(12)?.into_iter().chain([start + 8]);
-            places.map(|at| Some((pointer(at)??, link))).collect()
-        }
-        (Link::Child, LEAF) => {
-            let mut chains = Vec::new();
-            for cell in cells(8)? {
-                let (row_bytes, rowid_at) = varint(page, cell)?;
-                let (_, row_at) = varint(page, rowid_at)?;
-                if let Some(kept) = bytes_in_leaf(row_bytes, page.len()) {
-                    chains.push((pointer(row_at + kept)??, Link::Overflow));
-                }
-            }
-            Some(chains)
-        }
-        (Link::Child, _) => None,
+/// The pages that `page` points to.
+fn links(page: PageNo, data: &Page, usable: usize, link: Link) -> Option<Vec<(PageNo, Link)>> {
+    if let Link::Overflow = link {
+        return Some(pointer(data, 0).map(|next| (next, link)).into_iter().collect());
     }
-}
-
-/// How much of a row stays in its leaf, unless all of it does.
-fn bytes_in_leaf(row_bytes: usize, usable: usize) -> Option<usize> {
-    let (most, least) = (usable - 35, (usable - 12) * 32 / 255 - 23);
-    (row_bytes > most).then(|| {
-        let filling_pages = least + (row_bytes - least) % (usable - 4);
-        if filling_pages <= most { filling_pages } else { least }
-    })
-}
-
-/// The number at `at`, and where it ends.
-fn varint(page: &[u8], at: usize) -> Option<(usize, usize)> {
-    let mut value = 0;
-    for end in at + 1..at + 9 {
-        let byte = *page.get(end - 1)?;
-        value = value << 7 | usize::from(byte & 0x7F);
-        if byte < 0x80 {
-            return Some((value, end));
-        }
+    let node = Node::parse(page, data.clone(), usable).filter(|node| node.has_rowids)?;
+    if !node.is_leaf {
+        return (0..=node.cells).map(|index| Some((node.child(index)?, link))).collect();
     }
-    Some((value << 8 | usize::from(*page.get(at + 8)?), at + 9))
+    let cells: Vec<_> = (0..node.cells).map(|index| node.cell(index)).collect::<Option<_>>()?;
+    Some(cells.iter().filter_map(|cell| Some((cell.overflow?, Link::Overflow))).collect())
 }
 
 #[cfg(test)]
