@@ -56,6 +56,11 @@ impl Copies {
         self.pages.capacity()
     }
 
+    /// How many more pages fit without an eviction.
+    pub fn room(&self) -> usize {
+        (self.capacity() as usize).saturating_sub(self.pages.len())
+    }
+
     pub fn get(&self, volume: &VolumeName) -> Option<&VolumeCopy> {
         self.volumes.get(volume)
     }
@@ -129,7 +134,9 @@ impl Copies {
         }
     }
 
-    pub fn wanted(&mut self, volume: &VolumeName, limit: usize) -> Vec<PageNo> {
+    pub fn wanted(&mut self, volume: &VolumeName, limit: usize, whole: bool) -> Vec<PageNo> {
+        // With no room to spare, each batch would evict an earlier one.
+        let room = self.room();
         let Some(mut copy) = self.volumes.get_mut(volume) else { return Vec::new() };
         let (id, end) = (copy.id, copy.state.page_count);
         let lacks = |page: &PageNo| *page < end && !self.pages.contains_key(&(id, *page));
@@ -138,9 +145,7 @@ impl Copies {
         noted.dedup();
         noted.retain(lacks);
         let mut wanted = noted.split_off(noted.len().saturating_sub(limit));
-        // With no room to spare, each batch would evict an earlier one.
-        let room = self.pages.capacity().saturating_sub(self.pages.len() as u64);
-        if u64::from(end) < self.pages.capacity() && room > limit as u64 {
+        if whole && u64::from(end) < self.pages.capacity() && room > limit {
             copy.whole_upto = (copy.whole_upto..end).find(lacks).unwrap_or(end);
             let rest = (copy.whole_upto..end).filter(lacks);
             wanted.extend(rest.take(limit - wanted.len()));

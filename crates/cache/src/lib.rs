@@ -11,6 +11,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod copies;
+mod trees;
 mod view;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use fencepost_core::{Have, Head, PAGE_BYTES, PageNo, Update, VolumeName};
 use parking_lot::Mutex;
 
 use copies::{Copies, CopyId};
+pub use trees::{Children, Trees};
 pub use view::View;
 
 /// A copy of few pages is still worth this many commits, as those are small.
@@ -71,8 +73,8 @@ impl PageCache {
     }
 
     /// Up to `limit` pages that are worth fetching ahead of need: first those that other writers
-    /// have changed since the last call, and then the rest, if the volume fits.
-    pub fn wanted(&self, volume: &VolumeName, limit: usize) -> Vec<PageNo> {
-        self.0.lock().wanted(volume, limit)
+    /// have changed since the last call, and with `whole` then the rest, if the volume fits.
+    pub fn wanted(&self, volume: &VolumeName, limit: usize, whole: bool) -> Vec<PageNo> {
+        self.0.lock().wanted(volume, limit, whole)
     }
 }

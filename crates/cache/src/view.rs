@@ -47,6 +47,10 @@ impl View {
         self.head().lsn.since(self.update.durable)
     }
 
+    pub(crate) fn room(&self) -> usize {
+        self.cache.0.lock().room()
+    }
+
     /// The page, if that costs no request. Pages past the end are zeros.
     pub fn page(&self, page: PageNo) -> Option<Page> {
         if page >= self.head().page_count {

@@ -239,13 +239,13 @@ fn pages_stay_cached_through_commits_and_a_takeover() {
 fn pages_that_others_write_are_wanted_first() {
     let mut world = World::new();
     world.begin();
-    assert_eq!(world.cache.wanted(&world.volume, 2), [0, 1]);
+    assert_eq!(world.cache.wanted(&world.volume, 9, false), [0; 0]);
     world.run(Step::Commit(patch(3)));
     world.run(Step::Store);
     world.begin();
-    assert_eq!(world.cache.wanted(&world.volume, 3), [0, 1, 3]);
+    assert_eq!(world.cache.wanted(&world.volume, 3, true), [0, 1, 3]);
     world.fetch_all();
-    assert_eq!(world.cache.wanted(&world.volume, 3), [0; 0]);
+    assert_eq!(world.cache.wanted(&world.volume, 3, true), [0; 0]);
 }
 
 #[test]

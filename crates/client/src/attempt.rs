@@ -26,6 +26,8 @@ pub struct Attempt {
     ticket: Ticket,
     base: Base,
     pages: Pages,
+    /// How long it waited for its turn, until a miss has counted that.
+    queued: Duration,
 }
 
 /// The pages that an attempt has.
@@ -143,8 +145,9 @@ impl Client {
                 reply => reply?,
             };
             let (client, volume) = (self.clone(), volume.clone());
-            Place { client, node: this.index, session, volume, uses_cache }
-                .attempt(reply, pages, held)
+            let place = Place { client, node: this.index, session, volume, uses_cache };
+            let queued = turn.map_or(Duration::ZERO, |_| asked.elapsed());
+            Ok(Attempt { queued, ..place.attempt(reply, pages, held)? })
         });
         begun.await
     }
@@ -182,6 +185,15 @@ impl Attempt {
         }
     }
 
+    /// Says that the application reads a tree of pages at random. If misses come to cost much, the
+    /// client caches that tree between transactions.
+    pub fn reads_tree(&self, root: PageNo, children: cache::Children) {
+        self.place
+            .client
+            .upkeep
+            .with(&self.place.volume, |volume| volume.trees.add(root, children));
+    }
+
     /// Pages, in the order asked for. Those past the end are zeros.
     pub async fn read(&mut self, pages: &[PageNo]) -> Result<Vec<Page>> {
         let (place, number) = (&self.place, self.ticket.number());
@@ -191,11 +203,11 @@ impl Attempt {
                 None => Box::pin(place.fetch(number, pages)).await,
             };
         };
-        let rivals = view.provisional();
+        let queued = &mut self.queued;
         fill(view, pages, |missing| async move {
             let began = Instant::now();
             let fetched = place.fetch(number, &missing).await?;
-            place.client.note_miss(&place.volume, began.elapsed(), rivals);
+            place.client.note_miss(&place.volume, began.elapsed(), std::mem::take(queued));
             Ok(fetched)
         })
         .await
@@ -206,14 +218,14 @@ impl Attempt {
     /// It settles an unknown outcome as [`Client::commit`] does. Without `retry`, a conflict is
     /// [`ErrorKind::Conflict`].
     pub async fn commit(self, commit: Commit, retry: Option<Retry>) -> Result<Outcome> {
-        let Self { place, ticket, base, mut pages } = self;
+        let Self { place, ticket, base, mut pages, .. } = self;
         place.commit(ticket, base, &mut pages, commit, retry).await
     }
 
     /// Commits only if nothing else has been since the attempt began, whatever it read, and gives
     /// the state that the commit made.
     pub async fn commit_alone(self, mut commit: Commit) -> Result<View> {
-        let Self { place, ticket, base, mut pages } = self;
+        let Self { place, ticket, base, mut pages, .. } = self;
         let (client, volume, id) = (place.client.clone(), place.volume.clone(), commit.id.clone());
         commit.reads = None;
         match (place.commit(ticket, base, &mut pages, commit, None).await?, pages) {
@@ -370,7 +382,7 @@ impl Place {
         let Some(held) = held else {
             let sent = asked.iter().copied().zip(check_pages(attempt.pages, asked.len())?);
             let pages = Pages::Sent(sent.collect(), attempt.page_count);
-            return Ok(Attempt { place: self, ticket, base, pages });
+            return Ok(Attempt { place: self, ticket, base, pages, queued: Duration::ZERO });
         };
         let update = attempt.update.ok_or_else(Fault::misfit)?;
         let mut pages = cache.update(volume, held, update.try_into()?);
@@ -381,7 +393,13 @@ impl Place {
                 pages.keep(*page, &content);
             }
         }
-        Ok(Attempt { place: self, ticket, base, pages: Pages::Cached(pages) })
+        Ok(Attempt {
+            place: self,
+            ticket,
+            base,
+            pages: Pages::Cached(pages),
+            queued: Duration::ZERO,
+        })
     }
 }
 

@@ -16,6 +16,7 @@ mod feeds;
 mod history;
 mod import;
 mod node;
+mod prefetch;
 mod route;
 mod session;
 mod settle;

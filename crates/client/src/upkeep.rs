@@ -1,36 +1,25 @@
-//! Fills and refreshes the page cache between transactions, for volumes where that pays.
+//! Decides when a client's page cache is worth filling ahead of need.
 //!
 //! A miss inside a turn holds up every writer of the volume for a round trip. Beside the node, on a
 //! quiet volume, that is nothing, and the client only caches what it reads. Once a volume's misses
-//! have cost enough, a task keeps its pages current. It fetches those that other writers change, and
-//! then the rest of the volume if that fits.
+//! have cost enough, a [task](crate::prefetch) fetches the trees that they fell into, and the pages
+//! that other writers change. Far from the node it then fetches the rest, and keeps it all current.
 
-use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
+use std::{collections::hash_map::Entry, time::Duration};
 
-use fencepost_cache::Held;
+use fencepost_cache::{Held, Trees};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use crate::{Client, VolumeName};
+use crate::{Client, VolumeName, prefetch};
 
 /// Misses may cost each transaction this much for good, which is a twentieth of a put.
 const FREE_WAIT: Duration = Duration::from_micros(2500);
 /// What they may cost beyond that before the task starts.
 const DEBT_MAX: Duration = Duration::from_millis(50);
-/// A node whose quickest answer takes this long is far away, and misses count with no rival too.
+/// A node whose quickest answer takes this long is far away.
 const FAR: Duration = Duration::from_millis(2);
-/// A quiet volume has this many commits on their way now and then. Nobody is waiting behind them.
-const RIVALS_BY_CHANCE: u64 = 2;
-/// A miss counts as at most this many of the quickest.
-const ROUND_TRIPS_MAX: u32 = 4;
-/// 1 MiB. One such request is in flight at a time, so a commit waits for at most one on a thin link.
-const BATCH_PAGES: usize = 256;
-/// How often the task asks for changes. A hot volume makes most of one update in this time.
-const REFRESH_GAP: Duration = Duration::from_millis(200);
-const FAILURE_GAP: Duration = Duration::from_secs(2);
-/// The task ends when its volume has had no transaction for this long.
-const IDLE_MAX: Duration = Duration::from_secs(600);
 /// Pages that have not been current for this long are brought up to date before a turn is asked
 /// for, and not inside it.
 const CURRENT_FOR: Duration = Duration::from_secs(1);
@@ -67,11 +56,19 @@ impl Drop for CacheUser<'_> {
     }
 }
 
-struct Volume {
+pub struct Volume {
     debt: Duration,
     has_task: bool,
-    current_at: Instant,
-    used_at: Instant,
+    /// When the cache last had an update, and when a transaction last began.
+    pub current_at: Instant,
+    pub used_at: Instant,
+    pub trees: Trees,
+}
+
+impl Volume {
+    pub fn end_prefetch(&mut self) {
+        (self.debt, self.has_task, self.trees) = Default::default();
+    }
 }
 
 impl Upkeep {
@@ -93,10 +90,18 @@ impl Upkeep {
         is_large(held) && known.current_at.elapsed() > CURRENT_FOR
     }
 
+    pub fn is_far(&self) -> bool {
+        self.0.lock().round_trip >= Some(FAR)
+    }
+
+    pub fn with<T>(&self, volume: &VolumeName, work: impl FnOnce(&mut Volume) -> T) -> T {
+        work(self.0.lock().volume(volume))
+    }
+
     /// Notes that an update has arrived.
     pub fn note_current(&self, volume: &VolumeName, held: &Held) {
         if is_large(held) {
-            self.0.lock().volume(volume).current_at = Instant::now();
+            self.with(volume, |volume| volume.current_at = Instant::now());
         }
     }
 }
@@ -107,7 +112,8 @@ impl State {
             self.volumes.retain(|_, volume| volume.has_task);
         }
         let now = Instant::now();
-        let new = Volume { debt: Duration::ZERO, has_task: false, current_at: now, used_at: now };
+        let (debt, has_task, trees) = Default::default();
+        let new = Volume { debt, has_task, current_at: now, used_at: now, trees };
         self.volumes.entry(name.clone()).or_insert(new)
     }
 }
@@ -117,59 +123,17 @@ fn is_large(held: &Held) -> bool {
 }
 
 impl Client {
-    /// Counts a round trip for pages inside an attempt. `rivals` other writers are about.
-    pub(crate) fn note_miss(&self, name: &VolumeName, took: Duration, rivals: u64) {
+    /// Counts a round trip for pages inside an attempt, and the time that it `queued` for its turn.
+    /// The writers of a volume are alike, so that is about what its own misses cost the others.
+    pub(crate) fn note_miss(&self, name: &VolumeName, took: Duration, queued: Duration) {
         let mut state = self.upkeep.0.lock();
         let round_trip = state.round_trip.map_or(took, |quickest| quickest.min(took));
         // The first miss alone cannot tell a distant node from a cold one.
-        let is_first = state.round_trip.replace(round_trip).is_none();
+        let is_far = state.round_trip.replace(round_trip).is_some() && round_trip >= FAR;
         let volume = state.volume(name);
-        if !is_first {
-            let waiting =
-                rivals.min(64).saturating_sub(RIVALS_BY_CHANCE) + u64::from(round_trip >= FAR);
-            volume.debt += took.min(ROUND_TRIPS_MAX * round_trip) * waiting as u32;
-        }
+        volume.debt += queued + if is_far { round_trip } else { Duration::ZERO };
         if volume.debt > DEBT_MAX && !std::mem::replace(&mut volume.has_task, true) {
-            tokio::spawn(keep_up(self.clone(), name.clone()));
+            tokio::spawn(prefetch::run(self.clone(), name.clone()));
         }
-    }
-}
-
-/// It holds the client only while it works, so that it ends with the client's last handle.
-async fn keep_up(Client { nodes, cache, upkeep }: Client, volume: VolumeName) {
-    let handle = Arc::downgrade(&nodes);
-    drop(nodes);
-    while let Some(nodes) = handle.upgrade() {
-        let client = Client { nodes, cache: cache.clone(), upkeep: upkeep.clone() };
-        let Some(pause) = client.refresh(&volume).await else { return };
-        drop(client);
-        if !pause.is_zero() {
-            sleep(pause).await;
-        }
-    }
-}
-
-impl Client {
-    /// One step of the task, and the pause before the next. `None` if there is to be none.
-    async fn refresh(&self, name: &VolumeName) -> Option<Duration> {
-        let is_current = {
-            let mut state = self.upkeep.0.lock();
-            let volume = state.volume(name);
-            if volume.used_at.elapsed() > IDLE_MAX {
-                (volume.debt, volume.has_task) = (Duration::ZERO, false);
-                return None;
-            }
-            volume.current_at.elapsed() < REFRESH_GAP
-        };
-        let pages = self.cache.wanted(name, BATCH_PAGES);
-        if pages.is_empty() && is_current {
-            return Some(REFRESH_GAP);
-        }
-        Some(match self.sync(name, &pages).await {
-            Ok(_) if pages.len() > BATCH_PAGES / 2 => Duration::ZERO,
-            Ok(_) => REFRESH_GAP,
-            // The next transaction meets the same failure, and reports it.
-            Err(_) => FAILURE_GAP,
-        })
     }
 }

@@ -5,6 +5,7 @@
 //! transaction is one commit. [`database`] decides all of that; [`ffi`] only translates.
 
 mod database;
+mod descents;
 mod driver;
 mod fault;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]

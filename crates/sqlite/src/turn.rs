@@ -7,6 +7,7 @@ use fencepost_dbfile::Draft;
 use rand::{TryRng, rngs::SysRng};
 
 use crate::{
+    descents::{Descents, children},
     driver::Driving,
     fault::{Fault, Result},
     patience::Patience,
@@ -27,6 +28,7 @@ pub struct Turn {
     pub is_provisional: bool,
     /// The pages read, apart from the first.
     reads: BTreeSet<PageNo>,
+    descents: Descents,
     /// After the attempt, so that its last message is queued before this is dropped.
     _driving: Bound<Driving>,
 }
@@ -52,6 +54,7 @@ impl Turn {
                     state,
                     is_provisional,
                     reads: BTreeSet::new(),
+                    descents: Descents::default(),
                     _driving,
                 });
             }
@@ -62,12 +65,23 @@ impl Turn {
     pub fn read(&mut self, ahead: &mut ReadAhead, page: PageNo) -> Result<Page> {
         self.reads.insert(page);
         let (process, attempt) = (self.attempt.process, self.attempt.get()?);
-        if let Some(content) = attempt.cached(page) {
-            return Ok(content);
-        }
-        let lacks = |page| attempt.cached(page).is_none();
-        let pages = ahead.with(page, self.state.head.page_count, lacks);
-        Ok(process.driver.block_on(attempt.read(&pages)).map_err(Fault::in_turn)?.swap_remove(0))
+        let content = match attempt.cached(page) {
+            Some(content) => content,
+            None => {
+                if let Some(root) = self.descents.root_above(page) {
+                    attempt.reads_tree(root, children);
+                }
+                let lacks = |page| attempt.cached(page).is_none();
+                let pages = ahead.with(page, self.state.head.page_count, lacks);
+                process
+                    .driver
+                    .block_on(attempt.read(&pages))
+                    .map_err(Fault::in_turn)?
+                    .swap_remove(0)
+            }
+        };
+        self.descents.note(page, &content);
+        Ok(content)
     }
 
     /// Gives the turn up as the commit is sent, and returns the state that it made.

@@ -1,0 +1,57 @@
+//! The task that fills a volume's page cache between transactions. [`upkeep`](crate::upkeep) starts it.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+
+use crate::{Client, VolumeName};
+
+/// 1 MiB. One such request is in flight at a time, so a commit waits for at most one on a thin link.
+const BATCH_PAGES: usize = 256;
+/// How often the task asks for changes. A hot volume makes most of one update in this time.
+const REFRESH_GAP: Duration = Duration::from_millis(200);
+const FAILURE_GAP: Duration = Duration::from_secs(2);
+/// Far from the node, the task ends when its volume has had no transaction for this long.
+const IDLE_MAX: Duration = Duration::from_secs(600);
+
+/// It holds the client only while it works, so that it ends with the client's last handle.
+pub async fn run(Client { nodes, cache, upkeep }: Client, volume: VolumeName) {
+    let handle = Arc::downgrade(&nodes);
+    drop(nodes);
+    while let Some(nodes) = handle.upgrade() {
+        let client = Client { nodes, cache: cache.clone(), upkeep: upkeep.clone() };
+        let Some(pause) = step(&client, &volume).await else { break };
+        drop(client);
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
+    }
+}
+
+/// Fetches one batch, and gives the pause before the next. `None` if there is to be none.
+async fn step(client: &Client, name: &VolumeName) -> Option<Duration> {
+    let Client { cache, upkeep, .. } = client;
+    let (view, is_far) = (cache.view_at(name, cache.held(name, &[]).have.state), upkeep.is_far());
+    let (pages, is_due) = upkeep.with(name, |volume| {
+        let mut pages = volume.trees.next_batch(&view, BATCH_PAGES);
+        if pages.is_empty() {
+            pages = cache.wanted(name, BATCH_PAGES, is_far);
+        }
+        // Beside the node, catching up before a transaction costs too little to prevent.
+        if (pages.is_empty() && !is_far) || volume.used_at.elapsed() > IDLE_MAX {
+            volume.end_prefetch();
+            return None;
+        }
+        Some((pages, volume.current_at.elapsed() >= REFRESH_GAP))
+    })?;
+    drop(view);
+    if pages.is_empty() && !is_due {
+        return Some(REFRESH_GAP);
+    }
+    Some(match client.sync(name, &pages).await {
+        Ok(_) if pages.is_empty() => REFRESH_GAP,
+        Ok(_) => Duration::ZERO,
+        // The next transaction meets the same failure, and reports it.
+        Err(_) => FAILURE_GAP,
+    })
+}
