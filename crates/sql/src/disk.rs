@@ -1,0 +1,208 @@
+//! The database file that a connection sees: a state of its volume, with a draft on top.
+//!
+//! SQLite keeps changed pages and its journal in memory, and writes here only to commit. So the
+//! draft always holds whole transactions.
+
+use std::ffi::c_int;
+
+use fencepost_core::limits::PAGES_MAX;
+use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Write};
+use fencepost_dbfile::file::{File, Reporting};
+use fencepost_dbfile::header::{self, SCHEMA_COOKIE};
+use fencepost_dbfile::{Draft, Schema};
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Failure;
+use crate::limits::CHANGED_PAGES_MAX;
+use crate::source::{Remote, Source, are_same};
+
+const PAGE: u64 = PAGE_BYTES as u64;
+/// Pages in one read from the node. Many more would count as a scan, and wait their turn.
+const READ_PAGES: usize = 128;
+
+pub struct Disk {
+    remote: Remote,
+    runtime: Handle,
+    /// Reads give up then.
+    pub deadline: Instant,
+    /// `None` while the connection has no transaction and runs no request.
+    pub source: Option<Source>,
+    /// The state that SQLite last saw or made.
+    shown: Head,
+    /// Its first page, as stored.
+    first: Option<Page>,
+    /// What SQLite has parsed its schema from, if that is known.
+    schema: Option<Schema>,
+    /// Whether SQLite's own cache may hold pages of another state.
+    is_stale: bool,
+    draft: Draft,
+    /// Why a call from SQLite failed.
+    pub failure: Option<Failure>,
+}
+
+/// What a request's transactions have changed.
+pub struct Changed {
+    pub writes: Vec<Write>,
+    pub page_count: u32,
+}
+
+impl Disk {
+    pub fn new(remote: Remote, runtime: Handle) -> Self {
+        Self {
+            remote,
+            runtime,
+            deadline: Instant::now(),
+            source: None,
+            shown: Default::default(),
+            first: None,
+            schema: None,
+            is_stale: false,
+            draft: Draft::default(),
+            failure: None,
+        }
+    }
+
+    /// Waits for a call to the node.
+    pub fn wait<T>(
+        &self,
+        call: impl AsyncFnOnce(&Remote) -> Result<T, Error>,
+    ) -> Result<T, Failure> {
+        let in_time = async { timeout_at(self.deadline, call(&self.remote)).await };
+        let late = "the volume's pages or its turn did not come in time; nothing was saved, so try \
+                    again";
+        Ok(self.runtime.block_on(in_time).map_err(|_| Error::Unavailable(late.into()))??)
+    }
+
+    pub fn shows(&self, source: &Source) -> bool {
+        are_same(&self.shown, &source.head)
+    }
+
+    /// Moves to a state. SQLite may hold a lock only if the disk [`shows`](Self::shows) it already.
+    /// Says whether the schema that SQLite has parsed still holds.
+    pub fn show(&mut self, source: Source) -> Result<bool, Failure> {
+        let is_same = self.shows(&source);
+        (self.shown, self.source) = (source.head, Some(source));
+        if is_same {
+            return Ok(true);
+        }
+        self.is_stale = true;
+        self.first = self.fetch(0)?;
+        self.first.as_deref().map_or(Ok(()), check_header)?;
+        let schema = Schema::read(|page| self.page(page))?;
+        let survives = self.schema.as_ref().is_some_and(|last| last.survives(&schema));
+        self.schema = Some(schema);
+        Ok(survives)
+    }
+
+    /// Takes the draft. The caller must then say what state it [`made`](Self::made).
+    pub fn take_changes(&mut self) -> Result<Option<Changed>, Failure> {
+        let Some(first) = self.draft.get(0).cloned() else { return Ok(None) };
+        let draft = std::mem::take(&mut self.draft);
+        let existing: Vec<_> = draft.pages().filter(|page| *page < self.shown.page_count).collect();
+        let mut old = FxHashMap::default();
+        for pages in existing.chunks(READ_PAGES) {
+            old.extend(pages.iter().copied().zip(self.fetch_all(pages)?));
+        }
+        let cookie = |first: &Page| header::number(first, SCHEMA_COOKIE);
+        if self.first.as_ref().map(cookie) != Some(cookie(&first)) {
+            self.schema = None;
+        }
+        self.first = Some(first);
+        let page_count = draft.page_count(self.shown.page_count);
+        Ok(Some(Changed { writes: draft.into_writes(|page| old.get(&page).cloned()), page_count }))
+    }
+
+    /// Names the state that SQLite has made. If its commit is lost, no turn will bring that name.
+    pub fn made(&mut self, head: Head) {
+        self.shown = head;
+    }
+
+    /// From now on the file is empty, and no read waits for the node.
+    pub fn close(&mut self) {
+        (self.shown, self.first) = Default::default();
+    }
+
+    fn page(&self, page: PageNo) -> Result<Option<Page>, Failure> {
+        match self.draft.get(page) {
+            Some(content) => Ok(Some(content.clone())),
+            None if page == 0 => Ok(self.first.as_ref().map(|first| header::translate(first, 0))),
+            None => self.fetch(page),
+        }
+    }
+
+    fn fetch(&self, page: PageNo) -> Result<Option<Page>, Failure> {
+        if page < self.shown.page_count { Ok(self.fetch_all(&[page])?.pop()) } else { Ok(None) }
+    }
+
+    fn fetch_all(&self, pages: &[PageNo]) -> Result<Vec<Page>, Failure> {
+        let source = self.source.as_ref().expect("a session fixes a state before each statement");
+        self.wait(async |remote| remote.read(source, pages).await)
+    }
+}
+
+fn check_header(first: &[u8]) -> Result<(), Failure> {
+    let message = match header::usable_bytes(first) {
+        _ if !header::is_sqlite(first) => {
+            "the volume is not an SQLite database: its first page has no SQLite header".into()
+        }
+        None => header::other_page_size(),
+        Some(_) => return Ok(()),
+    };
+    Err(Failure::new("SQLITE_NOTADB", Error::Invalid, message))
+}
+
+impl File for Disk {
+    type Error = Failure;
+
+    /// SQLite reads a whole page, or a part of the header.
+    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Failure> {
+        let span = offset as usize..offset as usize + buffer.len();
+        if span == header::VERSION && std::mem::take(&mut self.is_stale) {
+            buffer.fill(header::VERSION_UNSEEN);
+            return Ok(buffer.len());
+        }
+        let page = self.page(page_number(offset))?.unwrap_or_default();
+        let rest = page.get((offset % PAGE) as usize..).unwrap_or_default();
+        let length = rest.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&rest[..length]);
+        Ok(length)
+    }
+
+    fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
+        let page = page_number(offset);
+        if !offset.is_multiple_of(PAGE) || data.len() != PAGE_BYTES {
+            return Err(Error::Invalid(header::other_page_size()).into());
+        }
+        if page >= PAGES_MAX {
+            return Err(Failure::too_large(format!("a volume has at most {PAGES_MAX} pages")));
+        }
+        self.draft.write(page, Page::copy_from_slice(data));
+        if self.draft.pages().len() > CHANGED_PAGES_MAX {
+            let mib = (CHANGED_PAGES_MAX * PAGE_BYTES) >> 20;
+            return Err(Failure::too_large(format!("a request changes at most {mib} MiB")));
+        }
+        Ok(())
+    }
+
+    fn truncate(&mut self, size: u64) -> Result<(), Failure> {
+        self.draft.truncate(page_number(size.next_multiple_of(PAGE)));
+        Ok(())
+    }
+
+    fn size(&mut self) -> Result<u64, Failure> {
+        Ok(u64::from(self.draft.page_count(self.shown.page_count)) * PAGE)
+    }
+}
+
+impl Reporting for Disk {
+    fn fail(&mut self, failure: Failure) -> c_int {
+        self.failure.get_or_insert(failure);
+        libsqlite3_sys::SQLITE_IOERR
+    }
+}
+
+fn page_number(offset: u64) -> PageNo {
+    (offset / PAGE).try_into().unwrap_or(PageNo::MAX)
+}

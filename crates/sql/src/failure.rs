@@ -1,0 +1,95 @@
+//! How a request or one of its statements fails.
+
+use fencepost_core::{CommitId, Error, Lsn};
+use serde::{Deserialize, Serialize};
+
+use crate::hrana;
+use crate::limits::RUN_TIME_MAX;
+
+/// The end of a whole request, and of its stream. Nothing of it is saved, unless `error` is
+/// [`Error::OutcomeUnknown`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    /// What kind it is.
+    pub error: Error,
+    /// Its name for a libSQL client.
+    pub code: String,
+    /// What happened and what to do.
+    pub message: String,
+}
+
+impl Failure {
+    pub(crate) fn new(code: &str, kind: fn(String) -> Error, message: impl Into<String>) -> Self {
+        Self { code: code.into(), ..kind(message.into()).into() }
+    }
+
+    /// The request may have committed under this id.
+    pub fn unknown(id: CommitId) -> Self {
+        Error::OutcomeUnknown { id }.into()
+    }
+
+    /// The stream that a baton names is gone.
+    pub fn expired() -> Self {
+        let message = "the stream was silent or kept other writers waiting for too long, or its \
+                       node is gone; its open transaction was rolled back, so run that again";
+        Self::new("STREAM_EXPIRED", Error::Invalid, message)
+    }
+
+    pub(crate) fn lost(head: Lsn) -> Self {
+        Error::Conflict { head }.into()
+    }
+
+    pub(crate) fn too_large(what: String) -> Self {
+        Self::new("SQLITE_TOOBIG", Error::TooLarge, format!("{what}; nothing was saved"))
+    }
+
+    pub(crate) fn too_slow() -> Self {
+        let message = format!(
+            "a request's SQL, and a transaction that writes, may take {} s; nothing was saved, so \
+             divide the work, or run it through the SQLite extension",
+            RUN_TIME_MAX.as_secs()
+        );
+        Self::new("SQLITE_INTERRUPT", Error::TooLarge, message)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let (code, message) = match &error {
+            Error::Conflict { .. } => (
+                "SQLITE_BUSY".into(),
+                "the volume changed under the transaction, or its node failed; nothing was saved, \
+                 so run it again, with BEGIN IMMEDIATE if it reads before it writes"
+                    .into(),
+            ),
+            Error::OutcomeUnknown { id } => (
+                error.code().to_uppercase(),
+                format!(
+                    "the transaction may or may not be saved; look for its rows, or for the id {id} \
+                     in `fencepost log`, before running it again"
+                ),
+            ),
+            _ => (error.code().to_uppercase(), error.to_string()),
+        };
+        Self { error, code, message }
+    }
+}
+
+/// Why a statement did not finish.
+pub enum Stop {
+    /// The request goes on.
+    Statement(hrana::Error),
+    Request(Failure),
+}
+
+impl Stop {
+    pub fn statement(code: &str, message: impl Into<String>) -> Self {
+        Self::Statement(hrana::Error { code: code.into(), message: message.into() })
+    }
+}
+
+impl<E: Into<Failure>> From<E> for Stop {
+    fn from(failure: E) -> Self {
+        Self::Request(failure.into())
+    }
+}

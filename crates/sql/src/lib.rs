@@ -1,0 +1,37 @@
+//! Runs SQL on volumes inside a node, for the clients of libSQL's protocol, Hrana.
+//!
+//! A request that only reads runs on a snapshot of the head. One that may write runs in a turn on
+//! the whole volume, on top of the commits that are still on their way to the store, and all that it
+//! commits becomes one commit of the volume. It leaves the turn as that commit is sent, and is
+//! answered when it is saved. So the next request starts a fraction of a millisecond later, and
+//! usually on the same SQLite connection, whose cache is still good.
+//!
+//! Safety rests on the conflict check alone: the commit is refused if any other came between, and
+//! the request then runs again.
+//!
+//! | module | job |
+//! |---|---|
+//! | `runner` | Takes a request through its turn, its run and its commit. |
+//! | `volumes`, `streams` | What is kept between requests. |
+//! | `pipeline` | The meaning of Hrana's requests. |
+//! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
+//! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
+
+mod disk;
+mod failure;
+pub mod limits;
+mod pipeline;
+mod runner;
+mod session;
+mod source;
+#[allow(unsafe_code, reason = "SQLite's interface is C")]
+mod sqlite;
+mod streams;
+mod volumes;
+mod words;
+
+pub use failure::Failure;
+pub use libsql_hrana::proto as hrana;
+pub use runner::{Reply, Request, Runner};
+pub use streams::{Baton, Settings};
+pub use words::{is_complete, may_write};

@@ -1,0 +1,319 @@
+//! The meaning of Hrana's requests, by
+//! <https://github.com/tursodatabase/libsql/blob/main/docs/HRANA_3_SPEC.md>.
+
+use std::sync::Arc;
+
+use fencepost_core::Error;
+
+use crate::failure::{Failure, Stop};
+use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
+use crate::limits::{ANSWER_BYTES_MAX, STORED_BYTES_MAX};
+use crate::session::Session;
+use crate::sqlite::{Statement, memory::Charge, out_of_memory};
+use crate::streams::Stream;
+use crate::words::begins_read_only;
+
+/// What a result, a value, a column or a stored text counts as, beside its own bytes.
+const RESULT_BYTES: usize = 256;
+const ITEM_BYTES: usize = 48;
+
+/// One run of a request.
+pub struct Pipeline<'a> {
+    pub session: &'a mut Session,
+    pub stream: &'a mut Stream,
+    pub may_write: &'a Result<(), Error>,
+    /// The results so far.
+    pub charge: &'a mut Charge,
+}
+
+impl Pipeline<'_> {
+    pub fn run(&mut self, requests: &[StreamRequest]) -> Result<Vec<StreamResult>, Failure> {
+        let connection = &mut self.session.connection;
+        connection.foreign_keys(Some(self.stream.settings.foreign_keys));
+        connection.set_last_insert_rowid(self.stream.settings.last_insert_rowid);
+        let result = |request| {
+            let response = self.answer(request);
+            Ok(match self.outcome(response)? {
+                Ok(response) => StreamResult::Ok { response },
+                Err(error) => StreamResult::Error { error },
+            })
+        };
+        let results = requests.iter().map(result).collect();
+        self.stream.settings.foreign_keys = self.session.connection.foreign_keys(None);
+        self.stream.settings.last_insert_rowid = self.session.connection.last_insert_rowid();
+        results
+    }
+
+    /// Tells an error that is part of the answer from one that ends the request.
+    fn outcome<T>(&mut self, result: Result<T, Stop>) -> Result<Result<T, hrana::Error>, Failure> {
+        self.count(RESULT_BYTES)?;
+        match result {
+            Ok(value) => Ok(Ok(value)),
+            Err(Stop::Statement(error)) => {
+                self.count(json_bytes(&error.message)).map(|()| Err(error))
+            }
+            Err(Stop::Request(failure)) => Err(failure),
+        }
+    }
+
+    fn count(&mut self, bytes: usize) -> Result<(), Failure> {
+        let has_room = self.charge.add(bytes);
+        if self.charge.bytes() > ANSWER_BYTES_MAX {
+            let mib = ANSWER_BYTES_MAX >> 20;
+            return Err(Failure::too_large(format!(
+                "an answer is at most {mib} MiB, so use LIMIT"
+            )));
+        }
+        if has_room { Ok(()) } else { Err(out_of_memory()) }
+    }
+
+    fn answer(&mut self, request: &StreamRequest) -> Result<StreamResponse, Stop> {
+        Ok(match request {
+            _ if self.stream.is_closed => {
+                return Err(Stop::statement(
+                    "STREAM_CLOSED",
+                    "an earlier request closed the stream",
+                ));
+            }
+            StreamRequest::Execute(execute) => {
+                let result = self.execute(&execute.stmt)?;
+                StreamResponse::Execute(hrana::ExecuteStreamResp { result })
+            }
+            StreamRequest::Batch(batch) => {
+                StreamResponse::Batch(hrana::BatchStreamResp { result: self.batch(&batch.batch)? })
+            }
+            StreamRequest::Sequence(sequence) => {
+                let stored = self.stored(&sequence.sql, sequence.sql_id)?;
+                self.sequence(sequence.sql.as_deref().unwrap_or(&stored))?;
+                StreamResponse::Sequence(hrana::SequenceStreamResp {})
+            }
+            StreamRequest::Describe(describe) => {
+                let stored = self.stored(&describe.sql, describe.sql_id)?;
+                let result = self.describe(describe.sql.as_deref().unwrap_or(&stored))?;
+                StreamResponse::Describe(hrana::DescribeStreamResp { result })
+            }
+            StreamRequest::StoreSql(store) => {
+                self.store(store.sql_id, &store.sql)?;
+                StreamResponse::StoreSql(hrana::StoreSqlStreamResp {})
+            }
+            StreamRequest::CloseSql(close) => {
+                let closed = self.stream.texts.remove(&close.sql_id);
+                self.stream.text_bytes -= closed.map_or(0, |sql| ITEM_BYTES + sql.len());
+                StreamResponse::CloseSql(hrana::CloseSqlStreamResp {})
+            }
+            StreamRequest::GetAutocommit(_) => {
+                let is_autocommit = self.session.connection.is_autocommit();
+                StreamResponse::GetAutocommit(hrana::GetAutocommitStreamResp { is_autocommit })
+            }
+            StreamRequest::Close(_) | StreamRequest::None => {
+                if !self.session.connection.is_autocommit() {
+                    self.session.connection.roll_back()?;
+                }
+                self.stream.is_closed = true;
+                StreamResponse::Close(hrana::CloseStreamResp {})
+            }
+        })
+    }
+
+    fn store(&mut self, id: i32, sql: &str) -> Result<(), Stop> {
+        let bytes = self.stream.text_bytes + ITEM_BYTES + sql.len();
+        if bytes > STORED_BYTES_MAX {
+            let mib = STORED_BYTES_MAX >> 20;
+            return Err(
+                Failure::too_large(format!("a stream stores at most {mib} MiB of SQL")).into()
+            );
+        }
+        if self.stream.texts.contains_key(&id) {
+            return Err(Error::Invalid(format!("the `sql_id` {id} is in use")).into());
+        }
+        self.stream.texts.insert(id, sql.into());
+        self.stream.text_bytes = bytes;
+        Ok(())
+    }
+
+    /// The text that `id` names, or nothing if the request has its own.
+    fn stored(&self, sql: &Option<String>, id: Option<i32>) -> Result<Arc<str>, Failure> {
+        let message = match (sql, id) {
+            (Some(_), None) => return Ok(Arc::default()),
+            (None, Some(id)) => match self.stream.texts.get(&id) {
+                Some(sql) => return Ok(sql.clone()),
+                None => format!("no SQL is stored under the `sql_id` {id}"),
+            },
+            _ => "a statement needs either `sql` or `sql_id`".into(),
+        };
+        Err(Error::Invalid(message).into())
+    }
+
+    fn batch(&mut self, batch: &hrana::Batch) -> Result<hrana::BatchResult, Failure> {
+        let mut done = hrana::BatchResult::default();
+        for step in &batch.steps {
+            let is_due =
+                step.condition.as_ref().is_none_or(|condition| self.holds(condition, &done));
+            let result = is_due.then(|| self.execute(&step.stmt)).transpose();
+            let (result, error) = match self.outcome(result)? {
+                Ok(result) => (result, None),
+                Err(error) => (None, Some(error)),
+            };
+            done.step_results.push(result);
+            done.step_errors.push(error);
+        }
+        Ok(done)
+    }
+
+    fn holds(&self, condition: &BatchCond, done: &hrana::BatchResult) -> bool {
+        match condition {
+            BatchCond::Ok { step } => {
+                matches!(done.step_results.get(*step as usize), Some(Some(_)))
+            }
+            BatchCond::Error { step } => {
+                matches!(done.step_errors.get(*step as usize), Some(Some(_)))
+            }
+            BatchCond::Not { cond } => !self.holds(cond, done),
+            BatchCond::And(list) => list.conds.iter().all(|cond| self.holds(cond, done)),
+            BatchCond::Or(list) => list.conds.iter().any(|cond| self.holds(cond, done)),
+            BatchCond::IsAutocommit {} => self.session.connection.is_autocommit(),
+            BatchCond::None => true,
+        }
+    }
+
+    fn execute(&mut self, stmt: &hrana::Stmt) -> Result<hrana::StmtResult, Stop> {
+        let stored = self.stored(&stmt.sql, stmt.sql_id)?;
+        let sql = stmt.sql.as_deref().unwrap_or(&stored);
+        self.session.refresh()?;
+        let (sql, mut statement) = match self.session.connection.take_kept(sql) {
+            Some(kept) => kept,
+            None => (sql.into(), self.prepare_one(sql)?),
+        };
+        let was_autocommit = self.session.connection.is_autocommit();
+        self.bind(&mut statement, stmt)?;
+        let result = self.step_through(&mut statement, stmt.want_rows.unwrap_or(true))?;
+        if was_autocommit && !self.session.connection.is_autocommit() {
+            self.session.is_read_only = begins_read_only(&sql);
+        }
+        self.session.connection.keep(sql, statement);
+        Ok(result)
+    }
+
+    fn prepare_one(&mut self, sql: &str) -> Result<Statement, Stop> {
+        let connection = &mut self.session.connection;
+        let (statement, rest) =
+            connection.prepare(if begins_read_only(sql) { "BEGIN" } else { sql })?;
+        let Some(statement) = statement else {
+            return Err(Stop::statement("SQL_NO_STATEMENT", "the SQL has no statement"));
+        };
+        match (!rest.is_empty()).then(|| connection.prepare(rest)) {
+            None | Some(Ok((None, _))) => Ok(statement),
+            Some(Err(Stop::Request(failure))) => Err(failure.into()),
+            Some(_) => {
+                let message = "the SQL has more than one statement; send a batch or a sequence";
+                Err(Stop::statement("SQL_MANY_STATEMENTS", message))
+            }
+        }
+    }
+
+    fn sequence(&mut self, mut sql: &str) -> Result<(), Stop> {
+        loop {
+            self.session.refresh()?;
+            let (Some(mut statement), rest) = self.session.connection.prepare(sql)? else {
+                return Ok(());
+            };
+            self.step_through(&mut statement, false)?;
+            sql = rest;
+        }
+    }
+
+    fn describe(&mut self, sql: &str) -> Result<hrana::DescribeResult, Stop> {
+        self.session.refresh()?;
+        let statement = self.prepare_one(sql)?;
+        let name = |index| hrana::DescribeParam { name: statement.parameter_name(index) };
+        let params: Vec<_> = (0..statement.parameter_count()).map(name).collect();
+        self.count(params.len() * ITEM_BYTES + sql.len())?;
+        let describe = |hrana::Col { name, decltype }| hrana::DescribeCol {
+            name: name.unwrap_or_default(),
+            decltype,
+        };
+        Ok(hrana::DescribeResult {
+            params,
+            cols: self.columns(&statement)?.into_iter().map(describe).collect(),
+            is_explain: statement.is_explain(),
+            is_readonly: statement.is_read_only(),
+        })
+    }
+
+    /// Every parameter must get a value, and every value a parameter.
+    fn bind(&mut self, statement: &mut Statement, stmt: &hrana::Stmt) -> Result<(), Stop> {
+        let (count, given) = (statement.parameter_count(), stmt.args.len());
+        let invalid = |message| Stop::statement("ARGS_INVALID", message);
+        if given > count || (given < count && stmt.named_args.is_empty()) {
+            return Err(invalid(format!(
+                "the statement has {count} parameters, and {given} values"
+            )));
+        }
+        let named: std::collections::HashMap<_, _> =
+            stmt.named_args.iter().map(|arg| (arg.name.as_str(), &arg.value)).collect();
+        for index in 0..count {
+            let name = (!named.is_empty()).then(|| statement.parameter_name(index)).flatten();
+            // A name may be given without its first character.
+            let by_name =
+                name.as_deref().and_then(|name| named.get(name).or(named.get(name.get(1..)?)));
+            let Some(value) = by_name.copied().or(stmt.args.get(index)) else {
+                let name = name.unwrap_or_else(|| (index + 1).to_string());
+                return Err(invalid(format!("the parameter {name} has no value")));
+            };
+            self.session.connection.bind(statement, index, value)?;
+        }
+        Ok(())
+    }
+
+    fn step_through(
+        &mut self,
+        statement: &mut Statement,
+        wants_rows: bool,
+    ) -> Result<hrana::StmtResult, Stop> {
+        self.session.admit(statement, self.may_write)?;
+        let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
+        while self.session.connection.step(statement)? {
+            if wants_rows {
+                let columns = 0..statement.column_count();
+                let values = columns.map(|column| self.value(statement, column));
+                rows.push(hrana::Row { values: values.collect::<Result<_, _>>()? });
+            }
+        }
+        let (changes, total) = self.session.connection.changes();
+        let has_changed = total != total_before;
+        Ok(hrana::StmtResult {
+            // Only now, as the first step prepares the statement again if the schema has changed.
+            cols: self.columns(statement)?,
+            rows,
+            affected_row_count: if has_changed { changes } else { 0 },
+            last_insert_rowid: has_changed.then(|| self.session.connection.last_insert_rowid()),
+            ..Default::default()
+        })
+    }
+
+    fn columns(&mut self, statement: &Statement) -> Result<Vec<hrana::Col>, Failure> {
+        let columns = statement.columns();
+        let texts = columns.iter().flat_map(|column| column.name.iter().chain(&column.decltype));
+        self.count(texts.map(|text| ITEM_BYTES + json_bytes(text)).sum()).map(|()| columns)
+    }
+
+    fn value(&mut self, statement: &mut Statement, column: i32) -> Result<Value, Failure> {
+        let value = statement.value(column).ok_or_else(out_of_memory)?;
+        let bytes = match &value {
+            Value::Text { value } => json_bytes(value),
+            Value::Blob { value } => value.len() * 4 / 3,
+            Value::Float { value } if value.is_infinite() => {
+                let message = "a result is infinite, which JSON cannot carry; nothing was saved, so \
+                               CAST it AS TEXT";
+                return Err(Error::Invalid(message.into()).into());
+            }
+            _ => 0,
+        };
+        self.count(ITEM_BYTES + bytes).map(|()| value)
+    }
+}
+
+/// A control character takes six bytes in JSON.
+fn json_bytes(text: &str) -> usize {
+    text.len() + 5 * text.bytes().filter(u8::is_ascii_control).count()
+}

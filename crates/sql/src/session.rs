@@ -1,0 +1,156 @@
+//! One connection, and the rule for which state each of its statements sees.
+//!
+//! A request starts on a snapshot or in a turn, by a guess. The first statement that writes moves
+//! it into a turn. If its transaction has read by then, that turn must bring the very same state.
+
+use fencepost_core::{Changes, CommitId, Error, Head, Proposal, Resize};
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+
+use crate::disk::{Changed, Disk};
+use crate::failure::{Failure, Stop};
+use crate::limits::RUN_TIME_MAX;
+use crate::source::{Remote, Source, Turn};
+use crate::sqlite::{Connection, Statement};
+
+pub struct Session {
+    pub connection: Connection,
+    remote: Remote,
+    /// What SQLite has allocated for it.
+    pub bytes: usize,
+    /// When the request that is running must be done.
+    deadline: Instant,
+    /// Whether its snapshot is from an earlier request, and so too old for another transaction.
+    is_inherited: bool,
+    /// Whether the open transaction began with `BEGIN READONLY`.
+    pub is_read_only: bool,
+}
+
+/// What is left to do before a request's results may be sent.
+pub enum Ending {
+    /// It read this durable state.
+    Read(Head),
+    /// It read no state, or its transaction is still open in a turn.
+    Nothing,
+    /// It wrote nothing, but what it read may not be durable yet.
+    Confirm(Turn),
+    Commit(Turn, Box<Proposal>),
+}
+
+impl Session {
+    pub fn open(remote: Remote, runtime: Handle) -> Result<Self, Failure> {
+        let connection = Connection::open(Disk::new(remote.clone(), runtime))?;
+        let deadline = Instant::now();
+        Ok(Self {
+            connection,
+            remote,
+            bytes: 0,
+            deadline,
+            is_inherited: false,
+            is_read_only: false,
+        })
+    }
+
+    /// When the turn ends that its open transaction holds.
+    pub fn turn_ends_at(&mut self) -> Option<Instant> {
+        self.connection.disk().source.as_ref()?.turn.as_ref().map(|turn| turn.ends_at)
+    }
+
+    /// Starts a request. A `source` is given unless the open transaction has one.
+    pub fn start(&mut self, source: Option<Source>, deadline: Instant) -> Result<(), Failure> {
+        (self.deadline, self.is_inherited) = (deadline.min(Instant::now() + RUN_TIME_MAX), true);
+        let turn_ends_at = self.turn_ends_at();
+        self.keep_within(turn_ends_at);
+        source.map_or(Ok(()), |source| self.show(source))
+    }
+
+    fn keep_within(&mut self, limit: Option<Instant>) {
+        self.deadline = limit.map_or(self.deadline, |limit| limit.min(self.deadline));
+        self.connection.set_deadline(self.deadline);
+    }
+
+    fn show(&mut self, source: Source) -> Result<(), Failure> {
+        self.is_inherited = false;
+        self.keep_within(source.turn.as_ref().map(|turn| turn.ends_at));
+        if self.connection.disk().show(source)? { Ok(()) } else { self.connection.forget_schema() }
+    }
+
+    /// Must come before each statement is prepared.
+    pub fn refresh(&mut self) -> Result<(), Failure> {
+        if Instant::now() >= self.deadline {
+            return Err(Failure::too_slow());
+        }
+        self.is_read_only &= !self.connection.is_autocommit();
+        if self.is_inherited && !self.connection.is_locked() && self.turn_ends_at().is_none() {
+            let snapshot = self.connection.disk().wait(Remote::snapshot)?;
+            self.show(snapshot)?;
+        }
+        Ok(())
+    }
+
+    /// Must come before each statement runs. `may_write` is the token's answer.
+    pub fn admit(
+        &mut self,
+        statement: &Statement,
+        may_write: &Result<(), Error>,
+    ) -> Result<(), Stop> {
+        let writes = !statement.is_read_only() && !statement.is_explain();
+        if writes && self.is_read_only {
+            return Err(Stop::statement("SQLITE_READONLY", "the transaction began as READONLY"));
+        }
+        // SQLite counts COMMIT as a statement that only reads.
+        if !writes && !self.connection.is_writing() {
+            return Ok(());
+        }
+        may_write.clone()?;
+        if self.turn_ends_at().is_none() {
+            let turn = self.connection.disk().wait(Remote::turn)?;
+            if self.connection.is_locked() && !self.connection.disk().shows(&turn) {
+                return Err(Failure::lost(turn.head.lsn).into());
+            }
+            self.show(turn)?;
+        }
+        Ok(())
+    }
+
+    /// Ends a request. All that it has committed becomes one proposal.
+    pub fn finish(&mut self, id: &CommitId) -> Result<Ending, Failure> {
+        if self.connection.is_autocommit() {
+            self.connection.tidy()?;
+        }
+        let is_locked = self.connection.is_locked();
+        let disk = self.connection.disk();
+        let changed = disk.take_changes()?;
+        let Some(Source { mut head, turn }) = disk.source.take() else {
+            return Ok(Ending::Nothing);
+        };
+        let (ending, turn) = match (turn, changed) {
+            (None, None) => (Ending::Read(head), None),
+            (Some(turn), None) if is_locked => (Ending::Nothing, Some(turn)),
+            (Some(turn), None) => (Ending::Confirm(turn), None),
+            (Some(turn), Some(Changed { writes, page_count })) => {
+                let is_resized = page_count != head.page_count;
+                let proposal = Proposal {
+                    volume: self.remote.volume.clone(),
+                    id: id.clone(),
+                    base: turn.transaction.base(),
+                    // SQLite does not say which pages it took from its cache.
+                    reads: None,
+                    changes: Changes::Inline(writes),
+                    resize: if is_resized { Resize::To(page_count) } else { Resize::Fit },
+                    note: String::new(),
+                };
+                head = head.next(proposal.changes.content(), page_count, false, head.time);
+                disk.made(head);
+                (Ending::Commit(turn, proposal.into()), None)
+            }
+            (None, Some(_)) => {
+                let message = "a statement wrote that SQLite had called read-only; nothing was \
+                               saved, so run it after BEGIN IMMEDIATE";
+                return Err(Failure::new("SQLITE_READONLY", Error::Invalid, message));
+            }
+        };
+        disk.source = is_locked.then_some(Source { head, turn });
+        Ok(ending)
+    }
+}

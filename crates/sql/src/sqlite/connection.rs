@@ -1,0 +1,257 @@
+//! A connection to one [`Disk`], with its prepared statements.
+
+use std::ffi::{CStr, c_int};
+use std::ptr::{null, null_mut};
+use std::rc::Rc;
+
+use fencepost_core::Error;
+use fencepost_dbfile::file::file;
+use libsqlite3_sys as sys;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::guard::{self, Guard};
+use super::{Statement, memory, text, vfs};
+use crate::disk::Disk;
+use crate::failure::{Failure, Stop};
+use crate::hrana::Value;
+use crate::limits::{CONNECTION_BYTES_MAX, NODE_BYTES_MAX, PATTERN_BYTES_MAX, VALUE_BYTES_MAX};
+
+/// Nothing leaves memory before a commit, and a malformed page is noticed when it is read.
+const SETUP: &CStr = c"PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;
+    PRAGMA cache_size = -32768; PRAGMA cache_spill = OFF; PRAGMA cell_size_check = ON";
+/// The clock is read after this many of SQLite's instructions.
+const INSTRUCTIONS_PER_LOOK: c_int = 200;
+/// With this many statements kept, all are dropped.
+const KEPT_MAX: usize = 256;
+/// A longer text probably has its values written out, and will not come again.
+const KEPT_TEXT_BYTES_MAX: usize = 4096;
+
+pub struct Connection {
+    db: *mut sys::sqlite3,
+    handle: *mut sys::sqlite3_file,
+    /// Not a box, since SQLite points to it too. It is never cloned.
+    guard: Rc<Guard>,
+    kept: FxHashMap<String, Statement>,
+}
+
+// SAFETY: SQLite lets a connection and its statements move between threads, and they move together.
+unsafe impl Send for Connection {}
+
+impl Connection {
+    pub fn open(disk: Disk) -> Result<Self, Failure> {
+        super::initialize();
+        vfs::OPENING.set(Some(disk));
+        let (guard, kept) = (Rc::new(Guard::new()), FxHashMap::default());
+        let mut this = Self { db: null_mut(), handle: null_mut(), guard, kept };
+        let flags = sys::SQLITE_OPEN_READWRITE | sys::SQLITE_OPEN_NOMUTEX;
+        unsafe {
+            let code =
+                sys::sqlite3_open_v2(c"volume".as_ptr(), &mut this.db, flags, vfs::NAME.as_ptr());
+            vfs::OPENING.take();
+            if code != sys::SQLITE_OK {
+                return Err(out_of_memory());
+            }
+            let (db, handle) = (this.db, (&raw mut this.handle).cast());
+            sys::sqlite3_file_control(db, null(), sys::SQLITE_FCNTL_FILE_POINTER, handle);
+            this.run_own(SETUP)?;
+            this.configure(sys::SQLITE_DBCONFIG_DEFENSIVE, 1);
+            sys::sqlite3_limit(db, sys::SQLITE_LIMIT_LENGTH, VALUE_BYTES_MAX as c_int);
+            sys::sqlite3_limit(db, sys::SQLITE_LIMIT_SQL_LENGTH, VALUE_BYTES_MAX as c_int);
+            sys::sqlite3_limit(
+                db,
+                sys::SQLITE_LIMIT_LIKE_PATTERN_LENGTH,
+                PATTERN_BYTES_MAX as c_int,
+            );
+            let guard = Rc::as_ptr(&this.guard).cast_mut().cast();
+            sys::sqlite3_set_authorizer(db, Some(guard::authorize), guard);
+            sys::sqlite3_progress_handler(db, INSTRUCTIONS_PER_LOOK, Some(guard::is_late), guard);
+        }
+        Ok(this)
+    }
+
+    pub fn disk(&mut self) -> &mut Disk {
+        // SQLite borrows it only during calls that also need `self`.
+        unsafe { file(self.handle) }
+    }
+
+    /// Interrupts whatever is running then.
+    pub fn set_deadline(&mut self, deadline: Instant) {
+        self.guard.deadline.set(deadline);
+        self.disk().deadline = deadline;
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        unsafe { sys::sqlite3_get_autocommit(self.db) != 0 }
+    }
+
+    /// Whether an open transaction has read or written, and so depends on the disk's state.
+    pub fn is_locked(&self) -> bool {
+        unsafe { sys::sqlite3_txn_state(self.db, c"main".as_ptr()) != sys::SQLITE_TXN_NONE }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        unsafe { sys::sqlite3_txn_state(self.db, c"main".as_ptr()) == sys::SQLITE_TXN_WRITE }
+    }
+
+    /// The rows that the last INSERT, UPDATE or DELETE changed, and those that all have.
+    pub fn changes(&self) -> (u64, u64) {
+        unsafe {
+            (sys::sqlite3_changes64(self.db) as u64, sys::sqlite3_total_changes64(self.db) as u64)
+        }
+    }
+
+    pub fn last_insert_rowid(&self) -> i64 {
+        unsafe { sys::sqlite3_last_insert_rowid(self.db) }
+    }
+
+    pub fn set_last_insert_rowid(&mut self, rowid: i64) {
+        unsafe { sys::sqlite3_set_last_insert_rowid(self.db, rowid) }
+    }
+
+    /// Sets whether foreign keys are enforced, if told, and says whether they are.
+    pub fn foreign_keys(&mut self, enforce: Option<bool>) -> bool {
+        self.configure(sys::SQLITE_DBCONFIG_ENABLE_FKEY, enforce.map_or(-1, Into::into))
+    }
+
+    fn configure(&mut self, option: c_int, value: c_int) -> bool {
+        let mut now: c_int = 0;
+        unsafe { sys::sqlite3_db_config(self.db, option, value, &raw mut now) };
+        now != 0
+    }
+
+    /// Undoes the one setting that a client can leave behind. No transaction may be open.
+    pub fn tidy(&mut self) -> Result<(), Failure> {
+        if self.guard.saw_pragma.take() {
+            self.run_own(c"PRAGMA defer_foreign_keys = OFF")
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn roll_back(&mut self) -> Result<(), Failure> {
+        self.run_own(c"ROLLBACK")
+    }
+
+    /// Has SQLite parse the schema again, whatever its cookie says.
+    pub fn forget_schema(&mut self) -> Result<(), Failure> {
+        self.kept.clear();
+        self.run_own(c"PRAGMA writable_schema = RESET")
+    }
+
+    fn run_own(&mut self, sql: &CStr) -> Result<(), Failure> {
+        self.guard.is_off.set(true);
+        let code =
+            unsafe { sys::sqlite3_exec(self.db, sql.as_ptr(), None, null_mut(), null_mut()) };
+        self.guard.is_off.set(false);
+        self.check(code).map_err(|stop| match stop {
+            Stop::Statement(error) => Failure::new(&error.code, Error::Invalid, error.message),
+            Stop::Request(failure) => failure,
+        })
+    }
+
+    /// The first statement of the text, unless there is none, and the text after it.
+    pub fn prepare<'a>(&mut self, sql: &'a str) -> Result<(Option<Statement>, &'a str), Stop> {
+        if sql.contains('\0') {
+            return Err(Stop::statement("SQL_PARSE_ERROR", "the SQL has a NUL character"));
+        }
+        let (mut raw, mut tail, start) = (null_mut(), null(), sql.as_ptr().cast());
+        let saw_pragma = self.guard.saw_pragma.take();
+        let code = unsafe {
+            sys::sqlite3_prepare_v2(self.db, start, sql.len() as c_int, &mut raw, &mut tail)
+        };
+        let is_reusable = !self.guard.saw_pragma.get();
+        self.guard.saw_pragma.set(saw_pragma || !is_reusable);
+        let statement = (!raw.is_null()).then(|| Statement { raw, is_reusable });
+        self.check(code)?;
+        Ok((statement, sql.get(tail.addr().wrapping_sub(start.addr())..).unwrap_or_default()))
+    }
+
+    /// The statement that was [kept](Self::keep) for this text, and the text to keep it under again.
+    pub fn take_kept(&mut self, sql: &str) -> Option<(String, Statement)> {
+        self.kept.remove_entry(sql)
+    }
+
+    pub fn keep(&mut self, sql: String, statement: Statement) {
+        if self.kept.len() >= KEPT_MAX {
+            self.kept.clear();
+        }
+        if statement.is_reusable && sql.len() <= KEPT_TEXT_BYTES_MAX {
+            unsafe { sys::sqlite3_clear_bindings(statement.raw) };
+            self.kept.insert(sql, statement);
+        }
+    }
+
+    pub fn bind(&mut self, to: &mut Statement, index: usize, value: &Value) -> Result<(), Stop> {
+        self.check(to.bind(index, value))
+    }
+
+    /// Says whether there is a row. If not, the statement is ready to run again.
+    pub fn step(&mut self, statement: &mut Statement) -> Result<bool, Stop> {
+        self.guard.is_stepping.set(true);
+        let code = unsafe { sys::sqlite3_step(statement.raw) };
+        self.guard.is_stepping.set(false);
+        if code == sys::SQLITE_ROW {
+            return self.check(sys::SQLITE_OK).map(|()| true);
+        }
+        let ended = self.check(if code == sys::SQLITE_DONE { sys::SQLITE_OK } else { code });
+        unsafe { sys::sqlite3_reset(statement.raw) };
+        ended.map(|()| false)
+    }
+
+    fn check(&mut self, code: c_int) -> Result<(), Stop> {
+        // Some statements, such as `integrity_check`, go on after a read has failed.
+        if let Some(failure) = self.disk().failure.take() {
+            return Err(failure.into());
+        }
+        let refusal = self.guard.refusal.take();
+        if code == sys::SQLITE_OK {
+            return Ok(());
+        }
+        let message = unsafe { text(sys::sqlite3_errmsg(self.db)) }.unwrap_or_default();
+        let damaged = "the database is malformed; `fencepost restore` brings back an earlier state";
+        let (code, message) = match (code & 0xff, refusal) {
+            (sys::SQLITE_NOMEM, _) => return Err(out_of_memory().into()),
+            (sys::SQLITE_INTERRUPT, _) => return Err(Failure::too_slow().into()),
+            (_, Some(refusal)) => ("SQLITE_AUTH", refusal.into()),
+            (sys::SQLITE_CORRUPT, _) => ("SQLITE_CORRUPT", format!("{message}: {damaged}")),
+            (sys::SQLITE_NOTADB, _) => ("SQLITE_NOTADB", format!("{message}: {damaged}")),
+            (sys::SQLITE_TOOBIG, _) => {
+                let mib = VALUE_BYTES_MAX >> 20;
+                (
+                    "SQLITE_TOOBIG",
+                    format!("{message}: a statement, value or row is at most {mib} MiB"),
+                )
+            }
+            (sys::SQLITE_CONSTRAINT, _) => ("SQLITE_CONSTRAINT", message.into()),
+            (sys::SQLITE_MISMATCH, _) => ("SQLITE_MISMATCH", message.into()),
+            (sys::SQLITE_READONLY, _) => ("SQLITE_READONLY", message.into()),
+            _ => ("SQLITE_ERROR", message.into()),
+        };
+        Err(Stop::statement(code, message))
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.kept.clear();
+        unsafe {
+            // Closing rolls back, which must not wait for the node: this may be any thread.
+            if !self.handle.is_null() {
+                self.disk().close();
+            }
+            sys::sqlite3_close(self.db);
+        }
+    }
+}
+
+/// Tells a full node from a greedy request, whose memory may have been freed already.
+pub fn out_of_memory() -> Failure {
+    if memory::node_bytes() + CONNECTION_BYTES_MAX > NODE_BYTES_MAX {
+        let message = "this node's memory for SQL is in use; nothing was saved, so try again later";
+        return Failure::new("SQLITE_NOMEM", Error::Overloaded, message);
+    }
+    let mib = CONNECTION_BYTES_MAX >> 20;
+    let what = format!("the SQL needs more than {mib} MiB of memory, or is nested too deeply");
+    Failure { code: "SQLITE_NOMEM".into(), ..Failure::too_large(what) }
+}

@@ -1,0 +1,121 @@
+//! What a client's SQL may do, and for how long.
+//!
+//! Clients take turns on one connection, so besides files this also refuses whatever would outlast
+//! a request there: temporary tables, and nearly all settings.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int, c_void};
+
+use libsqlite3_sys as sys;
+use tokio::time::Instant;
+
+use super::text;
+
+/// Pragmas whose argument names what to look at, or a number that is kept in the database.
+const HARMLESS: [&str; 14] = [
+    "application_id",
+    "foreign_key_check",
+    "foreign_key_list",
+    "incremental_vacuum",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "integrity_check",
+    "optimize",
+    "quick_check",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+    "user_version",
+];
+/// Settings that a stream keeps to itself.
+const OF_A_STREAM: [&str; 2] = ["defer_foreign_keys", "foreign_keys"];
+/// Tuning that frameworks send to every database. The node does its own.
+const IGNORED: [&str; 9] = [
+    "busy_timeout",
+    "cache_size",
+    "journal_mode",
+    "journal_size_limit",
+    "mmap_size",
+    "page_size",
+    "synchronous",
+    "temp_store",
+    "wal_autocheckpoint",
+];
+
+/// Shared with SQLite's callbacks, which run on the thread that has the connection.
+pub struct Guard {
+    pub deadline: Cell<Instant>,
+    /// Set while the node runs SQL of its own.
+    pub is_off: Cell<bool>,
+    /// Set while a statement runs, as opposed to being prepared.
+    pub is_stepping: Cell<bool>,
+    /// A pragma does its work when it is prepared, so it must be prepared each time.
+    pub saw_pragma: Cell<bool>,
+    pub refusal: Cell<Option<&'static str>>,
+}
+
+impl Guard {
+    pub fn new() -> Self {
+        let (is_off, is_stepping, saw_pragma, refusal) = Default::default();
+        Self { deadline: Instant::now().into(), is_off, is_stepping, saw_pragma, refusal }
+    }
+
+    fn judge(&self, action: c_int, [first, second, database]: [Option<&str>; 3]) -> c_int {
+        let is_among = |names: &[&str], name: Option<&str>| {
+            name.is_some_and(|name| names.iter().any(|other| other.eq_ignore_ascii_case(name)))
+        };
+        let refusal = match action {
+            // VACUUM attaches a nameless database in memory while it runs.
+            sys::SQLITE_ATTACH if self.is_stepping.get() && first == Some("") => None,
+            sys::SQLITE_ATTACH | sys::SQLITE_DETACH => {
+                Some("SQL over HTTP reaches only its own volume, so no ATTACH or VACUUM INTO")
+            }
+            sys::SQLITE_CREATE_INDEX..=sys::SQLITE_CREATE_VIEW
+            | sys::SQLITE_CREATE_VTABLE
+            | sys::SQLITE_INSERT
+            | sys::SQLITE_ANALYZE
+                if database == Some("temp") =>
+            {
+                Some("SQL over HTTP has no temporary tables, views or triggers; use WITH")
+            }
+            sys::SQLITE_FUNCTION if is_among(&["load_extension", "fts3_tokenizer"], second) => {
+                Some("SQL over HTTP cannot load extensions")
+            }
+            sys::SQLITE_PRAGMA => {
+                self.saw_pragma.set(true);
+                if second.is_some() && is_among(&IGNORED, first) {
+                    return sys::SQLITE_IGNORE;
+                }
+                let is_allowed =
+                    second.is_none() || is_among(&HARMLESS, first) || is_among(&OF_A_STREAM, first);
+                (!is_allowed).then_some("SQL over HTTP cannot change that setting")
+            }
+            _ => None,
+        };
+        refusal
+            .inspect(|why| self.refusal.set(Some(why)))
+            .map_or(sys::SQLITE_OK, |_| sys::SQLITE_DENY)
+    }
+}
+
+pub unsafe extern "C" fn authorize(
+    guard: *mut c_void,
+    action: c_int,
+    first: *const c_char,
+    second: *const c_char,
+    database: *const c_char,
+    _trigger: *const c_char,
+) -> c_int {
+    let guard = unsafe { &*guard.cast::<Guard>() };
+    if guard.is_off.get() {
+        return sys::SQLITE_OK;
+    }
+    let words = [first, second, database].map(|word| unsafe { text(word) });
+    guard.judge(action, words.each_ref().map(Option::as_deref))
+}
+
+pub unsafe extern "C" fn is_late(guard: *mut c_void) -> c_int {
+    let guard = unsafe { &*guard.cast::<Guard>() };
+    (Instant::now() >= guard.deadline.get()).into()
+}

@@ -1,0 +1,37 @@
+//! Everything that touches C.
+//!
+//! It calls SQLite directly, because `rusqlite` panics when SQLite is out of memory or a name in the
+//! schema is not UTF-8. A client can bring about both, and a panic stops the node.
+
+mod connection;
+mod guard;
+pub mod memory;
+mod statement;
+mod vfs;
+
+use std::borrow::Cow;
+use std::ffi::{CStr, CString, c_char};
+use std::sync::Once;
+
+pub use connection::{Connection, out_of_memory};
+use libsqlite3_sys as sys;
+pub use statement::Statement;
+
+/// Must come before any other use of SQLite in the process.
+fn initialize() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        memory::install();
+        vfs::register();
+    });
+}
+
+/// Whether the text ends with a whole statement and its semicolon.
+pub fn is_complete(sql: &str) -> bool {
+    CString::new(sql).is_ok_and(|sql| unsafe { sys::sqlite3_complete(sql.as_ptr()) } == 1)
+}
+
+/// `pointer` is null, or a C string that outlives the result.
+unsafe fn text<'a>(pointer: *const c_char) -> Option<Cow<'a, str>> {
+    (!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }.to_string_lossy())
+}

@@ -1,0 +1,113 @@
+//! A prepared statement.
+
+use std::ffi::c_int;
+use std::slice;
+
+use libsqlite3_sys as sys;
+
+use super::text;
+use crate::hrana::{Col, Value};
+
+/// It must be dropped before its connection.
+pub struct Statement {
+    pub(super) raw: *mut sys::sqlite3_stmt,
+    pub(super) is_reusable: bool,
+}
+
+impl Statement {
+    pub fn is_read_only(&self) -> bool {
+        unsafe { sys::sqlite3_stmt_readonly(self.raw) != 0 }
+    }
+
+    pub fn is_explain(&self) -> bool {
+        unsafe { sys::sqlite3_stmt_isexplain(self.raw) != 0 }
+    }
+
+    pub fn parameter_count(&self) -> usize {
+        unsafe { sys::sqlite3_bind_parameter_count(self.raw) as usize }
+    }
+
+    /// With its first character, such as `:`. Parameters count from 0.
+    pub fn parameter_name(&self, index: usize) -> Option<String> {
+        unsafe {
+            text(sys::sqlite3_bind_parameter_name(self.raw, index as c_int + 1)).map(Into::into)
+        }
+    }
+
+    pub fn columns(&self) -> Vec<Col> {
+        let column = |index| unsafe {
+            Col {
+                name: text(sys::sqlite3_column_name(self.raw, index)).map(Into::into),
+                decltype: text(sys::sqlite3_column_decltype(self.raw, index)).map(Into::into),
+            }
+        };
+        (0..self.column_count()).map(column).collect()
+    }
+
+    pub fn column_count(&self) -> c_int {
+        unsafe { sys::sqlite3_column_count(self.raw) }
+    }
+
+    /// Gives SQLite's result code.
+    pub(super) fn bind(&mut self, index: usize, value: &Value) -> c_int {
+        let (raw, index, copy) = (self.raw, index as c_int + 1, sys::SQLITE_TRANSIENT());
+        unsafe {
+            match value {
+                Value::None | Value::Null => sys::sqlite3_bind_null(raw, index),
+                Value::Integer { value } => sys::sqlite3_bind_int64(raw, index, *value),
+                Value::Float { value } => sys::sqlite3_bind_double(raw, index, *value),
+                Value::Text { value } => {
+                    let (start, length) = (value.as_ptr().cast(), value.len() as u64);
+                    sys::sqlite3_bind_text64(
+                        raw,
+                        index,
+                        start,
+                        length,
+                        copy,
+                        sys::SQLITE_UTF8 as u8,
+                    )
+                }
+                Value::Blob { value } => {
+                    let (start, length) = (value.as_ptr().cast(), value.len() as u64);
+                    sys::sqlite3_bind_blob64(raw, index, start, length, copy)
+                }
+            }
+        }
+    }
+
+    /// A value of the current row. `None` if SQLite has no memory to convert it.
+    pub fn value(&mut self, column: c_int) -> Option<Value> {
+        unsafe {
+            let bytes = |start: *const u8| {
+                let length = sys::sqlite3_column_bytes(self.raw, column) as usize;
+                (!start.is_null()).then(|| slice::from_raw_parts(start, length))
+            };
+            Some(match sys::sqlite3_column_type(self.raw, column) {
+                sys::SQLITE_INTEGER => {
+                    Value::Integer { value: sys::sqlite3_column_int64(self.raw, column) }
+                }
+                sys::SQLITE_FLOAT => {
+                    Value::Float { value: sys::sqlite3_column_double(self.raw, column) }
+                }
+                sys::SQLITE_TEXT => {
+                    let text = bytes(sys::sqlite3_column_text(self.raw, column))?;
+                    Value::Text { value: String::from_utf8_lossy(text).into() }
+                }
+                sys::SQLITE_BLOB if sys::sqlite3_column_bytes(self.raw, column) == 0 => {
+                    Value::Blob { value: Default::default() }
+                }
+                sys::SQLITE_BLOB => {
+                    let blob = bytes(sys::sqlite3_column_blob(self.raw, column).cast())?;
+                    Value::Blob { value: blob.to_vec().into() }
+                }
+                _ => Value::Null,
+            })
+        }
+    }
+}
+
+impl Drop for Statement {
+    fn drop(&mut self) {
+        unsafe { sys::sqlite3_finalize(self.raw) };
+    }
+}

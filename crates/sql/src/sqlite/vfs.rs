@@ -1,0 +1,76 @@
+//! A VFS without files: all that it opens is a connection's [`Disk`].
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr::null;
+
+use fencepost_dbfile::file::{Handle, install, methods};
+use libsqlite3_sys as sys;
+
+use crate::disk::Disk;
+
+pub const NAME: &CStr = c"fencepost-node";
+static METHODS: sys::sqlite3_io_methods = methods::<Disk>();
+
+thread_local! {
+    /// The disk of the connection that this thread is opening.
+    pub static OPENING: Cell<Option<Disk>> = const { Cell::new(None) };
+}
+
+pub fn register() {
+    unsafe {
+        // The clock and randomness stay the default's.
+        let vfs = sys::sqlite3_vfs {
+            iVersion: 2,
+            szOsFile: size_of::<Handle<Disk>>() as c_int,
+            zName: NAME.as_ptr(),
+            xOpen: Some(open),
+            xDelete: Some(delete),
+            xAccess: Some(access),
+            xFullPathname: Some(full_pathname),
+            xDlOpen: None,
+            ..*sys::sqlite3_vfs_find(null())
+        };
+        sys::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
+    }
+}
+
+unsafe extern "C" fn open(
+    _: *mut sys::sqlite3_vfs,
+    _name: *const c_char,
+    file: *mut sys::sqlite3_file,
+    flags: c_int,
+    out_flags: *mut c_int,
+) -> c_int {
+    unsafe {
+        (*file).pMethods = null();
+        let Some(disk) = OPENING.take() else { return sys::SQLITE_CANTOPEN };
+        install(file, &METHODS, disk);
+        out_flags.as_mut().into_iter().for_each(|out| *out = flags);
+    }
+    sys::SQLITE_OK
+}
+
+extern "C" fn delete(_: *mut sys::sqlite3_vfs, _name: *const c_char, _sync: c_int) -> c_int {
+    sys::SQLITE_OK
+}
+
+unsafe extern "C" fn access(
+    _: *mut sys::sqlite3_vfs,
+    _name: *const c_char,
+    _flags: c_int,
+    found: *mut c_int,
+) -> c_int {
+    unsafe { *found = 0 };
+    sys::SQLITE_OK
+}
+
+unsafe extern "C" fn full_pathname(
+    _: *mut sys::sqlite3_vfs,
+    name: *const c_char,
+    capacity: c_int,
+    out: *mut c_char,
+) -> c_int {
+    unsafe { sys::sqlite3_snprintf(capacity, out, c"%s".as_ptr(), name) };
+    sys::SQLITE_OK
+}

@@ -1,0 +1,123 @@
+//! What Hrana's streams keep between requests.
+//!
+//! A stream with no open transaction and no stored SQL lives in its baton alone. So it never
+//! expires, and it survives the loss of its node.
+
+use std::sync::Arc;
+
+use fencepost_core::{Error, VolumeName};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Failure;
+use crate::limits::{IDLE_TIME_MAX, STREAMS_MAX};
+use crate::session::Session;
+use crate::sqlite::{memory::Charge, out_of_memory};
+
+/// What a client sends in order to go on with a stream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Baton {
+    /// All that there is to the stream. Any node can go on with it.
+    Free(Settings),
+    /// The random number under which this node holds it. Each is good for one request.
+    Held(u128),
+}
+
+impl Default for Baton {
+    fn default() -> Self {
+        Self::Free(Settings { foreign_keys: true, last_insert_rowid: 0 })
+    }
+}
+
+/// What a connection is told of a stream before each request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    pub(crate) foreign_keys: bool,
+    pub(crate) last_insert_rowid: i64,
+}
+
+#[derive(Clone)]
+pub struct Stream {
+    pub settings: Settings,
+    /// Stored SQL, by its id.
+    pub texts: FxHashMap<i32, Arc<str>>,
+    pub text_bytes: usize,
+    pub is_closed: bool,
+}
+
+struct Held {
+    volume: VolumeName,
+    stream: Stream,
+    /// The connection with its open transaction.
+    session: Option<Session>,
+    _texts: Charge,
+    _expiry: AbortOnDropHandle<()>,
+}
+
+#[derive(Default)]
+pub struct Streams(Arc<Mutex<FxHashMap<u128, Held>>>);
+
+impl Streams {
+    pub fn resume(
+        &self,
+        volume: &VolumeName,
+        baton: Baton,
+    ) -> Result<(Stream, Option<Session>), Failure> {
+        match baton {
+            Baton::Free(settings) => {
+                let texts = FxHashMap::default();
+                Ok((Stream { settings, texts, text_bytes: 0, is_closed: false }, None))
+            }
+            Baton::Held(number) => {
+                let held = self.0.lock().remove(&number).filter(|held| held.volume == *volume);
+                let mut held = held.ok_or_else(Failure::expired)?;
+                let turn_ends_at = held.session.as_mut().and_then(Session::turn_ends_at);
+                if turn_ends_at.is_some_and(|end| end <= Instant::now()) {
+                    return Err(Failure::expired());
+                }
+                Ok((held.stream, held.session))
+            }
+        }
+    }
+
+    /// Refuses a request that would leave one stream too many. It comes before that commits.
+    pub fn check_room(&self, stream: &Stream, is_open: bool) -> Result<Charge, Failure> {
+        let mut texts = Charge::default();
+        if stream.is_closed || (stream.texts.is_empty() && !is_open) {
+            return Ok(texts);
+        }
+        if self.0.lock().len() >= STREAMS_MAX {
+            let message = format!("this node has {STREAMS_MAX} open transactions; try again later");
+            return Err(Error::Overloaded(message).into());
+        }
+        if texts.add(stream.text_bytes) { Ok(texts) } else { Err(out_of_memory()) }
+    }
+
+    /// Keeps what the next request needs. An open transaction is rolled back if that does not come.
+    pub fn suspend(
+        &self,
+        volume: &VolumeName,
+        stream: Stream,
+        mut session: Option<Session>,
+        texts: Charge,
+    ) -> Option<Baton> {
+        if stream.is_closed || (stream.texts.is_empty() && session.is_none()) {
+            return (!stream.is_closed).then_some(Baton::Free(stream.settings));
+        }
+        let turn_ends_at = session.as_mut().and_then(Session::turn_ends_at);
+        let expires_at = turn_ends_at.unwrap_or_else(|| Instant::now() + IDLE_TIME_MAX);
+        let (number, all, mut locked) = (rand::random(), self.0.clone(), self.0.lock());
+        let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
+            sleep_until(expires_at).await;
+            let _dropped_outside_the_lock = all.lock().remove(&number);
+        }));
+        locked.insert(
+            number,
+            Held { volume: volume.clone(), stream, session, _texts: texts, _expiry },
+        );
+        Some(Baton::Held(number))
+    }
+}
