@@ -83,6 +83,10 @@ impl Http {
         Ok(Self(builder.connect_timeout(SILENCE_MAX).build()?))
     }
 
+    pub fn post(&self, url: &str) -> RequestBuilder {
+        self.0.post(url)
+    }
+
     pub async fn json<T: DeserializeOwned>(&self, url: &str) -> anyhow::Result<T> {
         Ok(self.0.get(url).send().await?.error_for_status()?.json().await?)
     }

@@ -243,6 +243,9 @@ pub(crate) struct RealStores {
     /// Each of a hot store's tills begins a sale as soon as its last has ended.
     #[arg(long, env = "FENCEPOST_BENCH_FLAT_OUT", value_parser = BoolishValueParser::new())]
     pub flat_out: bool,
+    /// The tills send each sale to their node as one batch of SQL over HTTP, and need no extension.
+    #[arg(long, env = "FENCEPOST_BENCH_SQL_OVER_HTTP", value_parser = BoolishValueParser::new())]
+    pub sql_over_http: bool,
     /// The tills' SQLite extension. [default: libfencepost_sqlite beside the nodes' binary]
     #[arg(long, env = "FENCEPOST_BENCH_EXTENSION", value_name = "FILE")]
     pub extension: Option<PathBuf>,

@@ -179,6 +179,11 @@ impl Service for Engine {
         in_time(self.edge.follow(request)).await
     }
 
+    fn sequencer(&self, volume: &VolumeName) -> Option<String> {
+        let link = self.routes.link_now(volume.shard()).filter(|link| link.hears_directly())?;
+        Some(link.report().sequencer.clone())
+    }
+
     fn status(&self) -> Status {
         self.routes.members_wanted.store(true, Relaxed);
         Status {

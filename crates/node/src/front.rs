@@ -39,6 +39,7 @@ pub struct Front {
     pub parts: Parts,
     node: Arc<Node>,
     http: Router,
+    sql: Arc<http::Sql>,
     grpc: grpc::Service,
 }
 
@@ -53,7 +54,8 @@ impl Front {
             parts.gate.clone(),
             stopping,
         ));
-        Self { parts, node, http: http::router(), grpc: grpc::Service::new() }
+        let sql = http::Sql::new(&parts);
+        Self { parts, node, http: http::router(sql.clone()), sql, grpc: grpc::Service::new() }
     }
 
     async fn route(
@@ -77,7 +79,8 @@ impl Front {
             ));
         }
         if path.starts_with(peer::ROUTES) {
-            return peer::answer(self.parts.peer.clone(), keys, address, request).await;
+            return peer::answer(self.parts.peer.clone(), self.sql.clone(), keys, address, request)
+                .await;
         }
         let caller = Caller::new(self.node.clone(), gate.admit(keys, &request)?, client.clone());
         request.extensions_mut().insert(caller);

@@ -101,6 +101,12 @@ pub trait Service: Send + Sync {
     /// Follows volumes from their cursors. The first item is [`FeedItem::Started`].
     async fn follow(&self, request: Follow) -> Result<Feed>;
 
+    /// The address of the volume's sequencer, while this node hears it directly. It is only a hint
+    /// of where turns are cheapest, and costs no I/O.
+    fn sequencer(&self, _volume: &VolumeName) -> Option<String> {
+        None
+    }
+
     /// The cluster as this node sees it, without I/O.
     fn status(&self) -> Status;
 }

@@ -49,7 +49,14 @@ pub struct Reply {
     pub lsn: Option<Lsn>,
     /// Whether it made the commit at `lsn`.
     pub has_committed: bool,
-    _charge: Charge,
+    charge: Charge,
+}
+
+impl Reply {
+    /// Roughly the size of its results.
+    pub fn bytes(&self) -> usize {
+        self.charge.bytes()
+    }
 }
 
 /// A node's SQL.
@@ -72,8 +79,9 @@ struct Ran {
 }
 
 impl Runner {
-    /// Must be called on the runtime of `service`.
+    /// Must be called on the runtime of `service`, and before the process first uses SQLite.
     pub fn new(service: Arc<dyn Service>) -> Self {
+        crate::sqlite::initialize();
         let threads = Builder::new_current_thread()
             .max_blocking_threads(THREADS_MAX)
             .thread_name("sql")
@@ -141,7 +149,7 @@ impl Runner {
             Err(_) => return Err(late()),
         };
         let baton = self.streams.suspend(&request.volume, stream, open, texts);
-        Ok(Reply { baton, results, lsn, has_committed, _charge: charge })
+        Ok(Reply { baton, results, lsn, has_committed, charge })
     }
 
     async fn run_sql(

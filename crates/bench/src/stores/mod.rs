@@ -2,6 +2,7 @@
 
 mod books;
 mod chores;
+mod hrana;
 mod shop;
 mod sql;
 mod tills;

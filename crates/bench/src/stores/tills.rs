@@ -11,35 +11,41 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use url::form_urlencoded::byte_serialize;
 
+use super::hrana::HranaTill;
 use super::sql::{Outcome, Statement};
 use super::worker::{Database, Worker};
 use crate::Options;
+use crate::http::Http;
 use crate::ledger::RETRY_GAP;
 use crate::rig::Rig;
 
 /// One connection to a store's database.
 pub enum Till {
     /// SQLite in a process of its own.
-    Sqlite(Worker),
+    Sqlite(Box<Worker>),
+    Http(HranaTill),
 }
 
 impl Till {
     pub async fn run(&mut self, batch: Vec<Statement>) -> Outcome {
         match self {
             Self::Sqlite(worker) => worker.run(batch).await,
+            Self::Http(till) => till.run(batch).await,
         }
     }
 
     pub fn pid(&self) -> Option<u32> {
         match self {
             Self::Sqlite(worker) => worker.pid(),
+            Self::Http(_) => None,
         }
     }
 }
 
 /// How tills reach the nodes.
 pub struct Wiring {
-    extension: PathBuf,
+    /// `None` if they send SQL over HTTP.
+    extension: Option<PathBuf>,
     /// For each node, the URLs that its tills use.
     routes: Vec<String>,
     access: fencepost_client::Options,
@@ -70,6 +76,10 @@ impl Wiring {
 
     /// A new till, which connects when it is first used.
     pub async fn till(&self, volume: &VolumeName, node: usize) -> Result<Till> {
+        if self.extension.is_none() {
+            let http = Http::new(&self.access)?;
+            return Ok(Till::Http(HranaTill::new(http, &self.routes[node], volume)));
+        }
         let fencepost_client::Options { token, ca_file, timeout, .. } = &self.access;
         let parameters = [
             ("node", Some(self.routes[node].clone())),
@@ -85,13 +95,17 @@ impl Wiring {
             let value = byte_serialize(value.as_bytes()).collect::<String>().replace('+', "%20");
             name += &format!("&{key}={value}");
         }
-        let extension = Some(self.extension.clone());
-        Ok(Till::Sqlite(Worker::start(Database { name, extension, busy_timeout: *timeout }).await?))
+        let extension = self.extension.clone();
+        let worker = Worker::start(Database { name, extension, busy_timeout: *timeout }).await?;
+        Ok(Till::Sqlite(worker.into()))
     }
 }
 
-/// The library that `--extension` names, or the one beside the nodes' binary.
-pub fn extension(options: &Options) -> Result<PathBuf> {
+/// The library that `--extension` names, or the one beside the nodes' binary, if tills need it.
+pub fn extension(options: &Options) -> Result<Option<PathBuf>> {
+    if options.stores.sql_over_http {
+        return Ok(None);
+    }
     let library = format!("libfencepost_sqlite{}", std::env::consts::DLL_SUFFIX);
     let beside = options.binary()?.with_file_name(library);
     let path = std::path::absolute(options.stores.extension.as_ref().unwrap_or(&beside))?;
@@ -101,7 +115,7 @@ pub fn extension(options: &Options) -> Result<PathBuf> {
          --release -p fencepost-sqlite`, or name it with --extension",
         path.display()
     );
-    Ok(path)
+    Ok(Some(path))
 }
 
 pub struct Tills {

@@ -3,12 +3,21 @@
 use std::{path::PathBuf, time::Duration};
 
 use clap::builder::FalseyValueParser;
-use fencepost::{Client, ErrorKind, Options};
+use fencepost::{Client, Options};
+use reqwest::{Certificate, header::AUTHORIZATION};
 
 use super::output::{json_text, printable, unless_pipe_closed};
 
 /// The exit code of a commit that may or may not be saved.
 const EXIT_UNKNOWN: i32 = 3;
+
+/// An error of the HTTP face.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    pub code: String,
+    pub message: String,
+}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -48,6 +57,17 @@ impl Connect {
         Client::with_options(&self.urls()?.join(","), options)
     }
 
+    /// A client for the HTTP face, with the token and the certificates.
+    pub fn http(&self, patience: Duration) -> anyhow::Result<reqwest::Client> {
+        let mut http = reqwest::Client::builder().no_proxy().timeout(patience);
+        if let Some(path) = &self.ca_file {
+            http = http.tls_certs_only(Certificate::from_pem_bundle(&std::fs::read(path)?)?);
+        }
+        let bearer = self.token.iter().map(|token| format!("Bearer {}", token.trim()).parse());
+        let headers = bearer.map(|bearer| bearer.map(|bearer| (AUTHORIZATION, bearer)));
+        Ok(http.default_headers(headers.collect::<Result<_, _>>()?).build()?)
+    }
+
     /// Runs a command. If it fails, this reports why and ends the process.
     pub fn block_on(
         &self,
@@ -62,15 +82,15 @@ impl Connect {
     }
 
     fn fail(&self, error: &anyhow::Error) -> ! {
-        let kind = error.downcast_ref::<fencepost::Error>().map(fencepost::Error::kind);
+        let of_client = error.downcast_ref::<fencepost::Error>().map(|error| error.kind().code());
+        let of_http = error.downcast_ref::<Refusal>().map(|refusal| refusal.code.as_str());
+        let code = of_client.or(of_http).unwrap_or("invalid");
         let message = format!("{error:#}");
         if self.json {
-            let code = kind.map_or("invalid", ErrorKind::code);
             eprintln!("{}", json_text(&serde_json::json!({"error": code, "message": message})));
         } else {
             eprintln!("Error: {}", printable(&message));
         }
-        let unknown = matches!(kind, Some(ErrorKind::OutcomeUnknown { .. }));
-        std::process::exit(if unknown { EXIT_UNKNOWN } else { 1 })
+        std::process::exit(if code == "outcome_unknown" { EXIT_UNKNOWN } else { 1 })
     }
 }

@@ -10,6 +10,7 @@ mod node;
 mod output;
 mod retention;
 mod signals;
+mod sql;
 mod status;
 mod store;
 mod store_options;
@@ -36,6 +37,8 @@ pub enum Command {
     Retention(retention::Args),
     /// Shows the cluster's lanes, load and lag.
     Status(status::Args),
+    /// Runs SQL on a volume: a statement, a script, or a shell.
+    Sql(sql::Args),
     /// Prints a script that completes these commands in a shell.
     Completions(completions::Args),
     #[command(flatten)]
@@ -49,6 +52,7 @@ impl Command {
             Self::Client(command) => command.run(),
             Self::Completions(args) => completions::run(args),
             Self::Retention(args) => retention::run(args),
+            Self::Sql(args) => sql::run(args),
             Self::Status(args) => status::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Dev(args) => dev::run(args),

@@ -61,15 +61,17 @@ fn escaped(text: &str, escape: impl Fn(&mut String, char)) -> String {
 }
 
 /// Columns as wide as their widest cell.
-pub fn table<const N: usize>(
-    heading: [&str; N],
-    rows: impl Iterator<Item = [String; N]>,
+pub fn table<'a>(
+    heading: impl IntoIterator<Item = &'a str>,
+    rows: impl Iterator<Item = impl Into<Vec<String>>>,
 ) -> String {
-    let rows: Vec<_> = std::iter::once(heading.map(String::from)).chain(rows).collect();
-    let widths: [usize; N] =
-        std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).max().unwrap_or(0));
-    let line = |row: &[String; N]| {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+    let heading: Vec<_> = heading.into_iter().map(String::from).collect();
+    let rows: Vec<_> = std::iter::once(heading).chain(rows.map(Into::into)).collect();
+    let width = |at: usize| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0);
+    // A format's width has 16 bits.
+    let widths: Vec<_> = (0..rows[0].len()).map(|at| width(at).min(u16::MAX.into())).collect();
+    let line = |row: &Vec<String>| {
+        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}"));
         cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
     };
     rows.iter().map(line).collect::<Vec<_>>().join("\n")

@@ -34,18 +34,10 @@ pub fn run(Args { connect }: Args) -> anyhow::Result<()> {
 /// The report of the first node that gives one.
 async fn fetch(connect: &Connect) -> anyhow::Result<Value> {
     let patience = Duration::from_secs(connect.timeout.min(ANSWER_TIME_MAX_S));
-    let mut http = reqwest::Client::builder().no_proxy().timeout(patience);
-    if let Some(path) = &connect.ca_file {
-        http = http.tls_certs_only(reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?);
-    }
-    let (http, mut failures) = (http.build()?, Vec::new());
+    let (http, mut failures) = (connect.http(patience)?, Vec::new());
     for url in connect.urls()? {
-        let mut request = http.get(format!("{url}/v1/status"));
-        if let Some(token) = &connect.token {
-            request = request.bearer_auth(token.trim());
-        }
         let answer = async {
-            let response = request.send().await?;
+            let response = http.get(format!("{url}/v1/status")).send().await?;
             anyhow::Ok((response.status().as_u16(), response.json::<Value>().await?))
         };
         let message = |body: Value| body["message"].as_str().unwrap_or("no status").to_owned();

@@ -8,8 +8,11 @@ mod feed;
 mod linger;
 mod reads;
 mod request;
+mod sql;
 mod status;
 mod turns;
+
+use std::sync::Arc;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{get, post};
@@ -19,11 +22,12 @@ use fencepost_core::Error;
 pub use error::{Answer, Refusal};
 pub use event_source::EventSource;
 pub use linger::Lingering;
+pub use sql::Sql;
 
 /// The LSN of the snapshot that an answer shows.
 const LSN_HEADER: &str = "fencepost-lsn";
 
-pub fn router() -> Router {
+pub fn router(sql: Arc<Sql>) -> Router {
     Router::new()
         .route("/v1/consumers", get(consumers::list))
         .route(
@@ -43,6 +47,7 @@ pub fn router() -> Router {
         .route("/v1/volumes/{volume}/turns", post(turns::take))
         .with_state(turns::Turns::default())
         .merge(status::router())
+        .merge(sql::router(sql))
         .fallback(async |method: Method, uri: Uri| no_route(StatusCode::NOT_FOUND, &method, &uri))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)

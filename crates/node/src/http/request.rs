@@ -129,25 +129,8 @@ pub async fn json<T: DeserializeOwned + Send + 'static>(
     body: Body,
     values_max: usize,
 ) -> Result<(T, Option<Hold>)> {
-    let too_large = || {
-        Error::TooLarge(format!(
-            "a body is at most 64 MiB ({REQUEST_BYTES_MAX} bytes); stream a larger commit over gRPC"
-        ))
-    };
-    if body.size_hint().lower() > REQUEST_BYTES_MAX as u64 {
-        return Err(too_large());
-    }
-    let total = body.size_hint().exact().map_or(REQUEST_BYTES_MAX, |bytes| bytes as usize);
-    let (mut intake, mut chunks) = (Intake::new(caller.client()), body.into_data_stream());
-    let cut_short = |why: &dyn Display| Error::Invalid(format!("the body did not arrive: {why}"));
-    while let Some(chunk) = timeout(DEADLINE, chunks.next()).await.map_err(|why| cut_short(&why))? {
-        let chunk = chunk.map_err(|why| cut_short(&why))?;
-        if intake.bytes().len() + chunk.len() > REQUEST_BYTES_MAX {
-            return Err(too_large());
-        }
-        intake.push(&chunk, total)?;
-    }
-    let (bytes, hold) = intake.finish();
+    let advice = "stream a larger commit over gRPC";
+    let (bytes, hold) = bytes(caller, body, REQUEST_BYTES_MAX, advice).await?;
     if bytes.len() <= SMALL_BYTES_MAX {
         return Ok((decode(&bytes)?, None));
     }
@@ -160,7 +143,36 @@ pub async fn json<T: DeserializeOwned + Send + 'static>(
     decoded.map_err(|cause| Error::Unavailable(cause.to_string()))?
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+/// Reads a body, which counts against the node's memory until the hold is dropped.
+pub async fn bytes(
+    caller: &Caller,
+    body: Body,
+    bytes_max: usize,
+    advice: &str,
+) -> Result<(Vec<u8>, Hold)> {
+    let too_large = || {
+        Error::TooLarge(format!(
+            "a body is at most {} MiB ({bytes_max} bytes); {advice}",
+            bytes_max >> 20
+        ))
+    };
+    if body.size_hint().lower() > bytes_max as u64 {
+        return Err(too_large());
+    }
+    let total = body.size_hint().exact().map_or(bytes_max, |bytes| bytes as usize);
+    let (mut intake, mut chunks) = (Intake::new(caller.client()), body.into_data_stream());
+    let cut_short = |why: &dyn Display| Error::Invalid(format!("the body did not arrive: {why}"));
+    while let Some(chunk) = timeout(DEADLINE, chunks.next()).await.map_err(|why| cut_short(&why))? {
+        let chunk = chunk.map_err(|why| cut_short(&why))?;
+        if intake.bytes().len() + chunk.len() > bytes_max {
+            return Err(too_large());
+        }
+        intake.push(&chunk, total)?;
+    }
+    Ok(intake.finish())
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     // Windows editors start a file with a byte order mark, which JSON lets a reader ignore.
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii_start();
     // Serde would also fill a struct from an array.

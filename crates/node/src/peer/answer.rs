@@ -6,16 +6,18 @@ use axum::body::to_bytes;
 use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use fencepost_core::{Error, Result};
 use fencepost_service::{PEER_PROTOCOL, Peer};
 
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, MESSAGE_BYTES_MAX, PROOF_HEADER, UPGRADE};
-use super::{VERSION_HEADER, frames};
-use crate::access::Keys;
+use super::{SQL_ROUTE, VERSION_HEADER, frames};
+use crate::{access::Keys, http::Sql};
 
 /// Serves a request under [`ROUTES`](super::ROUTES) at the node that advertises `address`.
 pub async fn answer(
     peer: Arc<dyn Peer>,
+    sql: Arc<Sql>,
     keys: &Keys,
     address: &str,
     request: Request,
@@ -31,13 +33,15 @@ pub async fn answer(
             let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
             Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
         }
-        CALL_ROUTE => {
-            let question = to_bytes(request.into_body(), MESSAGE_BYTES_MAX).await;
-            let question = question.map_err(|why| Error::Invalid(why.to_string()))?;
-            Ok(peer.answer(question).await.into_response())
-        }
+        CALL_ROUTE => Ok(peer.answer(question(request).await?).await.into_response()),
+        SQL_ROUTE => Ok(sql.answer_peer(question(request).await?).await.into_response()),
         _ => Err(Error::Invalid("there is no such route for peers".into())),
     }
+}
+
+async fn question(request: Request) -> Result<Bytes> {
+    let question = to_bytes(request.into_body(), MESSAGE_BYTES_MAX).await;
+    question.map_err(|why| Error::Invalid(why.to_string()))
 }
 
 fn check(headers: &HeaderMap, keys: &Keys, address: &str) -> Result<()> {

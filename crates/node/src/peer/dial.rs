@@ -27,6 +27,14 @@ const WARNING_GAP: Duration = Duration::from_secs(30);
 /// A connection, and when its last call ended.
 type Idle = (Instant, SendRequest<Body>);
 
+/// Why a question has no answer.
+pub enum Unanswered {
+    /// It did not reach the other node, or was turned away unread.
+    NotSent(io::Error),
+    /// The other node may have acted on it.
+    Sent(io::Error),
+}
+
 /// Reaches nodes that advertise `HOST:PORT`, or `https://HOST:PORT` if they demand TLS.
 pub struct PeerNetwork {
     address: String,
@@ -40,6 +48,27 @@ impl PeerNetwork {
     /// The network of the node that advertises `address`.
     pub fn new(address: String, keys: Keys, tls: Tls) -> Self {
         Self { address, keys, tls, idle: Mutex::default(), warned: Mutex::default() }
+    }
+
+    /// Asks one question on a route of peers. It may hang.
+    pub(crate) async fn post(
+        &self,
+        route: &str,
+        address: &str,
+        question: Bytes,
+    ) -> Result<Bytes, Unanswered> {
+        let mut sender = match self.reuse(address) {
+            Some(sender) => sender,
+            None => self.dial(address).await.map_err(Unanswered::NotSent)?,
+        };
+        let response = send(&mut sender, self.request(route, address), question.into()).await;
+        let response = response.map_err(Unanswered::Sent)?;
+        if response.status() != StatusCode::OK {
+            return Err(Unanswered::NotSent(self.refusal(address, response).await));
+        }
+        let answer = read(response).await.map_err(Unanswered::Sent)?;
+        self.keep(address, sender);
+        Ok(answer)
     }
 
     async fn dial(&self, address: &str) -> io::Result<SendRequest<Body>> {
@@ -103,18 +132,8 @@ impl Network for PeerNetwork {
     }
 
     async fn call(&self, address: &str, question: Bytes) -> io::Result<Bytes> {
-        let mut sender = match self.reuse(address) {
-            Some(sender) => sender,
-            None => self.dial(address).await?,
-        };
-        let response =
-            send(&mut sender, self.request(CALL_ROUTE, address), question.into()).await?;
-        if response.status() != StatusCode::OK {
-            return Err(self.refusal(address, response).await);
-        }
-        let answer = read(response).await?;
-        self.keep(address, sender);
-        Ok(answer)
+        let answer = self.post(CALL_ROUTE, address, question).await;
+        answer.map_err(|(Unanswered::NotSent(cause) | Unanswered::Sent(cause))| cause)
     }
 }
 

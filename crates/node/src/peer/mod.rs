@@ -7,12 +7,14 @@ mod dial;
 mod frames;
 
 pub use answer::answer;
-pub use dial::PeerNetwork;
+pub use dial::{PeerNetwork, Unanswered};
 
 /// Every route of peers starts with this.
 pub const ROUTES: &str = "/peer/";
 const CONNECT_ROUTE: &str = "/peer/connect";
 const CALL_ROUTE: &str = "/peer/call";
+/// A call for the HTTP face, which is to run a client's SQL.
+pub const SQL_ROUTE: &str = "/peer/sql";
 const UPGRADE: &str = "fencepost-peer";
 
 const FROM_HEADER: &str = "fencepost-peer-from";

@@ -40,7 +40,6 @@ unsafe impl Send for Connection {}
 
 impl Connection {
     pub fn open(disk: Disk) -> Result<Self, Failure> {
-        super::initialize();
         vfs::OPENING.set(Some(disk));
         let (guard, kept) = (Rc::new(Guard::new()), FxHashMap::default());
         let mut this = Self { db: null_mut(), handle: null_mut(), guard, kept };

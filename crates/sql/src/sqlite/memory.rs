@@ -121,7 +121,7 @@ pub(super) fn install() {
             sys::sqlite3_config(sys::SQLITE_CONFIG_URI, 0),
         ]
     };
-    assert_eq!(codes, [sys::SQLITE_OK; 3], "nothing else in a node uses SQLite");
+    assert_eq!(codes, [sys::SQLITE_OK; 3], "SQLite was in use before the node started");
 }
 
 fn layout(bytes: usize) -> Layout {

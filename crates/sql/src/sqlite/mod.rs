@@ -18,7 +18,7 @@ use libsqlite3_sys as sys;
 pub use statement::Statement;
 
 /// Must come before any other use of SQLite in the process.
-fn initialize() {
+pub fn initialize() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
         memory::install();

@@ -1,0 +1,174 @@
+//! `fencepost sql`.
+
+mod stream;
+
+use std::io::{self, BufRead, BufReader, IsTerminal, Read};
+
+use anyhow::{Context, bail, ensure};
+use fencepost::VolumeName;
+use fencepost_sql::hrana::{StmtResult, Value};
+use fencepost_sql::is_complete;
+use serde_json::json;
+
+use super::connect::Connect;
+use super::output::{Output, printable, table};
+use stream::Stream;
+
+/// A script is read, and sent, in pieces of about this size.
+const PIECE_BYTES: usize = 256 << 10;
+const HELP: &str = "End each statement with a semicolon. Also: .tables, .schema, .quit";
+const TABLES: &str = "SELECT name FROM sqlite_schema
+    WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name";
+const SCHEMA: &str = "SELECT sql || ';' AS sql FROM sqlite_schema WHERE sql NOT NULL";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The database. The first statement that writes creates it.
+    volume: VolumeName,
+    /// Statements to run. Without them, it reads standard input.
+    sql: Option<String>,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+struct Shell {
+    stream: Stream,
+    out: Output,
+    /// Whether a person types. A script ends at its first error.
+    is_interactive: bool,
+    /// The start of a statement, and whole ones that are not sent yet.
+    partial: String,
+    whole: Vec<String>,
+}
+
+pub fn run(Args { volume, sql, connect }: Args) -> anyhow::Result<()> {
+    connect.block_on(async |_| {
+        let mut shell = Shell {
+            stream: Stream::new(&connect, &volume)?,
+            out: Output::new(connect.json),
+            is_interactive: sql.is_none() && io::stdin().is_terminal(),
+            partial: String::new(),
+            whole: Vec::new(),
+        };
+        let ran = match &sql {
+            Some(sql) => shell.read(sql.as_bytes()).await,
+            None => shell.read(io::stdin()).await,
+        };
+        let was_open = shell.stream.is_in_transaction;
+        let closed = shell.stream.close().await;
+        ran?;
+        ensure!(!was_open, "the input ended inside a transaction, which was rolled back");
+        closed
+    })
+}
+
+impl Shell {
+    async fn read(&mut self, input: impl Read) -> anyhow::Result<()> {
+        let (mut input, mut line, mut bytes) =
+            (BufReader::with_capacity(PIECE_BYTES, input), String::new(), 0);
+        if self.is_interactive {
+            eprintln!("{HELP}");
+        }
+        loop {
+            self.prompt();
+            line.clear();
+            if input.read_line(&mut line).context("cannot read the SQL, which must be UTF-8")? == 0
+            {
+                break;
+            }
+            let command = line.trim_start_matches('\u{feff}').trim().trim_end_matches(';');
+            match command.strip_prefix('.').filter(|_| is_blank(&self.partial)) {
+                None => self.split(&line),
+                Some("quit" | "exit") => break,
+                Some("tables") => self.whole.push(TABLES.into()),
+                Some("schema") => self.whole.push(SCHEMA.into()),
+                Some(_) if self.is_interactive => eprintln!("{HELP}"),
+                Some(_) => bail!("there is no command {command}. {HELP}"),
+            }
+            bytes += line.len();
+            if input.buffer().is_empty() || bytes > PIECE_BYTES {
+                bytes = 0;
+                self.send().await?;
+            }
+        }
+        let last = std::mem::take(&mut self.partial);
+        self.whole.extend((!is_blank(&last)).then_some(last));
+        self.send().await
+    }
+
+    fn prompt(&self) {
+        if self.is_interactive {
+            eprint!("{}> ", if is_blank(&self.partial) { "sql" } else { "..." });
+        }
+    }
+
+    fn split(&mut self, line: &str) {
+        for piece in line.split_inclusive(';') {
+            self.partial.push_str(piece);
+            if piece.ends_with(';') && is_complete(&self.partial) {
+                let statement = std::mem::take(&mut self.partial);
+                self.whole
+                    .extend((!is_blank(&statement[..statement.len() - 1])).then_some(statement));
+            }
+        }
+    }
+
+    async fn send(&mut self) -> anyhow::Result<()> {
+        if self.whole.is_empty() {
+            return Ok(());
+        }
+        let run = async {
+            let (results, error) = self.stream.batch(std::mem::take(&mut self.whole)).await?;
+            results.iter().try_for_each(|result| print(&mut self.out, result))?;
+            self.out.flush()?;
+            error.map_or(Ok(()), |error| bail!(error.message))
+        };
+        run.await.or_else(|error| {
+            if !self.is_interactive {
+                return Err(error);
+            }
+            eprintln!("Error: {}", printable(&format!("{error:#}")));
+            Ok(())
+        })
+    }
+}
+
+/// Whether the text has only spaces and comments.
+fn is_blank(text: &str) -> bool {
+    is_complete(&format!(";{}", text.trim_start_matches('\u{feff}')))
+}
+
+/// A table for people, or an object for each row.
+fn print(out: &mut Output, StmtResult { cols, rows, .. }: &StmtResult) -> io::Result<()> {
+    let names = || cols.iter().map(|column| column.name.as_deref().unwrap_or_default());
+    if out.json {
+        let object = |row: &[Value]| names().zip(row.iter().map(as_json)).collect();
+        return rows.iter().try_for_each(|row| out.result(|| object(&row.values), ""));
+    }
+    if cols.is_empty() {
+        return Ok(());
+    }
+    let heading: Vec<_> = names().map(printable).collect();
+    let cells = rows.iter().map(|row| row.values.iter().map(as_text).collect::<Vec<_>>());
+    out.result(|| json!(null), table(heading.iter().map(String::as_str), cells))
+}
+
+fn as_json(value: &Value) -> serde_json::Value {
+    match value {
+        Value::None | Value::Null => json!(null),
+        Value::Integer { value } => json!(value),
+        Value::Float { value } => json!(value),
+        Value::Text { value } => json!(**value),
+        Value::Blob { .. } => json!(as_text(value)),
+    }
+}
+
+fn as_text(value: &Value) -> String {
+    match value {
+        Value::None | Value::Null => "NULL".into(),
+        Value::Integer { value } => value.to_string(),
+        Value::Float { value } => format!("{value:?}"),
+        Value::Text { value } => printable(value),
+        Value::Blob { value } => format!("x'{value:x}'"),
+    }
+}

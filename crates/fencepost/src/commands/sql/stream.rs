@@ -1,0 +1,99 @@
+//! One stream of SQL over HTTP, through the first node that can be reached.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use fencepost::{ErrorKind, VolumeName};
+use fencepost_sql::hrana::{
+    self, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest, StreamResponse,
+    StreamResult,
+};
+
+use crate::commands::connect::{Connect, Refusal};
+
+/// A node answers within 10 s of getting the request.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+pub struct Stream {
+    http: reqwest::Client,
+    urls: Vec<String>,
+    baton: Option<String>,
+    pub is_in_transaction: bool,
+}
+
+impl Stream {
+    pub fn new(connect: &Connect, volume: &VolumeName) -> anyhow::Result<Self> {
+        let url = |node| format!("{node}/v1/volumes/{volume}/sql/v3/pipeline");
+        let urls = connect.urls()?.into_iter().map(url).collect();
+        Ok(Self { http: connect.http(PATIENCE)?, urls, baton: None, is_in_transaction: false })
+    }
+
+    /// Runs statements up to the first that fails. Gives their results, and its error.
+    pub async fn batch(
+        &mut self,
+        statements: Vec<String>,
+    ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
+        let batch = statements.into_iter().map(|sql| Stmt::new(sql, true)).collect();
+        let batch = StreamRequest::Batch(hrana::BatchStreamReq { batch });
+        let autocommit = StreamRequest::GetAutocommit(hrana::GetAutocommitStreamReq {});
+        let Ok(
+            [
+                StreamResult::Ok {
+                    response: StreamResponse::Batch(hrana::BatchStreamResp { result }),
+                },
+                StreamResult::Ok { response: StreamResponse::GetAutocommit(state) },
+            ],
+        ) = <[_; 2]>::try_from(self.send(vec![batch, autocommit]).await?)
+        else {
+            bail!("that is no node's answer; check --node");
+        };
+        self.is_in_transaction = !state.is_autocommit;
+        let error = result.step_errors.into_iter().flatten().next();
+        Ok((result.step_results.into_iter().flatten().collect(), error))
+    }
+
+    /// Rolls back a transaction that is open.
+    pub async fn close(&mut self) -> anyhow::Result<()> {
+        if self.is_in_transaction {
+            self.send(vec![StreamRequest::Close(hrana::CloseStreamReq {})]).await?;
+        }
+        Ok(())
+    }
+
+    /// A failure ends the stream, and the next request starts another.
+    async fn send(&mut self, requests: Vec<StreamRequest>) -> anyhow::Result<Vec<StreamResult>> {
+        let request = PipelineReqBody { baton: self.baton.take(), requests };
+        self.is_in_transaction = false;
+        let unknown = |cause| {
+            let advice = "the node's answer was lost, so the statements may or may not be saved";
+            let message = format!("{advice}: {:#}", anyhow::Error::from(cause));
+            Refusal { code: "outcome_unknown".into(), message }
+        };
+        let mut failures = Vec::new();
+        for url in &self.urls {
+            let response = match self.http.post(url).json(&request).send().await {
+                Err(error) if error.is_connect() => {
+                    failures.push(format!("{:#}", anyhow::Error::from(error)));
+                    continue;
+                }
+                response => response.map_err(unknown)?,
+            };
+            let (status, body) = (response.status(), response.bytes().await.map_err(unknown)?);
+            if !status.is_success() {
+                return Err(refusal(&serde_json::from_slice(&body).unwrap_or_default()));
+            }
+            let answer: PipelineRespBody =
+                serde_json::from_slice(&body).context("that is no node's answer; check --node")?;
+            self.baton = answer.baton;
+            return Ok(answer.results);
+        }
+        let why = format!("no node can be reached ({}); check --node", failures.join("; "));
+        Err(fencepost::Error::from(ErrorKind::Unavailable(why)).into())
+    }
+}
+
+fn refusal(body: &serde_json::Value) -> anyhow::Error {
+    let message = body["message"].as_str().unwrap_or("that is no node's answer; check --node");
+    let code = body["error"].as_str().unwrap_or("invalid");
+    Refusal { code: code.into(), message: message.into() }.into()
+}

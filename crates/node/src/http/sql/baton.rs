@@ -1,0 +1,20 @@
+//! Batons as clients see them. They are signed, since one may name a node that this one then dials.
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use fencepost_core::{Error, Result};
+use fencepost_sql::Baton;
+
+use crate::access::Keys;
+
+/// `holder` is the address of the node that holds the stream, if one does.
+pub fn seal(keys: &Keys, baton: Baton, holder: Option<&str>) -> String {
+    let content = postcard::to_stdvec(&(baton, holder)).expect("a baton is plain data");
+    BASE64_URL_SAFE_NO_PAD.encode(keys.seal(content))
+}
+
+pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
+    let sealed = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+    keys.unseal(&sealed).and_then(|content| postcard::from_bytes(content).ok()).ok_or_else(|| {
+        Error::Invalid("the baton is not from this store; start a new stream without one".into())
+    })
+}

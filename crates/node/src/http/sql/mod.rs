@@ -1,0 +1,255 @@
+//! SQL over HTTP, in libSQL's protocol.
+
+mod baton;
+mod cursor;
+mod relay;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderValue, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use fencepost_core::{CommitId, Error, Lsn, VolumeName};
+use fencepost_service::Service;
+use fencepost_sql::hrana::{
+    CursorReqBody, PipelineReqBody, PipelineRespBody, StreamResponse, StreamResult,
+};
+use fencepost_sql::{Baton, Failure, Reply, Request, Runner, limits::BODY_BYTES_MAX, may_write};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::request::{self, Params};
+use super::{LSN_HEADER, Refusal, error};
+use crate::access::Keys;
+use crate::api::Caller;
+use crate::bounds::{Budget, SMALL_BYTES_MAX, Ticket};
+use crate::{Parts, PeerNetwork};
+
+/// Memory in decoded requests. Past it, requests are refused as overloaded.
+const REQUESTS_BYTES_MAX: usize = 512 << 20;
+/// What a value, a list or an object may take while it is decoded.
+const VALUE_BYTES: usize = 128;
+/// Those in one request: a batch of some 20,000 statements.
+const VALUES_MAX: usize = 1 << 20;
+
+/// What all SQL requests to one node share.
+pub struct Sql {
+    runner: Runner,
+    service: Arc<dyn Service>,
+    requests: Budget,
+    address: String,
+    keys: Keys,
+    network: PeerNetwork,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Endpoint {
+    Pipeline,
+    Cursor,
+}
+
+/// A client's request, once its token has been checked.
+#[derive(Clone, Serialize, Deserialize)]
+struct Call {
+    endpoint: Endpoint,
+    volume: VolumeName,
+    may_write: Result<(), Error>,
+    id: CommitId,
+    body: Bytes,
+}
+
+/// The answer to a [`Call`].
+#[derive(Serialize, Deserialize)]
+struct Answered {
+    body: Bytes,
+    lsn: Option<Lsn>,
+    has_committed: bool,
+}
+
+/// A call's request, and the node that holds its stream, if one does.
+struct Decoded {
+    request: Request,
+    holder: Option<String>,
+    _ticket: Ticket,
+}
+
+pub fn router(sql: Arc<Sql>) -> Router {
+    let answer = |endpoint| {
+        post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| async move {
+            sql.serve(endpoint, caller, params, body).await.unwrap_or_else(refuse)
+        })
+    };
+    let routes = Router::new()
+        .route("/v2", get(()))
+        .route("/v3", get(()))
+        .route("/v2/pipeline", answer(Endpoint::Pipeline))
+        .route("/v3/pipeline", answer(Endpoint::Pipeline))
+        .route("/v3/cursor", answer(Endpoint::Cursor))
+        .with_state(sql);
+    // A JavaScript client drops the last part of a URL that lacks its final slash.
+    Router::new()
+        .nest("/v1/volumes/{volume}/sql", routes.clone())
+        .nest("/v1/volumes/{volume}", routes)
+}
+
+impl Sql {
+    pub fn new(Parts { service, address, keys, tls, .. }: &Parts) -> Arc<Self> {
+        Arc::new(Self {
+            runner: Runner::new(service.clone()),
+            service: service.clone(),
+            requests: Budget::new(REQUESTS_BYTES_MAX),
+            address: address.clone(),
+            keys: keys.clone(),
+            network: PeerNetwork::new(address.clone(), keys.clone(), tls.clone()),
+        })
+    }
+
+    async fn serve(
+        self: Arc<Self>,
+        endpoint: Endpoint,
+        caller: Caller,
+        params: Params,
+        body: Body,
+    ) -> Result<Response, Failure> {
+        let volume = params.volume()?;
+        params.finish()?;
+        caller.grant().may_read(&volume)?;
+        let (body, _hold) = request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
+        caller.client().check_room()?;
+        let (may_write, id) =
+            (caller.grant().may_write(&volume), CommitId::from_random(rand::random()));
+        let answered = self
+            .route(Call { endpoint, volume: volume.clone(), may_write, id, body: body.into() })
+            .await?;
+        let json = [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))];
+        let mut response = (json, answered.body).into_response();
+        if let Some(lsn) = answered.lsn {
+            response.headers_mut().insert(LSN_HEADER, lsn.0.into());
+            if answered.has_committed {
+                self.runner.note_commit(&volume, lsn);
+            }
+        }
+        Ok(response)
+    }
+
+    /// Runs a call where its stream is held. A busy volume's writers all go to its sequencer, where
+    /// a turn costs no round trip and one connection's cache stays good.
+    async fn route(self: &Arc<Self>, call: Call) -> Result<Answered, Failure> {
+        let began = Instant::now();
+        let decoded = self.decode(&call).await?;
+        let is_bound_home = || {
+            call.may_write.is_ok()
+                && self.runner.is_busy(&call.volume)
+                && may_write(&decoded.request.requests)
+        };
+        let home = || is_bound_home().then(|| self.service.sequencer(&call.volume)).flatten();
+        let place = decoded.holder.clone().or_else(home).filter(|place| *place != self.address);
+        if let Some(place) = place
+            && let Some(answer) = self.relay(&place, &call, decoded.holder.is_some(), began).await
+        {
+            return answer;
+        }
+        self.run(call.endpoint, decoded, began).await
+    }
+
+    async fn decode(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
+        let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
+        let Call { endpoint, volume, may_write, id, body } = call.clone();
+        let decode = move || {
+            let _ticket =
+                sql.requests.admit(2 * body.len() + VALUE_BYTES * count_values(&body)?)?;
+            let PipelineReqBody { baton, requests } = match endpoint {
+                Endpoint::Pipeline => request::decode(&body)?,
+                Endpoint::Cursor => cursor::as_pipeline(request::decode::<CursorReqBody>(&body)?),
+            };
+            let (baton, holder) =
+                baton.map(|text| baton::open(&sql.keys, &text)).transpose()?.unwrap_or_default();
+            Ok::<_, Error>(Decoded {
+                request: Request { volume, may_write, id, baton, requests },
+                holder,
+                _ticket,
+            })
+        };
+        Ok(off_thread_if(is_large, decode).await?)
+    }
+
+    async fn run(
+        &self,
+        endpoint: Endpoint,
+        decoded: Decoded,
+        began: Instant,
+    ) -> Result<Answered, Failure> {
+        let reply = self.runner.run(decoded.request, began).await?;
+        let holder = matches!(reply.baton, Some(Baton::Held(_))).then_some(self.address.as_str());
+        let baton = reply.baton.map(|baton| baton::seal(&self.keys, baton, holder));
+        Ok(off_thread_if(reply.bytes() > SMALL_BYTES_MAX, move || encode(endpoint, baton, reply))
+            .await)
+    }
+}
+
+/// Counts what may start a value, outside strings.
+fn count_values(body: &[u8]) -> Result<usize, Error> {
+    let (mut values, mut is_quoted, mut is_escaped) = (0, false, false);
+    for byte in body {
+        values += usize::from(!is_quoted && matches!(byte, b',' | b'[' | b'{'));
+        is_quoted ^= *byte == b'"' && !is_escaped;
+        is_escaped = *byte == b'\\' && !is_escaped;
+    }
+    let too_many = || Error::TooLarge(format!("this request has at most {VALUES_MAX} values"));
+    (values <= VALUES_MAX).then_some(values).ok_or_else(too_many)
+}
+
+fn encode(endpoint: Endpoint, baton: Option<String>, mut reply: Reply) -> Answered {
+    let (mut results, lsn) = (std::mem::take(&mut reply.results), reply.lsn);
+    for result in &mut results {
+        let index = match result {
+            StreamResult::Ok { response: StreamResponse::Execute(done) } => {
+                &mut done.result.replication_index
+            }
+            StreamResult::Ok { response: StreamResponse::Batch(done) } => {
+                &mut done.result.replication_index
+            }
+            _ => continue,
+        };
+        *index = lsn.map(|lsn| lsn.0);
+    }
+    let body = match endpoint {
+        Endpoint::Pipeline => {
+            serde_json::to_vec(&PipelineRespBody { baton, base_url: None, results })
+        }
+        Endpoint::Cursor => cursor::lines(baton, results),
+    };
+    Answered {
+        body: body.expect("results are plain JSON").into(),
+        lsn,
+        has_committed: reply.has_committed,
+    }
+}
+
+/// Keeps long work off the threads that serve requests.
+async fn off_thread_if<T: Send + 'static>(
+    is_long: bool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if !is_long {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        // The runtime is shutting down, and this request ends with it.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// An error as on every route, with the `code` that libSQL's clients show.
+fn refuse(Failure { error, code, message }: Failure) -> Response {
+    let mut body = error::body(&error);
+    (body["code"], body["message"]) = (code.into(), message.into());
+    let (mut parts, _) = Refusal(error).into_response().into_parts();
+    parts.headers.remove(header::CONTENT_LENGTH);
+    (parts, Json(body)).into_response()
+}
