@@ -30,8 +30,8 @@ impl Failure {
 
     /// The stream that a baton names is gone.
     pub fn expired() -> Self {
-        let message = "the stream was silent or kept other writers waiting for too long, or its \
-                       node is gone; its open transaction was rolled back, so run that again";
+        let message = "the stream has failed, or was silent or kept other writers waiting for too \
+                       long, or its node is gone; roll its transaction back, and run that again";
         Self::new("STREAM_EXPIRED", Error::Invalid, message)
     }
 

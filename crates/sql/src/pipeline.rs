@@ -31,6 +31,9 @@ impl Pipeline<'_> {
         let connection = &mut self.session.connection;
         connection.foreign_keys(Some(self.stream.settings.foreign_keys));
         connection.set_last_insert_rowid(self.stream.settings.last_insert_rowid);
+        if std::mem::take(&mut self.stream.awaits_rollback) {
+            connection.begin()?;
+        }
         let result = |request| {
             let response = self.answer(request);
             Ok(match self.outcome(response)? {

@@ -110,7 +110,7 @@ impl Runner {
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
     pub async fn run(&self, request: Request, began: Instant) -> Result<Reply, Failure> {
         let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
-        let (stream, open) = self.streams.resume(&request.volume, request.baton)?;
+        let (stream, open) = self.streams.resume(&request)?;
         if open.is_some() {
             // Its client has seen some results already, and must decide afresh if it is lost.
             return self.attempt(&request, stream, open, deadline).await;

@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Failure;
 use crate::limits::{IDLE_TIME_MAX, STREAMS_MAX};
 use crate::session::Session;
 use crate::sqlite::{memory::Charge, out_of_memory};
+use crate::words::only_roll_back;
+use crate::{Failure, Request};
 
 /// What a client sends in order to go on with a stream.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,7 +29,7 @@ pub enum Baton {
 
 impl Default for Baton {
     fn default() -> Self {
-        Self::Free(Settings { foreign_keys: true, last_insert_rowid: 0 })
+        Self::Free(Settings::AT_FIRST)
     }
 }
 
@@ -39,6 +40,10 @@ pub struct Settings {
     pub(crate) last_insert_rowid: i64,
 }
 
+impl Settings {
+    const AT_FIRST: Self = Self { foreign_keys: true, last_insert_rowid: 0 };
+}
+
 #[derive(Clone)]
 pub struct Stream {
     pub settings: Settings,
@@ -46,6 +51,15 @@ pub struct Stream {
     pub texts: FxHashMap<i32, Arc<str>>,
     pub text_bytes: usize,
     pub is_closed: bool,
+    /// Whether it stands in for one that has expired, whose client has yet to roll back.
+    pub awaits_rollback: bool,
+}
+
+impl Stream {
+    fn new(settings: Settings) -> Self {
+        let texts = FxHashMap::default();
+        Self { settings, texts, text_bytes: 0, is_closed: false, awaits_rollback: false }
+    }
 }
 
 struct Held {
@@ -61,25 +75,22 @@ struct Held {
 pub struct Streams(Arc<Mutex<FxHashMap<u128, Held>>>);
 
 impl Streams {
-    pub fn resume(
-        &self,
-        volume: &VolumeName,
-        baton: Baton,
-    ) -> Result<(Stream, Option<Session>), Failure> {
-        match baton {
-            Baton::Free(settings) => {
-                let texts = FxHashMap::default();
-                Ok((Stream { settings, texts, text_bytes: 0, is_closed: false }, None))
+    /// A stream that has expired can still be rolled back. libSQL's Python client keeps its baton
+    /// after an error, and has no other way to go on.
+    pub fn resume(&self, request: &Request) -> Result<(Stream, Option<Session>), Failure> {
+        let number = match request.baton {
+            Baton::Free(settings) => return Ok((Stream::new(settings), None)),
+            Baton::Held(number) => number,
+        };
+        let mut held = self.0.lock().remove(&number);
+        let turn_ends_at = held.as_mut().and_then(|held| held.session.as_mut()?.turn_ends_at());
+        let is_in_time = turn_ends_at.is_none_or(|end| Instant::now() < end);
+        match held.filter(|held| held.volume == request.volume && is_in_time) {
+            Some(held) => Ok((held.stream, held.session)),
+            None if only_roll_back(&request.requests) => {
+                Ok((Stream { awaits_rollback: true, ..Stream::new(Settings::AT_FIRST) }, None))
             }
-            Baton::Held(number) => {
-                let held = self.0.lock().remove(&number).filter(|held| held.volume == *volume);
-                let mut held = held.ok_or_else(Failure::expired)?;
-                let turn_ends_at = held.session.as_mut().and_then(Session::turn_ends_at);
-                if turn_ends_at.is_some_and(|end| end <= Instant::now()) {
-                    return Err(Failure::expired());
-                }
-                Ok((held.stream, held.session))
-            }
+            None => Err(Failure::expired()),
         }
     }
 

@@ -1,6 +1,6 @@
 //! What can be told from SQL's text without a database.
 
-use crate::hrana::StreamRequest;
+use crate::hrana::{Stmt, StreamRequest};
 pub use crate::sqlite::is_complete;
 
 /// Each statement that can write has one of these.
@@ -44,16 +44,35 @@ fn is_gap(letter: char) -> bool {
     !letter.is_alphanumeric() && letter != '_'
 }
 
+/// Whether all that the requests run is one ROLLBACK, if even that.
+pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
+    let rolls_back = |stmt: &Stmt| {
+        let sql = stmt.sql.as_deref().unwrap_or_default();
+        spells(sql, &["ROLLBACK"]) || spells(sql, &["ROLLBACK", "TRANSACTION"])
+    };
+    let is_idle =
+        |request: &_| matches!(request, StreamRequest::GetAutocommit(_) | StreamRequest::Close(_));
+    match requests.split_first().filter(|(_, rest)| rest.iter().all(is_idle)) {
+        Some((StreamRequest::Execute(execute), _)) => rolls_back(&execute.stmt),
+        Some((StreamRequest::Batch(batch), _)) => {
+            matches!(&batch.batch.steps[..], [step] if step.condition.is_none() && rolls_back(&step.stmt))
+        }
+        Some((first, _)) => matches!(first, StreamRequest::Close(_)),
+        None => false,
+    }
+}
+
 /// Whether this is libSQL's `BEGIN READONLY`, which SQLite lacks or takes for a name.
 pub fn begins_read_only(sql: &str) -> bool {
-    let words: Vec<_> = sql.split(is_gap).filter(|word| !word.is_empty()).take(4).collect();
-    let is = |spelling: &[&str]| {
-        words.len() == spelling.len()
-            && words.iter().zip(spelling).all(|(word, other)| word.eq_ignore_ascii_case(other))
-    };
-    is(&["BEGIN", "READONLY"])
-        || is(&["BEGIN", "TRANSACTION", "READONLY"])
-        || is(&["BEGIN", "READONLY", "TRANSACTION"])
+    spells(sql, &["BEGIN", "READONLY"])
+        || spells(sql, &["BEGIN", "TRANSACTION", "READONLY"])
+        || spells(sql, &["BEGIN", "READONLY", "TRANSACTION"])
+}
+
+fn spells(sql: &str, spelling: &[&str]) -> bool {
+    let mut words = sql.trim_end().trim_end_matches(';').split_whitespace();
+    let matches = |other: &&str| words.next().is_some_and(|word| word.eq_ignore_ascii_case(other));
+    spelling.iter().all(matches) && words.next().is_none()
 }
 
 #[cfg(test)]

@@ -181,7 +181,10 @@ impl Stores {
         let (busy_file, largest_file) = tokio::try_join!(make(busy.shop), make(largest.shop))?;
         let connect = async |store: &Store| {
             let file = if std::ptr::eq(store, largest) { &largest_file } else { &busy_file };
-            Worker::start(Database::file(&file.path(), timeout)).await.map(Till::Sqlite)
+            Worker::start(Database::file(&file.path(), timeout))
+                .await
+                .map(Box::new)
+                .map(Till::Sqlite)
         };
         let mut tills = Vec::new();
         for _ in &volume.writers {

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::guard::{self, Guard};
-use super::{Statement, memory, text, vfs};
+use super::{Statement, memory, searches, text, vfs};
 use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
@@ -53,7 +53,7 @@ impl Connection {
             }
             let (db, handle) = (this.db, (&raw mut this.handle).cast());
             sys::sqlite3_file_control(db, null(), sys::SQLITE_FCNTL_FILE_POINTER, handle);
-            this.run_own(SETUP)?;
+            this.run_own(SETUP).map_err(|_| out_of_memory())?;
             this.configure(sys::SQLITE_DBCONFIG_DEFENSIVE, 1);
             sys::sqlite3_limit(db, sys::SQLITE_LIMIT_LENGTH, VALUE_BYTES_MAX as c_int);
             sys::sqlite3_limit(db, sys::SQLITE_LIMIT_SQL_LENGTH, VALUE_BYTES_MAX as c_int);
@@ -65,6 +65,9 @@ impl Connection {
             let guard = Rc::as_ptr(&this.guard).cast_mut().cast();
             sys::sqlite3_set_authorizer(db, Some(guard::authorize), guard);
             sys::sqlite3_progress_handler(db, INSTRUCTIONS_PER_LOOK, Some(guard::is_late), guard);
+            if searches::install(db, guard.cast()).any(|code| code != sys::SQLITE_OK) {
+                return Err(out_of_memory());
+            }
         }
         Ok(this)
     }
@@ -78,6 +81,7 @@ impl Connection {
     pub fn set_deadline(&mut self, deadline: Instant) {
         self.guard.deadline.set(deadline);
         self.disk().deadline = deadline;
+        memory::set_deadline(deadline);
     }
 
     pub fn is_autocommit(&self) -> bool {
@@ -126,6 +130,10 @@ impl Connection {
         } else {
             Ok(())
         }
+    }
+
+    pub fn begin(&mut self) -> Result<(), Failure> {
+        self.run_own(c"BEGIN")
     }
 
     pub fn roll_back(&mut self) -> Result<(), Failure> {
@@ -210,8 +218,8 @@ impl Connection {
         let message = unsafe { text(sys::sqlite3_errmsg(self.db)) }.unwrap_or_default();
         let damaged = "the database is malformed; `fencepost restore` brings back an earlier state";
         let (code, message) = match (code & 0xff, refusal) {
+            _ if self.guard.is_late() => return Err(Failure::too_slow().into()),
             (sys::SQLITE_NOMEM, _) => return Err(out_of_memory().into()),
-            (sys::SQLITE_INTERRUPT, _) => return Err(Failure::too_slow().into()),
             (_, Some(refusal)) => ("SQLITE_AUTH", refusal.into()),
             (sys::SQLITE_CORRUPT, _) => ("SQLITE_CORRUPT", format!("{message}: {damaged}")),
             (sys::SQLITE_NOTADB, _) => ("SQLITE_NOTADB", format!("{message}: {damaged}")),

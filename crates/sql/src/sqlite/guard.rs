@@ -9,7 +9,7 @@ use std::ffi::{c_char, c_int, c_void};
 use libsqlite3_sys as sys;
 use tokio::time::Instant;
 
-use super::text;
+use super::{searches::Plain, text};
 
 /// Pragmas whose argument names what to look at, or a number that is kept in the database.
 const HARMLESS: [&str; 14] = [
@@ -53,12 +53,17 @@ pub struct Guard {
     /// A pragma does its work when it is prepared, so it must be prepared each time.
     pub saw_pragma: Cell<bool>,
     pub refusal: Cell<Option<&'static str>>,
+    pub plain: Plain,
 }
 
 impl Guard {
     pub fn new() -> Self {
-        let (is_off, is_stepping, saw_pragma, refusal) = Default::default();
-        Self { deadline: Instant::now().into(), is_off, is_stepping, saw_pragma, refusal }
+        let (is_off, is_stepping, saw_pragma, refusal, plain) = Default::default();
+        Self { deadline: Instant::now().into(), is_off, is_stepping, saw_pragma, refusal, plain }
+    }
+
+    pub fn is_late(&self) -> bool {
+        Instant::now() >= self.deadline.get()
     }
 
     fn judge(&self, action: c_int, [first, second, database]: [Option<&str>; 3]) -> c_int {
@@ -116,6 +121,5 @@ pub unsafe extern "C" fn authorize(
 }
 
 pub unsafe extern "C" fn is_late(guard: *mut c_void) -> c_int {
-    let guard = unsafe { &*guard.cast::<Guard>() };
-    (Instant::now() >= guard.deadline.get()).into()
+    unsafe { &*guard.cast::<Guard>() }.is_late().into()
 }

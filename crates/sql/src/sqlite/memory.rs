@@ -1,6 +1,8 @@
 //! SQLite's allocator, which bounds the memory of each connection and of all together.
 //!
 //! SQLite's own limit is for the whole process, so one greedy statement would fail everybody's.
+//!
+//! It also keeps the deadline where SQLite looks for no interruption, as in its parser.
 
 use std::alloc::{self, Layout};
 use std::cell::Cell;
@@ -8,7 +10,9 @@ use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use fencepost_core::PAGE_BYTES;
 use libsqlite3_sys as sys;
+use tokio::time::Instant;
 
 use crate::limits::{CONNECTION_BYTES_MAX, NODE_BYTES_MAX};
 
@@ -19,6 +23,8 @@ pub const STACK_BYTES: usize = 64 << 20;
 /// SQLite does not limit how deeply views refer to views. It allocates at each level, so this does,
 /// and leaves room for the later passes over the same tree.
 const STACK_DEPTH_MAX: usize = STACK_BYTES / 16;
+/// The clock is read at every this many allocations, and at each one that is larger than two pages.
+const ALLOCATIONS_PER_LOOK: u32 = 64;
 /// Each block starts with its size.
 const PREFIX_BYTES: usize = 8;
 
@@ -30,6 +36,8 @@ struct Account {
     bytes: usize,
     bytes_at_start: usize,
     stack_start: usize,
+    deadline: Option<Instant>,
+    allocations: u32,
 }
 
 thread_local! {
@@ -38,10 +46,21 @@ thread_local! {
 
 /// Runs `work` on a connection that has `bytes`, and keeps that count current.
 pub fn metered<T>(bytes: &mut usize, work: impl FnOnce() -> T) -> T {
-    ACCOUNT.set(Some(Account { bytes: *bytes, bytes_at_start: *bytes, stack_start: stack() }));
+    ACCOUNT.set(Some(Account {
+        bytes: *bytes,
+        bytes_at_start: *bytes,
+        stack_start: stack(),
+        deadline: None,
+        allocations: 0,
+    }));
     let result = work();
     *bytes = ACCOUNT.take().map_or(0, |account| account.bytes);
     result
+}
+
+/// From then on, the [`metered`] work gets no more memory.
+pub(super) fn set_deadline(deadline: Instant) {
+    ACCOUNT.set(ACCOUNT.get().map(|account| Account { deadline: Some(deadline), ..account }));
 }
 
 /// What all connections and answers take now.
@@ -84,7 +103,11 @@ fn stack() -> usize {
 fn take(bytes: usize) -> bool {
     if let Some(mut account) = ACCOUNT.get() {
         account.bytes += bytes;
+        account.allocations = account.allocations.wrapping_add(1);
+        let looks =
+            account.allocations.is_multiple_of(ALLOCATIONS_PER_LOOK) || bytes > 2 * PAGE_BYTES;
         if account.bytes > CONNECTION_BYTES_MAX
+            || (looks && account.deadline.is_some_and(|deadline| Instant::now() >= deadline))
             || account.stack_start.abs_diff(stack()) > STACK_DEPTH_MAX
             || !has_room(node_bytes() + bytes, account.bytes.saturating_sub(account.bytes_at_start))
         {

@@ -6,6 +6,7 @@
 mod connection;
 mod guard;
 pub mod memory;
+mod searches;
 mod statement;
 mod vfs;
 

@@ -18,7 +18,8 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Sql {
-    /// `None` if the call has not left this node, and may run here instead.
+    /// `None` if the call has not left this node, and may run here instead. A stream that was
+    /// held there then counts as expired.
     pub(super) async fn relay(
         &self,
         place: &str,
@@ -45,7 +46,6 @@ impl Sql {
         };
         Some(match answer {
             Some(Ok(answer)) => postcard::from_bytes(&answer).unwrap_or_else(|_| Err(silent())),
-            Some(Err(Unanswered::NotSent(_))) if holds_stream => Err(Failure::expired()),
             Some(Err(Unanswered::NotSent(_))) => return None,
             Some(Err(Unanswered::Sent(_))) | None => Err(silent()),
         })

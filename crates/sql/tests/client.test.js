@@ -1,0 +1,67 @@
+// @libsql/client, unchanged. test_sql_clients.py runs this with the URLs of one volume.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { createClient } from "@libsql/client";
+
+const authToken = process.env.FENCEPOST_TOKEN;
+const [db, other] = process.env.URLS.split(",").map((url) => createClient({ url, authToken }));
+const tea = async (on) => (await on.execute("SELECT count FROM stock WHERE item = 'tea'")).rows[0].count;
+const sell = "UPDATE stock SET count = count - 1 WHERE item = 'tea'";
+
+test("a script makes the database", async () => {
+  await db.executeMultiple(`
+    CREATE TABLE stock(item TEXT PRIMARY KEY, count INTEGER CHECK (count >= 0));
+    CREATE TABLE sales(id INTEGER PRIMARY KEY, item REFERENCES stock);
+    INSERT INTO stock VALUES ('tea', 100); -- The end.
+  `);
+  assert.equal(await tea(other), 100);
+});
+
+test("values of every type come back as they went", async () => {
+  const args = [null, 7, 1.5, "thé \0 ☕", "", new Uint8Array([0, 255]).buffer, new ArrayBuffer(0)];
+  const { rows } = await db.execute({ sql: "SELECT ?, ?, ?, ?, ?, ?, ?", args });
+  assert.deepEqual(Array.from(rows[0]), args);
+  const named = await db.execute({ sql: "SELECT :a - $b AS c", args: { a: 5, b: 3 } });
+  assert.equal(named.rows[0].c, 2);
+});
+
+test("a batch is saved whole or not at all", async () => {
+  const [sale, sold] = await db.batch(["INSERT INTO sales(item) VALUES ('tea')", sell], "write");
+  assert.deepEqual([sale.lastInsertRowid, sold.rowsAffected], [1n, 1]);
+  const broken = db.batch([sell, "INSERT INTO sales(item) VALUES ('unknown')"], "write");
+  await assert.rejects(broken, { code: "SQLITE_CONSTRAINT" });
+  await assert.rejects(db.batch([sell], "read"), { code: "SQLITE_READONLY" });
+  assert.equal(await tea(other), 99);
+});
+
+test("a transaction is seen once it commits", async () => {
+  for (const [mode, end, left] of [["write", "rollback", 99], ["deferred", "commit", 98]]) {
+    const transaction = await db.transaction(mode);
+    assert.equal(await tea(transaction), 99);
+    await transaction.execute(sell);
+    assert.deepEqual([await tea(transaction), await tea(other)], [98, 99]);
+    await transaction[end]();
+    assert.equal(await tea(other), left);
+  }
+});
+
+test("a reader keeps its snapshot, and is too late to write on it", async () => {
+  const transaction = await db.transaction("deferred");
+  assert.equal(await tea(transaction), 98);
+  await other.execute(sell);
+  assert.equal(await tea(transaction), 98);
+  await assert.rejects(transaction.execute(sell), { code: "SQLITE_BUSY" });
+});
+
+test("sales at once through two nodes all count", async () => {
+  await Promise.all(Array.from({ length: 90 }, (_, n) => [db, other][n % 2].batch([sell])));
+  assert.equal(await tea(db), 7);
+});
+
+test("a migration turns foreign keys off for itself alone", async () => {
+  const orphan = "INSERT INTO sales(item) VALUES ('unknown')";
+  await db.migrate([orphan]);
+  await assert.rejects(db.execute(orphan), { code: "SQLITE_CONSTRAINT" });
+  await assert.rejects(db.execute("SELEC 1"), { code: "SQLITE_ERROR", message: /near "SELEC"/ });
+});

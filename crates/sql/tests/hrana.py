@@ -1,0 +1,61 @@
+"""A small client of Hrana, which shows the tests what libSQL's own clients hide."""
+
+import json
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, Request, build_opener
+
+HTTP = build_opener(ProxyHandler({}))
+SHOP = "CREATE TABLE stock(item PRIMARY KEY, count); INSERT INTO stock VALUES('tea', 10)"
+TEA = "SELECT count FROM stock WHERE item = 'tea'"
+SELL = "UPDATE stock SET count = count - 1 WHERE item = 'tea'"
+COUNT_TO = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {})"
+
+
+class SqlError(Exception):
+    """Of a statement, or with a status that is not 200, of a whole request."""
+
+    def __init__(self, body, status=200):
+        super().__init__(f"{body.get('code', body.get('error'))}: {body['message']}")
+        self.code, self.status = body.get("code"), status
+
+
+class Stream:
+    def __init__(self, node, volume, token=None):
+        self.node, self.volume, self.token = node, volume, token
+        self.baton = self.lsn = None
+
+    def post(self, route, body):
+        headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        url = f"{self.node}/v1/volumes/{self.volume}/sql/{route}"
+        try:
+            with HTTP.open(Request(url, body, headers), timeout=30) as answer:
+                self.lsn = int(answer.headers.get("Fencepost-Lsn", -1))
+                return answer.read()
+        except HTTPError as error:
+            raise SqlError(json.load(error), error.code) from None
+
+    def send(self, *requests):
+        body, self.baton = {"baton": self.baton, "requests": requests}, None
+        answer = json.loads(self.post("v3/pipeline", json.dumps(body).encode()))
+        self.baton = answer["baton"]
+        for result in answer["results"]:
+            if result["type"] == "error":
+                raise SqlError(result["error"])
+        return [result["response"].get("result") for result in answer["results"]]
+
+    def run(self, *statements):
+        """The rows of each statement. They go as one request."""
+        results = self.send(*({"type": "execute", "stmt": {"sql": sql}} for sql in statements))
+        return [[tuple(map(plain, row)) for row in result["rows"]] for result in results]
+
+    def script(self, sql):
+        self.send({"type": "sequence", "sql": sql})
+        return self
+
+    def one(self, sql):
+        [[(value,)]] = self.run(sql)
+        return value
+
+
+def plain(value):
+    return int(value["value"]) if value["type"] == "integer" else value.get("value")

@@ -1,0 +1,92 @@
+"""The promises, while nodes and the store fail."""
+
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
+from itertools import count
+
+import pytest
+from hrana import HTTP, SELL, SHOP, SqlError
+
+
+def sequencer(cluster):
+    with HTTP.open(f"{cluster.urls[0]}/v1/status") as answer:
+        address = json.load(answer)["lanes"][0]["sequencer"]
+    return next(node for node in cluster.nodes if node.url.endswith(address))
+
+
+def test_without_the_store_nothing_is_saved_or_shown(own_cluster, stream):
+    stream(on=own_cluster).script(SHOP)
+    own_cluster.set_store_faults({"kind": "hang"})
+    # Whichever come later run on top of the sale: one fails on it, and one only reads it.
+    requests = [
+        ["INSERT INTO stock VALUES ('rice', 1)"],
+        ["INSERT INTO stock VALUES ('rice', 1)"],
+        ["BEGIN IMMEDIATE", "SELECT count(*) FROM stock", "COMMIT"],
+    ]
+    with ThreadPoolExecutor(3) as pool:
+        sent = [pool.submit(stream(on=own_cluster).run, *request) for request in requests]
+    failures = [(done.exception().status, done.exception().code) for done in sent]
+    assert set(failures) <= {(503, "UNAVAILABLE"), (504, "OUTCOME_UNKNOWN")}, failures
+    assert failures[2][0] == 503
+
+
+def test_a_lost_node_takes_only_open_transactions_with_it(own_cluster, stream):
+    idle, busy = stream(on=own_cluster).script(SHOP), stream(on=own_cluster)
+    busy.run("BEGIN IMMEDIATE", SELL)
+    own_cluster.nodes[0].kill()
+    idle.node = busy.node = own_cluster.urls[1]
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        busy.run("COMMIT")
+    assert idle.one(f"{SELL} RETURNING count") == 9
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "stop"])
+def test_every_answer_holds_when_a_busy_volume_loses_its_sequencer(start_cluster, stream, fault):
+    cluster = start_cluster(latency="20-40")
+    stream(on=cluster).script("CREATE TABLE sales(id INTEGER PRIMARY KEY, receipt UNIQUE)")
+    saved, seen, refused, receipts, stop = {}, {}, set(), count(), threading.Event()
+
+    def sell(node):
+        while not stop.is_set():
+            receipt = next(receipts)
+            last = "SELECT * FROM sales ORDER BY id DESC LIMIT 1"
+            sale = f"INSERT INTO sales(receipt) VALUES ({receipt}) RETURNING id"
+            ending = "ROLLBACK" if receipt % 4 == 0 else "COMMIT"
+            try:
+                _, rows, [(row,)], _ = stream(node, cluster).run("BEGIN", last, sale, ending)
+            except SqlError as error:
+                assert error.status in (429, 503, 504), error
+                refused.update([receipt] * (error.status != 504))
+            except (OSError, HTTPException):
+                node = (node + 1) % 3
+            else:
+                seen.update((receipt, row) for row, receipt in rows)
+                saved.update({receipt: row} if ending == "COMMIT" else {})
+                refused.update([receipt] * (ending == "ROLLBACK"))
+
+    def await_sales(more):
+        goal = len(saved) + more
+        while len(saved) < goal and not any(till.done() for till in tills):
+            time.sleep(0.05)
+
+    with ThreadPoolExecutor(18) as pool:
+        tills = [pool.submit(sell, number % 3) for number in range(18)]
+        try:
+            await_sales(300)
+            victim = sequencer(cluster)
+            getattr(victim, fault)()
+            await_sales(200)
+            if fault == "pause":
+                victim.resume()
+                await_sales(100)
+        finally:
+            stop.set()
+    assert [till.result() for till in tills] == [None] * 18
+    survivor = stream((cluster.nodes.index(victim) + 1) % 3, cluster)
+    [rows, verdict] = survivor.run("SELECT receipt, id FROM sales", "PRAGMA integrity_check")
+    assert verdict == [("ok",)] and survivor.lsn == 1 + len(rows)
+    assert saved.items() <= dict(rows).items() and seen.items() <= dict(rows).items()
+    assert not refused & dict(rows).keys()

@@ -1,0 +1,132 @@
+"""What requests see and save."""
+
+import json
+import random
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from hrana import COUNT_TO, SELL, TEA, SqlError
+
+
+def test_all_that_a_request_commits_is_one_commit(till, stream):
+    till.run(SELL, "BEGIN", SELL, "ROLLBACK", SELL)
+    reader = stream(1)
+    assert (reader.one(TEA), reader.lsn, till.lsn) == (8, 2, 2)
+    till.run("UPDATE stock SET count = 0 WHERE item = 'rice'")
+    assert till.lsn == 2
+
+
+def test_a_request_may_commit_and_leave_a_transaction_open(till, stream):
+    till.run(SELL, "BEGIN", SELL)
+    assert stream(1).one(TEA) == 9
+    till.run("COMMIT", SELL, "BEGIN", SELL)
+    stream(1).run(SELL)
+    with pytest.raises(SqlError, match="SQLITE_BUSY"):
+        till.run("COMMIT")
+    assert till.one(TEA) == 6
+
+
+def test_a_stream_goes_on_through_any_node(till, cluster):
+    for node, sql in zip(cluster.urls, ["BEGIN IMMEDIATE", SELL, "COMMIT"], strict=True):
+        till.node = node
+        till.run(sql)
+    till.run("INSERT INTO stock VALUES ('rice', 1)")
+    till.node = cluster.urls[0]
+    assert till.run(TEA, "SELECT last_insert_rowid()") == [[(9,)], [(2,)]]
+
+
+def test_a_read_after_a_transaction_is_fresh(till, stream):
+    till.run("BEGIN", TEA)
+    stream(1).run(SELL)
+    assert till.run(TEA, "COMMIT", TEA) == [[(10,)], [], [(9,)]]
+
+
+def test_a_baton_is_good_once_and_for_its_own_volume(till):
+    till.run("BEGIN", TEA)
+    used = till.baton
+    till.run(TEA)
+    current, till.baton = till.baton, used
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        till.run(TEA)
+    till.baton = current[:5] + "AB"[current[5] == "A"] + current[6:]
+    with pytest.raises(SqlError, match="not from this store"):
+        till.run(TEA)
+    till.baton, till.volume = current, "another"
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        till.run(TEA)
+
+
+def test_a_cursor_gives_a_batch_as_lines(till):
+    steps = [{"stmt": {"sql": sql}} for sql in (TEA, "SELEC")]
+    lines = till.post("v3/cursor", json.dumps({"batch": {"steps": steps}}).encode()).splitlines()
+    kinds = [json.loads(line).get("type") for line in lines]
+    assert kinds == [None, "step_begin", "row", "step_end", "step_error"]
+
+
+def test_an_import_with_the_same_schema_cookie_is_noticed(stream, cluster, volume, tmp_path):
+    till = stream()
+    for tables in ["ab", "ba"]:
+        with closing(sqlite3.connect(tmp_path / tables)) as file:
+            file.executescript("".join(f"CREATE TABLE {name}(x);" for name in tables))
+            file.executescript("PRAGMA journal_mode = WAL")
+        cluster.run("import", volume, tmp_path / tables)
+        till.run("INSERT INTO a VALUES (1)")
+        assert stream(1).run("SELECT * FROM a", "SELECT * FROM b") == [[(1,)], []]
+
+
+def test_sales_mix_with_the_extension(till, stream, binary, cluster, volume):
+    with closing(sqlite3.connect(":memory:")) as loader:
+        loader.enable_load_extension(True)
+        loader.load_extension(str(binary.with_name("libfencepost_sqlite.so")))
+    sale = f"{SELL} RETURNING count"
+
+    def over_http(node):
+        return [stream(node).one(sale) for _ in range(60)]
+
+    def through_extension(node):
+        uri = f"file:{volume}?vfs=fencepost&node={cluster.urls[node]}"
+        with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
+            return [db.execute(sale).fetchall()[0][0] for _ in range(60)]
+
+    with ThreadPoolExecutor(9) as pool:
+        ways = [over_http, over_http, through_extension]
+        tills = [pool.submit(way, node) for way in ways for node in range(3)]
+        seen = sorted(count for done in tills for count in done.result())
+    assert seen == list(range(10 - 9 * 60, 10))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_sql_gives_the_answers_of_a_local_database(stream, seed):
+    draws, local = random.Random(seed), sqlite3.connect(":memory:", isolation_level=None)
+
+    def change():
+        table, key, size = draws.choice("ab"), draws.randrange(300), draws.randrange(6000)
+        rows = f"{COUNT_TO.format(40)} SELECT i * 7 + {key}, printf('%.{size}c', 'x') FROM n"
+        return draws.choice(
+            [f"REPLACE INTO {table}(key, text) {rows}"] * 3
+            + [
+                f"DELETE FROM {table} WHERE key % 3 = {key % 3}",
+                f"UPDATE {table} SET text = substr(text, 1, {size}) WHERE key > {key}",
+                f"CREATE INDEX IF NOT EXISTS by_{table} ON {table}(text)",
+                f"DROP INDEX IF EXISTS by_{table}",
+            ]
+        )
+
+    def transaction():
+        body = [change(), "SAVEPOINT s", change(), draws.choice(["ROLLBACK TO s", "RELEASE s"])]
+        ending = draws.choice(["COMMIT", "COMMIT", "ROLLBACK"])
+        return draws.choice([["BEGIN", *body, ending]] * 4 + [[change()], ["VACUUM"]])
+
+    look = [f"SELECT count(*), sum(key * length(text)) FROM {table}" for table in "ab"]
+    tables = ["a(key PRIMARY KEY, text)", "b(key PRIMARY KEY, text) WITHOUT ROWID"]
+    statements = [f"CREATE TABLE {table}" for table in tables]
+    statements += [sql for _ in range(60) for sql in transaction() + look]
+    till = stream()
+    while statements:
+        count = draws.randint(2, 12)
+        request, statements = statements[:count], statements[count:]
+        till.node = stream(draws.randrange(3)).node
+        assert till.run(*request) == [local.execute(sql).fetchall() for sql in request]
+    assert stream(1).one("PRAGMA integrity_check") == "ok"
