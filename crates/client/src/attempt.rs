@@ -11,11 +11,12 @@ use tokio::time::Instant;
 
 use crate::node::ANSWER_TIME_MAX;
 use crate::session::{Reply, Session, Ticket};
+use crate::snapshot::{READS_IN_FLIGHT_MAX, check_pages};
+use crate::view::{Coming, View, fill};
 use crate::{
     Base, Client, Commit, Error, ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Result,
 };
 use crate::{VolumeName, error::Fault, route::Tries, settle::fits_a_message};
-use crate::{snapshot::READS_IN_FLIGHT_MAX, snapshot::check_pages, view::View, view::fill};
 
 /// A view of a volume to build one commit on. What it reads is provisional until it is
 /// [`Outcome::Done`]. Dropping it gives up its turn.
@@ -26,6 +27,7 @@ pub struct Attempt {
     ticket: Ticket,
     base: Base,
     pages: Pages,
+    coming: Coming,
     /// How long it waited for its turn, until a miss has counted that.
     queued: Duration,
 }
@@ -56,6 +58,7 @@ pub enum Outcome {
 }
 
 /// Where an attempt lives. It ends with its session.
+#[derive(Clone)]
 struct Place {
     client: Client,
     node: usize,
@@ -203,6 +206,7 @@ impl Attempt {
                 None => Box::pin(place.fetch(number, pages)).await,
             };
         };
+        self.coming.receive(view, pages).await?;
         let queued = &mut self.queued;
         fill(view, pages, |missing| async move {
             let began = Instant::now();
@@ -211,6 +215,16 @@ impl Attempt {
             Ok(fetched)
         })
         .await
+    }
+
+    /// As [`View::read_ahead`].
+    pub fn read_ahead(&mut self, pages: &[PageNo]) {
+        if let Pages::Cached(view) = &self.pages {
+            self.coming.request(view, pages, |pages| {
+                let (place, number) = (self.place.clone(), self.ticket.number());
+                async move { place.fetch(number, &pages).await }
+            });
+        }
     }
 
     /// Commits on what this attempt saw: its volume and base replace those of `commit`.
@@ -379,10 +393,11 @@ impl Place {
         let Reply::Attempt(ticket, attempt) = reply else { return Err(Fault::misfit()) };
         let (Client { cache, upkeep, .. }, volume) = (&self.client, &self.volume);
         let base = proto::base(attempt.base, attempt.tip, &attempt.checksum)?;
+        let (coming, queued) = Default::default();
         let Some(held) = held else {
             let sent = asked.iter().copied().zip(check_pages(attempt.pages, asked.len())?);
             let pages = Pages::Sent(sent.collect(), attempt.page_count);
-            return Ok(Attempt { place: self, ticket, base, pages, queued: Duration::ZERO });
+            return Ok(Attempt { place: self, ticket, base, pages, coming, queued });
         };
         let update = attempt.update.ok_or_else(Fault::misfit)?;
         let mut pages = cache.update(volume, held, update.try_into()?);
@@ -393,13 +408,7 @@ impl Place {
                 pages.keep(*page, &content);
             }
         }
-        Ok(Attempt {
-            place: self,
-            ticket,
-            base,
-            pages: Pages::Cached(pages),
-            queued: Duration::ZERO,
-        })
+        Ok(Attempt { place: self, ticket, base, pages: Pages::Cached(pages), coming, queued })
     }
 }
 

@@ -44,6 +44,10 @@ pub fn children(page: PageNo, content: Page) -> Vec<PageNo> {
     interior(page, content).map_or_else(Vec::new, all)
 }
 
+pub fn is_interior(page: PageNo, content: &Page) -> bool {
+    interior(page, content.clone()).is_some()
+}
+
 fn interior(page: PageNo, content: Page) -> Option<Node> {
     Node::parse(page, content, PAGE_BYTES).filter(|node| !node.is_leaf)
 }

@@ -48,11 +48,11 @@ impl Durable {
             None => remote.view_at(self.state.head)?,
         };
         let view = self.view.insert(view).get()?;
-        if let Some(content) = view.cached(page) {
-            return Ok(content);
-        }
-        let pages =
-            ahead.with(page, self.state.head.page_count, |page| view.cached(page).is_none());
-        Ok(remote.process().driver.block_on(view.read(&pages))?.swap_remove(0))
+        let content = match view.cached(page) {
+            Some(content) => content,
+            None => remote.process().driver.block_on(ahead.fetch(view, page))?,
+        };
+        ahead.note(page, &content);
+        Ok(content)
     }
 }

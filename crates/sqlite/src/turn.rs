@@ -29,8 +29,9 @@ pub struct Turn {
     /// The pages read, apart from the first.
     reads: BTreeSet<PageNo>,
     descents: Descents,
-    /// After the attempt, so that its last message is queued before this is dropped.
-    _driving: Bound<Driving>,
+    /// After the attempt, so that its last message is queued before this is dropped. A scan gives
+    /// it up, so that the background thread receives pages while SQLite works.
+    driving: Option<Bound<Driving>>,
 }
 
 impl Turn {
@@ -41,7 +42,7 @@ impl Turn {
         length: Duration,
         patience: &Patience,
     ) -> Result<Self> {
-        let _driving = remote.process().bind(remote.process().driver.take_over());
+        let driving = remote.process().bind(remote.process().driver.take_over());
         for _ in 0..STALE_TURNS_MAX {
             let (mut attempt, head) = remote.begin(wanted, length, patience)?;
             let first = remote.process().driver.block_on(attempt.read(&[0]))?.remove(0);
@@ -55,7 +56,7 @@ impl Turn {
                     is_provisional,
                     reads: BTreeSet::new(),
                     descents: Descents::default(),
-                    _driving,
+                    driving: Some(driving),
                 });
             }
         }
@@ -71,15 +72,15 @@ impl Turn {
                 if let Some(root) = self.descents.root_above(page) {
                     attempt.reads_tree(root, children);
                 }
-                let lacks = |page| attempt.cached(page).is_none();
-                let pages = ahead.with(page, self.state.head.page_count, lacks);
-                process
-                    .driver
-                    .block_on(attempt.read(&pages))
-                    .map_err(Fault::in_turn)?
-                    .swap_remove(0)
+                let content =
+                    process.driver.block_on(ahead.fetch(attempt, page)).map_err(Fault::in_turn)?;
+                if ahead.is_scanning() {
+                    self.driving = None;
+                }
+                content
             }
         };
+        ahead.note(page, &content);
         self.descents.note(page, &content);
         Ok(content)
     }

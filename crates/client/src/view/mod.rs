@@ -1,5 +1,7 @@
 //! Reads through the page cache.
 
+mod coming;
+
 use fencepost_cache as cache;
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_proto::{self as proto, SyncRequest, call};
@@ -7,6 +9,7 @@ use fencepost_proto::{self as proto, SyncRequest, call};
 use crate::snapshot::{SESSION_READ_PAGES_MAX, check_pages};
 use crate::{Client, Head, Page, PageNo, Result, Snapshot, VolumeName};
 use crate::{error::Fault, session::Reply};
+pub(crate) use coming::Coming;
 
 /// A client that is still behind after this many updates starts afresh: its volume changes faster
 /// than its link can tell it.
@@ -16,6 +19,7 @@ const UPDATES_MAX: usize = 256;
 pub struct View {
     snapshot: Snapshot,
     pages: cache::View,
+    coming: Coming,
 }
 
 impl Client {
@@ -32,7 +36,8 @@ impl Client {
     }
 
     pub(crate) fn view_of(&self, volume: VolumeName, pages: cache::View) -> View {
-        View { snapshot: Snapshot::of(self.clone(), volume, pages.head()), pages }
+        let snapshot = Snapshot::of(self.clone(), volume, pages.head());
+        View { snapshot, pages, coming: Coming::default() }
     }
 
     /// Brings the volume's cached pages up to a fresh head, and adds `pages` to them.
@@ -85,8 +90,18 @@ impl View {
 
     /// Pages in the order asked for. Those past the end are zeros.
     pub async fn read(&mut self, pages: &[PageNo]) -> Result<Vec<Page>> {
+        self.coming.receive(&mut self.pages, pages).await?;
         let snapshot = &self.snapshot;
         fill(&mut self.pages, pages, async |missing| snapshot.read_many(&missing).await).await
+    }
+
+    /// Starts to fetch pages that are about to be read in this order. A scan calls it again with its
+    /// next pages whenever it comes to one that is not cached.
+    pub fn read_ahead(&mut self, pages: &[PageNo]) {
+        self.coming.request(&self.pages, pages, |pages| {
+            let snapshot = self.snapshot.clone();
+            async move { snapshot.read_many(&pages).await }
+        });
     }
 }
 

@@ -1,0 +1,83 @@
+//! Pages that are asked for before anybody waits for them.
+
+use std::collections::VecDeque;
+
+use fencepost_cache as cache;
+use fencepost_core::limits::READ_PAGES_MAX;
+use rustc_hash::FxHashSet;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Page, PageNo, Result, snapshot::SESSION_READ_PAGES_MAX};
+
+/// A large window is split into this many requests, so that the reader can start on the first. It is
+/// topped up once the reader is through one of them.
+const PARTS: usize = 4;
+/// 64 MiB. Past this the oldest requests are given up, as their scans have most likely ended.
+const PAGES_MAX: usize = 16_384;
+
+/// The requests of one state that are on their way, or that have arrived and are still unread.
+/// Dropping it ends them.
+#[derive(Default)]
+pub struct Coming {
+    /// Oldest first.
+    requests: VecDeque<Request>,
+    pages: FxHashSet<PageNo>,
+}
+
+struct Request {
+    pages: Vec<PageNo>,
+    task: AbortOnDropHandle<Result<Vec<Page>>>,
+}
+
+impl Coming {
+    /// Asks for those pages of `window` that are neither cached nor coming.
+    pub fn request<F: Future<Output = Result<Vec<Page>>> + Send + 'static>(
+        &mut self,
+        view: &cache::View,
+        window: &[PageNo],
+        fetch: impl Fn(Vec<PageNo>) -> F,
+    ) {
+        let lacks = |page: &PageNo| !self.pages.contains(page) && view.page(*page).is_none();
+        let lacking: Vec<_> = window.iter().copied().filter(lacks).collect();
+        let part = (window.len() / PARTS).clamp(SESSION_READ_PAGES_MAX, READ_PAGES_MAX);
+        // A remainder waits until it fills a request, unless the reader is about to want it.
+        let is_due = |pages: &&[PageNo]| {
+            pages.len() == part || window.iter().take(2 * part).any(|page| *page == pages[0])
+        };
+        for pages in lacking.chunks(part).filter(is_due) {
+            let task = AbortOnDropHandle::new(tokio::spawn(fetch(pages.to_vec())));
+            self.pages.extend(pages);
+            self.requests.push_back(Request { pages: pages.to_vec(), task });
+        }
+        while self.pages.len() > PAGES_MAX && self.take(0).is_some() {}
+    }
+
+    /// Waits for the requests that have any of `wanted`, and caches all their pages.
+    pub async fn receive(&mut self, view: &mut cache::View, wanted: &[PageNo]) -> Result<()> {
+        for page in wanted {
+            let index = || self.requests.iter().position(|request| request.pages.contains(page));
+            let index = self.pages.contains(page).then(index).flatten();
+            let Some(Request { pages, task }) = index.and_then(|index| self.take(index)) else {
+                continue;
+            };
+            // A failure from before anybody waited may be long past, so the reader tries anew.
+            let is_awaited = !task.is_finished();
+            match task.await {
+                Ok(Ok(contents)) => {
+                    pages.iter().zip(contents).for_each(|(page, data)| view.keep(*page, &data));
+                }
+                Ok(Err(error)) if is_awaited => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, index: usize) -> Option<Request> {
+        let request = self.requests.remove(index)?;
+        for page in &request.pages {
+            self.pages.remove(page);
+        }
+        Some(request)
+    }
+}

@@ -1,0 +1,100 @@
+use std::collections::BTreeSet;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const PAGES: u32 = 40_000;
+
+/// A file whose pages arrive as soon as they are asked for.
+#[derive(Default)]
+struct Counted {
+    file: Page,
+    fetched: BTreeSet<PageNo>,
+    requests: usize,
+}
+
+impl Source for Counted {
+    fn head(&self) -> Head {
+        Head { page_count: (self.file.len() / PAGE_BYTES) as u32, ..Head::default() }
+    }
+
+    fn cached(&self, page: PageNo) -> Option<Page> {
+        let start = *self.fetched.get(&page)? as usize * PAGE_BYTES;
+        Some(self.file.slice(start..start + PAGE_BYTES))
+    }
+
+    async fn read(&mut self, pages: &[PageNo]) -> Result<Vec<Page>> {
+        self.read_ahead(pages);
+        Ok(pages.iter().map(|page| self.cached(*page).unwrap()).collect())
+    }
+
+    fn read_ahead(&mut self, pages: &[PageNo]) {
+        assert!(pages.iter().all(|page| *page < self.head().page_count));
+        let before = self.fetched.len();
+        self.fetched.extend(pages);
+        self.requests += usize::from(self.fetched.len() > before);
+    }
+}
+
+/// The requests made and the pages fetched, with a window of 512 pages.
+fn cost(file: &Page, reads: impl IntoIterator<Item = PageNo>) -> (usize, usize) {
+    let mut source = Counted { file: file.clone(), ..Counted::default() };
+    let mut ahead = ReadAhead::new(ByteSize::mib(32));
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    for page in reads {
+        let content = source.cached(page);
+        let content =
+            content.unwrap_or_else(|| runtime.block_on(ahead.fetch(&mut source, page)).unwrap());
+        ahead.note(page, &content);
+    }
+    (source.requests, source.fetched.len())
+}
+
+fn blank() -> Page {
+    vec![0; PAGES as usize * PAGE_BYTES].into()
+}
+
+#[test]
+fn scans_of_the_file_in_any_direction_take_few_requests() {
+    let rows_last_to_first = (0..PAGES / 100).rev().flat_map(|row| row * 100..row * 100 + 100);
+    let two_in_step = (0..PAGES / 2).flat_map(|page| [page, PAGES / 2 + page]);
+    let file = &blank();
+    let costs = [
+        cost(file, 0..PAGES),
+        cost(file, (0..PAGES).rev()),
+        cost(file, rows_last_to_first),
+        cost(file, two_in_step),
+    ];
+    assert!(costs.iter().all(|(requests, _)| *requests < 400), "{costs:?}");
+}
+
+#[test]
+fn random_reads_fetch_little_else() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let (requests, fetched) = cost(&blank(), (0..5000).map(|_| rng.random_range(0..PAGES)));
+    assert!(fetched < requests * 11 / 10, "{fetched} pages in {requests} requests");
+}
+
+#[test]
+fn a_scan_of_a_scattered_tree_fetches_only_that_tree_in_few_requests() {
+    let path = tempfile::NamedTempFile::new().unwrap();
+    let db = rusqlite::Connection::open(path.path()).unwrap();
+    db.execute_batch(
+        "CREATE TABLE t(key, filler); CREATE INDEX by_key ON t(key);
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 30000)
+        INSERT INTO t SELECT printf('%-300d', i * 2654435761 % 1000003), zeroblob(200) FROM n",
+    )
+    .unwrap();
+    let file = Page::from(std::fs::read(path.path()).unwrap());
+    // A path sorts before those below it, and `~` after them.
+    for (tree, order) in [("t", "path"), ("by_key", "path"), ("by_key", "path || '~' DESC")] {
+        let query = format!("SELECT pageno - 1 FROM dbstat WHERE name = ? ORDER BY {order}");
+        let mut query = db.prepare(&query).unwrap();
+        let pages = query.query_map([tree], |row| row.get(0)).unwrap();
+        let pages: Vec<PageNo> = pages.map(|page| page.unwrap()).collect();
+        let (requests, fetched) = cost(&file, pages.iter().copied());
+        let is_cheap = requests < pages.len() / 50 && fetched < pages.len() * 21 / 20;
+        assert!(is_cheap, "{tree} has {} pages: {fetched} in {requests} requests", pages.len());
+    }
+}
