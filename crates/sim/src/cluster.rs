@@ -8,7 +8,7 @@ use fencepost_engine::{Config, Engine};
 use fencepost_service::{LaneStatus, Service};
 use tokio::time::sleep;
 
-use crate::world::{Disk, Process, SimStore, Wires, dice, ms, spawn, trace};
+use crate::world::{Disk, Interfaces, Process, SimStore, Wires, dice, ms, spawn, trace};
 use crate::{Node, faults::both_ways};
 
 /// Longer than any request may take.
@@ -50,6 +50,8 @@ pub struct Cluster {
     pub store: SimStore,
     /// The network between nodes.
     pub wires: Wires,
+    /// What each node's link carries.
+    pub interfaces: Interfaces,
     machines: RefCell<Vec<Machine>>,
     setup: Setup,
 }
@@ -66,9 +68,11 @@ impl Cluster {
             process.kill();
             Machine { disk: Arc::default(), process, engine: None }
         };
+        let interfaces = Interfaces::default();
         Rc::new(Self {
-            store: SimStore::default(),
-            wires: Wires::new(setup.network_latency_ms.clone()),
+            store: SimStore::behind(interfaces.clone()),
+            wires: Wires::new(setup.network_latency_ms.clone(), interfaces.clone()),
+            interfaces,
             machines: RefCell::new((0..setup.nodes).map(machine).collect()),
             setup,
         })

@@ -12,9 +12,9 @@ mod run;
 mod sweep;
 pub mod world;
 
-pub use clients::{Clients, Follower, sale};
+pub use clients::{Clients, Follower, Receipt, Receipts, Shop, Trade, sale};
 pub use cluster::{Cluster, Setup};
 pub use node::Node;
 pub use plan::compact_briskly;
-pub use run::{run_seed, script};
+pub use run::{run_seed, script, trial};
 pub use sweep::{Sweep, sweep};

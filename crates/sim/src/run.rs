@@ -36,15 +36,26 @@ pub fn run_seed(seed: u64, tells_story: bool) -> Trace {
 /// # Panics
 /// On any violation or failed assertion, after printing the trace.
 pub fn script(setup: impl Fn() -> Setup, story: impl AsyncFn(Rc<Clients>) + Copy + 'static) {
-    for seed in 0..8 {
-        let setup = setup();
-        let trace = simulate(seed, true, async move {
-            let clients = Clients::new(Cluster::new(setup));
-            story(clients.clone()).await;
-            clients.audit().await;
-        });
-        assert!(trace.violations.is_empty(), "{}seed {seed}: {:#?}", trace.story, trace.violations);
-    }
+    (0..8).for_each(|seed| audited(seed, true, setup(), story));
+}
+
+/// A [`script`] under load: it runs for one seed, and keeps no trace of single events.
+pub fn trial(seed: u64, setup: Setup, story: impl AsyncFnOnce(Rc<Clients>) + 'static) {
+    audited(seed, false, setup, story);
+}
+
+fn audited(
+    seed: u64,
+    tells_story: bool,
+    setup: Setup,
+    story: impl AsyncFnOnce(Rc<Clients>) + 'static,
+) {
+    let trace = simulate(seed, tells_story, async move {
+        let clients = Clients::new(Cluster::new(setup));
+        story(clients.clone()).await;
+        clients.audit().await;
+    });
+    assert!(trace.violations.is_empty(), "{}seed {seed}: {:#?}", trace.story, trace.violations);
 }
 
 fn simulate(seed: u64, tells_story: bool, run: impl Future<Output = ()> + 'static) -> Trace {

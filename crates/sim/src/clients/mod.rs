@@ -4,6 +4,7 @@ mod archive;
 mod cache;
 mod feeds;
 mod reads;
+mod trade;
 mod writes;
 
 use std::cell::{Cell, RefCell};
@@ -15,6 +16,7 @@ use fencepost_core::{Commit, Error, Lsn, Proposal, Result, VolumeName, Write};
 use fencepost_service::Service;
 
 pub use feeds::Follower;
+pub use trade::{Receipt, Receipts, Shop, Trade};
 pub use writes::sale;
 
 use crate::world::{now, trace};

@@ -67,8 +67,24 @@ fn is_final(answer: Option<&Result<Lsn>>) -> bool {
     answer.is_some_and(|answer| !answer.as_ref().is_err_and(Error::is_transient))
 }
 
+/// What the end of an attempt has told its client about its commit.
+pub(super) fn told(outcome: Option<&Result<Outcome>>) -> Answer {
+    match outcome {
+        None => Answer::Unknown,
+        Some(Ok(Outcome::Done(lsn))) => Answer::Saved(*lsn),
+        Some(Ok(Outcome::Again(_))) => Answer::Again,
+        Some(Err(error)) => Answer::of(&Err(error.clone())),
+    }
+}
+
 impl Clients {
-    fn record_sending(&self, began: u64, proposal: &Proposal, seen: Pages, answer: Answer) {
+    pub(super) fn record_sending(
+        &self,
+        began: u64,
+        proposal: &Proposal,
+        seen: Pages,
+        answer: Answer,
+    ) {
         let Proposal { volume, id, .. } = proposal;
         trace::tell(format_args!("call {began}: {volume} {id} {answer:?}"));
         self.with(volume, |volume| {
@@ -275,12 +291,7 @@ impl Clients {
         let (began, request) = (self.tick(), attempt.commit(proposal.clone(), retry));
         let about = (&proposal.volume, &proposal.id, proposal.base);
         let outcome = self.ask(node, ("transaction", &about), request).await;
-        let answer = match &outcome {
-            None => Answer::Unknown,
-            Some(Ok(Outcome::Done(lsn))) => Answer::Saved(*lsn),
-            Some(Ok(Outcome::Again(_))) => Answer::Again,
-            Some(Err(error)) => Answer::of(&Err(error.clone())),
-        };
+        let answer = told(outcome.as_ref());
         self.record_sending(began, &proposal, seen, answer);
         if matches!(answer, Answer::Unknown | Answer::Saved(_)) {
             self.pursue(proposal, answer != Answer::Unknown).await;

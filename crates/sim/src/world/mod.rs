@@ -4,6 +4,7 @@
 
 pub mod dice;
 mod disk;
+mod interfaces;
 mod network;
 mod process;
 mod scheduler;
@@ -11,6 +12,7 @@ mod store;
 pub mod trace;
 
 pub use disk::Disk;
+pub use interfaces::{Capacity, Carried, Interfaces, Way};
 pub use network::Wires;
 pub use process::Process;
 pub use scheduler::{block_on, ms, now, spawn};

@@ -7,14 +7,20 @@ use bytes::Bytes;
 use fencepost_bucket::Host;
 use fencepost_service::{Connection, Network, Peer};
 use futures::channel::{mpsc, oneshot};
-use futures::future::{ready, select};
-use futures::{SinkExt, StreamExt};
+use futures::future::select;
+use futures::{StreamExt, sink};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::interfaces::{Interfaces, Sender, reach};
 use super::{Process, dice, ms, scheduler::detach, trace};
+
+/// A frame's length goes before it.
+const FRAMING_BYTES: usize = 4;
+/// The HTTP headers of a dial or a call, each way.
+const HEADERS_BYTES: usize = 200;
 
 #[derive(Default)]
 struct State {
@@ -30,13 +36,14 @@ struct State {
 pub struct Wires {
     state: Arc<Mutex<State>>,
     healed: Arc<Notify>,
+    interfaces: Interfaces,
 }
 
 impl Wires {
     /// Links on which a frame takes this long, one way.
-    pub fn new(latency_ms: Range<u64>) -> Self {
+    pub fn new(latency_ms: Range<u64>, interfaces: Interfaces) -> Self {
         let state = Arc::new(Mutex::new(State { latency_ms, ..State::default() }));
-        Self { state, healed: Arc::default() }
+        Self { state, healed: Arc::default(), interfaces }
     }
 
     /// The network as one process reaches it.
@@ -75,7 +82,8 @@ impl Wires {
         }
     }
 
-    async fn cross(&self, from: usize, to: usize) {
+    async fn cross(&self, from: usize, to: usize, bytes: usize) {
+        self.interfaces.sender(Some(from), Some(to)).deliver(bytes).await;
         sleep(self.delay()).await;
         self.open(from, to).await;
     }
@@ -86,13 +94,12 @@ impl Wires {
         let (deliver, stream) = mpsc::unbounded();
         let reset = |node| self.state.lock().resets.entry(node).or_default().clone();
         let resets = [reset(from.node), reset(to.node)];
+        let sender = self.interfaces.sender(Some(from.node), Some(to.node));
         let (wires, from, to) = (self.clone(), from.clone(), to.clone());
         detach(async move {
             let carry = async {
                 while let Some((due, frame)) = sent.next().await {
-                    if due > Instant::now() {
-                        sleep_until(due).await;
-                    }
+                    reach(due).await;
                     wires.open(from.node, to.node).await;
                     if deliver.unbounded_send(frame).is_err() {
                         break;
@@ -103,14 +110,17 @@ impl Wires {
             let broken = select(Box::pin(from.killed()), reset);
             select(broken, Box::pin(carry)).await;
             // The end of a connection is news that has to travel too.
-            wires.cross(from.node, to.node).await;
+            wires.cross(from.node, to.node, 0).await;
         });
-        let wires = self.clone();
-        let sink = sink.sink_map_err(io::Error::other).with(move |frame: Bytes| {
+        let send = |(wires, mut sender, sink): (Self, Sender, mpsc::UnboundedSender<_>),
+                    frame: Bytes| async move {
             trace::count("network: frame");
             trace::add("network: byte", frame.len() as u64);
-            ready(Ok((Instant::now() + wires.delay(), frame)))
-        });
+            let due = sender.write(FRAMING_BYTES + frame.len()).await + wires.delay();
+            sink.unbounded_send((due, frame)).map_err(|_| io::ErrorKind::BrokenPipe)?;
+            Ok((wires, sender, sink))
+        };
+        let sink = sink::unfold((self.clone(), sender, sink), send);
         Connection { sink: Box::pin(sink), stream: stream.boxed() }
     }
 }
@@ -121,12 +131,12 @@ struct Reach {
 }
 
 impl Reach {
-    async fn dial(&self, address: &str) -> io::Result<(Process, Arc<dyn Peer>)> {
+    async fn dial(&self, address: &str, bytes: usize) -> io::Result<(Process, Arc<dyn Peer>)> {
         let listener = || self.wires.state.lock().listeners.get(address).cloned();
         let (here, there) = (self.process.node, listener().ok_or(io::ErrorKind::NotFound)?.0.node);
-        self.wires.cross(here, there).await;
+        self.wires.cross(here, there, HEADERS_BYTES + bytes).await;
         let found = listener().filter(|(process, _)| process.is_alive());
-        self.wires.cross(there, here).await;
+        self.wires.cross(there, here, HEADERS_BYTES).await;
         let found = found.and_then(|(process, peer)| Some((process, peer?)));
         found.ok_or(io::ErrorKind::ConnectionRefused.into())
     }
@@ -135,7 +145,8 @@ impl Reach {
 #[async_trait]
 impl Network for Reach {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let (other, peer) = self.dial(address).await?;
+        let (other, peer) = self.dial(address, 0).await?;
+        trace::count("network: connection");
         trace::tell(format_args!("connects to {address}"));
         let (out, back) =
             (self.wires.pipe(&self.process, &other), self.wires.pipe(&other, &self.process));
@@ -145,12 +156,13 @@ impl Network for Reach {
     }
 
     async fn call(&self, address: &str, question: Bytes) -> io::Result<Bytes> {
-        let (other, peer) = self.dial(address).await?;
+        let (other, peer) = self.dial(address, question.len()).await?;
         trace::count("network: call");
         let (reply, answer) = oneshot::channel();
         other.spawn(Box::pin(async move { drop(reply.send(peer.answer(question).await)) }));
         let answer = answer.await.map_err(io::Error::other);
-        self.wires.cross(other.node, self.process.node).await;
+        let bytes = answer.as_ref().map_or(0, Bytes::len);
+        self.wires.cross(other.node, self.process.node, bytes).await;
         answer
     }
 }

@@ -10,7 +10,10 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{Process, dice, disk::flip_a_bit, ms, scheduler::detach, trace};
+use super::{Interfaces, Process, dice, disk::flip_a_bit, ms, scheduler::detach, trace};
+
+/// The headers of a signed request.
+const HEADERS_BYTES: usize = 600;
 
 /// The kinds of request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,9 +119,15 @@ struct State {
 pub struct SimStore {
     objects: Arc<MemoryBucket>,
     state: Arc<Mutex<State>>,
+    interfaces: Interfaces,
 }
 
 impl SimStore {
+    /// An empty store, to which requests go out through their nodes' interfaces.
+    pub fn behind(interfaces: Interfaces) -> Self {
+        Self { interfaces, ..Self::default() }
+    }
+
     /// The store as one process reaches it.
     pub fn bucket(&self, process: &Process) -> Arc<dyn Bucket> {
         Arc::new(Reach { store: self.clone(), process: process.clone() })
@@ -204,7 +213,9 @@ impl Reach {
             result
         };
         let (reply, answer) = oneshot::channel();
-        detach(travel(kind, round_trip, fate, land, reply));
+        let sent =
+            self.store.interfaces.sender(Some(node), None).deliver(HEADERS_BYTES + body.len());
+        detach(sent.then(move |()| travel(kind, round_trip, fate, land, reply)));
         match answer.await {
             Ok(result) => result,
             Err(_) => pending().await,

@@ -76,6 +76,11 @@ pub fn counted(what: &str) -> u64 {
     TRACE.with_borrow(|trace| trace.counts.get(what).copied().unwrap_or(0))
 }
 
+/// How often each kind of thing has happened so far.
+pub fn counts() -> Counts {
+    TRACE.with_borrow(|trace| trace.counts.clone())
+}
+
 /// Fails the run, which goes on to its end.
 pub fn violation(what: impl fmt::Display) {
     let what = what.to_string();

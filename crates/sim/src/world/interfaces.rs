@@ -1,0 +1,162 @@
+//! Each machine's network interface: what it has carried, and how much it can.
+//!
+//! An interface is one queue in each direction, shared by all of the machine's connections, those to
+//! the store too. A sender behaves roughly like TCP. It keeps a bounded number of bytes in that
+//! queue, and sends a lost segment again: soon the first time, and then after timeouts that double.
+//! TCP's own acknowledgements are not counted.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{dice, ms};
+
+/// A jumbo frame, as between the machines of a cloud.
+const PACKET_BYTES: usize = 8934;
+const HEADER_BYTES: usize = 66;
+/// What joins a queue, or is lost, as a whole.
+const SEGMENT_BYTES: usize = 4 * PACKET_BYTES;
+/// The most that one connection keeps in the queues.
+const WINDOW_BYTES: usize = 128 << 10;
+const FAST_RETRANSMIT: Duration = ms(10);
+const RETRANSMIT_TIMEOUT: Duration = ms(200);
+
+/// What one direction of an interface carries.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    /// Headers included.
+    pub bytes_per_s: f64,
+    /// Of any size.
+    pub packets_per_s: f64,
+    /// A segment that would wait for longer is lost. So a long buffer makes a full interface delay
+    /// its traffic, and a short one makes it lose some.
+    pub buffer: Duration,
+}
+
+/// What has passed an interface in one direction.
+#[derive(Clone, Copy, Debug, Default)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Carried {
+    pub bytes: u64,
+    pub packets: u64,
+    pub segments_lost: u64,
+}
+
+/// A direction, as seen from the machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Way {
+    Out,
+    In,
+}
+
+#[derive(Default)]
+struct Queue {
+    capacity: Option<Capacity>,
+    empty_at: Option<Instant>,
+    carried: Carried,
+}
+
+impl Queue {
+    /// When a segment that comes at `at` has passed. `None` if it is lost.
+    fn pass(&mut self, at: Instant, payload_bytes: usize) -> Option<Instant> {
+        let packets = payload_bytes.div_ceil(PACKET_BYTES);
+        let bytes = payload_bytes + packets * HEADER_BYTES;
+        let mut passed_at = at;
+        if let Some(Capacity { bytes_per_s, packets_per_s, buffer }) = self.capacity {
+            let starts_at = self.empty_at.map_or(at, |empty_at| empty_at.max(at));
+            if starts_at - at > buffer {
+                self.carried.segments_lost += 1;
+                return None;
+            }
+            let seconds = (bytes as f64 / bytes_per_s).max(packets as f64 / packets_per_s);
+            passed_at = starts_at + Duration::from_secs_f64(seconds);
+            self.empty_at = Some(passed_at);
+        }
+        self.carried.bytes += bytes as u64;
+        self.carried.packets += packets as u64;
+        Some(passed_at)
+    }
+}
+
+/// The interfaces of all nodes. They have no limit until they are given one.
+#[derive(Clone, Default)]
+pub struct Interfaces(Arc<Mutex<BTreeMap<(usize, Way), Queue>>>);
+
+impl Interfaces {
+    /// Limits one direction of a node's interface, or lifts the limit.
+    pub fn limit(&self, node: usize, way: Way, capacity: Option<Capacity>) {
+        self.0.lock().entry((node, way)).or_default().capacity = capacity;
+    }
+
+    /// What has passed since the simulation began.
+    pub fn carried(&self, node: usize, way: Way) -> Carried {
+        self.0.lock().get(&(node, way)).map(|queue| queue.carried).unwrap_or_default()
+    }
+
+    /// One direction of a connection. `None` stands for the store, which has no limit.
+    pub(super) fn sender(&self, from: Option<usize>, to: Option<usize>) -> Sender {
+        let queues = [from.zip(Some(Way::Out)), to.zip(Some(Way::In))];
+        Sender { interfaces: self.clone(), queues, in_flight: VecDeque::new(), in_flight_bytes: 0 }
+    }
+}
+
+pub(super) struct Sender {
+    interfaces: Interfaces,
+    queues: [Option<(usize, Way)>; 2],
+    /// Segments, each with when it has passed.
+    in_flight: VecDeque<(Instant, usize)>,
+    in_flight_bytes: usize,
+}
+
+impl Sender {
+    /// Waits until the last byte is in the queues, and says when it will have passed them.
+    pub async fn write(&mut self, bytes: usize) -> Instant {
+        let mut passed_at = Instant::now();
+        for offset in (0..bytes).step_by(SEGMENT_BYTES) {
+            let segment_bytes = SEGMENT_BYTES.min(bytes - offset);
+            while self.in_flight_bytes >= WINDOW_BYTES
+                && let Some((oldest_passed_at, oldest_bytes)) = self.in_flight.pop_front()
+            {
+                self.in_flight_bytes -= oldest_bytes;
+                reach(oldest_passed_at).await;
+            }
+            passed_at = self.write_segment(segment_bytes).await;
+            if passed_at > Instant::now() {
+                self.in_flight.push_back((passed_at, segment_bytes));
+                self.in_flight_bytes += segment_bytes;
+            }
+        }
+        passed_at
+    }
+
+    /// Waits until the last byte has passed the queues.
+    pub async fn deliver(mut self, bytes: usize) {
+        reach(self.write(bytes).await).await;
+    }
+
+    async fn write_segment(&self, bytes: usize) -> Instant {
+        let mut timeout = FAST_RETRANSMIT;
+        loop {
+            let passed_at = {
+                let all = &mut *self.interfaces.0.lock();
+                let pass = |at, queue: &_| all.entry(*queue).or_default().pass(at, bytes);
+                self.queues.iter().flatten().try_fold(Instant::now(), pass)
+            };
+            if let Some(passed_at) = passed_at {
+                return passed_at;
+            }
+            sleep(timeout.mul_f64(dice::within(1.0..1.25))).await;
+            timeout = RETRANSMIT_TIMEOUT.max(timeout * 2);
+        }
+    }
+}
+
+/// Does not yield if the moment has come.
+pub(super) async fn reach(moment: Instant) {
+    if moment > Instant::now() {
+        sleep_until(moment).await;
+    }
+}

@@ -1,0 +1,114 @@
+//! A link that cannot carry the load carries what it can, and is as quick as ever afterwards.
+
+use std::time::Duration;
+
+use fencepost_sim::world::{Capacity, Way, ms};
+
+use crate::chain::*;
+
+const BY_DELAY: Duration = ms(60_000);
+const BY_LOSS: Duration = ms(20);
+
+/// What the sequencer's link is limited to, as multiples of what the usual trade sends.
+#[derive(Clone, Copy)]
+struct Limit {
+    bytes: f64,
+    packets: f64,
+    buffer: Duration,
+}
+
+/// Limits the sequencer's link for 12 s, in which the trade is multiplied by `factor`. Of the share
+/// of the usual trade that the link could carry, `kept_min` must get through.
+fn squeeze(shape: Shape, limit: Limit, factor: f64, kept_min: f64) {
+    shape.run(async move |chain| {
+        chain.pass(4).await;
+        let usual = chain.pass(8).await;
+        let (sequencer, (bytes, packets)) = (chain.sequencer(), chain.busiest(&usual, Way::Out));
+        let capacity = Capacity {
+            bytes_per_s: bytes * limit.bytes,
+            packets_per_s: packets * limit.packets,
+            buffer: limit.buffer,
+        };
+        chain.cluster.interfaces.limit(sequencer, Way::Out, Some(capacity));
+        chain.trade.factor.set(factor);
+        let squeezed = chain.pass(12).await;
+        chain.cluster.interfaces.limit(sequencer, Way::Out, None);
+        chain.trade.factor.set(1.0);
+        chain.pass(2).await;
+        let after = chain.pass(4).await;
+        chain.close().await;
+
+        let could_carry = chain.goodput(&usual) * limit.bytes.min(limit.packets);
+        let kept = chain.goodput(&squeezed) / could_carry;
+        let (all, ordinary) = (chain.all(&squeezed), chain.ordinary(&squeezed));
+        let late_refusals = all.0.iter().filter(|receipt| receipt.was_refused_late).count();
+        let takeovers = chain.counted("took the lane", &(squeezed.start..after.end));
+        let ordinary_saved = ordinary.saved() as f64 / ordinary.0.len() as f64;
+        println!("kept {kept:.2}; {takeovers} takeovers; {late_refusals} refused after reading");
+        println!("ordinary shops: {ordinary_saved:.3} saved, p50 {:?}", ordinary.percentile(0.5));
+        assert_usual(&chain.all(&after), &chain.all(&usual), "2 s after");
+        assert!(kept >= kept_min, "{kept:.2} of what the link can carry got through");
+        assert_eq!((takeovers, late_refusals), (0, 0));
+        assert!(ordinary_saved > 0.99, "hot shops crowded the others out");
+    });
+}
+
+#[test]
+fn half_the_bytes_by_delay() {
+    squeeze(SMALL, Limit { bytes: 0.5, packets: 1e3, buffer: BY_DELAY }, 1.0, 0.8);
+}
+
+/// The link stands idle at times, while connections wait to retransmit.
+#[test]
+fn half_the_bytes_by_loss() {
+    squeeze(SMALL, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.65);
+}
+
+#[test]
+fn half_the_packets_by_delay() {
+    squeeze(SMALL, Limit { bytes: 1e3, packets: 0.5, buffer: BY_DELAY }, 1.0, 0.8);
+}
+
+#[test]
+fn half_the_packets_by_loss() {
+    squeeze(SMALL, Limit { bytes: 1e3, packets: 0.5, buffer: BY_LOSS }, 1.0, 0.8);
+}
+
+#[test]
+fn three_times_what_the_link_carries() {
+    squeeze(SMALL, Limit { bytes: 1.0, packets: 1e3, buffer: BY_DELAY }, 3.0, 0.9);
+}
+
+#[test]
+fn an_edge_with_a_thin_link_slows_nobody_else_and_keeps_its_own_shops() {
+    SMALL.run(async |chain| {
+        chain.pass(4).await;
+        let usual = chain.pass(4).await;
+        let shops = &chain.trade.shops;
+        let follows_all =
+            |node: &usize| shops[..SMALL.hot.count].iter().all(|s| s.nodes.contains(node));
+        let thin = (SMALL.sequencers..SMALL.nodes).find(follows_all).unwrap();
+        // Half of what the hot shops' commits alone need.
+        let bytes_per_s = (SMALL.hot.count * SMALL.sale_bytes) as f64 * SMALL.hot.sales_per_s / 2.0;
+        let capacity = Capacity { bytes_per_s, packets_per_s: 1e9, buffer: BY_DELAY };
+        chain.cluster.interfaces.limit(thin, Way::In, Some(capacity));
+        let squeezed = chain.pass(20).await;
+        chain.cluster.interfaces.limit(thin, Way::In, None);
+        chain.pass(2).await;
+        let after = chain.pass(4).await;
+        chain.close().await;
+
+        let ordinary = |span, is_thin| {
+            chain.trade.receipts(span, |r| r.shop >= SMALL.hot.count && (r.node == thin) == is_thin)
+        };
+        let own = ordinary(&squeezed, true);
+        let saved = own.saved() as f64 / own.0.len() as f64;
+        println!(
+            "ordinary shops on the thin edge: {saved:.3} saved, p50 {:?}",
+            own.percentile(0.5)
+        );
+        assert_usual(&chain.all(&after), &chain.all(&usual), "2 s after");
+        assert_usual(&ordinary(&squeezed, false), &ordinary(&usual, false), "on other nodes");
+        assert!(saved > 0.95, "the hot shops' commits crowded its own out");
+    });
+}

@@ -1,0 +1,9 @@
+//! Clusters under an open-loop load, on links that have a capacity. Times are virtual.
+//!
+//! With `--nocapture` each test prints a table with a row for each second.
+//! `FENCEPOST_SIM_FROM` chooses another seed.
+
+mod chain;
+mod failures;
+mod full_links;
+mod large;
