@@ -16,6 +16,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [A throttled store is not a dead one](throttling.md)
 - [A checksum on every put](put-checksums.md)
 - [Thin networks](congestion.md)
+- [Credits and cursors](flow-control.md)
 - [Whole pages or changed bytes](whole-pages-or-changed-bytes.md)
 - [The shape of the tiers](tiers.md)
 - [A damaged shard must not hold its lane](quarantine.md)

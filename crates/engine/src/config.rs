@@ -68,6 +68,8 @@ pub struct Tuning {
     pub plan_gap: Duration,
     /// Commits with more bytes are uploaded first.
     pub inline_bytes_max: usize,
+    /// The smallest send window of a link, if it is not the usual one.
+    pub link_window_bytes: Option<usize>,
     /// How many of its last commits a replica can undo, to read cached pages behind its head.
     pub undos_max: u64,
     /// The pages that warming fetches together.
@@ -93,6 +95,7 @@ impl Default for Tuning {
             lane_aim: 8000.0,
             plan_gap: Duration::from_secs(1),
             inline_bytes_max: INLINE_BYTES_MAX,
+            link_window_bytes: None,
             undos_max: 1024,
             chunk_pages: 1024,
             small_pages: 256,

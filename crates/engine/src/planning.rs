@@ -63,7 +63,7 @@ fn loads(routes: &Routes) -> Option<Vec<LaneLoad>> {
             node: report.sequencer.clone(),
             shards,
             commits_per_s: report.load.commits_per_s,
-            is_strained: report.load.is_strained,
+            is_rationing: report.load.is_rationing,
         })
     };
     let loads: Vec<_> = routes.lanes().into_iter().map(load).collect::<Option<_>>()?;

@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod flow;
 mod judge;
 mod load;
 mod loans;
@@ -19,7 +20,7 @@ mod volume;
 
 pub use load::Load;
 pub use loans::Borrowed;
-pub use messages::{Answer, Grant, LinkId, Locate, Located, Question, Reply, Request};
+pub use messages::{Answer, Grant, LinkId, Locate, Located, Question, Receipt, Reply, Request};
 pub use pipeline::{LEASE, Probe, Put};
 pub use plan::{LaneLoad, Plan, Planner};
 pub use scan::Wanted;

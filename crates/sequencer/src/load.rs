@@ -22,8 +22,8 @@ pub struct Load {
     pub commits_per_s: f64,
     /// The same for each shard, with large or widely followed commits counted several times.
     pub shards: Vec<(Shard, f32)>,
-    /// Whether its nodes wait for it. More is then wanted of it than these figures show.
-    pub is_strained: bool,
+    /// Whether transactions need credits. More is then wanted of it than these figures show.
+    pub is_rationing: bool,
     /// How many volumes the lane holds.
     pub volumes: usize,
     /// The busiest of them, with their commits a second.

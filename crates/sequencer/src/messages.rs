@@ -25,6 +25,19 @@ pub enum Request {
     Release(VolumeName, u64),
     /// Send [`Reply::Fresh`] once it is certain that no other sequencer has acknowledged anything.
     Prove,
+    /// Replies have arrived.
+    Received(Receipt),
+    /// The work for which the [`Question::Credit`] with this number asked is over.
+    Repay(u64),
+}
+
+/// How far a node has got with a link's replies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The sum of their [`Reply::size_bytes`], since the link opened.
+    pub bytes: u64,
+    /// How long ago the last of them arrived.
+    pub held: Duration,
 }
 
 /// A request that has one answer.
@@ -65,6 +78,8 @@ pub enum Question {
     Tenure(Shard),
     /// A few other nodes that have committed to this volume, and so probably cache its pages.
     Writers(VolumeName),
+    /// Leave to start a transaction on this volume, which writes this many bytes if that is known.
+    Credit(VolumeName, Option<u32>),
 }
 
 impl Question {
@@ -72,7 +87,10 @@ impl Question {
     pub fn shard(&self) -> Shard {
         match self {
             Self::Commit { proposal, .. } | Self::Confirm(proposal) => proposal.volume.shard(),
-            Self::Head(volume) | Self::Writers(volume) | Self::Turn(volume, ..) => volume.shard(),
+            Self::Head(volume)
+            | Self::Writers(volume)
+            | Self::Credit(volume, _)
+            | Self::Turn(volume, ..) => volume.shard(),
             Self::Locate(locate) => locate.volume.shard(),
             Self::List { shard, .. } | Self::Tenure(shard) => *shard,
         }
@@ -143,6 +161,8 @@ pub enum Answer {
     Tenure(Tenure),
     /// For [`Question::Writers`]: their addresses, of the earliest first.
     Writers(Vec<String>),
+    /// For [`Question::Credit`]. It is given back with [`Request::Repay`].
+    Credit,
 }
 
 /// From a sequencer to a node.
@@ -158,4 +178,23 @@ pub enum Reply {
     Durable(VolumeName),
     /// Every commit acknowledged before the node's [`Request::Prove`] has been sent.
     Fresh,
+    /// Whether transactions need a [`Question::Credit`] from now on. On a new link they do not.
+    Rationing(bool),
+}
+
+impl Reply {
+    /// What any reply counts as, beside the commits in it.
+    pub const BYTES_MIN: usize = 32;
+
+    /// Roughly what it takes on a link. Both ends must come to the same figure.
+    pub fn size_bytes(&self) -> usize {
+        let commits = match self {
+            Self::Commit(_, commit) => std::slice::from_ref(commit),
+            Self::Following(.., commits)
+            | Self::Answer(_, Ok(Answer::Turn(Grant { queued: commits, .. })))
+            | Self::Answer(_, Ok(Answer::Located(Located { commits, .. }))) => commits,
+            _ => &[],
+        };
+        Self::BYTES_MIN + commits.iter().map(|commit| commit.weight_bytes()).sum::<usize>()
+    }
 }

@@ -38,8 +38,8 @@ pub struct LaneLoad {
     pub shards: Vec<(Shard, f32)>,
     /// The commits that it accepts.
     pub commits_per_s: f64,
-    /// See [`Load::is_strained`](crate::Load::is_strained).
-    pub is_strained: bool,
+    /// See [`Load::is_rationing`](crate::Load::is_rationing).
+    pub is_rationing: bool,
 }
 
 /// One change to the cluster.
@@ -89,9 +89,9 @@ impl Planner {
         let count = lanes.len() as f64;
         let by_count = lanes.iter().map(|lane| lane.commits_per_s).sum::<f64>() / self.aim_per_lane;
         let demand = self.weighed_demand(lanes, nodes.len()).max(by_count);
-        let is_strained = lanes.iter().any(|lane| lane.is_strained);
+        let is_rationing = lanes.iter().any(|lane| lane.is_rationing);
         self.looks_since_strain =
-            if is_strained { 0 } else { self.looks_since_strain.saturating_add(1) };
+            if is_rationing { 0 } else { self.looks_since_strain.saturating_add(1) };
         let wanted = (demand.ceil() as usize).clamp(self.lanes_min, Shard::COUNT);
         let is_short = |demand| demand > count * GROW_AT || lanes.len() < self.lanes_min;
         let over = is_short(demand) && wanted > lanes.len();
@@ -120,8 +120,9 @@ impl Planner {
     fn weighed_demand(&self, lanes: &[LaneLoad], nodes: usize) -> f64 {
         let in_lanes =
             |load: fn(&LaneLoad) -> f64| lanes.iter().map(load).sum::<f64>() / self.aim_per_lane;
-        let hidden =
-            in_lanes(|lane| sum(&lane.shards) * if lane.is_strained { STRAIN_FACTOR } else { 1.0 });
+        let hidden = in_lanes(|lane| {
+            sum(&lane.shards) * if lane.is_rationing { STRAIN_FACTOR } else { 1.0 }
+        });
         let weighed = in_lanes(|lane| sum(&lane.shards)).max(hidden.min(STRAIN_LANES_MAX));
         weighed.min(nodes as f64)
     }

@@ -2,7 +2,7 @@
 //!
 //! Carrying buys time with the sequencer's bandwidth, which commits and their followers need
 //! first. So the number halves at each sign of a queue on the link, and comes back slowly. There
-//! are two signs: nodes' pings wait, or puts take much longer than they used to.
+//! are two signs: links delay their messages, or puts take much longer than they used to.
 
 use std::time::Duration;
 

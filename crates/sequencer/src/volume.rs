@@ -17,13 +17,13 @@ pub(crate) struct Volume {
     pub durable: Lsn,
     /// How many slots must be durable for the tip to be.
     pub slots_needed: u64,
-    /// Memory in the commits between the head and the tip.
-    pub queued_bytes: usize,
     /// Memory in the durable commits that are not in segments: up to the last cut, and after it.
     pub cut_bytes: usize,
     pub uncut_bytes: usize,
     /// Commits accepted since load was last measured.
     pub accepted: u32,
+    /// A running mean of its commits' weights.
+    pub usual_commit_bytes: usize,
     pub followers: Vec<LinkId>,
     /// The first few followers that committed.
     pub writers: Vec<LinkId>,
@@ -47,6 +47,11 @@ impl Volume {
 
     pub fn head(&self) -> Head {
         self.recent.state_at(self.durable).expect("only compacted commits are forgotten")
+    }
+
+    /// How often each commit is sent: to each follower, and to the store.
+    pub fn copies(&self) -> usize {
+        self.followers.len() + 1
     }
 
     pub fn note_writer(&mut self, link: LinkId) {

@@ -82,6 +82,7 @@ fn any_tuning() -> Tuning {
         lane_aim: dice::pick(&[4.0, 10.0, 20.0, 8000.0, 8000.0]),
         plan_gap: dice::time(100..1000),
         inline_bytes_max: dice::pick(&[2 << 10, 16 << 10, 1 << 20]),
+        link_window_bytes: dice::pick(&[None, None, Some(0), Some(2000)]),
         undos_max: dice::pick(&[0, 2, 32]),
         chunk_pages: dice::pick(&[2, 8, 1024]),
         small_pages: dice::pick(&[1, 2]),

@@ -30,12 +30,22 @@ pub enum Sending {
 
 impl Edge {
     pub async fn commit(self: &Arc<Self>, proposal: Proposal, deadline: Instant) -> Result<Lsn> {
-        match proposal.base.tip.zip(self.replicas.get(&proposal.volume)) {
+        let _credit = match proposal.base.tip.zip(self.replicas.get(&proposal.volume)) {
             // It belongs to a turn, but goes past the turn's chain.
-            Some((tip, replica)) => replica.waiting.lock().spoil(tip),
-            None if proposal.changes.bulk().is_some() => {}
-            None => self.check_load(&proposal.volume)?,
-        }
+            Some((tip, replica)) => {
+                replica.waiting.lock().spoil(tip);
+                None
+            }
+            // Its writer has uploaded it, so it has started already.
+            None if proposal.changes.bulk().is_some() => None,
+            None => {
+                // Of a commit that is uploaded, the sequencer sends only a reference.
+                let bytes =
+                    if self.must_upload(&proposal) { 0 } else { proposal.changes.weight_bytes() };
+                let credit = self.routes.credit(&proposal.volume, Some(bytes));
+                Some(timeout_at(deadline, credit).await.map_err(|_| out_of_time())??)
+            }
+        };
         // An upload serves one tenure. If that ends first, the writes are uploaded again.
         while self.must_upload(&proposal) {
             let uploaded = self.prepare(proposal.clone(), deadline).await?;
@@ -44,12 +54,6 @@ impl Edge {
             }
         }
         self.settle(&self.prepare(proposal, deadline).await?, deadline).await
-    }
-
-    /// Refuses new work on a volume whose sequencer is behind.
-    fn check_load(&self, volume: &VolumeName) -> Result<()> {
-        let link = self.routes.link_now(volume.shard());
-        link.map_or(Ok(()), |link| self.admission.check(volume, link.queue()))
     }
 
     pub(super) fn must_upload(&self, proposal: &Proposal) -> bool {
@@ -129,7 +133,6 @@ impl Edge {
         sending: Sending,
         deadline: Instant,
     ) -> Result<Sent> {
-        let _admitted = self.admission.admit(proposal)?;
         let (is_first, mut seat) = match sending {
             Sending::Final => (false, None),
             Sending::First(seat) => (true, seat),

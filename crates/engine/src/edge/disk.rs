@@ -66,6 +66,23 @@ struct Usage {
     is_cramped: bool,
 }
 
+/// Room for a write that is under way. It is kept apart from the volume's size, which the end of
+/// another write to the same volume replaces.
+struct Reserved<'a>(&'a Mutex<Usage>, u64);
+
+impl<'a> Reserved<'a> {
+    fn new(usage: &'a Mutex<Usage>, bytes: u64) -> Self {
+        usage.lock().bytes += bytes;
+        Self(usage, bytes)
+    }
+}
+
+impl Drop for Reserved<'_> {
+    fn drop(&mut self) {
+        self.0.lock().bytes -= self.1;
+    }
+}
+
 /// A [`Disk`] that stays within its size, and is left alone while it fails.
 pub struct DiskCache {
     env: Arc<Env>,
@@ -166,13 +183,12 @@ impl DiskCache {
         new_bytes: usize,
         write: impl Future<Output = io::Result<u64>>,
     ) -> bool {
-        // The write is counted in full until the disk says what it took.
-        self.note(volume, |bytes| bytes + new_bytes as u64);
+        let _reserved = Reserved::new(&self.usage, new_bytes as u64);
+        self.note(volume, |bytes| bytes);
         let written = timeout(PATIENCE, write).await;
         match written.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())) {
             Ok(bytes) => self.note(volume, |_| bytes),
             Err(error) => {
-                self.note(volume, |bytes| bytes.saturating_sub(new_bytes as u64));
                 if self.usage.lock().rests_until.replace(Instant::now() + REST).is_none() {
                     tracing::warn!("the disk cache cannot be written, which costs time: {error}");
                 }

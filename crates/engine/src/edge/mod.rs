@@ -1,6 +1,5 @@
 //! The side of a node that serves clients, from replicas of the volumes that they use.
 
-mod admission;
 mod alerts;
 mod archive;
 mod catalog;
@@ -37,7 +36,6 @@ pub struct Edge {
     env: Arc<Env>,
     routes: Arc<Routes>,
     pub replicas: Arc<Replicas>,
-    admission: admission::Admission,
     catalogs: catalog::Catalogs,
     disk: Option<disk::DiskCache>,
     windows: warming::Windows,
@@ -48,7 +46,6 @@ pub struct Edge {
 impl Edge {
     pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
         let edge = Arc::new(Self {
-            admission: admission::Admission::new(),
             catalogs: catalog::Catalogs::default(),
             disk: disk::DiskCache::open(&env),
             windows: warming::Windows::new(&env.config),

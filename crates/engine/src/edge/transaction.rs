@@ -11,18 +11,15 @@ use fencepost_core::{
 use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::{CommitsSince, Outcome, Transaction};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::commits::{Sending, Sent};
 use super::foresight;
 use super::replica::After;
 use super::table::{Seat, Wish};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
-use crate::links::Link;
+use crate::links::Credit;
 
-/// Starts that have waited for a lane go on this far apart. A longer backlog shares the places.
-const BACKLOG_GAP: Duration = Duration::from_micros(1250);
-const BACKLOG_PLACES: u32 = 640;
 /// A client that is further behind starts afresh, as its turn would wait while it catches up.
 const BEHIND_MAX: u64 = 4096;
 
@@ -47,6 +44,8 @@ struct Attempt {
     began: Instant,
     /// The number under which its place in the queue for a turn is kept.
     waiter: Option<NonZeroU64>,
+    /// It covers the attempts that follow a conflict too.
+    _credit: Credit,
 }
 
 impl Edge {
@@ -58,13 +57,8 @@ impl Edge {
     ) -> Result<Box<dyn Transaction>> {
         let began = Instant::now();
         let deadline = began + REQUEST_TIME_MAX;
-        let (link, (replica, head)) = in_time(async {
-            let link = match self.routes.link_now(volume.shard()).filter(|link| link.is_trusted()) {
-                Some(link) => link,
-                None => Box::pin(self.await_lane(volume)).await?,
-            };
-            self.admission.check(volume, link.queue())?;
-            Ok((link, self.replica(volume).await?))
+        let (credit, (replica, head)) = in_time(async {
+            Ok((self.routes.credit(volume, None).await?, self.replica(volume).await?))
         })
         .await?;
         self.keep_warm(&replica);
@@ -73,7 +67,7 @@ impl Edge {
         }
         // On a detour a turn costs more than the attempt that it would save.
         let is_doomed =
-            replica.foresight.lock().expects_conflict(first_pages) && link.hears_directly();
+            replica.foresight.lock().expects_conflict(first_pages) && credit.link.hears_directly();
         let (base, page_count) = (head.into(), head.page_count);
         let view = View { base, durable: head, provisional: Arc::default(), page_count };
         let attempt = Box::new(Attempt {
@@ -84,6 +78,7 @@ impl Edge {
             losses: 0,
             began,
             waiter: None,
+            _credit: credit,
         });
         match turn {
             None if is_doomed => {
@@ -93,15 +88,6 @@ impl Edge {
             None => Ok(attempt),
             Some(hold) => attempt.in_turn(PageSet::all(), PageSet::all(), hold, deadline).await,
         }
-    }
-
-    /// Holds a start back while its lane is away, as the state here would be stale by the commit.
-    /// The backlog then starts at a pace, or other lanes' volumes would queue behind it.
-    async fn await_lane(&self, volume: &VolumeName) -> Result<Arc<Link>> {
-        let place = self.routes.join_backlog(volume.shard());
-        let link = self.routes.link(volume.shard()).await?;
-        sleep(BACKLOG_GAP * (place % BACKLOG_PLACES)).await;
-        Ok(link)
     }
 }
 

@@ -251,7 +251,7 @@ impl Edge {
                 _ = done.send(fetched.is_ok());
                 if priority == Priority::CatchUp {
                     let link = edge.routes.link_now(replica.volume.shard());
-                    let delays_commits = link.is_some_and(|link| !link.queue().is_zero());
+                    let delays_commits = link.is_some_and(|link| link.is_slow());
                     edge.windows.release(permit, delays_commits || began.elapsed() > SLOW);
                 }
             });

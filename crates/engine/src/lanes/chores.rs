@@ -7,6 +7,8 @@ use fencepost_bucket::Task;
 use fencepost_core::{Result, Shard, Tenure};
 use fencepost_history::{Edit, ShardHistory};
 use fencepost_log::{Position, collect_epoch};
+use futures::future::OptionFuture;
+use tokio::sync::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
@@ -33,6 +35,8 @@ pub struct Chores {
     lane: Arc<Running>,
     retention: Arc<Retention>,
     merges: BTreeMap<Shard, Task>,
+    /// Held by each merge that starts while the node's link is full.
+    one_at_a_time: Arc<Mutex<()>>,
     /// The shards whose leftovers from earlier tenures have been looked for.
     swept: BTreeSet<Shard>,
     collecting: Vec<Position>,
@@ -47,6 +51,7 @@ impl Chores {
             lane,
             retention,
             merges: BTreeMap::new(),
+            one_at_a_time: Arc::default(),
             swept: BTreeSet::new(),
             collecting: Vec::new(),
             report,
@@ -88,8 +93,11 @@ impl Chores {
     pub fn merge(&mut self, Holding { shard, tenure, history }: Holding, delay: Duration) {
         self.merges.entry(shard).or_insert_with(|| {
             let (retention, report) = (self.retention.clone(), self.report.clone());
+            let (lane, one_at_a_time) = (self.lane.clone(), self.one_at_a_time.clone());
             self.lane.env.host.start(async move {
                 sleep(delay).await;
+                let _alone =
+                    OptionFuture::from(lane.is_congested().then(|| one_at_a_time.lock())).await;
                 let merged = retention.merge(shard, tenure, &history).await;
                 drop(report.send(Done::Merge(shard, tenure, merged.map(|e| e.map(Box::new)))));
             })

@@ -6,7 +6,7 @@ use fencepost_core::{Error, Lsn, Result, Shard, Tenure, VolumeCommits, VolumeNam
 use fencepost_history::Edit;
 use fencepost_log::{Manifest, Position, Save};
 use fencepost_sequencer::Cut;
-use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, future::try_join_all, stream};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -21,6 +21,10 @@ const SAVE_GAP: Duration = Duration::from_secs(1);
 const FLUSH_BYTES: usize = 32 << 20;
 /// The same with this many slots above the floor, which a successor would have to read.
 const FLUSH_SLOTS: u64 = 600;
+/// How many shards a routine flush puts at once, and how many while the node's link is full. All together
+/// they would fill the node's link for a moment, and commits would wait behind them.
+const SHARDS_AT_ONCE: usize = 16;
+const SHARDS_AT_ONCE_CONGESTED: usize = 3;
 /// The sequencer keeps what a flush wrote until the next one, unless it is more than this.
 const KEPT_BYTES_MAX: usize = 2 * FLUSH_BYTES;
 /// Shards are flushed together, so their merges fall due together. They start at random within this
@@ -140,7 +144,9 @@ impl Keeper {
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
             self.forget_adopted_gifts().await;
-            let flushed = self.flush().await;
+            let at_once =
+                if self.lane.is_congested() { SHARDS_AT_ONCE_CONGESTED } else { SHARDS_AT_ONCE };
+            let flushed = self.flush(at_once).await;
             self.save(flushed.reached).await?;
             // No later flush would do better. A takeover puts the commit in quarantine.
             if let Some(damage @ Error::Damaged { .. }) = flushed.failure {
@@ -166,14 +172,18 @@ impl Keeper {
     }
 
     /// Writes every durable commit into segments, and raises the floor. A save must follow.
-    pub(super) async fn flush(&mut self) -> Flushed {
+    pub(super) async fn flush(&mut self, shards_at_once: usize) -> Flushed {
         // Lanes that start together must drift apart, or all compress at once and commits wait.
         let stagger = self.lane.env.host.jitter(self.lane.env.config.tuning.flush_gap / 2);
         self.flushed_at = Instant::now() + stagger;
         let cut = self.cut();
         let flushes = cut.shards.into_iter().map(|(shard, runs)| self.flush_shard(shard, runs));
         let (mut reached, mut failure) = (BTreeMap::new(), None);
-        for flushed in join_all(flushes.collect::<Vec<_>>()).await {
+        for flushed in stream::iter(Vec::from_iter(flushes))
+            .buffer_unordered(shards_at_once)
+            .collect::<Vec<_>>()
+            .await
+        {
             match flushed {
                 Ok((shard, edit, upto)) => {
                     self.apply(shard, &edit);

@@ -14,7 +14,6 @@ mod roster;
 mod running;
 mod scans;
 mod start;
-mod valve;
 mod watch;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

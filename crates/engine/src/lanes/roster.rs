@@ -7,15 +7,12 @@ use fencepost_sequencer::LinkId;
 use fencepost_service::Member;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::links::SLOW;
 use crate::transport::{FromLane, Hello, Path, Presence};
 
 /// A link that has sent no ping for this long is closed.
 const SILENCE_MAX: Duration = Duration::from_secs(6);
 /// A node must have pinged this recently to be relied on.
 const LIVELY: Duration = Duration::from_millis(1500);
-/// What a ping says of the link's queue holds for this long.
-const NEWS_LASTS: Duration = Duration::from_millis(300);
 /// Enough that three are left when a node takes itself out.
 const WITNESSES: usize = 4;
 
@@ -105,21 +102,6 @@ impl Roster {
     pub fn candidates(&self, now: Duration) -> Vec<String> {
         let near = self.lively(now, Path::Direct).chain(self.lively(now, Path::Local));
         near.filter(|linked| linked.presence.sequences).map(|l| l.hello.from.clone()).collect()
-    }
-
-    /// Whether most nodes waited for this one when they were last heard. Old news counts, as a
-    /// full link delays the next.
-    pub fn keeps_waiting(&self) -> bool {
-        let direct = || self.links.values().filter(|linked| linked.hello.path == Path::Direct);
-        direct().filter(|linked| linked.presence.wait > SLOW).count() * 2 > direct().count()
-    }
-
-    /// How long most nodes have just waited for this one, itself included.
-    pub fn usual_wait(&self, now: Duration) -> Duration {
-        let near = self.lively(now, Path::Direct).filter(|l| now < l.heard_at + NEWS_LASTS);
-        let mut waits: Vec<_> = near.map(|l| l.presence.wait).chain([Duration::ZERO]).collect();
-        let middle = (waits.len() - 1) / 2;
-        *waits.select_nth_unstable(middle).1
     }
 
     pub fn standby(&self) -> Option<&String> {

@@ -2,16 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Lane};
+use fencepost_core::Lane;
 use fencepost_log::{Epoch, Manifest};
-use fencepost_sequencer::{LinkId, Load, Question, Reply, Request, Sequencer};
+use fencepost_sequencer::{LinkId, Load, Request, Sequencer};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::sync::CancellationToken;
 
-use super::{Departure, roster::Roster, valve::Valve};
+use super::{Departure, roster::Roster};
 use crate::config::Env;
 use crate::transport::{FromLane, Hello, Order, Path, Pipe, Placement, Report, ToLane, placements};
 use crate::waiting::wait_for;
@@ -21,7 +21,6 @@ use crate::waiting::wait_for;
 pub struct Core {
     pub sequencer: Sequencer,
     pub roster: Roster,
-    pub valve: Valve,
     pub claims: Vec<Placement>,
     /// Set once the lease is given up, to the node that the lane is going to.
     pub leaving_for: Option<String>,
@@ -92,9 +91,8 @@ impl Running {
                 }
                 this.with(|core| core.close_link(link));
             });
-            if matches!(hello.path, Path::Local | Path::Direct) {
-                core.sequencer.link_is_near(link, hello.from.clone());
-            }
+            let is_near = matches!(hello.path, Path::Local | Path::Direct);
+            core.sequencer.link_opened(link, is_near.then(|| hello.from.clone()));
             core.roster.add(link, hello, outbox, reader, core.now, self.env.host.random());
             core.roster.send(link, self.report(core));
         });
@@ -103,6 +101,11 @@ impl Running {
     /// Tells every linked node the lane's state.
     pub fn announce(&self, core: &Core) {
         core.roster.broadcast(&self.report(core));
+    }
+
+    /// Whether the node's link is full, so that work in the background should give way.
+    pub fn is_congested(&self) -> bool {
+        self.core.lock().sequencer.is_congested()
     }
 
     /// The nodes on which a lane could run well.
@@ -139,17 +142,11 @@ impl Running {
         match message {
             _ if !core.roster.has(link) => {}
             ToLane::Request(Request::Prove) if core.leaving_for.is_some() => {}
-            ToLane::Request(Request::Ask(number, Question::Commit { proposal, .. }))
-                if !core.valve.admit(&proposal.volume) =>
-            {
-                let why = "the volume's sequencer cannot send any faster; wait, then try again";
-                let refusal = Reply::Answer(number, Err(Error::Overloaded(why.into())));
-                core.roster.send(link, FromLane::Reply(refusal));
-            }
             ToLane::Request(request) => core.sequencer.handle(link, request),
             ToLane::Ping(presence) => {
                 core.roster.heard(link, presence, core.now);
                 core.roster.send(link, FromLane::Pong);
+                core.sequencer.pong_sent(link);
             }
             ToLane::Members => core.roster.send(link, FromLane::Members(core.roster.members())),
             ToLane::Order(order) => drop(self.orders.send(order)),

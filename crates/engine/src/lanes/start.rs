@@ -94,6 +94,7 @@ pub async fn start(
     let Taken { manifest, commits, fences, leases_began_before } = taken;
     let (lane, epoch, recovered) = (manifest.lane, manifest.epoch, commits.len());
     let mut sequencer = Sequencer::default();
+    sequencer.shrink_windows(env.config.tuning.link_window_bytes);
     early.retain(|arrival| {
         arrival.catalog.is_ok() && manifest.held().any(|claim| arrival.is_of(claim))
     });

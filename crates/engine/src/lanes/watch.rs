@@ -4,19 +4,18 @@ use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::{RequestCounts, RequestKind, Store};
 use fencepost_core::Error;
-use tokio::time::sleep;
+use fencepost_sequencer::flow::TICK;
+use tokio::time::{Instant, sleep};
 
 use super::{Departure, Running};
 use crate::transport::{FromLane, Pipe, mailbox};
 
-/// How often turns, links and the store's health are looked at.
-const TICK: Duration = Duration::from_millis(100);
 /// A sequencer that the store has not answered for this many ticks lets another node try.
 const STALL_TICKS: u32 = 10;
 /// The same in usual request times, for a slow store.
 const STALL_REQUESTS: u32 = 5;
 /// The same in ticks, when a successor would do no better: the store throttles, or it answers most
-/// other puts, or nodes wait for this one too, whose link is then full.
+/// other puts, or this node's link is full.
 const STALL_TICKS_EXCUSED: u32 = 50;
 /// Answers in the first ticks of a stall may be to requests from before it, and prove nothing.
 const SETTLING_TICKS: u32 = 2;
@@ -24,6 +23,7 @@ const SETTLING_TICKS: u32 = 2;
 const MISPLACED_TICKS: u32 = 30;
 /// The new volumes of one tick that are named to every node. Past it, those who care list them.
 const MADE_NAMES_MAX: usize = 32;
+const WARNING_GAP: Duration = Duration::from_secs(30);
 const INBOX_POLL_GAP: Duration = Duration::from_millis(110);
 
 /// Tells a broken path to the store from a store that is slow or throttles.
@@ -38,7 +38,7 @@ struct Stall {
 
 impl Stall {
     /// Counts one tick, and says whether the lane should go to another node.
-    fn tick(&mut self, proof: Option<Duration>, is_strained: bool, store: &Store) -> bool {
+    fn tick(&mut self, proof: Option<Duration>, is_congested: bool, store: &Store) -> bool {
         self.ticks = if mem::replace(&mut self.proof, proof) == proof { self.ticks + 1 } else { 0 };
         let counts = store.counts();
         if self.ticks <= SETTLING_TICKS {
@@ -46,7 +46,7 @@ impl Stall {
         }
         let answers_most_puts =
             (counts.puts_answered - self.before.puts_answered) * 2 > counts.puts - self.before.puts;
-        let is_excused = is_strained || answers_most_puts || store.is_throttled();
+        let is_excused = is_congested || answers_most_puts || store.is_throttled();
         // A quiet lane puts too seldom to learn that the store has become slow, but it keeps reading.
         let usual = store.usual_time(RequestKind::Put).max(store.usual_time(RequestKind::Get));
         self.ticks >= if is_excused { STALL_TICKS_EXCUSED } else { STALL_TICKS }
@@ -59,22 +59,18 @@ impl Running {
     /// better.
     pub(super) async fn watch(self: Arc<Self>) {
         let mut measured_at = self.env.host.uptime();
-        let (mut stall, mut misplaced) = (Stall::default(), 0);
+        let (mut stall, mut misplaced, mut warned_at) = (Stall::default(), 0, None);
         loop {
             sleep(TICK).await;
-            let (proof, is_strained, better_home) = self.with(|core| {
-                core.sequencer.lapse_turns();
-                let wait = core.roster.usual_wait(core.now);
-                core.valve.look(wait);
-                core.sequencer.nodes_wait(wait);
+            let (proof, is_rationing, better_home) = self.with(|core| {
+                core.sequencer.tick();
                 core.roster.silent(core.now).into_iter().for_each(|link| core.close_link(link));
-                let is_strained = core.roster.keeps_waiting();
+                let is_rationing = core.sequencer.is_rationing();
                 let has_new_standby = core.roster.choose_standby(core.now);
                 let has_new_load = core.now >= measured_at + self.env.config.tuning.plan_gap;
                 if has_new_load {
                     let since = mem::replace(&mut measured_at, core.now);
                     core.load = core.sequencer.measure(core.now - since);
-                    core.load.is_strained = is_strained;
                 }
                 if has_new_standby || has_new_load {
                     self.announce(core);
@@ -84,9 +80,13 @@ impl Running {
                     let names = (made.len() <= MADE_NAMES_MAX).then_some(made);
                     core.roster.broadcast(&FromLane::Made(names));
                 }
-                (core.sequencer.proven_at(), is_strained, core.roster.better_home(core.now))
+                (core.sequencer.proven_at(), is_rationing, core.roster.better_home(core.now))
             });
-            if stall.tick(proof, is_strained, &self.env.store) {
+            if is_rationing && warned_at.is_none_or(|at: Instant| at.elapsed() > WARNING_GAP) {
+                warned_at = Some(Instant::now());
+                tracing::warn!(lane = %self.lane, "the lane is offered more than it can carry, and rations; look at this node's link and processor");
+            }
+            if stall.tick(proof, self.is_congested(), &self.env.store) {
                 return self.end(Departure::Stalled);
             }
             misplaced = if better_home.is_some() { misplaced + 1 } else { 0 };

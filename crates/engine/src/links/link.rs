@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use fencepost_core::{Lane, Result};
-use fencepost_sequencer::{Answer, Question, Request};
+use fencepost_sequencer::{Answer, Question, Request, flow::Inflow};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
@@ -21,6 +20,18 @@ struct Open {
     /// `next_number` when [`Link::is_kept_waiting`] last looked.
     seen_number: u64,
     askers: FxHashMap<u64, oneshot::Sender<Result<Answer>>>,
+    inflow: Inflow,
+    opened_at: Instant,
+}
+
+impl Open {
+    /// Sends a message, behind a receipt if one is due. The two then share a packet.
+    fn send(&mut self, message: ToLane) {
+        if let Some(receipt) = self.inflow.poll_receipt(self.opened_at.elapsed()) {
+            drop(self.outbox.send(ToLane::Request(Request::Received(receipt))));
+        }
+        drop(self.outbox.send(message));
+    }
 }
 
 /// A proof dates from its request: its reply may have waited for any time.
@@ -39,6 +50,10 @@ pub struct Link {
     pub(super) pings: Mutex<Pings>,
     /// Set while it is silent. It takes no new questions then, but may yet answer the old ones.
     pub(super) doubted: AtomicBool,
+    /// Whether the sequencer has said that it rations.
+    pub(super) is_rationed: AtomicBool,
+    /// Whether the latest ping was kept waiting.
+    pub(super) is_slow: AtomicBool,
 }
 
 /// A question that has been sent.
@@ -55,8 +70,9 @@ impl Link {
         outbox: UnboundedSender<ToLane>,
         report: Arc<Report>,
     ) -> Self {
-        let askers = FxHashMap::default();
-        let open = Mutex::new(Some(Open { outbox, next_number: 0, seen_number: 0, askers }));
+        let (askers, inflow, opened_at) = (FxHashMap::default(), Inflow::default(), Instant::now());
+        let open = Open { outbox, next_number: 0, seen_number: 0, askers, inflow, opened_at };
+        let open = Mutex::new(Some(open));
         let (report, doubted) = (Mutex::new(report), AtomicBool::new(false));
         Self {
             lane,
@@ -66,6 +82,8 @@ impl Link {
             proofs: Mutex::default(),
             pings: Mutex::default(),
             doubted,
+            is_rationed: AtomicBool::new(false),
+            is_slow: AtomicBool::new(false),
         }
     }
 
@@ -82,8 +100,11 @@ impl Link {
     }
 
     pub fn hears_directly(&self) -> bool {
-        let is_near = matches!(self.path, Path::Local | Path::Direct);
-        is_near && self.is_trusted() && self.pings.lock().is_lively()
+        matches!(self.path, Path::Local | Path::Direct) && self.is_lively()
+    }
+
+    pub(super) fn is_lively(&self) -> bool {
+        self.is_trusted() && self.pings.lock().is_lively()
     }
 
     /// Whether a question has had no answer since before the last call.
@@ -94,15 +115,29 @@ impl Link {
         })
     }
 
-    /// How long messages wait on this link. Through the bucket that says nothing about load.
-    pub fn queue(&self) -> Duration {
-        if self.path == Path::Inbox { Duration::ZERO } else { self.pings.lock().queue() }
+    /// Whether messages wait on it.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow.load(Relaxed)
+    }
+
+    pub(super) fn needs_credit(&self) -> bool {
+        // Through the bucket, asking would cost more than the work that it could prevent.
+        (self.is_rationed.load(Relaxed) || self.is_slow()) && self.path != Path::Inbox
+    }
+
+    /// Counts replies that have arrived, for the sequencer's send window.
+    pub(super) fn received(&self, bytes: usize) {
+        if let Some(open) = &mut *self.open.lock()
+            && let Some(receipt) = open.inflow.received(bytes, open.opened_at.elapsed())
+        {
+            open.send(ToLane::Request(Request::Received(receipt)));
+        }
     }
 
     /// Sends a message that has no answer.
     pub fn send(&self, message: ToLane) {
-        if let Some(open) = &*self.open.lock() {
-            drop(open.outbox.send(message));
+        if let Some(open) = &mut *self.open.lock() {
+            open.send(message);
         }
     }
 
@@ -116,7 +151,7 @@ impl Link {
         let number = self.open.lock().as_mut().map(|open| {
             open.next_number += 1;
             open.askers.insert(open.next_number, asker);
-            drop(open.outbox.send(ToLane::Request(Request::Ask(open.next_number, question))));
+            open.send(ToLane::Request(Request::Ask(open.next_number, question)));
             open.next_number
         });
         Asked { link: self.clone(), number, answer }
@@ -153,6 +188,11 @@ impl Link {
 }
 
 impl Asked {
+    /// `None` if the link was closed already.
+    pub(super) fn number(&self) -> Option<u64> {
+        self.number
+    }
+
     /// `None` if the link broke first. The question may have arrived all the same.
     pub async fn answer(mut self) -> Option<Result<Answer>> {
         let answer = (&mut self.answer).await.ok();

@@ -4,6 +4,7 @@
 //! the link until it breaks ([`serve`]), and starts again. [`Routes`] says which link serves a shard.
 
 mod clues;
+mod credit;
 mod dial;
 mod link;
 mod new_volumes;
@@ -20,8 +21,8 @@ use parking_lot::Mutex;
 
 use crate::{config::Env, edge::Replicas, lanes::Lanes, transport::Placement};
 use clues::Clues;
+pub use credit::Credit;
 pub use link::Link;
-pub use pings::SLOW;
 pub use routes::Routes;
 
 /// Up to this size, a cluster can afford that every node watches every lane closely, and keeps its

@@ -20,9 +20,7 @@ const DELAY_PER_PING: Duration = Duration::from_millis(20);
 const SLACK_PINGS_MAX: u32 = 24;
 
 /// A link is slow when its pings take this much longer than its quickest did.
-pub const SLOW: Duration = Duration::from_millis(30);
-/// A queue that empties within this time came from a stall, not from too much load.
-const QUEUE_STANDS_AFTER: Duration = Duration::from_millis(1500);
+const SLOW: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub struct Pings {
@@ -35,10 +33,6 @@ pub struct Pings {
     latest: Duration,
     /// A running mean of the time that pings took beyond the quickest.
     delay: Duration,
-    /// How long the oldest ping had waited beyond the quickest, when the last pong came.
-    queue: Duration,
-    /// Since when every pong has shown a queue.
-    queued_since: Option<Instant>,
 }
 
 impl Pings {
@@ -55,13 +49,8 @@ impl Pings {
     pub fn answered(&mut self) {
         let took = self.out.pop_front().map(|sent_at| sent_at.elapsed()).unwrap_or_default();
         let quickest = self.quickest.map_or(took, |quickest| quickest.min(took));
-        // The pings behind this one show whether a queue stands, or was only a moment's stall.
-        let standing = self.out.front().map(Instant::elapsed).unwrap_or_default();
         (self.quickest, self.latest, self.since_pong) = (Some(quickest), took, 0);
         self.delay = (self.delay * 3 + (took - quickest)) / 4;
-        self.queue = standing.saturating_sub(quickest);
-        let since = self.queued_since.unwrap_or_else(Instant::now);
-        self.queued_since = (!self.queue.is_zero()).then_some(since);
     }
 
     pub fn is_silent(&self, tolerance: u32) -> bool {
@@ -90,13 +79,6 @@ impl Pings {
 
     pub fn is_lively(&self) -> bool {
         self.since_anything <= VOUCH_PINGS + self.slack()
-    }
-
-    /// How long messages wait on the link, as far as pings show.
-    pub fn queue(&self) -> Duration {
-        let has_stood =
-            self.queued_since.is_some_and(|since| since.elapsed() >= QUEUE_STANDS_AFTER);
-        if has_stood { self.queue } else { Duration::ZERO }
     }
 }
 

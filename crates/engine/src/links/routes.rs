@@ -107,7 +107,7 @@ impl Routes {
     }
 
     /// Counts one more start that waits for the shard's lane, and gives its place among them.
-    pub fn join_backlog(&self, shard: Shard) -> u32 {
+    pub(super) fn join_backlog(&self, shard: Shard) -> u32 {
         let lane = self.shards[shard.index()].lock().lane;
         let mut backlogs = self.backlogs.lock();
         let count = backlogs.entry(lane).or_default();
@@ -116,6 +116,10 @@ impl Routes {
 
     pub fn link_now(&self, shard: Shard) -> Option<Arc<Link>> {
         self.shards[shard.index()].lock().link.clone()
+    }
+
+    pub(super) fn serves(&self, link: &Arc<Link>, shard: Shard) -> bool {
+        self.link_now(shard).is_some_and(|current| Arc::ptr_eq(&current, link))
     }
 
     pub fn link_of(&self, lane: Lane) -> Option<Arc<Link>> {

@@ -20,6 +20,8 @@ const INBOX_PING_GAP: Duration = Duration::from_millis(400);
 const MEMBERS_TRACKED_MAX: usize = 64;
 /// How often the sequencer is asked to prove that it still is one, for the sake of feeds.
 const PROVE_GAP: Duration = Duration::from_millis(800);
+/// While pings take this much longer than they can, starts ask for credits.
+const SLOW_WAIT: Duration = Duration::from_millis(100);
 /// How often a node on a detour tries the direct way.
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -123,8 +125,10 @@ impl Linker {
         }
         let (sequences, lanes) = (self.env.may_sequence(), self.lanes.running().len());
         let wait = link.pings.lock().wait();
+        // Through the bucket, a ping's time says nothing about load.
+        link.is_slow.store(wait > SLOW_WAIT && link.path != Path::Inbox, Relaxed);
         link.pings.lock().sent();
-        link.send(ToLane::Ping(Presence { sequences, lanes, isolated, wait }));
+        link.send(ToLane::Ping(Presence { sequences, lanes, isolated }));
         if Instant::now() >= *prove_at {
             *prove_at = Instant::now() + PROVE_GAP;
             link.ask_for_proof();
@@ -145,6 +149,12 @@ impl Linker {
         borrowed: &mut Borrowed,
         batch: Vec<FromLane>,
     ) -> Option<Ending> {
+        let size_bytes = |message: &FromLane| match message {
+            FromLane::Reply(reply) => reply.size_bytes(),
+            FromLane::Pong => Reply::BYTES_MIN,
+            _ => 0,
+        };
+        link.received(batch.iter().map(size_bytes).sum());
         for message in batch {
             let message = match message {
                 FromLane::Reply(reply) => FromLane::Reply(borrowed.complete(reply)),
@@ -161,6 +171,7 @@ impl Linker {
                 // It names a commit that was never sent, so the two ends disagree.
                 FromLane::Reply(Reply::Durable(_)) => return Some(Ending::Closed),
                 FromLane::Reply(Reply::Fresh) => link.proved(),
+                FromLane::Reply(Reply::Rationing(is_on)) => link.is_rationed.store(is_on, Relaxed),
                 FromLane::Pong => link.pings.lock().answered(),
                 FromLane::Report(report) => self.take_report(link, report),
                 FromLane::Members(members) => *self.routes.members.lock() = members,

@@ -49,8 +49,6 @@ pub struct Presence {
     pub lanes: usize,
     /// Whether it found no peer at all when it last looked for this lane.
     pub isolated: bool,
-    /// For how long its latest pings to this lane were kept waiting.
-    pub wait: std::time::Duration,
 }
 
 /// A change of placement. A lane ignores one that no longer makes sense.

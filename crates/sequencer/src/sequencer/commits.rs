@@ -8,11 +8,11 @@ use super::{Asker, Deferred, Sequencer, Submission};
 use crate::judge::{Verdict, is_chained, judge};
 use crate::{Answer, Grant, load, scan::Scan, turns::Waiter};
 
-/// With this much waiting for the store, commits are refused.
+/// With this much waiting for the store or for compaction, no credits are dealt.
+const QUEUED_BYTES_HIGH: usize = 48 << 20;
+const UNCOMPACTED_BYTES_HIGH: usize = 160 << 20;
+/// With this much, even work that has started is refused, so that memory is bounded.
 const QUEUED_BYTES_MAX: usize = 96 << 20;
-/// From half of that on, only volumes with less than this waiting are served.
-const QUEUED_VOLUME_BYTES: usize = 256 << 10;
-/// With this much waiting for compaction, commits are refused.
 const UNCOMPACTED_BYTES_MAX: usize = 192 << 20;
 
 impl Sequencer {
@@ -102,10 +102,8 @@ impl Sequencer {
         let name = proposal.volume.clone();
         let shard = self.shards.get_mut(&name.shard()).expect("it was just judged in this shard");
         let volume = shard.volumes.get_mut(&name).expect("it was just judged against this volume");
-        let queued_bytes = self.pipeline.queued_bytes();
         if self.uncompacted_bytes > UNCOMPACTED_BYTES_MAX
-            || queued_bytes > QUEUED_BYTES_MAX
-            || (queued_bytes > QUEUED_BYTES_MAX / 2 && volume.queued_bytes > QUEUED_VOLUME_BYTES)
+            || self.pipeline.queued_bytes() > QUEUED_BYTES_MAX
         {
             let message = "commits are arriving faster than the object store takes them";
             return self.answer(asker, Err(Error::Overloaded(message.into())));
@@ -117,13 +115,20 @@ impl Sequencer {
             volume.turns.extend_chain(tip.turn, place, lsn);
         }
         volume.recent.push(commit.clone());
-        volume.queued_bytes += weight_bytes;
         volume.accepted += 1;
+        volume.usual_commit_bytes = volume.usual_commit_bytes.midpoint(weight_bytes);
+        self.credits.spend(weight_bytes * volume.copies());
         volume.note_writer(asker.link);
         shard.units += load::units(weight_bytes, volume.followers.len());
         let slots_needed = self.pipeline.push((name, commit)) + 1;
         volume.slots_needed = slots_needed;
         self.defer(asker, slots_needed, Deferred::Saved(lsn));
+    }
+
+    /// Whether commits come faster than the store takes them, or than they are compacted.
+    pub(super) fn is_backed_up(&self) -> bool {
+        self.pipeline.queued_bytes() > QUEUED_BYTES_HIGH
+            || self.uncompacted_bytes > UNCOMPACTED_BYTES_HIGH
     }
 
     /// Shows a commit that has become durable to readers and followers.
@@ -133,7 +138,6 @@ impl Sequencer {
         assert_eq!(commit.lsn(), volume.durable.next(), "slots become durable in order");
         volume.durable = commit.lsn();
         let weight_bytes = commit.weight_bytes();
-        volume.queued_bytes -= weight_bytes;
         volume.uncut_bytes += weight_bytes;
         self.uncompacted_bytes += weight_bytes;
         if commit.lsn() == Lsn::EMPTY.next() {
@@ -177,6 +181,7 @@ impl Sequencer {
                     let held = volume.loans.lend(asker.link, head.lsn, tip);
                     let queued = volume.recent.between(held, tip).cloned().collect();
                     let grant = Grant { volume: name.clone(), tenure, head, queued };
+                    self.bring_up_to_date(asker.link, name);
                     self.answer(asker, Ok(Answer::Turn(grant)));
                 }
             }

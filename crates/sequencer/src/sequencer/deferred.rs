@@ -60,7 +60,10 @@ impl Sequencer {
                 (Some(head), Some(lsn)) => Err(Error::Identical { head: head.lsn, lsn }),
                 (None, _) => Ok(Answer::NotHere),
             },
-            Deferred::Head(name) => Ok(self.head(&name).map_or(Answer::NotHere, Answer::Head)),
+            Deferred::Head(name) => {
+                self.bring_up_to_date(asker.link, &name);
+                Ok(self.head(&name).map_or(Answer::NotHere, Answer::Head))
+            }
             Deferred::Locate(locate) => Ok(self.locate(&locate)),
             Deferred::Proof => return self.replies.push((asker.link, Reply::Fresh)),
         };

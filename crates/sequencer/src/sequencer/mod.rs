@@ -3,6 +3,7 @@
 
 mod commits;
 mod deferred;
+mod flow;
 mod reads;
 mod scans;
 mod shards;
@@ -14,6 +15,7 @@ use fencepost_core::{Error, Proposal, Result, Shard, Tenure, Timestamp, VolumeNa
 use fencepost_history::ShardHistory;
 use rustc_hash::FxHashMap;
 
+use crate::flow::{credits::Credits, outflow::Outflow};
 use crate::pipeline::{Pipeline, Probe, Put};
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
 use deferred::Deferred;
@@ -77,6 +79,13 @@ pub struct Sequencer {
     volumes_made: Vec<VolumeName>,
     replies: Vec<(LinkId, Reply)>,
     scans: Scans,
+    credits: Credits,
+    outflows: BTreeMap<LinkId, Outflow>,
+    /// Links that are behind, and have sent a receipt since the replies were last polled.
+    links_with_room: Vec<LinkId>,
+    /// When each link that has replies waiting is to be sent them.
+    packets_due: BTreeSet<(Duration, LinkId)>,
+    window_bytes_min: Option<usize>,
 }
 
 impl Sequencer {
@@ -97,6 +106,7 @@ impl Sequencer {
                 if let Some(volume) = self.volume_mut(&name) {
                     volume.unfollow(link);
                 }
+                self.outflows.entry(link).and_modify(|outflow| outflow.forget(&name));
             }
             Request::Renew(name, turn) => {
                 if let Some(volume) = self.volume_mut(&name) {
@@ -110,17 +120,15 @@ impl Sequencer {
                 }
             }
             Request::Prove => self.defer(asker(0), 0, Deferred::Proof),
+            Request::Received(receipt) => self.receive(link, receipt),
+            Request::Repay(number) => self.credits.repay(link, number, now),
         }
-    }
-
-    /// Notes the address of a node that others can probably reach too.
-    pub fn link_is_near(&mut self, link: LinkId, address: String) {
-        self.addresses.insert(link, address);
     }
 
     /// Forgets a node whose link has closed.
     pub fn link_closed(&mut self, link: LinkId) {
         self.addresses.remove(&link);
+        self.outflows.remove(&link);
         self.scans.forget_link(link);
         for volume in self.shards.values_mut().flat_map(|shard| shard.volumes.values_mut()) {
             volume.unfollow(link);
@@ -129,8 +137,8 @@ impl Sequencer {
         self.lapse_turns();
     }
 
-    /// Ends the turns that were not renewed. Call it several times in each lapse.
-    pub fn lapse_turns(&mut self) {
+    /// Ends the turns that were not renewed.
+    fn lapse_turns(&mut self) {
         let now = self.now;
         for name in self.contended.clone() {
             if let Some(volume) = self.volume_mut(&name) {
@@ -150,14 +158,10 @@ impl Sequencer {
         self.pipeline.poll_probe(self.now)
     }
 
-    /// When there will be a put or a probe to start, if nothing else happens.
+    /// When there will be a put or a probe to start, or replies to send, if nothing else happens.
     pub fn due_at(&self) -> Option<Duration> {
-        self.pipeline.due_at()
-    }
-
-    /// What to send to nodes, in order. None may be sent until earlier sequencers' leases are out.
-    pub fn poll_replies(&mut self) -> impl Iterator<Item = (LinkId, Reply)> {
-        self.replies.drain(..)
+        let packet_due_at = self.packets_due.first().map(|(due_at, _)| *due_at);
+        [self.pipeline.due_at(), self.credits.due_at(), packet_due_at].into_iter().flatten().min()
     }
 
     /// The slot is in the bucket with our bytes.
@@ -172,11 +176,6 @@ impl Sequencer {
     /// A slot's put took this long.
     pub fn put_took(&mut self, took: Duration) {
         self.pipeline.room.put_took(took);
-    }
-
-    /// Most nodes' messages wait this long on their links. Call it about ten times a second.
-    pub fn nodes_wait(&mut self, wait: Duration) {
-        self.pipeline.room.look(wait);
     }
 
     /// The probed slot was missing.
@@ -223,6 +222,7 @@ impl Sequencer {
             Question::Turn(name, id, pages, lapse) => {
                 self.enqueue(&name, pages, Waiter::Node(asker, id, lapse));
             }
+            Question::Credit(name, bytes) => self.ask_for_credit(asker, name, bytes),
             Question::Tenure(_) => self.answer(asker, Ok(Answer::Tenure(tenure))),
             Question::Writers(name) => self.answer(asker, Ok(self.writers(&name, asker.link))),
             Question::Locate(locate) if !locate.fresh => {

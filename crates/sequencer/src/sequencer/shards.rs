@@ -131,7 +131,11 @@ impl Sequencer {
     /// The load over the time since the last call, which also sets the gap between puts.
     pub fn measure(&mut self, elapsed: Duration) -> Load {
         let seconds = elapsed.as_secs_f64().max(0.001);
-        let mut load = Load { uncompacted_bytes: self.uncompacted_bytes, ..Load::default() };
+        let mut load = Load {
+            uncompacted_bytes: self.uncompacted_bytes,
+            is_rationing: self.is_rationing(),
+            ..Load::default()
+        };
         let mut busy = Vec::new();
         for (shard, carried) in &mut self.shards {
             load.shards.push((*shard, (mem::take(&mut carried.units) / seconds) as f32));

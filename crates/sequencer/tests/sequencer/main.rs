@@ -1,6 +1,7 @@
 //! The sequencer and the planner, stepped by hand.
 
 mod commits;
+mod flow;
 mod loans;
 mod overlap;
 mod plan;

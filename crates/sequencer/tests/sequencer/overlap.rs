@@ -30,7 +30,9 @@ fn a_commit_is_saved_by_the_first_slot_that_holds_it() {
 #[test]
 fn under_strain_a_slot_carries_nothing_and_waits_for_those_before_it() {
     let mut rig = Rig::new();
-    (0..3).for_each(|_| rig.sequencer.nodes_wait(Duration::from_millis(50)));
+    [0, 50, 50, 50, 50].into_iter().for_each(|delay_ms| rig.tick_with_delay(delay_ms));
+    let renewal = rig.sequencer.poll_probe().unwrap();
+    rig.sequencer.probe_found_nothing(renewal);
     let [(a, first), (b, second)] = [0, 1].map(|page| (sell(&mut rig, page), rig.put()));
     rig.sequencer.slot_stored(second);
     let head = rig.ask(Question::Head(shop()));

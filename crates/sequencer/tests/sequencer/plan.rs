@@ -19,7 +19,7 @@ struct Cluster {
     lanes: [Lane; Shard::COUNT],
     /// What each commit counts as.
     weight: f64,
-    is_strained: bool,
+    is_rationing: bool,
 }
 
 impl Cluster {
@@ -32,7 +32,7 @@ impl Cluster {
             homes,
             lanes: [Lane::FIRST; _],
             weight: 1.0,
-            is_strained: false,
+            is_rationing: false,
         }
     }
 
@@ -47,7 +47,7 @@ impl Cluster {
                 node: node.clone(),
                 shards,
                 commits_per_s,
-                is_strained: self.is_strained,
+                is_rationing: self.is_rationing,
             }
         };
         self.homes.iter().map(lane).collect()
@@ -151,10 +151,10 @@ fn a_quiet_cluster_keeps_the_fewest_lanes_asked_for() {
 fn a_strained_lane_splits_although_it_accepts_little_and_stays_split_for_a_while() {
     let (mut cluster, loads) = (Cluster::new(8), [AIM * 0.7 / Shard::COUNT as f32; Shard::COUNT]);
     assert_eq!(cluster.changes(&loads), 0);
-    cluster.is_strained = true;
+    cluster.is_rationing = true;
     cluster.changes(&loads);
     assert_eq!(cluster.homes.len(), 3);
-    cluster.is_strained = false;
+    cluster.is_rationing = false;
     assert!((0..30).all(|_| !cluster.look(&loads)));
     cluster.changes(&loads);
     assert_eq!(cluster.homes.len(), 1);
@@ -169,7 +169,7 @@ fn large_commits_get_no_more_lanes_than_there_are_nodes() {
 
 #[test]
 fn a_cluster_that_is_slow_everywhere_does_not_split_without_end() {
-    let mut cluster = Cluster { is_strained: true, ..Cluster::new(400) };
+    let mut cluster = Cluster { is_rationing: true, ..Cluster::new(400) };
     cluster.changes(&[AIM * 4.0 / Shard::COUNT as f32; Shard::COUNT]);
     assert_eq!(cluster.homes.len(), 6);
 }

@@ -6,7 +6,7 @@ use fencepost_core::{
     Base, Changes, Error, Head, Lsn, PageNo, Proposal, Resize, Result, Tenure, Timestamp, Tip,
     VolumeName, Write,
 };
-use fencepost_sequencer::{Answer, LinkId, Question, Reply, Request, Sequencer};
+use fencepost_sequencer::{Answer, LinkId, Question, Receipt, Reply, Request, Sequencer};
 
 pub const TENURE: Tenure = Tenure { moves: 0, epoch: 2 };
 pub const LAPSE: Duration = Duration::from_millis(500);
@@ -52,13 +52,34 @@ impl Rig {
     pub fn compacted_at(head: Head) -> Self {
         let mut sequencer = Sequencer::default();
         sequencer.carry(shop().shard(), TENURE, Arc::default(), Ok(vec![(shop(), head)]));
+        sequencer.link_opened(LinkId(1), Some("n1".into()));
         Self { sequencer, now: Duration::ZERO, asked: 0, answers: BTreeMap::new() }
     }
 
     pub fn wait(&mut self, time: Duration) {
+        self.pass(time);
+        self.sequencer.tick();
+    }
+
+    /// Lets time pass without a tick.
+    pub fn pass(&mut self, time: Duration) {
         self.now += time;
         self.sequencer.set_time(self.now, Timestamp(1));
-        self.sequencer.lapse_turns();
+    }
+
+    /// Reports that all replies have arrived.
+    pub fn receive_all(&mut self) {
+        self.request(Request::Received(Receipt { bytes: u64::MAX, held: Duration::ZERO }));
+    }
+
+    /// Lets a tick pass, in which a reply takes this long over the link.
+    pub fn tick_with_delay(&mut self, delay_ms: u64) {
+        self.pass(Duration::from_millis(100));
+        let asked = self.ask(Question::Tenure(shop().shard()));
+        self.answers([asked]);
+        self.pass(Duration::from_millis(delay_ms));
+        self.receive_all();
+        self.sequencer.tick();
     }
 
     /// Starts the next put, and gives its slot.

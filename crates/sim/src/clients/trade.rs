@@ -72,7 +72,7 @@ impl Trade {
         let make = async |shop: &Shop| {
             let first = Proposal { resize: Resize::To(shop.pages), ..sale(&shop.volume, Lsn(0)) };
             let node = clients.cluster.node(shop.nodes[0]);
-            while !clients.commit(&node, &first).await.is_some_and(|answer| answer.is_ok()) {
+            while !matches!(clients.commit(&node, &first).await, Some(Ok(_))) {
                 sleep(ms(100)).await;
             }
         };

@@ -10,6 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use super::{dice, ms};
 
@@ -56,15 +57,16 @@ pub enum Way {
 struct Queue {
     capacity: Option<Capacity>,
     empty_at: Option<Instant>,
+    lifted: CancellationToken,
     carried: Carried,
 }
 
 impl Queue {
-    /// When a segment that comes at `at` has passed. `None` if it is lost.
-    fn pass(&mut self, at: Instant, payload_bytes: usize) -> Option<Instant> {
+    /// Takes a segment one queue further. `None` if it is lost.
+    fn pass(&mut self, mut passage: Passage, payload_bytes: usize) -> Option<Passage> {
         let packets = payload_bytes.div_ceil(PACKET_BYTES);
         let bytes = payload_bytes + packets * HEADER_BYTES;
-        let mut passed_at = at;
+        let at = passage.at;
         if let Some(Capacity { bytes_per_s, packets_per_s, buffer }) = self.capacity {
             let starts_at = self.empty_at.map_or(at, |empty_at| empty_at.max(at));
             if starts_at - at > buffer {
@@ -72,28 +74,36 @@ impl Queue {
                 return None;
             }
             let seconds = (bytes as f64 / bytes_per_s).max(packets as f64 / packets_per_s);
-            passed_at = starts_at + Duration::from_secs_f64(seconds);
-            self.empty_at = Some(passed_at);
+            passage.at = starts_at + Duration::from_secs_f64(seconds);
+            (self.empty_at, passage.lifted) = (Some(passage.at), Some(self.lifted.clone()));
         }
         self.carried.bytes += bytes as u64;
         self.carried.packets += packets as u64;
-        Some(passed_at)
+        Some(passage)
     }
 }
 
 /// The interfaces of all nodes. They have no limit until they are given one.
 #[derive(Clone, Default)]
-pub struct Interfaces(Arc<Mutex<BTreeMap<(usize, Way), Queue>>>);
+pub struct Interfaces {
+    queues: Arc<Mutex<BTreeMap<(usize, Way), Queue>>>,
+}
 
 impl Interfaces {
-    /// Limits one direction of a node's interface, or lifts the limit.
+    /// Limits one direction of a node's interface. Lifting the limit empties its queue at once.
     pub fn limit(&self, node: usize, way: Way, capacity: Option<Capacity>) {
-        self.0.lock().entry((node, way)).or_default().capacity = capacity;
+        let queues = &mut *self.queues.lock();
+        let queue = queues.entry((node, way)).or_default();
+        queue.capacity = capacity;
+        if capacity.is_none() {
+            queue.empty_at = None;
+            std::mem::take(&mut queue.lifted).cancel();
+        }
     }
 
     /// What has passed since the simulation began.
     pub fn carried(&self, node: usize, way: Way) -> Carried {
-        self.0.lock().get(&(node, way)).map(|queue| queue.carried).unwrap_or_default()
+        self.queues.lock().get(&(node, way)).map(|queue| queue.carried).unwrap_or_default()
     }
 
     /// One direction of a connection. `None` stands for the store, which has no limit.
@@ -103,60 +113,77 @@ impl Interfaces {
     }
 }
 
+/// When something will have passed the queues.
+#[derive(Clone)]
+pub(super) struct Passage {
+    at: Instant,
+    /// Cancelled if the queue that holds it up is emptied sooner.
+    lifted: Option<CancellationToken>,
+}
+
+impl Passage {
+    fn at_once() -> Self {
+        Self { at: Instant::now(), lifted: None }
+    }
+
+    /// Waits until `latency` after it. It does not yield if that moment has come.
+    pub async fn wait(self, latency: Duration) {
+        let at = self.at + latency;
+        match self.lifted {
+            _ if at <= Instant::now() => {}
+            Some(lifted) => drop(lifted.run_until_cancelled(sleep_until(at)).await),
+            None => sleep_until(at).await,
+        }
+    }
+}
+
 pub(super) struct Sender {
     interfaces: Interfaces,
     queues: [Option<(usize, Way)>; 2],
-    /// Segments, each with when it has passed.
-    in_flight: VecDeque<(Instant, usize)>,
+    /// Segments, with their sizes.
+    in_flight: VecDeque<(Passage, usize)>,
     in_flight_bytes: usize,
 }
 
 impl Sender {
-    /// Waits until the last byte is in the queues, and says when it will have passed them.
-    pub async fn write(&mut self, bytes: usize) -> Instant {
-        let mut passed_at = Instant::now();
+    /// Waits until the last byte is in the queues.
+    pub async fn write(&mut self, bytes: usize) -> Passage {
+        let mut passage = Passage::at_once();
         for offset in (0..bytes).step_by(SEGMENT_BYTES) {
             let segment_bytes = SEGMENT_BYTES.min(bytes - offset);
             while self.in_flight_bytes >= WINDOW_BYTES
-                && let Some((oldest_passed_at, oldest_bytes)) = self.in_flight.pop_front()
+                && let Some((oldest, oldest_bytes)) = self.in_flight.pop_front()
             {
                 self.in_flight_bytes -= oldest_bytes;
-                reach(oldest_passed_at).await;
+                oldest.wait(Duration::ZERO).await;
             }
-            passed_at = self.write_segment(segment_bytes).await;
-            if passed_at > Instant::now() {
-                self.in_flight.push_back((passed_at, segment_bytes));
+            passage = self.write_segment(segment_bytes).await;
+            if passage.lifted.is_some() {
+                self.in_flight.push_back((passage.clone(), segment_bytes));
                 self.in_flight_bytes += segment_bytes;
             }
         }
-        passed_at
+        passage
     }
 
     /// Waits until the last byte has passed the queues.
     pub async fn deliver(mut self, bytes: usize) {
-        reach(self.write(bytes).await).await;
+        self.write(bytes).await.wait(Duration::ZERO).await;
     }
 
-    async fn write_segment(&self, bytes: usize) -> Instant {
+    async fn write_segment(&self, bytes: usize) -> Passage {
         let mut timeout = FAST_RETRANSMIT;
         loop {
-            let passed_at = {
-                let all = &mut *self.interfaces.0.lock();
-                let pass = |at, queue: &_| all.entry(*queue).or_default().pass(at, bytes);
-                self.queues.iter().flatten().try_fold(Instant::now(), pass)
+            let passage = {
+                let all = &mut *self.interfaces.queues.lock();
+                let pass = |so_far, queue: &_| all.entry(*queue).or_default().pass(so_far, bytes);
+                self.queues.iter().flatten().try_fold(Passage::at_once(), pass)
             };
-            if let Some(passed_at) = passed_at {
-                return passed_at;
+            if let Some(passage) = passage {
+                return passage;
             }
             sleep(timeout.mul_f64(dice::within(1.0..1.25))).await;
             timeout = RETRANSMIT_TIMEOUT.max(timeout * 2);
         }
-    }
-}
-
-/// Does not yield if the moment has come.
-pub(super) async fn reach(moment: Instant) {
-    if moment > Instant::now() {
-        sleep_until(moment).await;
     }
 }

@@ -11,10 +11,10 @@ use futures::future::select;
 use futures::{StreamExt, sink};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::interfaces::{Interfaces, Sender, reach};
+use super::interfaces::{Interfaces, Passage, Sender};
 use super::{Process, dice, ms, scheduler::detach, trace};
 
 /// A frame's length goes before it.
@@ -90,7 +90,7 @@ impl Wires {
 
     /// One direction of a connection, as a [`Connection`] from the sender to the receiver.
     fn pipe(&self, from: &Process, to: &Process) -> Connection {
-        let (sink, mut sent) = mpsc::unbounded::<(Instant, Bytes)>();
+        let (sink, mut sent) = mpsc::unbounded::<(Passage, Duration, Bytes)>();
         let (deliver, stream) = mpsc::unbounded();
         let reset = |node| self.state.lock().resets.entry(node).or_default().clone();
         let resets = [reset(from.node), reset(to.node)];
@@ -98,8 +98,8 @@ impl Wires {
         let (wires, from, to) = (self.clone(), from.clone(), to.clone());
         detach(async move {
             let carry = async {
-                while let Some((due, frame)) = sent.next().await {
-                    reach(due).await;
+                while let Some((passage, latency, frame)) = sent.next().await {
+                    passage.wait(latency).await;
                     wires.open(from.node, to.node).await;
                     if deliver.unbounded_send(frame).is_err() {
                         break;
@@ -116,8 +116,9 @@ impl Wires {
                     frame: Bytes| async move {
             trace::count("network: frame");
             trace::add("network: byte", frame.len() as u64);
-            let due = sender.write(FRAMING_BYTES + frame.len()).await + wires.delay();
-            sink.unbounded_send((due, frame)).map_err(|_| io::ErrorKind::BrokenPipe)?;
+            let passage = sender.write(FRAMING_BYTES + frame.len()).await;
+            sink.unbounded_send((passage, wires.delay(), frame))
+                .map_err(|_| io::ErrorKind::BrokenPipe)?;
             Ok((wires, sender, sink))
         };
         let sink = sink::unfold((self.clone(), sender, sink), send);

@@ -1,0 +1,29 @@
+//! Flow control: how a sequencer sends no more than the network carries.
+//!
+//! A commit comes in once and goes out to every node that follows its volume, so the way out fills
+//! first, and a full way out does not slow writers down by itself. Two things can be full.
+//!
+//! - **One node's link.** Nodes send receipts for the bytes that they get, and each link has a send
+//!   window ([`outflow`]). A link whose window is full is sent no more commits. The sequencer keeps a
+//!   cursor for each volume that the node has missed, and reads on from there when receipts make
+//!   room. So a slow node costs no queue, and holds no other node up.
+//! - **The sequencer's own link, or its processor.** Receipts also show how long each link delays
+//!   its messages. When most links are slow at once, the lane rations ([`credits`]): a node must get
+//!   a credit before it starts a transaction. The credits that are out are limited in bytes, and
+//!   dealt fairly among volumes.
+//!
+//! A transaction that gets no credit is refused before it has read a page. One that has started is
+//! not held back again, since that would waste the work that it has done.
+//!
+//! Both are state machines that are told the time. `sequencer/flow.rs` connects them.
+
+pub(crate) mod credits;
+mod limit;
+pub(crate) mod outflow;
+
+use std::time::Duration;
+
+pub use outflow::Inflow;
+
+/// How often [`Sequencer::tick`](crate::Sequencer::tick) is to be called.
+pub const TICK: Duration = Duration::from_millis(100);

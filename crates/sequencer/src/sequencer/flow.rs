@@ -1,0 +1,211 @@
+//! Applies [flow control](crate::flow) to a sequencer's replies, and to the starts of transactions.
+
+use std::{mem, time::Duration};
+
+use fencepost_core::{Error, Lsn, VolumeName};
+
+use super::{Asker, Sequencer};
+use crate::flow::credits::Start;
+use crate::flow::outflow::{Outflow, WINDOW_BYTES_MIN};
+use crate::{Answer, LinkId, Receipt, Reply};
+
+/// A link that is behind is sent about this much of one volume, and then of the next.
+const CATCH_UP_BYTES: usize = 16 << 10;
+/// Commits for a link's node to follow wait for an answer to share a packet with, for as long as it
+/// takes to keep all links together under this rate. With few links they do not wait at all.
+const FOLLOWER_PACKETS_PER_MS: usize = 10;
+/// While the lane rations, a link's packets are this far apart, as packets may be what is short.
+const RATIONED_PACKET_GAP: Duration = Duration::from_millis(50);
+
+impl Sequencer {
+    /// Takes a new link. `address` is its node's, if other nodes can probably reach it there too.
+    pub fn link_opened(&mut self, link: LinkId, address: Option<String>) {
+        self.addresses.extend(address.map(|address| (link, address)));
+        if self.credits.is_rationing() {
+            self.replies.push((link, Reply::Rationing(true)));
+        }
+        self.outflows.entry(link).or_default();
+    }
+
+    /// Notes that a pong has been sent. It counts as a reply of [`Reply::BYTES_MIN`], so that an
+    /// idle link is measured too.
+    pub fn pong_sent(&mut self, link: LinkId) {
+        self.outflows
+            .entry(link)
+            .and_modify(|outflow| outflow.sent(Reply::BYTES_MIN as u64, self.now));
+    }
+
+    /// Gives links a smaller window than they should have, to make nodes fall behind in tests.
+    pub fn shrink_windows(&mut self, bytes: Option<usize>) {
+        self.window_bytes_min = bytes;
+    }
+
+    /// Whether transactions need credits, because the lane cannot carry all that is wanted of it.
+    pub fn is_rationing(&self) -> bool {
+        self.credits.is_rationing()
+    }
+
+    /// Whether this node's link is full, with commits or with anything else, or was just now.
+    pub fn is_congested(&self) -> bool {
+        self.is_rationing() || self.credits.links_are_slow()
+    }
+
+    /// Ends turns and credits that have lapsed, and adjusts the limit on credits. Call it once in
+    /// each [`TICK`](crate::flow::TICK).
+    pub fn tick(&mut self) {
+        self.lapse_turns();
+        let (delay, was_rationing) = (self.usual_delay(), self.is_rationing());
+        for Start { asker, .. } in self.credits.tick(self.now, delay, self.is_backed_up()) {
+            let why =
+                "the volume's sequencer is offered more than it can carry; wait, then try again";
+            self.answer(asker, Err(Error::Overloaded(why.into())));
+        }
+        self.pipeline.room.look(if self.is_rationing() {
+            Duration::MAX
+        } else {
+            delay.unwrap_or_default()
+        });
+        if self.credits.is_blameless() {
+            self.outflows.values_mut().for_each(|outflow| outflow.forget_quickest());
+        }
+        if self.is_rationing() != was_rationing {
+            let news = self.outflows.keys().map(|link| (*link, Reply::Rationing(!was_rationing)));
+            self.replies.extend(news);
+        }
+    }
+
+    /// What to send to nodes, in order. None may be sent until earlier sequencers' leases are out.
+    pub fn poll_replies(&mut self) -> impl Iterator<Item = (LinkId, Reply)> {
+        while let Some(Start { asker, .. }) = self.credits.poll(self.now) {
+            self.answer(asker, Ok(Answer::Credit));
+        }
+        let (mut replies, window_bytes_min) =
+            (mem::take(&mut self.replies), self.window_bytes_min());
+        for (link, reply) in replies.drain(..) {
+            if let Some(outflow) = self.outflows.get_mut(&link)
+                && !outflow.holds_back(&reply, window_bytes_min)
+            {
+                self.push_reply(link, reply);
+            }
+        }
+        self.replies = replies;
+        for link in mem::take(&mut self.links_with_room) {
+            self.catch_up(link);
+        }
+        while let Some(&(due_at, link)) = self.packets_due.first()
+            && due_at <= self.now
+        {
+            self.packets_due.pop_first();
+            if let Some(outflow) = self.outflows.get_mut(&link) {
+                self.replies.extend(outflow.flush(self.now).map(|reply| (link, reply)));
+            }
+        }
+        self.replies.drain(..)
+    }
+
+    /// Puts a reply into its link's next packet, and sees to it that the packet leaves in time.
+    fn push_reply(&mut self, link: LinkId, reply: Reply) {
+        let (links, is_rationing) = (self.outflows.len(), self.is_rationing());
+        let outflow = self.outflows.get_mut(&link).expect("only an open link is replied to");
+        let gap = match reply {
+            // Other nodes wait for as long as this one has the turn.
+            Reply::Answer(_, Ok(Answer::Turn(_))) => Duration::ZERO,
+            _ if is_rationing => RATIONED_PACKET_GAP,
+            Reply::Commit(..) | Reply::Durable(_) => {
+                Duration::from_millis((links / FOLLOWER_PACKETS_PER_MS) as u64)
+            }
+            _ => Duration::ZERO,
+        };
+        let due_at = outflow.flushed_at() + gap;
+        if let Some(before) = outflow.push(reply, due_at) {
+            before.inspect(|before| _ = self.packets_due.remove(&(*before, link)));
+            self.packets_due.insert((due_at, link));
+        }
+    }
+
+    pub(super) fn receive(&mut self, link: LinkId, receipt: Receipt) {
+        let Some(outflow) = self.outflows.get_mut(&link) else { return };
+        outflow.receive(receipt, self.now);
+        if outflow.is_behind() {
+            self.links_with_room.push(link);
+        }
+    }
+
+    /// A transaction wants to start, which will write `bytes` if its node knows that already.
+    pub(super) fn ask_for_credit(&mut self, asker: Asker, name: VolumeName, bytes: Option<u32>) {
+        // It would run on a stale state, and then fetch its pages over the link that is full.
+        if !self.bring_up_to_date(asker.link, &name) {
+            return self.answer(asker, Ok(Answer::NotHere));
+        }
+        let volume = self.volume_mut(&name);
+        let (usual, copies) = volume.map_or((0, 1), |v| (v.usual_commit_bytes, v.copies()));
+        let bytes = bytes.map_or(usual, |bytes| bytes as usize).max(Reply::BYTES_MIN) * copies;
+        self.credits.ask(Start { asker, volume: name, bytes });
+    }
+
+    /// Sends a link what it has missed of a volume, out of turn, unless that is much. Says whether
+    /// it has missed nothing now.
+    pub(super) fn bring_up_to_date(&mut self, link: LinkId, name: &VolumeName) -> bool {
+        let Some(cursor) = self.outflows.get(&link).and_then(|outflow| outflow.cursor(name)) else {
+            return true;
+        };
+        let is_near = self.missed(name, cursor).1.is_none();
+        if is_near {
+            self.follow(link, name.clone(), Some(cursor));
+        }
+        is_near
+    }
+
+    /// How long links delayed messages in this tick. It is the median, so no few slow nodes count.
+    fn usual_delay(&mut self) -> Option<Duration> {
+        let delay = |(link, outflow): (&LinkId, &mut Outflow)| {
+            // A detour is slow for reasons of its own.
+            outflow.tick(self.now).filter(|_| self.addresses.contains_key(link))
+        };
+        let mut delays: Vec<_> = self.outflows.iter_mut().filter_map(delay).collect();
+        let middle = delays.len().checked_sub(1)? / 2;
+        Some(*delays.select_nth_unstable(middle).1)
+    }
+
+    /// Fills a link's window from its cursors.
+    fn catch_up(&mut self, link: LinkId) {
+        let window_bytes_min = self.window_bytes_min();
+        while let Some(outflow) = self.outflows.get_mut(&link) {
+            let next = outflow.has_spare_room(window_bytes_min).then(|| outflow.next_cursor());
+            let Some((name, cursor)) = next.flatten() else {
+                return (0..outflow.release_proofs())
+                    .for_each(|_| self.push_reply(link, Reply::Fresh));
+            };
+            let (missed, stopped_at) = self.missed(&name, cursor);
+            missed.into_iter().for_each(|reply| self.push_reply(link, reply));
+            if let Some(cursor) = stopped_at {
+                self.outflows.entry(link).and_modify(|outflow| outflow.put_back(name, cursor));
+            }
+        }
+    }
+
+    /// The next replies for a node that has a volume up to `cursor`, and the new cursor if they do
+    /// not reach the head. A node whose commits have left memory starts afresh at the head.
+    fn missed(&self, name: &VolumeName, cursor: Lsn) -> (Vec<Reply>, Option<Lsn>) {
+        let shard = self.shards.get(&name.shard());
+        let Some(volume) = shard.and_then(|shard| shard.volumes.get(name)) else {
+            return (Vec::new(), None);
+        };
+        if cursor < volume.recent.start() {
+            return (vec![Reply::Following(name.clone(), volume.head(), Vec::new())], None);
+        }
+        let (mut replies, mut bytes) = (Vec::new(), 0);
+        for commit in volume.recent.between(cursor, volume.durable) {
+            if bytes >= CATCH_UP_BYTES {
+                return (replies, Some(commit.lsn().previous()));
+            }
+            bytes += commit.weight_bytes();
+            replies.push(Reply::Commit(name.clone(), commit.clone()));
+        }
+        (replies, None)
+    }
+
+    fn window_bytes_min(&self) -> usize {
+        self.window_bytes_min.unwrap_or(WINDOW_BYTES_MIN)
+    }
+}

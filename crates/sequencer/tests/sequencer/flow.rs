@@ -1,0 +1,145 @@
+//! Send windows, cursors and credits.
+
+use std::time::Duration;
+
+use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, VolumeName, Write};
+use fencepost_sequencer::{Question, Reply, Request};
+
+use crate::rig::{Rig, TENURE, sale, shop};
+
+const BIG: u32 = 512 << 10;
+
+/// Saves a commit of 40 KiB on top of `base`.
+fn save_ten_pages(rig: &mut Rig, base: u64) {
+    let pages = (0..10).map(|page| Write::whole(page, vec![base as u8; PAGE_BYTES].into()));
+    let changes = Changes::Inline(pages.collect());
+    rig.commit(Proposal { changes, ..sale(&format!("on-{base}"), Lsn(base), 0) });
+    rig.store();
+}
+
+/// What a follower is sent now: LSNs, and words for the rest. Answers are left out.
+fn news(rig: &mut Rig) -> String {
+    let word = |(_, reply)| match reply {
+        Reply::Commit(_, commit) => Some(commit.lsn().to_string()),
+        Reply::Following(_, from, _) => Some(format!("from-{}", from.lsn)),
+        Reply::Fresh => Some("fresh".into()),
+        _ => None,
+    };
+    rig.sequencer.poll_replies().filter_map(word).collect::<Vec<_>>().join(" ")
+}
+
+/// A node that follows the shop and has sent no receipt, when the shop is at LSN 9.
+fn stalled_follower() -> Rig {
+    let mut rig = Rig::new();
+    rig.request(Request::Follow(shop(), Some(Lsn(1))));
+    let sent =
+        Vec::from_iter((1..9).map(|base| (save_ten_pages(&mut rig, base), news(&mut rig)).1));
+    assert_eq!(sent.join(" ").trim(), "from-1 2 3");
+    rig
+}
+
+/// A lane that rations, at its lowest limit: two commits of 512 KiB.
+fn rationing() -> Rig {
+    let mut rig = Rig::new();
+    [0, 200].into_iter().for_each(|delay_ms| rig.tick_with_delay(delay_ms));
+    let pages = (0..210).map(|page| Write::whole(page, vec![0; PAGE_BYTES].into()));
+    rig.commit(Proposal { changes: Changes::Inline(pages.collect()), ..sale("heavy", Lsn(1), 0) });
+    rig.tick_with_delay(200);
+    assert!(rig.sequencer.is_rationing());
+    rig
+}
+
+/// What the starts have come to, once the pace and the link's packets have had their time.
+fn dealt<const N: usize>(rig: &mut Rig, starts: [u64; N]) -> [String; N] {
+    for _ in 0..30 {
+        rig.pass(Duration::from_millis(10));
+        rig.answers([]);
+    }
+    rig.answers(starts)
+}
+
+#[test]
+fn a_slow_follower_is_sent_every_commit_in_order_as_its_receipts_make_room() {
+    let mut rig = stalled_follower();
+    rig.request(Request::Prove);
+    assert_eq!(news(&mut rig), "", "a proof would vouch for commits that were not sent");
+    let mut rounds = Vec::new();
+    while rounds.last() != Some(&String::new()) {
+        rig.receive_all();
+        rounds.push(news(&mut rig));
+    }
+    assert_eq!(rounds, ["4 5 6", "7 8 9 fresh", ""]);
+    save_ten_pages(&mut rig, 9);
+    assert_eq!(news(&mut rig), "10");
+}
+
+#[test]
+fn a_follower_whose_commits_have_left_memory_starts_afresh() {
+    let mut rig = stalled_follower();
+    rig.sequencer.cut();
+    rig.sequencer.compacted(shop().shard(), Default::default(), &[(shop(), Lsn(9))]);
+    rig.sequencer.cut();
+    rig.receive_all();
+    assert_eq!(news(&mut rig), "from-9");
+}
+
+#[test]
+fn a_node_that_is_far_behind_on_a_volume_gets_no_credit_for_it() {
+    let mut rig = stalled_follower();
+    let start = rig.ask(Question::Credit(shop(), None));
+    assert_eq!(rig.answers([start]), ["NotHere"]);
+}
+
+#[test]
+fn only_a_lasting_delay_under_a_heavy_load_is_a_reason_to_ration() {
+    let mut rig = Rig::new();
+    [0, 900, 0, 900].into_iter().for_each(|delay_ms| rig.tick_with_delay(delay_ms));
+    assert!(!rig.sequencer.is_congested());
+    rig.tick_with_delay(900);
+    assert!(rig.sequencer.is_congested() && !rig.sequencer.is_rationing());
+    let mut rig = rationing();
+    (0..5).for_each(|_| rig.tick_with_delay(0));
+    assert!(!rig.sequencer.is_rationing());
+}
+
+#[test]
+fn a_link_that_has_become_longer_is_not_taken_for_a_full_one_for_ever() {
+    let mut rig = rationing();
+    (0..70).for_each(|_| rig.tick_with_delay(200));
+    assert!(!rig.sequencer.is_congested());
+}
+
+#[test]
+fn starts_wait_for_credits_to_come_back_and_are_refused_if_none_do() {
+    let mut rig = rationing();
+    let starts = [(); 4].map(|()| rig.ask(Question::Credit(shop(), Some(BIG))));
+    assert_eq!(dealt(&mut rig, starts), ["Credit", "Credit", "waits", "waits"]);
+    rig.request(Request::Repay(starts[0]));
+    assert_eq!(dealt(&mut rig, starts), ["Credit", "Credit", "Credit", "waits"]);
+    rig.wait(Duration::from_millis(1400));
+    assert_eq!(dealt(&mut rig, starts)[3], "overloaded");
+}
+
+#[test]
+fn a_long_backlog_is_refused_within_a_second_and_later_starts_sooner() {
+    let mut rig = rationing();
+    let starts = [(); 200].map(|()| rig.ask(Question::Credit(shop(), Some(BIG))));
+    dealt(&mut rig, []);
+    rig.pass(Duration::from_millis(400));
+    let later = rig.ask(Question::Credit(shop(), Some(BIG)));
+    rig.wait(Duration::from_millis(100));
+    assert_eq!(dealt(&mut rig, [starts[199], later]), ["overloaded", "waits"]);
+    rig.wait(Duration::ZERO);
+    assert_eq!(dealt(&mut rig, [later]), ["overloaded"]);
+}
+
+#[test]
+fn a_quiet_volume_goes_before_the_backlog_of_a_busy_one() {
+    let (mut rig, quiet) = (rationing(), "quiet".parse::<VolumeName>().unwrap());
+    rig.sequencer.carry(quiet.shard(), TENURE, Default::default(), Ok(Vec::new()));
+    let busy = [(); 9].map(|()| rig.ask(Question::Credit(shop(), Some(BIG))));
+    dealt(&mut rig, []);
+    let small = rig.ask(Question::Credit(quiet, Some(400)));
+    rig.request(Request::Repay(busy[0]));
+    assert_eq!(dealt(&mut rig, [small, busy[3]]), ["Credit", "waits"]);
+}
