@@ -24,6 +24,8 @@ pub struct Listed {
     pub key: String,
     /// The object's size.
     pub size_bytes: u64,
+    /// Its version, if the store lists that. Compare it only with those of other listings.
+    pub version: Option<Version>,
 }
 
 /// What a put demands of its key.

@@ -49,7 +49,11 @@ impl Bucket for MemoryBucket {
         let objects = self.0.lock();
         let inside = objects.range(folder.to_owned()..).take_while(|(k, _)| k.starts_with(folder));
         Ok(inside
-            .map(|(k, o)| Listed { key: k.clone(), size_bytes: o.bytes.len() as u64 })
+            .map(|(k, o)| Listed {
+                key: k.clone(),
+                size_bytes: o.bytes.len() as u64,
+                version: Some(o.version.clone()),
+            })
             .collect())
     }
 

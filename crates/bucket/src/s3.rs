@@ -188,7 +188,11 @@ impl Server {
         let entries = self.client.list(Some(&self.path(folder)?));
         let entries = entries.try_filter_map(|meta| async move {
             let key = meta.location.as_ref().strip_prefix(&self.prefix);
-            Ok(key.map(|key| Listed { key: key.into(), size_bytes: meta.size }))
+            Ok(key.map(|key| Listed {
+                key: key.into(),
+                size_bytes: meta.size,
+                version: meta.e_tag,
+            }))
         });
         entries.try_collect().await.map_err(classify)
     }

@@ -177,6 +177,12 @@ impl Store {
             .await
     }
 
+    /// The same for one of many small objects, for which nothing urgent waits.
+    pub async fn get_unhurried(&self, key: &str) -> Result<Option<Object>> {
+        let call = self.call(RequestKind::Get, Urgency::Background, 0);
+        self.insist(call, || self.bucket.get(key, None)).await
+    }
+
     /// Reads part of an object.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let size = range.end.saturating_sub(range.start) as usize;

@@ -30,7 +30,7 @@ pub enum Detail {
 /// What to follow.
 #[derive(Clone, Debug, Default)]
 #[must_use]
-pub struct Follow(FollowRequest);
+pub struct Follow(pub(crate) FollowRequest);
 
 impl Follow {
     /// Nothing yet.
@@ -79,6 +79,12 @@ impl Follow {
     /// With no volume and no prefix, it follows the volumes that have saved cursors.
     pub fn consumer(self, name: &str) -> Self {
         Self(FollowRequest { consumer: name.into(), ..self.0 })
+    }
+
+    /// If the [consumer](Follow::consumer) does not exist yet, it starts from now. That is saved at
+    /// once, so later runs go on from its cursors as usual.
+    pub fn start_at_head(self) -> Self {
+        Self(FollowRequest { start_at_head: true, ..self.0 })
     }
 }
 
@@ -151,7 +157,7 @@ impl Feed {
                                 self.tries.take_if(|_| stream.events.len() == 0);
                                 continue;
                             }
-                            Ok(false) if self.cursors.may_end() => {
+                            Ok(false) if self.cursors.may_end() && self.request.share.is_none() => {
                                 self.state = State::Ended;
                                 continue;
                             }
@@ -201,6 +207,10 @@ impl Feed {
         }
     }
 
+    pub(crate) fn share(&self) -> Option<u64> {
+        self.request.share
+    }
+
     fn reopen(&mut self, mut failure: Option<(usize, Fault)>) {
         // "From now" was fixed by the first answer. A volume that it did not name is newer.
         let cursor = |(name, at): (&VolumeName, _)| proto::Cursor::new(name.as_str(), Some(at));
@@ -210,6 +220,8 @@ impl Feed {
             prefix_from_head: false,
             detail: self.request.detail,
             consumer: String::new(),
+            start_at_head: false,
+            share: self.request.share,
         };
         let nodes = self.client.nodes.clone();
         let mut tries = self.tries.take().unwrap_or_else(|| tries_for(&nodes, &request));

@@ -26,6 +26,7 @@ mod transaction;
 mod upkeep;
 mod urls;
 mod view;
+mod worker;
 
 pub use attempt::{Attempt, Outcome, Retry};
 pub use bytes::Bytes;
@@ -43,3 +44,4 @@ pub use snapshot::{At, Snapshot};
 pub use transaction::{Committed, Transaction};
 pub use urls::node_urls;
 pub use view::View;
+pub use worker::Worker;

@@ -14,8 +14,8 @@ const LOSER_SPREAD: Duration = Duration::from_millis(200);
 
 /// A value with what makes its bytes unique.
 #[derive(Serialize, Deserialize)]
-struct Stamped<T> {
-    value: T,
+pub struct Stamped<T> {
+    pub value: T,
     /// By the writer's clock. It only paces writes.
     written: Timestamp,
     /// A version is a hash of the bytes, and a put recognises itself by them. So no two writes
@@ -27,6 +27,20 @@ impl<T: Stored> Stored for Stamped<T> {
     const KIND: [u8; 4] = T::KIND;
 }
 
+impl<T> Stamped<T> {
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Stamped<U> {
+        Stamped { value: change(self.value), written: self.written, nonce: self.nonce }
+    }
+}
+
+/// What a cell can hold.
+pub trait Value: Stored + Default + Clone + PartialEq {
+    /// A value that an earlier format stored otherwise reads both forms here.
+    fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
+        Stamped::open(key, bytes)
+    }
+}
+
 /// An object as it was last seen. A missing one holds the default value.
 pub struct Cell<T> {
     store: Store,
@@ -36,9 +50,9 @@ pub struct Cell<T> {
     writable_at: Instant,
 }
 
-impl<T: Stored + Default + Clone + PartialEq> Cell<T> {
+impl<T: Value> Cell<T> {
     pub async fn read(store: &Store, key: String) -> Result<Self> {
-        let found = store.load(&key).await?;
+        let found = store.get(&key).await?;
         let mut cell = Self {
             store: store.clone(),
             key,
@@ -46,8 +60,8 @@ impl<T: Stored + Default + Clone + PartialEq> Cell<T> {
             condition: Condition::Absent,
             writable_at: Instant::now(),
         };
-        if let Some((stamped, version)) = found {
-            cell.adopt(stamped, version);
+        if let Some(found) = found {
+            cell.adopt(T::open_stamped(&cell.key, &found.bytes)?, found.version);
         }
         Ok(cell)
     }
@@ -88,7 +102,7 @@ impl<T: Stored + Default + Clone + PartialEq> Cell<T> {
                     return Ok(result);
                 }
                 Race::Lost(found) => {
-                    self.adopt(Stamped::open(&self.key, &found.bytes)?, found.version);
+                    self.adopt(T::open_stamped(&self.key, &found.bytes)?, found.version);
                     self.writable_at += host.jitter(LOSER_SPREAD);
                 }
             }

@@ -3,55 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::sync::Arc;
 
-use fencepost_bucket::{Store, envelope::Stored};
-use fencepost_core::{Error, Lsn, Result, VolumeName, limits::REQUEST_TIME_MAX};
-use futures::{StreamExt, TryStreamExt, stream};
+use fencepost_bucket::Store;
+use fencepost_core::{Cursor, Error, Result, Share, VolumeName, limits::REQUEST_TIME_MAX};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::cell::Cell;
+use crate::census::{Census, FOLDER, Roll};
 use crate::expiry::{self, Oldest};
-
-/// Volumes in one consumer, whose object is written whole. A save past this is `too_large`.
-pub const CURSORS_MAX: usize = 100_000;
-const FOLDER: &str = "consumers/";
-const PARALLEL_READS: usize = 32;
-
-/// For each volume, the last LSN that a consumer has handled.
-pub type Cursors = BTreeMap<VolumeName, Lsn>;
-
-/// A consumer exists while it has a cursor.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Record {
-    /// How often the name has been removed. It keeps a repeated removal off a successor.
-    removals: u64,
-    cursors: Cursors,
-}
-
-impl Stored for Record {
-    const KIND: [u8; 4] = *b"FPCO";
-}
-
-impl Record {
-    fn advance(&mut self, cursors: &Cursors) -> Result<()> {
-        let added = cursors.keys().filter(|volume| !self.cursors.contains_key(*volume)).count();
-        if self.cursors.len() + added > CURSORS_MAX {
-            return Err(Error::TooLarge(format!(
-                "a consumer has at most {CURSORS_MAX} volumes; share them among several consumers"
-            )));
-        }
-        for (volume, &lsn) in cursors {
-            let cursor = self.cursors.entry(volume.clone()).or_default();
-            *cursor = lsn.max(*cursor);
-        }
-        Ok(())
-    }
-}
+use crate::record::{CheckedCursors, Cursors, Occasion, Record};
+use crate::{Heartbeat, cell::Cell};
 
 struct Save {
-    cursors: Cursors,
-    done: oneshot::Sender<Result<()>>,
+    cursors: CheckedCursors,
+    occasion: Occasion,
+    done: oneshot::Sender<Result<Share>>,
 }
 
 /// The volumes in which every pass of retention sees a consumer's cursor, until its next removal.
@@ -69,20 +34,55 @@ pub struct Consumers {
     waiting: Arc<Mutex<BTreeMap<String, Vec<Save>>>>,
     /// By key. It spares later saves a read for each shard.
     defended: Arc<Mutex<BTreeMap<String, Defended>>>,
+    census: Arc<Census>,
 }
 
 impl Consumers {
     /// Sends no request.
     pub fn new(store: Store) -> Self {
-        Self { store, waiting: Arc::default(), defended: Arc::default() }
+        Self { store, waiting: Arc::default(), defended: Arc::default(), census: Arc::default() }
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.store
     }
 
     /// Moves cursors forward, never back, and returns once they are in the bucket and retention
     /// cannot pass them. With [`Error::Expired`] they are stored, but it has passed one already.
-    pub async fn save(&self, name: &str, cursors: Cursors) -> Result<()> {
+    pub async fn save(
+        &self,
+        name: &str,
+        cursors: BTreeMap<VolumeName, impl Into<Cursor>>,
+    ) -> Result<()> {
+        let cursors = cursors.into_iter().map(|(volume, cursor)| (volume, cursor.into()));
+        self.write(name, cursors.collect(), Occasion::Progress).await.map(drop)
+    }
+
+    /// Makes a consumer that starts after `heads`, unless it exists. Of several at once, one counts.
+    pub async fn begin(&self, name: &str, heads: CheckedCursors) -> Result<()> {
+        self.write(name, heads, Occasion::Beginning).await.map(drop)
+    }
+
+    /// Saves a worker's cursors and renews its lease in one write, and gives its share.
+    pub async fn heartbeat(
+        &self,
+        name: &str,
+        cursors: CheckedCursors,
+        heartbeat: Heartbeat,
+    ) -> Result<Share> {
+        heartbeat.worker.parse::<VolumeName>()?;
+        self.write(name, cursors, Occasion::Heartbeat(heartbeat)).await
+    }
+
+    async fn write(
+        &self,
+        name: &str,
+        cursors: CheckedCursors,
+        occasion: Occasion,
+    ) -> Result<Share> {
         let key = key(name)?;
         let (done, saved) = oneshot::channel();
-        let save = Save { cursors, done };
+        let save = Save { cursors, occasion, done };
         match self.waiting.lock().entry(key.clone()) {
             Entry::Occupied(queue) => queue.into_mut().push(save),
             Entry::Vacant(queue) => {
@@ -94,32 +94,33 @@ impl Consumers {
     }
 
     /// A consumer's cursors, if it exists.
-    pub async fn load(&self, name: &str) -> Result<Option<Cursors>> {
+    pub async fn load(&self, name: &str) -> Result<Option<CheckedCursors>> {
         let record: Record = Cell::read(&self.store, key(name)?).await?.into_value();
-        Ok(Some(record.cursors).filter(|cursors| !cursors.is_empty()))
+        Ok(record.exists().then_some(record.cursors))
     }
 
-    /// Every consumer, in name order.
-    pub async fn list(&self) -> Result<Vec<(String, Cursors)>> {
-        let loads = stream::iter(self.store.list(FOLDER).await?).map(|listed| async move {
-            let name = listed.key.trim_start_matches(FOLDER).to_owned();
-            Ok(self.load(&name).await?.map(|cursors| (name, cursors)))
-        });
-        let loaded: Result<Vec<_>> = loads.buffered(PARALLEL_READS).try_collect().await;
-        Ok(loaded?.into_iter().flatten().collect())
+    /// Every consumer, in name order. It costs a listing, and a read for each consumer that has
+    /// changed since the last call.
+    pub async fn list(&self) -> Result<Roll> {
+        self.census.take(&self.store).await
+    }
+
+    /// False for a while after [`Consumers::list`] has read much. Work that can wait should wait.
+    pub fn is_rested(&self) -> bool {
+        self.census.is_rested()
     }
 
     /// Forgets a consumer, and tells whether there was one. A later save makes it anew.
     pub async fn remove(&self, name: &str) -> Result<bool> {
         in_time(async {
             let mut cell = Cell::<Record>::read(&self.store, key(name)?).await?;
-            if cell.value().cursors.is_empty() {
+            if !cell.value().exists() {
                 return Ok(false);
             }
             let removals = cell.value().removals;
             let remove = |record: &mut Record| {
                 if record.removals == removals {
-                    *record = Record { removals: removals + 1, cursors: Cursors::new() };
+                    record.remove();
                 }
                 true
             };
@@ -146,17 +147,20 @@ impl Consumers {
     }
 
     /// Saves that arrive before the write starts join the batch.
-    async fn write_batch(&self, key: &str, batch: &mut Vec<Save>) -> Result<Vec<Result<()>>> {
+    async fn write_batch(&self, key: &str, batch: &mut Vec<Save>) -> Result<Vec<Result<Share>>> {
         let merge = |record: &mut Record| {
             batch.extend(self.take_waiting(key));
-            Vec::from_iter(batch.iter().map(|save| record.advance(&save.cursors)))
+            let now = self.store.host().now();
+            Vec::from_iter(batch.iter().map(|save| record.save(&save.cursors, &save.occasion, now)))
         };
         let mut cell = Cell::read(&self.store, key.into()).await?;
         let merged = cell.update(merge).await?;
         let lost = self.defend(key, cell.value(), batch).await?;
-        let verdict = |(merged, save): (Result<()>, &Save)| {
+        let verdict = |(merged, save): (Result<Share>, &Save)| {
             let oldest = save.cursors.keys().find_map(|volume| lost.get(volume));
-            merged.and(oldest.map_or(Ok(()), |&oldest| Err(Error::Expired { oldest })))
+            merged.and_then(|share| {
+                oldest.map_or(Ok(share), |&oldest| Err(Error::Expired { oldest }))
+            })
         };
         Ok(merged.into_iter().zip(&*batch).map(verdict).collect())
     }
@@ -168,8 +172,9 @@ impl Consumers {
             known.filter(|known| known.removals == record.removals).unwrap_or_default().volumes;
         let saved = batch.iter().flat_map(|save| save.cursors.keys());
         let new = saved.filter(|volume| !volumes.contains(*volume));
-        let new: Cursors =
-            new.filter_map(|volume| Some((volume.clone(), *record.cursors.get(volume)?))).collect();
+        let new: Cursors = new
+            .filter_map(|volume| Some((volume.clone(), record.cursors.get(volume)?.lsn)))
+            .collect();
         let lost = expiry::defend(&self.store, &new).await?;
         volumes.extend(new.into_keys().filter(|volume| !lost.contains_key(volume)));
         self.defended.lock().insert(key.into(), Defended { removals: record.removals, volumes });

@@ -11,7 +11,11 @@ use fencepost_core::{Lsn, Result, Shard, VolumeName};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursors, cell::Cell, horizon};
+use crate::{
+    Consumers, Cursors,
+    cell::{Cell, Value},
+    horizon,
+};
 
 /// For each volume, the oldest LSN that stays readable.
 pub type Oldest = BTreeMap<VolumeName, Lsn>;
@@ -34,6 +38,8 @@ impl Stored for Expiry {
     const KIND: [u8; 4] = *b"FPEX";
 }
 
+impl Value for Expiry {}
+
 impl Expiry {
     async fn read(store: &Store, shard: Shard) -> Result<Cell<Self>> {
         Cell::read(store, format!("expiry/{shard}")).await
@@ -49,14 +55,15 @@ impl Expiry {
 }
 
 /// Asks leave to drop a shard's history before `oldest`. On `false` or an error, all of it must stay.
-pub async fn expire(store: &Store, shard: Shard, oldest: Oldest) -> Result<bool> {
+pub async fn expire(consumers: &Consumers, shard: Shard, oldest: Oldest) -> Result<bool> {
+    let store = consumers.store();
     let mut cell = Expiry::read(store, shard).await?;
     if cell.value().covers(&oldest) {
         return Ok(true);
     }
     let pass = Pass { nonce: store.host().random(), oldest };
     cell.update(|expiry| expiry.announced = Some(pass.clone())).await?;
-    let horizon = horizon(store).await?;
+    let horizon = horizon(consumers).await?;
     let is_clear =
         horizon.before.is_some() && passed(&pass.oldest, &horizon.keep_after).next().is_none();
     let conclude = |expiry: &mut Expiry| {

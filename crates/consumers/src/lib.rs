@@ -6,12 +6,18 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cell;
+mod census;
 mod consumers;
 mod expiry;
 mod heads;
+mod record;
 mod retention;
+mod workers;
 
-pub use consumers::{CURSORS_MAX, Consumers, Cursors};
+pub use census::Roll;
+pub use consumers::Consumers;
 pub use expiry::{Oldest, check_expiry, expire};
 pub use heads::heads;
+pub use record::{CURSORS_MAX, CheckedCursors, Cursors};
 pub use retention::{horizon, retention, set_retention};
+pub use workers::{Heartbeat, LEASE};

@@ -7,7 +7,10 @@ use fencepost_core::{Result, Timestamp};
 use fencepost_history::Horizon;
 use serde::{Deserialize, Serialize};
 
-use crate::{Consumers, cell::Cell};
+use crate::{
+    Consumers,
+    cell::{Cell, Value},
+};
 
 const KEY: &str = "retention";
 
@@ -17,6 +20,8 @@ struct Retention(Option<Duration>);
 impl Stored for Retention {
     const KIND: [u8; 4] = *b"FPRE";
 }
+
+impl Value for Retention {}
 
 /// How long history is kept. `None`, the default, is for ever.
 pub async fn retention(store: &Store) -> Result<Option<Duration>> {
@@ -32,14 +37,15 @@ pub async fn set_retention(store: &Store, keep: Option<Duration>) -> Result<()> 
 /// What may expire now: commits older than the retention that every named consumer has handled.
 ///
 /// If any consumer cannot be read this fails, and the caller must let nothing expire.
-pub async fn horizon(store: &Store) -> Result<Horizon> {
+pub async fn horizon(consumers: &Consumers) -> Result<Horizon> {
+    let store = consumers.store();
     let mut horizon = Horizon { before: None, keep_after: Default::default() };
     let Some(keep) = retention(store).await? else { return Ok(horizon) };
     let keep_us = u64::try_from(keep.as_micros()).unwrap_or(u64::MAX);
     horizon.before = Some(Timestamp(store.host().now().0.saturating_sub(keep_us)));
-    for (_, cursors) in Consumers::new(store.clone()).list().await? {
-        for (volume, cursor) in cursors {
-            let lowest = horizon.keep_after.entry(volume).or_insert(cursor);
+    for (_, cursors) in consumers.list().await? {
+        for (volume, &cursor) in &*cursors {
+            let lowest = horizon.keep_after.entry(volume.clone()).or_insert(cursor);
             *lowest = cursor.min(*lowest);
         }
     }

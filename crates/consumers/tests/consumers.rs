@@ -8,9 +8,9 @@ use fencepost_bucket::{
     Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Store, Version, VirtualHost,
 };
 use fencepost_consumers::{
-    CURSORS_MAX, Consumers, Cursors, expire, horizon, retention, set_retention,
+    CURSORS_MAX, CheckedCursors, Consumers, Cursors, expire, horizon, retention, set_retention,
 };
-use fencepost_core::{Error, Lsn, Result, VolumeName};
+use fencepost_core::{Checksum, Cursor, Error, Lsn, Result, VolumeName};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -87,6 +87,10 @@ fn cursors(pairs: &[(&str, u64)]) -> Cursors {
     pairs.iter().map(|&(volume, lsn)| (volume.parse().unwrap(), Lsn(lsn))).collect()
 }
 
+fn bare(cursors: Cursors) -> CheckedCursors {
+    cursors.into_iter().map(|(volume, lsn)| (volume, lsn.into())).collect()
+}
+
 fn many(count: usize) -> Cursors {
     (0..count).map(|n| (format!("store-{n}").parse().unwrap(), Lsn(n as u64))).collect()
 }
@@ -97,13 +101,13 @@ async fn cursors_only_move_forward_until_removed() {
     let (north, south) = (world.node(), world.node());
     north.save("audit", cursors(&[("a", 5), ("b", 5)])).await.unwrap();
     south.save("audit", cursors(&[("a", 3), ("b", 9)])).await.unwrap();
-    assert_eq!(north.load("audit").await, Ok(Some(cursors(&[("a", 5), ("b", 9)]))));
+    assert_eq!(north.load("audit").await, Ok(Some(bare(cursors(&[("a", 5), ("b", 9)])))));
 
     assert_eq!(south.remove("audit").await, Ok(true));
     assert_eq!(south.remove("audit").await, Ok(false));
     assert_eq!(north.list().await, Ok(vec![]));
     north.save("audit", cursors(&[("a", 1)])).await.unwrap();
-    assert_eq!(south.list().await, Ok(vec![("audit".into(), cursors(&[("a", 1)]))]));
+    assert_eq!(south.list().await, Ok(vec![("audit".into(), cursors(&[("a", 1)]).into())]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -114,11 +118,11 @@ async fn saves_through_several_nodes_merge_in_a_write_a_second() {
         let node = nodes[index % nodes.len()].clone();
         tokio::spawn(async move {
             sleep(Duration::from_micros(200) * index as u32).await;
-            node.save("audit", [cursor].into()).await
+            node.save("audit", Cursors::from([cursor])).await
         })
     });
     assert!(join_all(saves).await.into_iter().all(|saved| saved.unwrap().is_ok()));
-    assert!(world.node().load("audit").await == Ok(Some(many(14_000))), "a save was lost");
+    assert!(world.node().load("audit").await == Ok(Some(bare(many(14_000)))), "a save was lost");
     let writes = world.writes.lock();
     assert!(writes.len() <= 6, "{} writes", writes.len());
     assert!(writes.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_secs(1)));
@@ -138,7 +142,7 @@ async fn a_removal_whose_answer_is_lost_spares_the_successor() {
     *world.loses_answers.lock() = false;
     world.node().save("audit", cursors(&[("a", 1)])).await.unwrap();
     assert_eq!(removal.await, Ok(true));
-    assert_eq!(remover.load("audit").await, Ok(Some(cursors(&[("a", 1)]))));
+    assert_eq!(remover.load("audit").await, Ok(Some(bare(cursors(&[("a", 1)])))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -150,7 +154,7 @@ async fn a_bad_save_fails_alone() {
     );
     assert_eq!((large.unwrap_err().code(), small), ("too_large", Ok(())));
     assert_eq!(node.save("../identity", many(1)).await.unwrap_err().code(), "invalid");
-    assert_eq!(node.list().await, Ok(vec![("audit".into(), cursors(&[("a", 1)]))]));
+    assert_eq!(node.list().await, Ok(vec![("audit".into(), cursors(&[("a", 1)]).into())]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -158,7 +162,7 @@ async fn without_retention_the_horizon_costs_one_read() {
     let world = World::new();
     world.node().save("audit", many(3)).await.unwrap();
     let store = world.store();
-    assert_eq!(horizon(&store).await.unwrap().before, None);
+    assert_eq!(horizon(&Consumers::new(store.clone())).await.unwrap().before, None);
     assert_eq!((store.counts().reads, store.counts().writes), (1, 0));
 }
 
@@ -169,13 +173,16 @@ async fn the_horizon_stops_at_the_slowest_cursor() {
     world.node().save("audit", cursors(&[("a", 5), ("b", 2)])).await.unwrap();
     world.node().save("orders", cursors(&[("a", 3), ("b", 7)])).await.unwrap();
     set_retention(&store, Some(DAY)).await.unwrap();
-    let found = horizon(&store).await.unwrap();
+    let found = horizon(&Consumers::new(store.clone())).await.unwrap();
     assert_eq!(found.keep_after, cursors(&[("a", 3), ("b", 2)]));
     let day_before = VirtualHost::START.0 - DAY.as_micros() as u64;
     assert_eq!(found.before.unwrap().0 / 10_000_000, day_before / 10_000_000);
 
     store.create("consumers/broken", Bytes::from_static(b"junk")).await.unwrap();
-    assert_eq!(horizon(&store).await.err().map(|error| error.code()), Some("damaged"));
+    assert_eq!(
+        horizon(&Consumers::new(store.clone())).await.err().map(|error| error.code()),
+        Some("damaged")
+    );
 
     set_retention(&store, None).await.unwrap();
     assert_eq!(retention(&store).await, Ok(None));
@@ -192,7 +199,7 @@ async fn retaining() -> Arc<World> {
 async fn pass(world: &Arc<World>, delay_ms: u64, oldest: u64) -> bool {
     sleep(Duration::from_millis(delay_ms)).await;
     let shard = "a".parse::<VolumeName>().unwrap().shard();
-    expire(&world.store(), shard, cursors(&[("a", oldest)])).await.unwrap()
+    expire(&world.node(), shard, cursors(&[("a", oldest)])).await.unwrap()
 }
 
 /// After `delay_ms`, saves a cursor in volume `a` through a node that has just started.
@@ -263,4 +270,65 @@ async fn a_cursor_is_defended_once_until_its_consumer_is_removed() {
         node.save("audit", cursors(&[("b", 3)]))
     );
     assert_eq!((late, other), (Err(Error::Expired { oldest: Lsn(9) }), Ok(())));
+}
+
+/// Moves the first `count` of many consumers to an LSN.
+async fn move_many(world: &Arc<World>, count: usize, lsn: u64) {
+    let node = &world.node();
+    let save = async |number| node.save(&format!("c{number}"), cursors(&[("a", lsn)])).await;
+    assert!(join_all((0..count).map(save)).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_reads_only_the_consumers_that_have_changed() {
+    let world = World::new();
+    move_many(&world, 6000, 1).await;
+    let (store, began) = (world.store(), Instant::now());
+    let node = Consumers::new(store.clone());
+    assert_eq!(node.list().await.unwrap().len(), 6000);
+    assert!(began.elapsed() < 100 * LATENCY && !node.is_rested());
+
+    move_many(&world, 2, 7).await;
+    world.node().remove("c10").await.unwrap();
+    let lists = join_all((0..64).map(|_| node.list())).await;
+    assert_eq!(store.counts().reads, 6003);
+    assert!(store.counts().writes <= 3, "callers share their listings");
+    for list in lists.into_iter().map(Result::unwrap) {
+        let start = Vec::from_iter(list[..3].iter().map(|(name, at)| (&**name, (**at).clone())));
+        let at = |lsn| cursors(&[("a", lsn)]);
+        assert_eq!(
+            (list.len(), start),
+            (5999, vec![("c0", at(7)), ("c1", at(7)), ("c100", at(1))])
+        );
+    }
+    sleep(Duration::from_secs(12)).await;
+    assert!(node.is_rested());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_does_not_take_the_answer_of_one_that_began_before_it() {
+    let world = World::new();
+    let node = world.node();
+    *world.listing_delay.lock() = Duration::from_secs(2);
+    let later = async {
+        save(&world, 100, 4).await.unwrap();
+        node.list().await
+    };
+    let (first, second) = tokio::join!(node.list(), later);
+    assert_eq!((first.unwrap().len(), second.unwrap().len()), (0, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_consumer_begins_once_even_with_no_volume() {
+    let node = World::new().node();
+    node.begin("audit", CheckedCursors::new()).await.unwrap();
+    node.begin("audit", bare(cursors(&[("a", 5)]))).await.unwrap();
+    assert_eq!(node.load("audit").await, Ok(Some(CheckedCursors::new())));
+    assert_eq!(node.remove("audit").await, Ok(true));
+
+    let checked = Cursor { lsn: Lsn(5), checksum: Some(Checksum([7; 16])) };
+    let heads = CheckedCursors::from([("a".parse().unwrap(), checked)]);
+    node.begin("audit", heads.clone()).await.unwrap();
+    node.save("audit", cursors(&[("a", 5)])).await.unwrap();
+    assert_eq!(node.load("audit").await, Ok(Some(heads)));
 }

@@ -2,13 +2,15 @@
 
 use std::{fmt, str::FromStr};
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Checksum, Commit, Error, Head, Lsn, Result, VolumeName};
 
 /// The last commit that a reader has handled. As text it is `LSN` or `LSN-CHECKSUM`.
 ///
 /// After a bucket is put back from a copy, new commits get the LSNs of those that were lost. Only
 /// the checksum then tells the reader that it cannot go on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     /// The commit's LSN.
     pub lsn: Lsn,

@@ -13,6 +13,7 @@ mod numbers;
 mod pages;
 mod patches;
 mod proposal;
+mod share;
 mod stretch;
 mod update;
 
@@ -25,5 +26,6 @@ pub use numbers::{Checksum, Lane, Lsn, Shard, Tenure, Timestamp};
 pub use pages::{Page, PageNo, PageSet, Write, zero_page};
 pub use patches::changed_bytes;
 pub use proposal::{Base, Proposal, Resize, Tip, check_writes};
+pub use share::Share;
 pub use stretch::Stretch;
 pub use update::{Change, Have, Update};

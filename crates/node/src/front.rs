@@ -6,7 +6,6 @@ use axum::http::{HeaderValue, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body, extract::Request};
 use fencepost_bucket::Store;
-use fencepost_consumers::Consumers;
 use fencepost_core::{Error, Result};
 use fencepost_proto::status_of;
 use fencepost_service::{Peer, Service};
@@ -45,15 +44,9 @@ pub struct Front {
 
 impl Front {
     pub fn new(parts: Parts, stopping: CancellationToken) -> Self {
-        let consumers = Consumers::new(parts.store.clone());
         let observer = Observer::new(parts.service.clone(), parts.store.clone());
-        let node = Arc::new(Node::new(
-            parts.service.clone(),
-            consumers,
-            observer,
-            parts.gate.clone(),
-            stopping,
-        ));
+        let node =
+            Arc::new(Node::new(parts.service.clone(), observer, parts.gate.clone(), stopping));
         let sql = http::Sql::new(&parts);
         Self { parts, node, http: http::router(sql.clone()), sql, grpc: grpc::Service::new() }
     }

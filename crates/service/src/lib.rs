@@ -180,6 +180,10 @@ pub struct Follow {
     pub prefix: Option<String>,
     /// Whether those other volumes start at their heads, if they exist already, and not at 0.
     pub prefix_from_head: bool,
+    /// Whether a named consumer that does not exist yet starts at the heads. The faces see to that.
+    pub start_at_head: bool,
+    /// Of all these volumes, only those in a worker's share. Such a feed never ends.
+    pub share: Option<fencepost_core::Share>,
 }
 
 /// A feed does work only while it is polled. An error is its last item.

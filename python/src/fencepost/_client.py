@@ -205,6 +205,8 @@ class Client:
         prefix: str | None = None,
         from_head: bool = False,
         consumer: str | None = None,
+        start_at_head: bool = False,
+        worker: bool = False,
         detail: Detail = "changes",
     ) -> Feed:
         """Follows volumes: names start at their heads, and a mapping's after the LSNs given.
@@ -212,19 +214,32 @@ class Client:
         `prefix` adds all other volumes whose names start with it, later ones included, from LSN 0;
         with `from_head`, those that exist now start at their heads. With `consumer`, a volume
         for which no LSN is given starts at its saved cursor, or else at 0: see `Feed.ack`.
+        With `start_at_head`, a consumer that does not exist yet starts at the heads. With `worker`,
+        the feed has only a share of the volumes, and the consumer's other workers have the rest.
         """
         if detail not in DETAILS:
             raise Invalid(f"detail is one of {', '.join(DETAILS)}; got {detail!r}")
         if from_head and consumer:
-            raise Invalid("with from_head, a consumer would miss volumes made while it was down")
+            raise Invalid(
+                "with from_head, a consumer would miss volumes made while it was down; "
+                "pass start_at_head=True"
+            )
         names = [volumes] if isinstance(volumes, str) else volumes
         cursors = names if isinstance(names, Mapping) else dict.fromkeys(names)
+        if worker and (
+            not consumer or isinstance(names, Mapping) or not (cursors or prefix is not None)
+        ):
+            raise Invalid(
+                "a worker needs a consumer's name, and a prefix or volumes without cursors"
+            )
         request = pb.FollowRequest(
             cursors=cursor_messages(cursors),
             prefix=prefix,
             prefix_from_head=from_head,
             detail=DETAILS[detail],
             consumer=consumer,
+            start_at_head=start_at_head,
+            share=0 if worker else None,
         )
         return Feed(self._nodes, request)
 

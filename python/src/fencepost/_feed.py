@@ -6,12 +6,16 @@ from typing import Literal
 
 from ._errors import FeedGap, Invalid, NoSuchVolume, Unavailable, Unreachable
 from ._nodes import Node, Nodes, Patience, Stream, log
-from ._saver import Saver, save_cursors
+from ._saver import Lease, Saver, save_cursors
 from ._values import Cursor, Event, cursor_messages, event_of
 from .v1 import fencepost_pb2 as pb
 
 Detail = Literal["numbers", "changes", "pages"]
 DETAILS = {"numbers": pb.DETAIL_NUMBERS, "changes": pb.DETAIL_CHANGES, "pages": pb.DETAIL_PAGES}
+
+
+class _ShareChanged(Exception):
+    """A worker must follow other volumes."""
 
 
 class Feed:
@@ -20,16 +24,22 @@ class Feed:
     When its node fails it goes on from its cursors on another, and it never stops trying.
     If the history is no longer the one that it has delivered, it raises `Diverged` or `NoSuchLsn`.
     It ends when it is closed, or when it has no prefix and all its volumes are deleted.
+
+    A worker's feed gains and loses volumes between two events. One that it gains starts from the
+    consumer's saved cursor, so a commit that a dead worker had handled may come again.
     """
 
     def __init__(self, nodes: Nodes, request: pb.FollowRequest) -> None:
         self._nodes = nodes
         self._request = request
         self._cursors: dict[str, Cursor] = {}
+        self._share = request.share if request.HasField("share") else None
         self._closed = False
         self._saver: Saver | None = None
         self._stream = nodes.insist(lambda node: self._open(node, request))
-        if request.consumer:
+        if request.HasField("share"):
+            self._saver = Lease(nodes, request.consumer)
+        elif request.consumer:
             # From here on, retention spares what this consumer has yet to handle.
             if self._cursors:
                 save_cursors(nodes, request.consumer, self._cursors)
@@ -92,6 +102,11 @@ class Feed:
         if first is None:
             raise Unreachable(f"{node.url} ended the feed before it started")
         self._start(first)
+        if isinstance(self._saver, Lease):
+            self._cursors = {at.volume: self._cursors[at.volume] for at in first.started}
+            # A cursor at 0 moves nothing, but holds retention back in a volume that had none.
+            for volume in self._cursors:
+                self._saver.advance(volume, 0)
         return stream
 
     def _start(self, message: pb.FeedMessage) -> None:
@@ -100,8 +115,13 @@ class Feed:
 
     def _resumption(self) -> pb.FollowRequest:
         """Every volume that existed at the start has a cursor, so any other is wanted from 0."""
+        # A worker asks for everything, and the node leaves out what is not in its share.
+        is_worker = self._share is not None
+        named = [cursor.volume for cursor in self._request.cursors if is_worker]
         return pb.FollowRequest(
-            cursors=cursor_messages(self._cursors),
+            cursors=cursor_messages(dict.fromkeys(named) | self._cursors),
+            consumer=self._request.consumer if is_worker else None,
+            share=self._share,
             prefix=self._request.prefix if self._request.HasField("prefix") else None,
             detail=self._request.detail,
         )
@@ -120,6 +140,9 @@ class Feed:
                 if self._is_complete():
                     return
                 raise Unreachable(f"{node.url} ended the feed")
+            except _ShareChanged:
+                self._stream.close()
+                connected = False
             except Unavailable as error:
                 if not self._closed:
                     log.warning("the feed was cut off and will resume: %s", error)
@@ -131,7 +154,9 @@ class Feed:
     def _receive(self) -> Iterator[Event]:
         # Large commits in the making. If the stream breaks, they come again from their start.
         partial: dict[str, pb.Event] = {}
+        self._check_share()
         for message in self._stream:
+            self._check_share()
             self._start(message)
             for part in message.events:
                 due = self._cursors.get(part.volume, 0) + 1
@@ -145,10 +170,18 @@ class Feed:
                     event = event_of(partial.pop(part.volume))
                     self._cursors[part.volume] = event.cursor
                     yield event
+                    self._check_share()
+
+    def _check_share(self) -> None:
+        if isinstance(self._saver, Lease):
+            before, self._share = self._share, self._saver.take_up_share()
+            if self._share != before:
+                raise _ShareChanged
 
     def _is_complete(self) -> bool:
         """A stream that ends cleanly proves nothing, as a stopping node or a proxy may end it."""
-        return not self._request.HasField("prefix") and all(map(self._has_ended, self._cursors))
+        is_open_ended = self._request.HasField("prefix") or self._share is not None
+        return not is_open_ended and all(map(self._has_ended, self._cursors))
 
     def _has_ended(self, volume: str) -> bool:
         try:

@@ -1,7 +1,8 @@
 """Saving a named consumer's cursors in the background."""
 
+import secrets
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from ._errors import Error, Unavailable
 from ._nodes import Nodes, log
@@ -36,14 +37,18 @@ class Saver:
     def save(self) -> None:
         with self._lock:
             batch = dict(self._unsaved)
-        if batch:
-            save_cursors(self._nodes, self._consumer, batch)
+            send = self._prepare(batch)
+        send()
         with self._lock:
             self._unsaved = {v: lsn for v, lsn in self._unsaved.items() if batch.get(v) != lsn}
 
     def close(self) -> None:
         self._closed.set()
         self.save()
+
+    def _prepare(self, batch: Mapping[str, int]) -> Callable[[], None]:
+        """The call that saves a batch. This runs under the lock, and the call without it."""
+        return lambda: save_cursors(self._nodes, self._consumer, batch) if batch else None
 
     def _run(self) -> None:
         while not self._closed.wait(_SAVE_EVERY_S):
@@ -54,3 +59,46 @@ class Saver:
             except Error as error:
                 self._refusal = error
                 return
+
+
+class Lease(Saver):
+    """A worker's saver. Each save is a heartbeat, which gives the worker its share."""
+
+    def __init__(self, nodes: Nodes, consumer: str) -> None:
+        self._worker = secrets.token_hex(8)
+        self._granted = self._following = 0
+        # One heartbeat at a time, or an old grant could replace a newer one.
+        self._beating = threading.Lock()
+        super().__init__(nodes, consumer)
+        try:
+            self.save()
+        except BaseException:
+            self._closed.set()
+            raise
+
+    def take_up_share(self) -> int:
+        """The share to follow now. The next heartbeat frees all other shards."""
+        if self._refusal:
+            raise self._refusal
+        with self._lock:
+            self._following = self._granted
+            return self._following
+
+    def save(self) -> None:
+        with self._beating:
+            super().save()
+
+    def _prepare(self, batch: Mapping[str, int]) -> Callable[[], None]:
+        request = pb.HeartbeatRequest(
+            consumer=self._consumer,
+            worker=self._worker,
+            cursors=cursor_messages(batch),
+            # The feed may take up its grant while this heartbeat is on its way.
+            holds=self._following | self._granted,
+            leaves=self._closed.is_set(),
+        )
+
+        def send() -> None:
+            self._granted = self._nodes.call("Heartbeat", request, pb.HeartbeatReply).share
+
+        return send

@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, Cursor, Error, Lsn, Result, Shard, VolumeName};
+use fencepost_core::{Commit, Cursor, Error, Lsn, Result, Shard, Share, VolumeName};
 use fencepost_service::{Feed, FeedItem, Follow};
 use futures::{
     FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered,
@@ -55,6 +55,7 @@ struct Cursors {
     fetches: FuturesUnordered<BoxFuture<'static, Fetched>>,
     /// For a feed that follows a prefix.
     discovery: Option<Discovery>,
+    share: Option<Share>,
     ticks: Interval,
     heartbeat_at: Instant,
     deleted: usize,
@@ -75,6 +76,7 @@ impl Edge {
             behind: VecDeque::new(),
             fetches: FuturesUnordered::new(),
             discovery: None,
+            share: request.share,
             ticks,
             heartbeat_at: now,
             deleted: 0,
@@ -117,6 +119,7 @@ impl Edge {
 
 impl Cursors {
     async fn add(&mut self, mut cursors: Vec<(VolumeName, Option<Cursor>)>) -> Result<()> {
+        cursors.retain(|(volume, _)| self.share.is_none_or(|share| share.covers(volume)));
         cursors.retain(|(volume, _)| self.names.insert(volume.clone()));
         let starts: Vec<_> =
             cursors.into_iter().map(|(v, c)| self.edge.clone().start_cursor(v, c)).collect();
@@ -156,7 +159,8 @@ impl Cursors {
     }
 
     async fn next(&mut self) -> Result<Option<FeedItem>> {
-        while self.discovery.is_some() || self.deleted < self.volumes.len() {
+        while self.discovery.is_some() || self.share.is_some() || self.deleted < self.volumes.len()
+        {
             if self.edge.env.is_stopping() {
                 return Err(Error::Unavailable(
                     "this node is stopping; follow on from another".into(),

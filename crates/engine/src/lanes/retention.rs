@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use fencepost_consumers::{Consumers, expire, horizon};
 use fencepost_core::{Result, Shard, Tenure};
 use fencepost_history::{Edit, Horizon, ShardHistory};
 use tokio::{sync::Mutex, time::Instant};
@@ -10,12 +11,13 @@ use crate::config::Env;
 
 pub struct Retention {
     env: Arc<Env>,
+    consumers: Consumers,
     known: Mutex<Option<(Instant, Arc<Horizon>)>>,
 }
 
 impl Retention {
     pub fn new(env: Arc<Env>) -> Self {
-        Self { env, known: Mutex::default() }
+        Self { consumers: Consumers::new(env.store.clone()), env, known: Mutex::default() }
     }
 
     /// One step of the most urgent merge. `None` if none is due, or a new cursor has stopped it.
@@ -41,7 +43,7 @@ impl Retention {
     /// pass is refused.
     async fn permits(&self, shard: Shard, history: &ShardHistory, edit: &Edit) -> Result<bool> {
         let oldest = self.env.history.expiring(history, edit).await?;
-        Ok(oldest.is_empty() || fencepost_consumers::expire(&self.env.store, shard, oldest).await?)
+        Ok(oldest.is_empty() || expire(&self.consumers, shard, oldest).await?)
     }
 
     /// What the next merge of `history` may drop. Nothing goes by an earlier look, since a cursor
@@ -49,6 +51,8 @@ impl Retention {
     async fn horizon(&self, history: &ShardHistory) -> Arc<Horizon> {
         let horizon = self.look(self.env.config.tuning.retention_gap).await;
         match self.env.history.would_trim(history, &horizon) {
+            // Where thousands of consumers move, a look is dear. This merge then keeps everything.
+            true if !self.consumers.is_rested() => Arc::default(),
             true => self.look(Duration::ZERO).await,
             false => horizon,
         }
@@ -64,7 +68,7 @@ impl Retention {
             return horizon.clone();
         }
         let began = Instant::now();
-        let horizon = fencepost_consumers::horizon(&self.env.store).await.unwrap_or_default();
+        let horizon = horizon(&self.consumers).await.unwrap_or_default();
         known.insert((began, Arc::new(horizon))).1.clone()
     }
 }

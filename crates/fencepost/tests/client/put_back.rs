@@ -1,8 +1,9 @@
 //! Clients that stay open while the bucket is put back from a copy.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, sync::Arc};
 
 use fencepost::{At, Commit, Cursor, ErrorKind, Follow, Lsn};
+use fencepost_bucket::{S3Bucket, Store, SystemHost};
 use fencepost_cluster::{Cluster, Disk, StoreKind};
 
 use crate::{bump, client, filled, next, patiently, start, stock};
@@ -63,4 +64,31 @@ async fn nothing_goes_on_from_a_state_that_was_lost() {
     assert_eq!(first_after((*kept.head()).into()).await.unwrap(), Lsn(2));
     assert_eq!(first_after(Lsn(2).into()).await.unwrap(), Lsn(3));
     assert_eq!(kept.read(0).await.unwrap()[0], 10);
+}
+
+fn bucket(cluster: &Cluster) -> Store {
+    let bucket = S3Bucket::new(&cluster.store().s3_options("guest")).unwrap();
+    Store::new(Arc::new(bucket), SystemHost::shared())
+}
+
+/// As after a copy of a live bucket, which can take the consumers later than the log.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_consumer_whose_saved_cursor_outlives_its_history_is_told() {
+    let mut cluster = start(StoreKind::Disk, 1).await;
+    let client = client(&cluster, 0);
+    bump(&client, "shop", 10).await;
+    copy(&mut cluster, "store", "copy").await;
+    bump(&client, "shop", -7).await;
+    let lost = client.head("shop").await.unwrap();
+    client.save_cursors("audit", [("shop".parse().unwrap(), lost)]).await.unwrap();
+    let saved = bucket(&cluster).get("consumers/audit").await.unwrap().unwrap();
+
+    copy(&mut cluster, "copy", "store").await;
+    bucket(&cluster).create("consumers/audit", saved.bytes).await.unwrap();
+    for _ in 0..2 {
+        bump(&client, "shop", 1).await;
+    }
+    let resumed = async { client.follow(Follow::new().consumer("audit")).await?.next().await };
+    let diverged = ErrorKind::Diverged { volume: "shop".parse().unwrap(), lsn: Lsn(2) };
+    assert_eq!(patiently(resumed).await.unwrap_err().into_kind(), diverged);
 }

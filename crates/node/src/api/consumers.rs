@@ -1,13 +1,13 @@
 //! Named consumers.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use fencepost_consumers::{Cursors, heads};
-use fencepost_core::{Cursor, Error, Lsn, Result, VolumeName};
-use fencepost_service::{At, Follow};
+use fencepost_consumers::{CheckedCursors, Cursors, Heartbeat, heads};
+use fencepost_core::{Cursor, Error, Lsn, Result, Share, VolumeName};
+use fencepost_service::{At, FeedItem, Follow};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 
-use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES};
+use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, feed::check_cursors};
 
 /// The cursors of one save whose checksums are looked up side by side.
 const CHECKS_AT_ONCE: usize = 512;
@@ -26,28 +26,41 @@ pub struct Position {
 }
 
 impl Caller {
-    pub async fn save_cursors(
-        &self,
-        name: &str,
-        cursors: BTreeMap<VolumeName, Cursor>,
-    ) -> Result<()> {
-        self.grant().may_steer(name)?;
-        cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
+    pub async fn save_cursors(&self, name: &str, cursors: CheckedCursors) -> Result<()> {
         let bytes = cursors.len() * CURSOR_BYTES;
-        // Cursors never move back, so one past the head or from a lost history would skip commits
-        // for good.
         let save = async {
-            let heads = heads(&**self.service(), cursors.keys().cloned().collect());
-            let (heads, ()) = try_join(heads, self.check_advancing(name, &cursors)).await?;
-            for (volume, head) in heads {
-                if cursors[&volume].lsn > head {
-                    return Err(Error::NoSuchLsn { lsn: cursors[&volume].lsn, head });
-                }
-            }
-            let lsns = cursors.into_iter().map(|(volume, cursor)| (volume, cursor.lsn));
-            self.node().consumers.save(name, lsns.collect()).await
+            self.check_save(name, &cursors).await?;
+            self.node().consumers.save(name, cursors).await
         };
         self.answer(bytes, save).await
+    }
+
+    /// Saves a worker's cursors, renews its lease, and gives its share.
+    pub async fn heartbeat(
+        &self,
+        name: &str,
+        cursors: CheckedCursors,
+        heartbeat: Heartbeat,
+    ) -> Result<Share> {
+        let bytes = cursors.len() * CURSOR_BYTES;
+        let save = async {
+            self.check_save(name, &cursors).await?;
+            self.node().consumers.heartbeat(name, cursors, heartbeat).await
+        };
+        self.answer(bytes, save).await
+    }
+
+    /// Cursors never move back, so one past the head or from a lost history would skip commits for
+    /// good.
+    async fn check_save(&self, name: &str, cursors: &CheckedCursors) -> Result<()> {
+        self.grant().may_steer(name)?;
+        cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
+        let heads = heads(&**self.service(), cursors.keys().cloned().collect());
+        let (heads, ()) = try_join(heads, self.check_advancing(name, cursors)).await?;
+        match heads.into_iter().find(|(volume, head)| cursors[volume].lsn > *head) {
+            Some((volume, head)) => Err(Error::NoSuchLsn { lsn: cursors[&volume].lsn, head }),
+            None => Ok(()),
+        }
     }
 
     /// Refuses a cursor whose checksum is not the history's.
@@ -58,16 +71,14 @@ impl Caller {
 
     /// The same for those of a save that move. Their commits have just been delivered, so a cache
     /// has them, whereas a consumer's other cursors may be many and old.
-    async fn check_advancing(
-        &self,
-        name: &str,
-        cursors: &BTreeMap<VolumeName, Cursor>,
-    ) -> Result<()> {
+    async fn check_advancing(&self, name: &str, cursors: &CheckedCursors) -> Result<()> {
         if cursors.values().all(|cursor| cursor.checksum.is_none()) {
             return Ok(());
         }
         let saved = self.node().consumers.load(name).await?.unwrap_or_default();
-        let advancing = cursors.iter().filter(|(v, cursor)| Some(&cursor.lsn) > saved.get(*v));
+        let advancing = cursors
+            .iter()
+            .filter(|(v, cursor)| Some(&cursor.lsn) > saved.get(*v).map(|at| &at.lsn));
         let checks: Vec<_> =
             advancing.map(|(volume, cursor)| self.compare(volume, *cursor)).collect();
         stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
@@ -88,7 +99,10 @@ impl Caller {
     pub async fn consumers(&self, name: Option<&str>) -> Result<Vec<Consumer>> {
         let find = async {
             let found = match name {
-                Some(name) => Vec::from_iter(self.cursors(name).await?.map(|c| (name.into(), c))),
+                Some(name) => Vec::from_iter(self.cursors(name).await?.map(|cursors| {
+                    let lsns = cursors.into_iter().map(|(volume, at)| (volume, at.lsn));
+                    (name.into(), Arc::new(lsns.collect()))
+                })),
                 None => {
                     self.grant().may_observe()?;
                     self.node().consumers.list().await?
@@ -96,10 +110,14 @@ impl Caller {
             };
             let volumes = found.iter().flat_map(|(_, cursors)| cursors.keys().cloned());
             let heads = heads(&**self.service(), volumes.collect()).await?;
-            let position = |(volume, after)| Position { head: heads[&volume], volume, after };
-            let consumer = |(name, cursors): (String, Cursors)| Consumer {
+            let position = |(volume, &after): (&VolumeName, &Lsn)| Position {
+                head: heads[volume],
+                volume: volume.clone(),
+                after,
+            };
+            let consumer = |(name, cursors): (String, Arc<Cursors>)| Consumer {
                 name,
-                positions: cursors.into_iter().map(position).collect(),
+                positions: cursors.iter().map(position).collect(),
             };
             Ok(found.into_iter().map(consumer).collect())
         };
@@ -112,27 +130,50 @@ impl Caller {
         self.answer(0, self.node().consumers.remove(name)).await
     }
 
-    /// Fills in saved cursors for the volumes that `follow` covers and has no cursor for. A request
-    /// that covers nothing follows every volume that the consumer has saved.
+    /// Fills in a consumer's saved cursors for the volumes that `follow` covers and has no cursor
+    /// for. A request that covers nothing follows every volume that the consumer has saved.
     ///
     /// A volume with nothing saved starts at 0. Its head would skip what came between two runs.
-    pub(super) async fn resume(&self, name: &str, follow: &mut Follow) -> Result<()> {
-        let mut saved = self.cursors(name).await?.unwrap_or_default();
+    pub(super) async fn resume(&self, consumer: Option<&str>, follow: &mut Follow) -> Result<()> {
+        let name = match consumer {
+            Some(name) => name,
+            None if follow.start_at_head => {
+                return Err(Error::Invalid("`start_at_head` is for a named consumer".into()));
+            }
+            None => return Ok(()),
+        };
+        let mut saved = match self.cursors(name).await? {
+            None if follow.start_at_head => self.begin_at_heads(name, follow).await?,
+            saved => saved.unwrap_or_default(),
+        };
         for (volume, after) in &mut follow.cursors {
-            *after = after.or(Some(saved.remove(volume).unwrap_or_default().into()));
+            *after = after.or(Some(saved.remove(volume).unwrap_or_default()));
         }
         follow.prefix_from_head = false;
         let prefix = follow.prefix.as_deref().or(follow.cursors.is_empty().then_some(""));
         saved.retain(|volume, _| prefix.is_some_and(|prefix| volume.as_str().starts_with(prefix)));
         // The prefix starts these at 0 anyway, and also waits for those that do not exist yet.
-        saved.retain(|_, after| follow.prefix.is_none() || *after > Lsn::EMPTY);
-        follow
-            .cursors
-            .extend(saved.into_iter().map(|(volume, after)| (volume, Some(after.into()))));
+        saved.retain(|_, after| follow.prefix.is_none() || after.lsn > Lsn::EMPTY);
+        follow.cursors.extend(saved.into_iter().map(|(volume, after)| (volume, Some(after))));
         Ok(())
     }
 
-    async fn cursors(&self, name: &str) -> Result<Option<Cursors>> {
+    /// Makes a consumer where a feed from now would start, and gives its cursors. They are saved
+    /// before anything is delivered, so that a second run does not start at later heads.
+    async fn begin_at_heads(&self, name: &str, follow: &Follow) -> Result<CheckedCursors> {
+        self.grant().may_steer(name)?;
+        check_cursors(follow)?;
+        let from_now = Follow { prefix_from_head: true, share: None, ..follow.clone() };
+        let first = self.service().follow(from_now).await?.try_next().await?;
+        let Some(FeedItem::Started(heads)) = first else {
+            unreachable!("a feed begins with its cursors")
+        };
+        self.node().consumers.begin(name, heads.into_iter().collect()).await?;
+        // Another feed may have made it first.
+        Ok(self.cursors(name).await?.unwrap_or_default())
+    }
+
+    async fn cursors(&self, name: &str) -> Result<Option<CheckedCursors>> {
         self.grant().may_observe().or_else(|_| self.grant().may_steer(name))?;
         let mut cursors = self.node().consumers.load(name).await?;
         if let Some(cursors) = &mut cursors {

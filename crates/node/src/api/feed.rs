@@ -100,9 +100,7 @@ impl Caller {
         let (named, mut ticket) = (request.cursors.len(), self.admit_stream(FEED_BYTES)?);
         ticket.grow(named * CURSOR_BYTES)?;
         let start = async {
-            if let Some(name) = consumer {
-                self.resume(name, &mut request).await?;
-            }
+            self.resume(consumer, &mut request).await?;
             check_cursors(&request)?;
             let mut feed = self.service().follow(request).await?;
             Ok((feed.next().await.transpose()?, feed))
@@ -118,7 +116,7 @@ impl Caller {
     }
 }
 
-fn check_cursors(request: &Follow) -> Result<()> {
+pub(super) fn check_cursors(request: &Follow) -> Result<()> {
     let mut volumes: Vec<_> = request.cursors.iter().map(|(volume, _)| volume).collect();
     volumes.sort_unstable();
     if let Some(pair) = volumes.windows(2).find(|pair| pair[0] == pair[1]) {

@@ -76,14 +76,13 @@ pub struct Node {
 impl Node {
     pub fn new(
         service: Arc<dyn Service>,
-        consumers: Consumers,
         observer: Observer,
         gate: Arc<Gate>,
         stopping: CancellationToken,
     ) -> Self {
         Self {
             service,
-            consumers,
+            consumers: observer.consumers.clone(),
             observer,
             budget: Budget::new(IN_FLIGHT_BYTES_MAX),
             large_reads: Budget::new(LARGE_READS_BYTES_MAX),

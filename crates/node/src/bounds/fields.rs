@@ -30,6 +30,7 @@ const LIMITS: &[(&str, usize)] = &[
     ("Reads.pages", READS_MAX),
     ("FollowRequest.cursors", FOLLOWED_MAX),
     ("SaveCursorsRequest.cursors", CURSORS_MAX),
+    ("HeartbeatRequest.cursors", CURSORS_MAX),
 ];
 
 /// What an entry of a list takes in memory once decoded, beside its bytes.

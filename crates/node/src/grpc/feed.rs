@@ -1,6 +1,6 @@
 //! Feeds as gRPC messages.
 
-use fencepost_core::{Cursor, Error, Result, VolumeName};
+use fencepost_core::{Cursor, Error, Result, Share, VolumeName};
 use fencepost_proto::{self as proto, FeedMessage, status_of};
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
@@ -27,6 +27,8 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, De
         cursors: request.cursors.iter().map(proto::Cursor::parse).collect::<Result<_>>()?,
         prefix: request.prefix.clone(),
         prefix_from_head: request.prefix_from_head,
+        start_at_head: request.start_at_head,
+        share: request.share.map(Share),
     };
     let consumer = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
     Ok((follow, consumer, detail))

@@ -10,8 +10,9 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use axum::{body::Body, response::IntoResponse};
+use fencepost_consumers::{CheckedCursors, Heartbeat};
 use fencepost_core::limits::REQUEST_BYTES_MAX;
-use fencepost_core::{Cursor, Error, Lsn, Result, Write};
+use fencepost_core::{Cursor, Error, Lsn, Result, Share, Write};
 use fencepost_proto::fencepost_server::{Fencepost, FencepostServer};
 use fencepost_proto::{self as proto, status_of};
 use futures::stream::BoxStream;
@@ -220,13 +221,22 @@ impl Fencepost for Face {
         request: Request<proto::SaveCursorsRequest>,
     ) -> Reply<proto::Empty> {
         serve(request, async |caller, request| {
-            let missing = || Error::Invalid("a cursor to save needs `after`".into());
-            let cursor = |cursor: &proto::Cursor| {
-                let (volume, after) = cursor.parse()?;
-                Ok((volume, after.ok_or_else(missing)?))
-            };
-            let cursors = request.cursors.iter().map(cursor).collect::<Result<_>>()?;
+            let cursors = cursors_to_save(&request.cursors)?;
             caller.save_cursors(&request.consumer, cursors).await.map(|()| proto::Empty {})
+        })
+        .await
+    }
+
+    async fn heartbeat(
+        &self,
+        request: Request<proto::HeartbeatRequest>,
+    ) -> Reply<proto::HeartbeatReply> {
+        serve(request, async |caller, request| {
+            let cursors = cursors_to_save(&request.cursors)?;
+            let holds = (!request.leaves).then_some(Share(request.holds));
+            let heartbeat = Heartbeat { worker: request.worker, holds };
+            let Share(share) = caller.heartbeat(&request.consumer, cursors, heartbeat).await?;
+            Ok(proto::HeartbeatReply { share })
         })
         .await
     }
@@ -252,6 +262,15 @@ impl Fencepost for Face {
         })
         .await
     }
+}
+
+fn cursors_to_save(cursors: &[proto::Cursor]) -> Result<CheckedCursors> {
+    let missing = || Error::Invalid("a cursor to save needs `after`".into());
+    let cursor = |cursor: &proto::Cursor| {
+        let (volume, after) = cursor.parse()?;
+        Ok((volume, after.ok_or_else(missing)?))
+    };
+    cursors.iter().map(cursor).collect()
 }
 
 fn consumer(Consumer { name, positions }: Consumer) -> proto::consumers_reply::Consumer {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use axum::{Extension, Json, body::Body};
-use fencepost_consumers::CURSORS_MAX;
-use fencepost_core::{Cursor, Lsn, VolumeName};
+use fencepost_consumers::{CURSORS_MAX, CheckedCursors, Heartbeat};
+use fencepost_core::{Cursor, Lsn, Share, VolumeName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -19,6 +19,19 @@ const VALUES_MAX: usize = 2 * CURSORS_MAX;
 #[serde(deny_unknown_fields)]
 struct SaveBody {
     cursors: BTreeMap<VolumeName, CursorBody>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HeartbeatBody {
+    worker: String,
+    #[serde(default)]
+    cursors: BTreeMap<VolumeName, CursorBody>,
+    /// Shares whose shards the worker may still be handling.
+    #[serde(default)]
+    holds: Vec<String>,
+    #[serde(default)]
+    leaves: bool,
 }
 
 #[derive(Deserialize)]
@@ -57,9 +70,27 @@ pub async fn save(
     let name = name(params)?;
     caller.grant().may_steer(&name)?;
     let (SaveBody { cursors }, _hold) = request::json(&caller, body, VALUES_MAX).await?;
-    let cursors = cursors.into_iter().map(|(volume, cursor)| Ok((volume, cursor.parse()?)));
-    caller.save_cursors(&name, cursors.collect::<fencepost_core::Result<_>>()?).await?;
+    caller.save_cursors(&name, parse(cursors)?).await?;
     Ok(Json(json!({"saved": true})))
+}
+
+pub async fn heartbeat(
+    Extension(caller): Extension<Caller>,
+    params: Params,
+    body: Body,
+) -> Answer<Json<Value>> {
+    let name = name(params)?;
+    caller.grant().may_steer(&name)?;
+    let (HeartbeatBody { worker, cursors, holds, leaves }, _hold) =
+        request::json(&caller, body, VALUES_MAX).await?;
+    let holds = holds.iter().try_fold(0, |all, text| text.parse().map(|Share(one)| all | one))?;
+    let heartbeat = Heartbeat { worker, holds: (!leaves).then_some(Share(holds)) };
+    let share = caller.heartbeat(&name, parse(cursors)?, heartbeat).await?;
+    Ok(Json(json!({"share": share.to_string()})))
+}
+
+fn parse(cursors: BTreeMap<VolumeName, CursorBody>) -> fencepost_core::Result<CheckedCursors> {
+    cursors.into_iter().map(|(volume, cursor)| Ok((volume, cursor.parse()?))).collect()
 }
 
 pub async fn remove(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Value>> {

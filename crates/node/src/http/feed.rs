@@ -87,6 +87,8 @@ pub async fn many(
             .collect(),
         prefix: params.optional("prefix")?,
         prefix_from_head: params.flag("from_head")?,
+        start_at_head: params.flag("start_at_head")?,
+        share: params.optional("share")?,
     };
     let consumer: Option<String> = params.optional("consumer")?;
     let detail = detail(&mut params)?;

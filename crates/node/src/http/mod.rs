@@ -34,6 +34,7 @@ pub fn router(sql: Arc<Sql>) -> Router {
             "/v1/consumers/{consumer}",
             get(consumers::one).post(consumers::save).delete(consumers::remove),
         )
+        .route("/v1/consumers/{consumer}/heartbeat", post(consumers::heartbeat))
         .route("/v1/feed", get(feed::many))
         .route("/v1/volumes", get(reads::list))
         .route("/v1/volumes/{volume}", get(reads::head).delete(commits::delete))

@@ -49,6 +49,8 @@ pub(crate) struct Observer {
     subscribers: Subscribers,
     subscriber_lag: Survey<Lag>,
     consumer_lag: Survey<Lag>,
+    /// Requests use the same, as it remembers the consumers that it has read.
+    pub consumers: Consumers,
     _sampler: Task,
 }
 
@@ -62,7 +64,8 @@ impl Observer {
         let (heads, listed) = (service.clone(), subscribers.clone());
         let subscriber_lag =
             Survey::new(move || lag::of_subscribers(heads.clone(), listed.clone()));
-        let (heads, listed) = (service.clone(), Consumers::new(store.clone()));
+        let consumers = Consumers::new(store.clone());
+        let (heads, listed) = (service.clone(), consumers.clone());
         let consumer_lag = Survey::new(move || lag::of_consumers(heads.clone(), listed.clone()));
         Self {
             _sampler: store.host().start(sampler),
@@ -74,6 +77,7 @@ impl Observer {
             subscribers,
             subscriber_lag,
             consumer_lag,
+            consumers,
         }
     }
 

@@ -71,7 +71,8 @@ impl Follower {
         let cursors =
             self.subscriptions.keys().map(|name| (name.clone(), self.cursor(name).map(Into::into)));
         let (prefix, prefix_from_head) = (self.prefix.clone(), self.prefix_from_head);
-        let request = Follow { cursors: cursors.collect(), prefix, prefix_from_head };
+        let request =
+            Follow { cursors: cursors.collect(), prefix, prefix_from_head, ..Follow::default() };
         let (asked, about) = (clients.tick(), request.clone());
         match clients.ask(&node, ("follow", &about), node.engine.follow(request)).await? {
             Ok(feed) => self.connection = Some(Connection { node, feed, asked }),

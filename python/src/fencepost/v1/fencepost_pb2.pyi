@@ -358,18 +358,22 @@ class Cursor(_message.Message):
     def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class FollowRequest(_message.Message):
-    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "consumer")
+    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "consumer", "start_at_head", "share")
     CURSORS_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FROM_HEAD_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    START_AT_HEAD_FIELD_NUMBER: _ClassVar[int]
+    SHARE_FIELD_NUMBER: _ClassVar[int]
     cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
     prefix: str
     prefix_from_head: bool
     detail: Detail
     consumer: str
-    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., consumer: _Optional[str] = ...) -> None: ...
+    start_at_head: bool
+    share: int
+    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ...) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more")
@@ -488,6 +492,26 @@ class SaveCursorsRequest(_message.Message):
     consumer: str
     cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
     def __init__(self, consumer: _Optional[str] = ..., cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ...) -> None: ...
+
+class HeartbeatRequest(_message.Message):
+    __slots__ = ("consumer", "worker", "cursors", "holds", "leaves")
+    CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    WORKER_FIELD_NUMBER: _ClassVar[int]
+    CURSORS_FIELD_NUMBER: _ClassVar[int]
+    HOLDS_FIELD_NUMBER: _ClassVar[int]
+    LEAVES_FIELD_NUMBER: _ClassVar[int]
+    consumer: str
+    worker: str
+    cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
+    holds: int
+    leaves: bool
+    def __init__(self, consumer: _Optional[str] = ..., worker: _Optional[str] = ..., cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., holds: _Optional[int] = ..., leaves: bool = ...) -> None: ...
+
+class HeartbeatReply(_message.Message):
+    __slots__ = ("share",)
+    SHARE_FIELD_NUMBER: _ClassVar[int]
+    share: int
+    def __init__(self, share: _Optional[int] = ...) -> None: ...
 
 class ConsumersRequest(_message.Message):
     __slots__ = ("consumer",)

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use fencepost::{Client, Cursor, Detail, Feed, Follow, Lsn};
+use clap::builder::FalseyValueParser;
+use fencepost::{Client, Cursor, Detail, Feed, Follow, Lsn, Worker};
 use futures::FutureExt;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -30,6 +31,12 @@ pub struct Args {
     /// Goes on from the cursors saved under this name, and saves them as it prints.
     #[arg(long, env = "FENCEPOST_CONSUMER", value_name = "NAME")]
     consumer: Option<String>,
+    /// Starts from now if the consumer does not exist yet, and not from the first commits.
+    #[arg(long, env = "FENCEPOST_START_AT_HEAD", requires = "consumer", value_parser = FalseyValueParser::new())]
+    start_at_head: bool,
+    /// Shares the consumer's volumes with its other workers, and takes over from one that dies.
+    #[arg(long, env = "FENCEPOST_WORKER", requires = "consumer", value_parser = FalseyValueParser::new())]
+    worker: bool,
     /// What the JSON has for each page.
     #[arg(long, env = "FENCEPOST_DETAIL", default_value = "numbers", ignore_case = true)]
     detail: DetailName,
@@ -69,6 +76,9 @@ impl Args {
         if let Some(name) = &self.consumer {
             follow = follow.consumer(name);
         }
+        if self.start_at_head {
+            follow = follow.start_at_head();
+        }
         Ok(match (&self.prefix, self.after) {
             (Some(prefix), Some(_)) => follow.prefix(prefix),
             (Some(prefix), None) => follow.prefix_from_now(prefix),
@@ -79,6 +89,15 @@ impl Args {
 
 impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
+        if self.worker {
+            let mut worker = client.work(self.request()?).await?;
+            let printed = tokio::select! {
+                printed = work(&mut worker, self.limit.unwrap_or(u64::MAX), out) => printed,
+                () = interruption()? => Ok(()),
+            };
+            let left = worker.leave().await;
+            return printed.and(left.map_err(Into::into));
+        }
         let mut feed = client.follow(self.request()?).await?;
         let named = self.consumer.is_some();
         if named {
@@ -131,6 +150,23 @@ async fn print(feed: &mut Feed, mut left: u64, saves: bool, out: &mut Output) ->
                 save_at = save_at.or_else(|| saves.then(|| Instant::now() + SAVE_AFTER));
             }
             Ok(None) => break,
+            Err(error) if error.kind().is_transient() => warn(&error),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+async fn work(worker: &mut Worker, mut left: u64, out: &mut Output) -> Result<()> {
+    while left > 0 {
+        tokio::task::consume_budget().await;
+        match worker.next().await {
+            Ok(event) => {
+                events::print(&event, out)?;
+                out.flush()?;
+                worker.ack(&event);
+                left -= u64::from(!event.more);
+            }
             Err(error) if error.kind().is_transient() => warn(&error),
             Err(error) => return Err(error.into()),
         }

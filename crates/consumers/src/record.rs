@@ -1,0 +1,119 @@
+//! What the bucket holds for one consumer, and the changes to it. No I/O.
+
+use std::collections::BTreeMap;
+
+use fencepost_bucket::envelope::Stored;
+use fencepost_core::{Cursor, Error, Lsn, Result, Share, Timestamp, VolumeName};
+use serde::{Deserialize, Serialize};
+
+use crate::cell::{Stamped, Value};
+use crate::workers::{Heartbeat, Workers};
+
+/// Volumes in one consumer, whose object is written whole. A save past this is `too_large`.
+pub const CURSORS_MAX: usize = 100_000;
+
+/// For each volume, the last LSN that a consumer has handled.
+pub type Cursors = BTreeMap<VolumeName, Lsn>;
+/// The same, each with its checksum if it was saved with one.
+pub type CheckedCursors = BTreeMap<VolumeName, Cursor>;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// How often the name has been removed. It keeps a repeated removal off a successor.
+    pub removals: u64,
+    pub cursors: CheckedCursors,
+    /// It started at the heads. If there was no volume then, only this shows that it is not new.
+    has_begun: bool,
+    workers: Workers,
+}
+
+/// Why cursors are saved.
+pub enum Occasion {
+    /// Their commits have been handled.
+    Progress,
+    /// They are the heads, at which the consumer starts unless it exists.
+    Beginning,
+    /// A worker has handled their commits, and asks for its share.
+    Heartbeat(Heartbeat),
+}
+
+impl Record {
+    pub fn exists(&self) -> bool {
+        self.has_begun || !self.cursors.is_empty()
+    }
+
+    pub fn lsns(&self) -> Cursors {
+        self.cursors.iter().map(|(volume, cursor)| (volume.clone(), cursor.lsn)).collect()
+    }
+
+    /// Forgets all but the count of removals.
+    pub fn remove(&mut self) {
+        *self = Self { removals: self.removals + 1, ..Self::default() };
+    }
+
+    /// Gives a worker's share, and an empty one on other occasions.
+    pub fn save(
+        &mut self,
+        cursors: &CheckedCursors,
+        occasion: &Occasion,
+        now: Timestamp,
+    ) -> Result<Share> {
+        match occasion {
+            Occasion::Progress => self.advance(cursors)?,
+            Occasion::Beginning if self.exists() => {}
+            Occasion::Beginning => {
+                self.advance(cursors)?;
+                self.has_begun = true;
+            }
+            Occasion::Heartbeat(heartbeat) => {
+                self.advance(cursors)?;
+                return self.workers.hear(heartbeat, now);
+            }
+        }
+        Ok(Share::default())
+    }
+
+    fn advance(&mut self, cursors: &CheckedCursors) -> Result<()> {
+        let added = cursors.keys().filter(|volume| !self.cursors.contains_key(*volume)).count();
+        if self.cursors.len() + added > CURSORS_MAX {
+            return Err(Error::TooLarge(format!(
+                "a consumer has at most {CURSORS_MAX} volumes; share them among several consumers"
+            )));
+        }
+        for (volume, &new) in cursors {
+            let cursor = self.cursors.entry(volume.clone()).or_default();
+            if new.lsn > cursor.lsn {
+                *cursor = new;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Stored for Record {
+    const KIND: [u8; 4] = *b"FPCW";
+}
+
+/// A consumer of format 1. Its next save replaces it.
+#[derive(Serialize, Deserialize)]
+struct BareRecord {
+    removals: u64,
+    cursors: Cursors,
+}
+
+impl Stored for BareRecord {
+    const KIND: [u8; 4] = *b"FPCO";
+}
+
+impl Value for Record {
+    fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
+        if !bytes.starts_with(&BareRecord::KIND) {
+            return Stamped::open(key, bytes);
+        }
+        Ok(Stamped::open(key, bytes)?.map(|BareRecord { removals, cursors }| Self {
+            removals,
+            cursors: cursors.into_iter().map(|(volume, lsn)| (volume, lsn.into())).collect(),
+            ..Self::default()
+        }))
+    }
+}

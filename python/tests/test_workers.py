@@ -1,0 +1,165 @@
+"""Workers that share a consumer, and consumers that start at the head."""
+
+import json
+import subprocess
+import threading
+import time
+from collections import Counter
+from contextlib import ExitStack
+from urllib.request import ProxyHandler, build_opener
+
+import pytest
+
+import fencepost
+from fencepost import Write
+
+HTTP = build_opener(ProxyHandler({}))
+
+
+def sell(client, volume):
+    return client.transact(volume, lambda tx: tx.write(0, b"%d" % time.time_ns())).lsn
+
+
+def until(condition):
+    deadline = time.monotonic() + 90
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+class Chain(ExitStack):
+    """Twenty stores, and workers that note the commits which they get."""
+
+    def __init__(self, cluster, binary):
+        super().__init__()
+        self.cluster, self.binary = cluster, binary
+        self.client = self.enter_context(fencepost.Client(cluster.urls[::-1]))
+        self.heads, self.got = {}, {}
+        self.stores = [f"store-{number}" for number in range(20)]
+
+    def trade(self):
+        """Sells once in each store, and gives those commits."""
+        self.heads |= {store: sell(self.client, store) for store in self.stores}
+        return set(self.heads.items())
+
+    def command(self, name, node):
+        nodes = ",".join(self.cluster.urls[node:] + self.cluster.urls[:node])
+        options = ["--prefix", "store-", "--consumer", "audit", "--worker", "--json", "--node"]
+        command = [self.binary, "follow", *options, nodes]
+        process = subprocess.Popen(command, env=self.cluster.env, stdout=subprocess.PIPE)
+        self.enter_context(process)
+        self.callback(process.kill)
+        self.collect(name, ((e["volume"], e["lsn"]) for e in map(json.loads, process.stdout)))
+        return process
+
+    def library(self, name):
+        client = self.enter_context(fencepost.Client(self.cluster.urls))
+        feed = self.enter_context(client.follow(prefix="store-", consumer="audit", worker=True))
+
+        def handle():
+            for event in feed:
+                feed.ack(event)
+                yield event.volume, event.lsn
+
+        self.collect(name, handle())
+        return feed
+
+    def collect(self, name, commits):
+        got = self.got[name] = []
+        threading.Thread(target=lambda: [got.append(c) for c in commits], daemon=True).start()
+
+    def counts(self):
+        return Counter(commit for got in self.got.values() for commit in list(got))
+
+    def trade_until_shared_by(self, *names):
+        def is_shared():
+            commits = self.trade()
+            until(lambda: commits <= set(self.counts()))
+            return {name for name, got in self.got.items() if commits & set(got)} == set(names)
+
+        until(is_shared)
+
+    def all_commits(self):
+        return {(store, lsn + 1) for store, head in self.heads.items() for lsn in range(head)}
+
+
+def test_workers_that_come_and_go_get_each_commit_once(own_cluster, binary):
+    with Chain(own_cluster, binary) as chain:
+        first = chain.library("first")
+        chain.trade_until_shared_by("first")
+        second = chain.command("second", node=1)
+        chain.trade_until_shared_by("first", "second")
+        chain.stores += [f"store-new-{number}" for number in range(10)]
+        chain.command("third", node=2)
+        chain.trade_until_shared_by("first", "second", "third")
+        first.close()
+        second.terminate()
+        chain.trade_until_shared_by("third")
+        assert second.wait() == 0
+        assert chain.counts() == dict.fromkeys(chain.all_commits(), 1)
+
+
+def test_a_killed_workers_volumes_are_taken_over_with_no_gap(own_cluster, binary):
+    with Chain(own_cluster, binary) as chain:
+        doomed = chain.command("doomed", node=1)
+        chain.library("library")
+        chain.command("command", node=0)
+        chain.trade_until_shared_by("doomed", "library", "command")
+        chain.trade()
+        doomed.kill()
+        own_cluster.nodes[0].kill()
+        chain.trade_until_shared_by("library", "command")
+        assert set(chain.counts()) == chain.all_commits()
+        until(lambda: not any(at.lag for at in chain.client.consumers()["audit"].values()))
+
+
+def test_feeds_that_are_not_workers_each_get_everything(client, volume):
+    with (
+        client.follow(prefix=volume, consumer=volume) as one,
+        client.follow(prefix=volume, consumer=volume) as other,
+    ):
+        names = {f"{volume}-{number}" for number in range(8)}
+        for name in names:
+            sell(client, name)
+        for feed in one, other:
+            assert {next(feed).volume for _ in names} == names
+
+
+def test_a_worker_over_http(cluster, client, volume):
+    def beat(worker, **body):
+        url = f"{cluster.urls[0]}/v1/consumers/{volume}/heartbeat"
+        with HTTP.open(url, json.dumps({"worker": worker, **body}).encode()) as answer:
+            return json.load(answer)["share"]
+
+    def cursors(share):
+        url = f"{cluster.urls[1]}/v1/feed?prefix={volume}&consumer={volume}&share={share}"
+        with HTTP.open(url) as feed:
+            return json.loads(next(line for line in feed if line[:5] == b"data:")[5:])["cursors"]
+
+    heads = {name: sell(client, name) for name in (f"{volume}-{n}" for n in range(40))}
+    whole = beat("a")
+    assert (whole, beat("b")) == ("f" * 16, "0" * 16)
+    half = beat("a", holds=[whole])
+    assert beat("a", holds=[half], cursors=heads) == half
+    mine, theirs = cursors(half), cursors(beat("b"))
+    assert mine | theirs == heads and mine and theirs and not mine.keys() & theirs.keys()
+
+
+def test_a_new_consumer_starts_at_the_head_and_only_once(cluster, client, volume):
+    def first_commit(consumer, then):
+        with client.follow(prefix=volume, consumer=consumer, start_at_head=True) as feed:
+            then()
+            event = next(feed)
+            return event.volume, event.lsn
+
+    client.follow(prefix=volume, consumer=f"{volume}-early", start_at_head=True).close()
+    client.commit(volume, 0, [Write(0, b"old", 0)])
+    assert first_commit(f"{volume}-early", lambda: None) == (volume, 1)
+    assert first_commit(volume, lambda: sell(client, volume)) == (volume, 2)
+    sell(client, volume)
+    again = ["follow", volume, "--consumer", volume, "--start-at-head", "--limit", "1", "--json"]
+    assert json.loads(cluster.run(*again))["lsn"] == 2
+    with pytest.raises(fencepost.Invalid, match="named consumer"):
+        client.follow(volume, start_at_head=True)
+    with pytest.raises(fencepost.Invalid, match="a worker needs"):
+        client.follow({volume: 1}, consumer=volume, worker=True)
