@@ -62,6 +62,12 @@ pub enum Error {
     /// An object in the bucket is missing or corrupt.
     #[error("the object {object} is damaged: {reason}; run `fencepost verify`")]
     Damaged { object: String, reason: String },
+    /// Rows were asked of a volume that holds something else.
+    #[error("{0}")]
+    NotADatabase(String),
+    /// The volume's pages are as they were committed, but break SQLite's file format.
+    #[error("{0}")]
+    MalformedDatabase(String),
 }
 
 impl Error {
@@ -82,6 +88,8 @@ impl Error {
             Self::Unavailable(_) => "unavailable",
             Self::OutcomeUnknown { .. } => "outcome_unknown",
             Self::Damaged { .. } => "damaged",
+            Self::NotADatabase(_) => "not_a_database",
+            Self::MalformedDatabase(_) => "malformed_database",
         }
     }
 

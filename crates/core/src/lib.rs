@@ -13,6 +13,7 @@ mod numbers;
 mod pages;
 mod patches;
 mod proposal;
+pub mod rows;
 mod share;
 mod stretch;
 mod update;

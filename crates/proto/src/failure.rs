@@ -21,7 +21,9 @@ pub fn status_of(error: Error) -> Status {
             Code::NotFound
         }
         Error::Conflict { .. } | Error::Identical { .. } => Code::Aborted,
-        Error::Diverged { .. } => Code::FailedPrecondition,
+        Error::Diverged { .. } | Error::NotADatabase(_) | Error::MalformedDatabase(_) => {
+            Code::FailedPrecondition
+        }
         Error::Expired { .. } => Code::OutOfRange,
         Error::Overloaded(_) => Code::ResourceExhausted,
         Error::Unavailable(_) => Code::Unavailable,
@@ -87,6 +89,8 @@ impl From<Failure> for Error {
             ("unavailable", ..) => Self::Unavailable(message),
             ("outcome_unknown", _, Ok(id)) => Self::OutcomeUnknown { id },
             ("damaged", ..) => Self::Damaged { object, reason },
+            ("not_a_database", ..) => Self::NotADatabase(message),
+            ("malformed_database", ..) => Self::MalformedDatabase(message),
             _ => Self::Invalid(message),
         }
     }
@@ -115,6 +119,8 @@ mod tests {
             Error::Unavailable(text()),
             Error::OutcomeUnknown { id: "till-7".parse().unwrap() },
             Error::damaged("key", "why"),
+            Error::NotADatabase(text()),
+            Error::MalformedDatabase(text()),
         ];
         for error in errors {
             assert_eq!(error_of(&status_of(error.clone())), Some(error));

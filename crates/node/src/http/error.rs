@@ -47,6 +47,9 @@ impl IntoResponse for Refusal {
             Error::NoSuchVolume { .. } | Error::NoSuchPage { .. } | Error::NoSuchLsn { .. } => {
                 StatusCode::NOT_FOUND
             }
+            Error::NotADatabase(_) | Error::MalformedDatabase(_) => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
             Error::Conflict { .. } | Error::Identical { .. } | Error::Diverged { .. } => {
                 StatusCode::CONFLICT
             }

@@ -1,0 +1,198 @@
+//! The rows in which one table differs before and after a commit.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use fencepost_core::limits::ROW_BYTES_MAX;
+use fencepost_core::rows::{Record, Row};
+use fencepost_core::{Error, Result};
+
+use crate::layout::Order;
+use crate::marks::Marks;
+use crate::pages::{Pages, Side};
+use crate::record::compare;
+use crate::schema::Table;
+use crate::walk::{Next, Walk};
+
+/// Which changes one pass through a table gives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    All,
+    Deletes,
+    InsertsAndUpdates,
+}
+
+/// One pass through a table's old and new tree.
+pub struct Diff<'a> {
+    old: Tree<'a>,
+    new: Tree<'a>,
+    marks: &'a Marks,
+    pass: Pass,
+    /// Whether the same bytes are the same row in both.
+    is_same_layout: bool,
+    /// The second of two changes that one step has found.
+    queued: Option<Row>,
+}
+
+struct Tree<'a> {
+    side: Side,
+    table: Option<&'a Table>,
+    walk: Walk,
+    /// The rowid and the record of the last row taken, to check that they ascend.
+    last: Option<(i64, Vec<u8>)>,
+}
+
+/// A row with its table's name and its key.
+type Taken = (Arc<str>, Record, Record);
+
+/// The passes that give a table's changes. A key is always deleted before it is inserted again.
+pub fn passes<'a>(tables: [Option<&'a Table>; 2], marks: &'a Marks) -> Vec<Diff<'a>> {
+    let [Some(old), Some(new)] = tables else { return vec![Diff::new(tables, marks, Pass::All)] };
+    if Arc::ptr_eq(&old.layout, &new.layout) && old.root == new.root && !marks.has(old.root) {
+        Vec::new()
+    } else if !old.layout.sorts_like(&new.layout) {
+        [[Some(old), None], [None, Some(new)]].map(|one| Diff::new(one, marks, Pass::All)).into()
+    } else if old.layout.has_loose_keys() || new.layout.has_loose_keys() {
+        [Pass::Deletes, Pass::InsertsAndUpdates].map(|pass| Diff::new(tables, marks, pass)).into()
+    } else {
+        vec![Diff::new(tables, marks, Pass::All)]
+    }
+}
+
+impl<'a> Diff<'a> {
+    fn new([old, new]: [Option<&'a Table>; 2], marks: &'a Marks, pass: Pass) -> Self {
+        let is_same = |(old, new): (&Table, &Table)| {
+            Arc::ptr_eq(&old.layout, &new.layout) || old.layout == new.layout
+        };
+        let is_same_layout = old.zip(new).is_some_and(is_same);
+        let (old, new) = (Tree::new(Side::Old, old), Tree::new(Side::New, new));
+        Self { old, new, marks, pass, is_same_layout, queued: None }
+    }
+
+    pub async fn next(&mut self, pages: &mut Pages<'_>) -> Result<Option<Row>> {
+        while self.queued.is_none() {
+            let Some(order) = self.reach_difference(pages).await? else { break };
+            let old = if order.is_le() { Some(self.old.take(pages).await?) } else { None };
+            let new = if order.is_ge() { Some(self.new.take(pages).await?) } else { None };
+            let (delete, other) = changes(old, new);
+            self.queued = other.filter(|_| self.pass != Pass::Deletes);
+            if delete.is_some() && self.pass != Pass::InsertsAndUpdates {
+                return Ok(delete);
+            }
+        }
+        Ok(self.queued.take())
+    }
+
+    /// Passes what both trees share. Then it says how the old tree's next row sorts against the new
+    /// one's, unless both have ended.
+    async fn reach_difference(&mut self, pages: &mut Pages<'_>) -> Result<Option<Ordering>> {
+        let (old, new) = (&mut self.old.walk, &mut self.new.walk);
+        let (marks, is_same_layout) = (self.marks, self.is_same_layout);
+        let may_differ = move |page| !is_same_layout || marks.has(page);
+        // Pages without a mark are entered in a row only when many are deleted at once.
+        let like = move |page| move |sibling: &_| !may_differ(page) || may_differ(*sibling);
+        loop {
+            if is_same_layout {
+                old.pass_same_rows(new);
+            }
+            match (old.peek(pages)?, new.peek(pages)?) {
+                (Next::End, Next::End) => return Ok(None),
+                (Next::Page(a), Next::Page(b)) if a == b && !may_differ(a) => {
+                    old.advance();
+                    new.advance();
+                }
+                // A page without a mark waits if it can, as the other walk may yet come to it.
+                (Next::Page(a), Next::Page(b)) => {
+                    if may_differ(a) || !may_differ(b) {
+                        old.descend(pages, a, like(a)).await?;
+                    }
+                    if may_differ(b) || !may_differ(a) {
+                        new.descend(pages, b, like(b)).await?;
+                    }
+                }
+                (Next::Page(page), _) => old.descend(pages, page, like(page)).await?,
+                (_, Next::Page(page)) => new.descend(pages, page, like(page)).await?,
+                (Next::Row, Next::End) => return Ok(Some(Ordering::Less)),
+                (Next::End, Next::Row) => return Ok(Some(Ordering::Greater)),
+                (Next::Row, Next::Row) => {
+                    let (a, b) = (old.cell(pages)?, new.cell(pages)?);
+                    if is_same_layout && a == b && !a.overflow.is_some_and(may_differ) {
+                        old.advance();
+                        new.advance();
+                        continue;
+                    }
+                    let layout = &self.new.table.expect("it has a row").layout;
+                    let Order::Key(key) = &layout.order else {
+                        return Ok(Some(a.rowid.cmp(&b.rowid)));
+                    };
+                    let a = pages.key(Side::Old, a, key.len()).await?;
+                    let b = pages.key(Side::New, b, key.len()).await?;
+                    let order = compare(&a, &b, key, layout.format.encoding);
+                    return order.map(Some).ok_or_else(|| pages.garbled(Side::New, new.page()));
+                }
+            }
+        }
+    }
+}
+
+/// The delete, and the insert or update, that lead from one row to another in the same place.
+fn changes(old: Option<Taken>, new: Option<Taken>) -> (Option<Row>, Option<Row>) {
+    match (old, new) {
+        (Some((_, old_key, before)), Some((table, key, after))) if old_key == key => {
+            let is_same = before.values == after.values
+                && before.iter().zip(after.iter()).all(|((a, _), (b, _))| a == b);
+            (
+                None,
+                (!is_same).then_some(Row { table, key, before: Some(before), after: Some(after) }),
+            )
+        }
+        (old, new) => (
+            old.map(|(table, key, before)| Row { table, key, before: Some(before), after: None }),
+            new.map(|(table, key, after)| Row { table, key, before: None, after: Some(after) }),
+        ),
+    }
+}
+
+impl<'a> Tree<'a> {
+    fn new(side: Side, table: Option<&'a Table>) -> Self {
+        let has_rowids = table.is_some_and(|table| table.layout.order == Order::Rowid);
+        Self {
+            side,
+            table,
+            walk: Walk::new(side, table.map(|table| table.root), has_rowids),
+            last: None,
+        }
+    }
+
+    /// Decodes the next row, and passes it.
+    async fn take(&mut self, pages: &mut Pages<'_>) -> Result<Taken> {
+        let Table { name, layout, .. } = self.table.expect("it has a row");
+        let cell = self.walk.cell(pages)?;
+        let overflow_pages = (cell.size - cell.local.len()) / layout.format.usable;
+        if cell.size > ROW_BYTES_MAX && overflow_pages < pages.count(self.side) as usize {
+            return Err(Error::TooLarge(format!(
+                "at LSN {}, a row of table {name:?} has {} bytes, and a feed takes {ROW_BYTES_MAX} at \
+                 most; name the other tables, or follow on from a later LSN",
+                pages.lsn(self.side),
+                cell.size
+            )));
+        }
+        self.walk.meet(pages, overflow_pages)?;
+        let cell = self.walk.cell(pages)?;
+        let record = pages.record(self.side, cell).await?;
+        let ascends = self.last.as_ref().is_none_or(|(rowid, last)| match &layout.order {
+            Order::Key(key) => {
+                compare(last, &record, key, layout.format.encoding) == Some(Ordering::Less)
+            }
+            _ => *rowid < cell.rowid,
+        });
+        let decoded = layout.decode(cell.rowid, &record).filter(|_| ascends);
+        let (key, values) = decoded.ok_or_else(|| pages.garbled(self.side, self.walk.page()))?;
+        let last = self.last.get_or_insert_default();
+        last.0 = cell.rowid;
+        if layout.order != Order::Rowid {
+            record[..].clone_into(&mut last.1);
+        }
+        self.walk.advance();
+        Ok((name.clone(), key, values))
+    }
+}

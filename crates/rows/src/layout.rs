@@ -1,0 +1,230 @@
+//! How a table's records map to its columns.
+//!
+//! SQLite itself reads the `CREATE TABLE` statement, in a database in memory. The statement is
+//! planted in that database's schema and never run, so it may name functions and collations that
+//! only its writer has.
+
+use std::sync::Arc;
+
+use fencepost_core::rows::{Column, Record, Value};
+use rusqlite::{Connection, Result, types::ValueRef};
+
+use crate::pages::Format;
+use crate::record::{Collation, Field, Fields, Sorting};
+
+/// Two trees, each with a row of one field. Read as another table's, that row shows the value which
+/// SQLite gives each column that was added after a row was written.
+const SCAFFOLD: &str = "
+    CREATE TABLE a(x); INSERT INTO a VALUES (0);
+    CREATE TABLE b(x PRIMARY KEY) WITHOUT ROWID; INSERT INTO b VALUES (0);
+    PRAGMA writable_schema = ON;
+    DELETE FROM sqlite_schema WHERE name = 'b'";
+const ROOT_WITH_ROWIDS: u32 = 2;
+const ROOT_WITHOUT_ROWIDS: u32 = 3;
+/// What `table_xinfo` says of a generated column that is not stored.
+const VIRTUAL: u8 = 2;
+
+#[derive(PartialEq)]
+pub struct Layout {
+    pub format: Format,
+    /// The stored ones.
+    columns: Arc<[Column]>,
+    /// One for each column.
+    places: Vec<Place>,
+    /// The columns of the primary key, if there is one.
+    key: Vec<usize>,
+    key_columns: Arc<[Column]>,
+    /// The same and then the rowid, for rows that the primary key does not tell apart.
+    key_columns_and_rowid: Arc<[Column]>,
+    pub order: Order,
+}
+
+/// What a table's tree is sorted by.
+#[derive(PartialEq)]
+pub enum Order {
+    Rowid,
+    /// The fields with which each record starts.
+    Key(Vec<Sorting>),
+    /// A key with a collation, so named, that only the writer has.
+    Unknown(String),
+}
+
+/// Where a column's value is.
+#[derive(PartialEq)]
+enum Place {
+    /// It is an `INTEGER PRIMARY KEY`.
+    Rowid,
+    Field {
+        index: usize,
+        /// For a record that ends before it.
+        default: Value,
+        /// SQLite stores a whole number in a `REAL` column as an integer.
+        is_real: bool,
+    },
+}
+
+impl Layout {
+    pub fn parse(name: &str, sql: &str, format: Format) -> Result<Self> {
+        let db = Connection::open_in_memory()?;
+        db.execute_batch(SCAFFOLD)?;
+        let plant = |root: u32| {
+            db.execute_batch("PRAGMA writable_schema = ON")?;
+            let update =
+                "UPDATE sqlite_schema SET name = ?1, tbl_name = ?1, sql = ?2, rootpage = ?3";
+            db.execute(update, (name, sql, root))?;
+            db.execute_batch("PRAGMA writable_schema = RESET")
+        };
+        plant(ROOT_WITH_ROWIDS)?;
+        let kind = "SELECT NOT wr FROM pragma_table_list(?) WHERE type = 'table'";
+        let has_rowids: bool = db.query_row(kind, [name], |row| row.get(0))?;
+        if !has_rowids {
+            plant(ROOT_WITHOUT_ROWIDS)?;
+        }
+        let stored =
+            format!("SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != {VIRTUAL}");
+        let (columns, ranks): (Vec<_>, Vec<u16>) = all(&db, &stored, name, |row| {
+            Ok((Column { name: row.get(0)?, declared_type: row.get(1)? }, row.get::<_, u16>(2)?))
+        })?;
+        let mut key = Vec::from_iter((0..columns.len()).filter(|column| ranks[*column] > 0));
+        key.sort_by_key(|column| ranks[*column]);
+        let indexes = "SELECT name FROM pragma_index_list(?) WHERE origin = 'pk'";
+        let key_index: Vec<String> = all(&db, indexes, name, |row| row.get(0))?;
+
+        let (fields, order) = match has_rowids {
+            true => (columns.iter().map(|column| column.name.clone()).collect(), Order::Rowid),
+            false => fields_and_order(&db, name, format)?,
+        };
+        let defaults = match order {
+            Order::Unknown(_) => vec![Value::Null; columns.len()],
+            _ => defaults(&db, name, &columns, key_index.first().filter(|_| !has_rowids))?,
+        };
+        let place = |(number, (column, default)): (usize, (&Column, Value))| {
+            if key_index.is_empty() && key == [number] {
+                return Ok(Place::Rowid);
+            }
+            let index = fields.iter().position(|field| *field == column.name);
+            let index = index.ok_or(rusqlite::Error::InvalidColumnIndex(number))?;
+            Ok(Place::Field { index, default, is_real: has_real_affinity(&column.declared_type) })
+        };
+        let places = columns.iter().zip(defaults).enumerate().map(place).collect::<Result<_>>()?;
+        let key_columns: Arc<[_]> = key.iter().map(|column| columns[*column].clone()).collect();
+        let key_columns_and_rowid =
+            key_columns.iter().cloned().chain([rowid_column(&columns)]).collect();
+        Ok(Self {
+            format,
+            columns: columns.into(),
+            places,
+            key,
+            key_columns,
+            key_columns_and_rowid,
+            order,
+        })
+    }
+
+    /// Whether rows of the two can be matched by walking their trees side by side.
+    pub fn sorts_like(&self, other: &Self) -> bool {
+        self.order == other.order
+            && self.format.encoding == other.format.encoding
+            && self.key_columns_and_rowid == other.key_columns_and_rowid
+    }
+
+    /// Whether a key can move to another place in the tree, which is sorted by something else.
+    pub fn has_loose_keys(&self) -> bool {
+        self.order == Order::Rowid && !self.key.is_empty() && !self.places.contains(&Place::Rowid)
+    }
+
+    /// A row's key and values. `None` if the record is garbled.
+    pub fn decode(&self, rowid: i64, record: &[u8]) -> Option<(Record, Record)> {
+        let mut fields = Vec::with_capacity(self.places.len());
+        for field in Fields::of(record)?.take(self.places.len() + self.order.fields()) {
+            fields.push(field?);
+        }
+        let value = |place: &Place| match place {
+            Place::Rowid => Value::Integer(rowid),
+            Place::Field { index, default, is_real } => match fields.get(*index) {
+                Some(Field::Integer(whole)) if *is_real => Value::Real(*whole as f64),
+                Some(field) => field.value(self.format.encoding),
+                None => default.clone(),
+            },
+        };
+        let values: Vec<_> = self.places.iter().map(value).collect();
+        let mut key: Vec<_> = self.key.iter().map(|column| values[*column].clone()).collect();
+        // SQLite lets many rows of a table with rowids have NULL in their primary key.
+        let columns =
+            if self.order == Order::Rowid && (key.is_empty() || key.contains(&Value::Null)) {
+                key.push(Value::Integer(rowid));
+                &self.key_columns_and_rowid
+            } else {
+                &self.key_columns
+            };
+        let key = Record { columns: columns.clone(), values: key };
+        Some((key, Record { columns: self.columns.clone(), values }))
+    }
+}
+
+impl Order {
+    /// How many fields of a record decide its place.
+    pub fn fields(&self) -> usize {
+        if let Self::Key(key) = self { key.len() } else { 0 }
+    }
+}
+
+/// For a table `WITHOUT ROWID`: the column in each field of its records, and their order.
+fn fields_and_order(db: &Connection, table: &str, format: Format) -> Result<(Vec<String>, Order)> {
+    let query = "SELECT name, key, coll, \"desc\" FROM pragma_index_xinfo(?)";
+    let fields: Vec<(String, bool, String, bool)> = all(db, query, table, |row| row.try_into())?;
+    let key = fields.iter().filter(|(_, is_key, ..)| *is_key).map(|(.., name, is_descending)| {
+        let is_descending = *is_descending && format.has_descending_keys;
+        Collation::named(name)
+            .map(|collation| Sorting { collation, is_descending })
+            .ok_or(name.clone())
+    });
+    let order = key.collect::<Result<_, _>>().map_or_else(Order::Unknown, Order::Key);
+    Ok((fields.into_iter().map(|(name, ..)| name).collect(), order))
+}
+
+fn defaults(
+    db: &Connection,
+    table: &str,
+    columns: &[Column],
+    index: Option<&String>,
+) -> Result<Vec<Value>> {
+    let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+    let names = Vec::from_iter(columns.iter().map(|column| quoted(&column.name))).join(",");
+    // The indexes of `UNIQUE` constraints have no tree here.
+    let tree = index.map_or("NOT INDEXED".into(), |index| format!("INDEXED BY {}", quoted(index)));
+    db.query_row(&format!("SELECT {names} FROM {} {tree}", quoted(table)), [], |row| {
+        let field = |value| match value {
+            ValueRef::Null => Field::Null,
+            ValueRef::Integer(integer) => Field::Integer(integer),
+            ValueRef::Real(real) => Field::Real(real),
+            ValueRef::Text(text) => Field::Text(text),
+            ValueRef::Blob(blob) => Field::Blob(blob),
+        };
+        (0..columns.len()).map(|at| Ok(field(row.get_ref(at)?).value(Default::default()))).collect()
+    })
+}
+
+fn all<T, C: FromIterator<T>>(
+    db: &Connection,
+    query: &str,
+    table: &str,
+    each: impl FnMut(&rusqlite::Row<'_>) -> Result<T>,
+) -> Result<C> {
+    db.prepare(query)?.query_map([table], each)?.collect()
+}
+
+/// By <https://sqlite.org/datatype3.html#determination_of_column_affinity>.
+fn has_real_affinity(declared_type: &str) -> bool {
+    let declared = declared_type.to_ascii_uppercase();
+    let has = |words: &[&str]| words.iter().any(|word| declared.contains(word));
+    has(&["REAL", "FLOA", "DOUB"]) && !has(&["INT", "CHAR", "CLOB", "TEXT", "BLOB"])
+}
+
+/// The rowid, under the first of its names that no column has taken.
+fn rowid_column(columns: &[Column]) -> Column {
+    let is_free =
+        |name: &&str| !columns.iter().any(|column| column.name.eq_ignore_ascii_case(name));
+    let name = ["rowid", "_rowid_", "oid"].into_iter().find(is_free).unwrap_or("(rowid)");
+    Column { name: name.into(), declared_type: "INTEGER".into() }
+}

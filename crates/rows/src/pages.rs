@@ -1,0 +1,260 @@
+//! The pages before and after one commit, and a cache that moves on with each commit.
+
+use std::{borrow::Cow, fmt::Display};
+
+use async_trait::async_trait;
+use fencepost_core::limits::ROW_BYTES_MAX;
+use fencepost_core::{Commit, Error, Lsn, Page, PageNo, PageSet, Result, Write, zero_page};
+use fencepost_dbfile::btree::{Cell, Node, pointer};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::record::{Encoding, Fields};
+
+/// Pages in one read of the source.
+pub const READ_PAGES_MAX: usize = 512;
+/// Pages that are kept of each state: 16 MiB.
+pub const KEPT_PAGES_MAX: usize = 4096;
+
+/// Where the pages of one volume come from.
+#[async_trait]
+pub trait Source: Send + Sync {
+    /// Pages as of `lsn`, in the order asked for. The volume has all of them at that LSN.
+    async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>>;
+}
+
+/// The state before a commit, or the one after it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    Old,
+    New,
+}
+
+/// What a database's header says about all its pages.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Format {
+    pub usable: usize,
+    pub encoding: Encoding,
+    /// The first file formats ignore `DESC`.
+    pub has_descending_keys: bool,
+}
+
+/// What is known of the pages of one state.
+#[derive(Default)]
+pub struct Cache {
+    pub images: FxHashMap<PageNo, Page>,
+    /// Pages that belong to none of the wanted tables: mostly to indexes. Writes to them need no
+    /// look. A page can join a table only by a commit whose walk reads it, which takes it out of here.
+    pub outside: FxHashSet<PageNo>,
+}
+
+pub struct Pages<'a> {
+    source: &'a dyn Source,
+    commit: &'a Commit,
+    pub written: PageSet,
+    /// It also serves the pages of the new state that the commit left alone.
+    pub old: Cache,
+    new: FxHashMap<PageNo, Page>,
+    /// By [`Side`].
+    pub formats: [Format; 2],
+    /// Reads of the source so far. The more there have been, the further each one reads ahead.
+    misses: u32,
+}
+
+impl<'a> Pages<'a> {
+    pub fn new(source: &'a dyn Source, commit: &'a Commit, old: Cache) -> Self {
+        let (written, (new, formats)) = (commit.changes.pages(), Default::default());
+        Self { source, commit, written, old, new, formats, misses: 0 }
+    }
+
+    pub fn format(&self, side: Side) -> Format {
+        self.formats[side as usize]
+    }
+
+    pub fn count(&self, side: Side) -> u32 {
+        match side {
+            Side::Old => self.commit.page_count_before,
+            Side::New => self.commit.head.page_count,
+        }
+    }
+
+    pub fn lsn(&self, side: Side) -> Lsn {
+        if side == Side::Old { self.commit.lsn().previous() } else { self.commit.lsn() }
+    }
+
+    pub fn malformed(&self, side: Side, what: impl Display) -> Error {
+        Error::MalformedDatabase(format!(
+            "the database is malformed at LSN {}: {what}; restore an earlier LSN, and follow on \
+             from that restore",
+            self.lsn(side)
+        ))
+    }
+
+    pub fn garbled(&self, side: Side, page: PageNo) -> Error {
+        self.malformed(side, format_args!("page {page} does not fit its place in a table"))
+    }
+
+    pub async fn get(&mut self, side: Side, page: PageNo) -> Result<Page> {
+        self.get_ahead(side, page, []).await
+    }
+
+    /// If the page has to be read, some of those that are likely to be wanted `next` come with it.
+    pub async fn get_ahead(
+        &mut self,
+        side: Side,
+        page: PageNo,
+        next: impl IntoIterator<Item = PageNo>,
+    ) -> Result<Page> {
+        if page >= self.count(side) {
+            return Err(
+                self.malformed(side, format_args!("it refers to page {page}, past its end"))
+            );
+        }
+        if side == Side::New {
+            self.old.outside.remove(&page);
+        }
+        if let Some(image) = self.cached(side, page) {
+            return Ok(image);
+        }
+        let count = READ_PAGES_MAX.min(1 << self.misses.min(16));
+        let wanted = [page].into_iter().chain(next).take(count).collect();
+        Box::pin(self.fetch(side, wanted)).await?;
+        Ok(self.cached(side, page).expect("it has just been fetched"))
+    }
+
+    /// The state that has to be read for a page, which is the old one unless an upload changed it.
+    fn home(&self, side: Side, page: PageNo) -> Side {
+        let is_uploaded = self.commit.changes.bulk().is_some() && self.written.contains(page);
+        if is_uploaded { side } else { Side::Old }
+    }
+
+    fn cached(&mut self, side: Side, page: PageNo) -> Option<Page> {
+        if side == Side::New && self.written.contains(page) {
+            if !self.new.contains_key(&page) && self.home(side, page) == Side::Old {
+                let image = match self.writes(page) {
+                    [write] if write.is_whole() => write.data.clone(),
+                    writes => patched(self.old_image(page)?, writes),
+                };
+                make_room(&mut self.new, 1);
+                self.new.insert(page, image);
+            }
+            return self.new.get(&page).cloned();
+        }
+        self.old_image(page)
+    }
+
+    fn old_image(&self, page: PageNo) -> Option<Page> {
+        let is_past_the_end = page >= self.commit.page_count_before;
+        if is_past_the_end { Some(zero_page()) } else { self.old.images.get(&page).cloned() }
+    }
+
+    fn writes(&self, page: PageNo) -> &'a [Write] {
+        let writes = self.commit.changes.inline();
+        let writes = &writes[writes.partition_point(|write| write.page < page)..];
+        &writes[..writes.partition_point(|write| write.page == page)]
+    }
+
+    /// Reads those of at most [`READ_PAGES_MAX`] pages that are not at hand.
+    pub async fn fetch(&mut self, side: Side, wanted: Vec<PageNo>) -> Result<()> {
+        for home in [Side::Old, Side::New] {
+            let pages = wanted.iter().copied().filter(|page| self.home(side, *page) == home);
+            let pages = pages.filter(|page| *page < self.count(home)).collect();
+            let lsn = self.lsn(home);
+            let images = if home == Side::Old { &mut self.old.images } else { &mut self.new };
+            self.misses += u32::from(fill(images, self.source, lsn, pages).await?);
+        }
+        Ok(())
+    }
+
+    /// A cell's record. Of one that is past the limit, only the start.
+    pub async fn record<'c>(&mut self, side: Side, cell: Cell<'c>) -> Result<Cow<'c, [u8]>> {
+        match cell.overflow {
+            None => Ok(cell.local.into()),
+            Some(_) => Ok(Box::pin(self.long_record(side, cell, drop)).await?.into()),
+        }
+    }
+
+    /// At least the first `fields` of a cell's record, if it has so many.
+    pub async fn key<'c>(
+        &mut self,
+        side: Side,
+        cell: Cell<'c>,
+        fields: usize,
+    ) -> Result<Cow<'c, [u8]>> {
+        if cell.overflow.is_some() && !Fields::has(cell.local, fields) {
+            return self.record(side, cell).await;
+        }
+        Ok(cell.local.into())
+    }
+
+    /// Like [`Pages::record`], and `note` learns of each overflow page.
+    pub async fn long_record(
+        &mut self,
+        side: Side,
+        cell: Cell<'_>,
+        mut note: impl FnMut(PageNo),
+    ) -> Result<Vec<u8>> {
+        let (mut record, size) = (cell.local.to_vec(), cell.size.min(ROW_BYTES_MAX));
+        let mut next = cell.overflow;
+        while record.len() < size {
+            let page = next.ok_or_else(|| self.malformed(side, "a long row ends too soon"))?;
+            let image = self.get_ahead(side, page, page + 1..).await?;
+            let content = &image[4..self.format(side).usable];
+            record.extend_from_slice(&content[..content.len().min(size - record.len())]);
+            note(page);
+            next = pointer(&image, 0);
+        }
+        Ok(record)
+    }
+
+    /// What is known of the state after the commit.
+    pub fn finish(mut self) -> Cache {
+        let (usable, end) = (self.format(Side::Old).usable, self.count(Side::New));
+        let is_inline = self.commit.changes.bulk().is_none();
+        for page in self.written.iter() {
+            let Some(old) = self.old.images.remove(&page) else { continue };
+            let is_spare = || {
+                self.old.outside.contains(&page) && Node::parse(page, old.clone(), usable).is_some()
+            };
+            if is_inline && !self.new.contains_key(&page) && !is_spare() {
+                self.old.images.insert(page, patched(old, self.writes(page)));
+            }
+        }
+        if !self.commit.cut().is_empty() {
+            self.old.images.retain(|page, _| *page < end);
+        }
+        make_room(&mut self.old.images, self.new.len());
+        self.old.images.extend(self.new);
+        self.old
+    }
+}
+
+/// Adds those of `pages` that `images` lacks, and says whether there were any.
+pub async fn fill(
+    images: &mut FxHashMap<PageNo, Page>,
+    source: &dyn Source,
+    lsn: Lsn,
+    mut pages: Vec<PageNo>,
+) -> Result<bool> {
+    if pages.iter().all(|page| images.contains_key(page)) {
+        return Ok(false);
+    }
+    make_room(images, pages.len());
+    pages.retain(|page| !images.contains_key(page));
+    let read = source.read(lsn, &pages).await?;
+    // Copies, as a page may be a small part of a buffer, or one that its cache changes in place.
+    images.extend(pages.into_iter().zip(read.iter().map(|image| Page::copy_from_slice(image))));
+    Ok(true)
+}
+
+/// Starts afresh when full. The pages in use come back with a few reads.
+fn make_room(images: &mut FxHashMap<PageNo, Page>, more: usize) {
+    if images.len() + more > KEPT_PAGES_MAX {
+        images.clear();
+    }
+}
+
+fn patched(old: Page, writes: &[Write]) -> Page {
+    let mut image = Vec::from(old);
+    writes.iter().for_each(|write| write.apply(&mut image));
+    image.into()
+}

@@ -1,0 +1,157 @@
+//! Reads one volume's commits as rows.
+
+use std::{mem, sync::Arc};
+
+use async_stream::try_stream;
+use fencepost_core::rows::{Origin, Rows};
+use fencepost_core::{Commit, Error, Head, PAGE_BYTES, PageSet, Result};
+use fencepost_dbfile::header::{CHANGE_COUNTER, number};
+use futures::Stream;
+
+use crate::marks::{Hints, Marks};
+use crate::pages::{Cache, KEPT_PAGES_MAX, Pages, Side, Source, fill};
+use crate::{diff::passes, overflow, schema::Schema};
+
+/// A part ends with the row that takes it past this size.
+const PART_BYTES: usize = 256 << 10;
+
+/// The tables whose rows are wanted. The default is all but SQLite's own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tables(Arc<[String]>);
+
+impl Tables {
+    /// Only these, in any letter case. With no name, all of them.
+    pub fn named(names: &[String]) -> Self {
+        let mut names = Vec::from_iter(
+            names.iter().filter(|name| !name.is_empty()).map(|name| name.to_ascii_lowercase()),
+        );
+        names.sort_unstable();
+        names.dedup();
+        Self(names.into())
+    }
+
+    pub(crate) fn contains(&self, name: &str) -> bool {
+        let name = name.to_ascii_lowercase();
+        if self.0.is_empty() { !name.starts_with("sqlite_") } else { self.0.contains(&name) }
+    }
+}
+
+/// It takes any commit of its volume. For the one after the last, it needs few pages or none.
+pub struct Reader {
+    tables: Tables,
+    /// After the last commit that was read to its end.
+    state: Option<State>,
+    hints: Hints,
+}
+
+#[derive(Default)]
+struct State {
+    head: Head,
+    cache: Cache,
+    /// `None` until it is read.
+    schema: Option<Arc<Schema>>,
+}
+
+impl Reader {
+    /// A reader that knows nothing yet.
+    pub fn new(tables: Tables) -> Self {
+        Self { tables, state: None, hints: Hints::default() }
+    }
+
+    /// Roughly the memory that it holds between commits.
+    pub fn weight_bytes(&self) -> usize {
+        let weigh = |State { cache, schema, .. }: &State| {
+            let schema = schema.as_ref().map_or(0, |schema| 8 * schema.bytes);
+            cache.images.len() * PAGE_BYTES + cache.outside.len() * 8 + schema
+        };
+        self.hints.weight_bytes() + self.state.as_ref().map_or(0, weigh)
+    }
+
+    /// Reads at once the pages that the next commits write, so that each need not wait for its own.
+    pub async fn read_ahead(&mut self, source: &dyn Source, commits: &[Arc<Commit>]) -> Result<()> {
+        let [next, _, ..] = commits else { return Ok(()) };
+        let Some(state) = self.state.as_mut().filter(|state| next.follows(&state.head)) else {
+            return Ok(());
+        };
+        let Cache { images, outside } = &mut state.cache;
+        let written = commits
+            .iter()
+            .flat_map(|commit| commit.changes.inline().chunk_by(|a, b| a.page == b.page));
+        let lacking = written.map(|writes| writes[0].page).filter(|page| {
+            *page < next.page_count_before && !outside.contains(page) && !images.contains_key(page)
+        });
+        let lacking: PageSet = lacking.take(KEPT_PAGES_MAX / 2).collect();
+        fill(images, source, state.head.lsn, lacking.iter().collect()).await.map(drop)
+    }
+
+    /// A commit's rows, in parts of bounded size. Each comes with whether it is the last.
+    ///
+    /// The parts depend on nothing but the two states and the tables wanted.
+    pub fn rows<'a>(
+        &'a mut self,
+        source: &'a dyn Source,
+        commit: &'a Commit,
+    ) -> impl Stream<Item = Result<(Rows, bool)>> + Send + 'a {
+        try_stream! {
+            let state = self.state.take().filter(|state| commit.follows(&state.head));
+            let State { cache, schema, .. } = state.unwrap_or_default();
+            let mut pages = Pages::new(source, commit, cache);
+            let old = match schema {
+                Some(schema) => schema,
+                None => old_schema(&mut pages, &self.tables).await?,
+            };
+            pages.formats[Side::Old as usize] = old.format;
+            let new = Schema::read(&mut pages, Side::New, &self.tables, &old).await?;
+            let origin = origin(&mut pages, commit).await?;
+            let (mut part, mut bytes) = (Rows { origin, ..Rows::default() }, 0);
+            if !Arc::ptr_eq(&old, &new) {
+                new.check_orders()?;
+                part.schema = old.changes(&new);
+            }
+            let marks = Marks::find(&mut pages, &old, &mut self.hints).await?;
+            let diffs = Vec::from_iter(old.pairs(&new).flat_map(|tables| passes(tables, &marks)));
+            for mut diff in diffs {
+                while let Some(row) = diff.next(&mut pages).await? {
+                    if bytes >= PART_BYTES {
+                        bytes = 0;
+                        yield (mem::replace(&mut part, Rows { origin, ..Rows::default() }), false);
+                    }
+                    bytes += row.weight_bytes();
+                    part.rows.push(row);
+                }
+            }
+            overflow::follow(&mut pages, &mut self.hints.parents).await?;
+            self.state = Some(State { head: commit.head, cache: pages.finish(), schema: Some(new.clone()) });
+            yield (part, true);
+        }
+    }
+}
+
+async fn old_schema(pages: &mut Pages<'_>, tables: &Tables) -> Result<Arc<Schema>> {
+    match Schema::read(pages, Side::Old, tables, &Arc::default()).await {
+        // What was no database had no rows.
+        Err(Error::NotADatabase(_)) => Ok(Arc::default()),
+        schema => schema.and_then(|schema| schema.check_orders().map(|()| schema)),
+    }
+}
+
+async fn origin(pages: &mut Pages<'_>, commit: &Commit) -> Result<Option<Origin>> {
+    let restored = commit.note.strip_prefix(Origin::RESTORE_NOTE);
+    if restored.is_some_and(|lsn| lsn.parse::<u64>().is_ok()) {
+        return Ok(Some(Origin::Restore));
+    }
+    if commit.note == Origin::IMPORT_NOTE {
+        return Ok(Some(Origin::Import));
+    }
+    if pages.written.is_empty() || pages.written.len() < commit.head.page_count as usize {
+        return Ok(None);
+    }
+    // An import with a note of its own. A transaction may write every page too, but it adds one to
+    // the header's count of changes.
+    let before = match commit.page_count_before {
+        0 => 0,
+        _ => number(&pages.get(Side::Old, 0).await?, CHANGE_COUNTER),
+    };
+    let after = number(&pages.get(Side::New, 0).await?, CHANGE_COUNTER);
+    Ok((after != before.wrapping_add(1)).then_some(Origin::Import))
+}

@@ -1,0 +1,190 @@
+//! The wanted tables of one state.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use fencepost_core::limits::ROW_BYTES_MAX;
+use fencepost_core::rows::{SchemaChange, Value};
+use fencepost_core::{Error, Lsn, Page, PageNo, Result};
+use fencepost_dbfile::header::{self, HEADER_BYTES};
+use rustc_hash::FxHashSet;
+
+use crate::layout::{Layout, Order};
+use crate::pages::{Format, Pages, Side};
+use crate::reader::Tables;
+use crate::record::{Encoding, Fields};
+use crate::walk::{Next, Walk};
+
+#[derive(Clone)]
+pub struct Table {
+    pub name: Arc<str>,
+    pub sql: Arc<str>,
+    pub root: PageNo,
+    pub layout: Arc<Layout>,
+}
+
+/// The default is that of an empty volume.
+#[derive(Default)]
+pub struct Schema {
+    pub format: Format,
+    pub tables: BTreeMap<Arc<str>, Table>,
+    /// The pages of the schema table.
+    pub pages: FxHashSet<PageNo>,
+    /// The first of them, after its header.
+    root: Page,
+    /// The length of all statements.
+    pub bytes: usize,
+}
+
+/// Refuses a first page, as of `lsn`, from which no rows can be read.
+pub fn check_header(first: &[u8], lsn: Lsn) -> Result<()> {
+    format_of(first, lsn).map(drop)
+}
+
+fn format_of(first: &[u8], lsn: Lsn) -> Result<Format> {
+    let refusal = |why: &str| Error::NotADatabase(format!("there are no rows at LSN {lsn}: {why}"));
+    if !header::is_sqlite(first) {
+        return Err(refusal("the volume is not an SQLite database; follow it without rows"));
+    }
+    let usable = header::usable_bytes(first).ok_or_else(|| refusal(&header::other_page_size()))?;
+    let encoding = match header::number(first, header::TEXT_ENCODING) & 3 {
+        2 => Encoding::Utf16Le,
+        3 => Encoding::Utf16Be,
+        _ => Encoding::Utf8,
+    };
+    let has_descending_keys = header::number(first, header::SCHEMA_FORMAT) >= 4;
+    Ok(Format { usable, encoding, has_descending_keys })
+}
+
+impl Schema {
+    /// Reads the schema of a state. It takes what it can from `old`, which is that of the old state.
+    pub async fn read(
+        pages: &mut Pages<'_>,
+        side: Side,
+        wanted: &Tables,
+        old: &Arc<Self>,
+    ) -> Result<Arc<Self>> {
+        if pages.count(side) == 0 {
+            return Ok(Arc::default());
+        }
+        let first = pages.get(side, 0).await?;
+        let (format, root) = (format_of(&first, pages.lsn(side))?, first.slice(HEADER_BYTES..));
+        pages.formats[side as usize] = format;
+        let is_intact = |page: &PageNo| {
+            *page == 0 || (*page < pages.count(side) && !pages.written.contains(*page))
+        };
+        if format == old.format && root == old.root && old.pages.iter().all(is_intact) {
+            return Ok(old.clone());
+        }
+        let mut schema = Self { format, root, ..Self::default() };
+        Box::pin(schema.walk(pages, side, wanted, old)).await?;
+        Ok(Arc::new(schema))
+    }
+
+    async fn walk(
+        &mut self,
+        pages: &mut Pages<'_>,
+        side: Side,
+        wanted: &Tables,
+        old: &Self,
+    ) -> Result<()> {
+        let mut walk = Walk::new(side, Some(0), true);
+        loop {
+            match walk.peek(pages)? {
+                Next::End => return Ok(()),
+                Next::Page(page) => {
+                    self.pages.insert(page);
+                    walk.descend(pages, page, |_| true).await?;
+                }
+                Next::Row => {
+                    let cell = walk.cell(pages)?;
+                    self.bytes = self.bytes.saturating_add(cell.size);
+                    if self.bytes > ROW_BYTES_MAX {
+                        let why = format!(
+                            "a feed of rows takes a schema of {ROW_BYTES_MAX} bytes at most"
+                        );
+                        return Err(Error::TooLarge(why));
+                    }
+                    let note = |page| _ = self.pages.insert(page);
+                    let record = pages.long_record(side, cell, note).await?;
+                    self.add(&record, wanted, old).map_err(|why| pages.malformed(side, why))?;
+                    walk.advance();
+                }
+            }
+        }
+    }
+
+    /// Takes one row of the schema table.
+    fn add(&mut self, record: &[u8], wanted: &Tables, old: &Self) -> Result<(), String> {
+        let values: Option<Vec<_>> = Fields::of(record).and_then(|fields| {
+            fields.take(5).map(|field| Some(field?.value(self.format.encoding))).collect()
+        });
+        let (name, root, sql) = match values.as_deref() {
+            Some([Value::Text(kind), ..]) if ["index", "view", "trigger"].contains(&&**kind) => {
+                return Ok(());
+            }
+            // A virtual table keeps its rows, if it has any, in ordinary tables.
+            Some([_, _, _, Value::Integer(0) | Value::Null, _]) => return Ok(()),
+            Some([_, Value::Text(name), _, Value::Integer(root @ 2..=0xFFFF_FFFF), sql]) => {
+                (name, *root, sql)
+            }
+            _ => return Err("a row of its schema is garbled".into()),
+        };
+        if !wanted.contains(name) {
+            return Ok(());
+        }
+        let sql = match sql {
+            Value::Text(sql) => sql.into(),
+            // Such as a comment in Latin-1.
+            Value::InvalidText(sql) => String::from_utf8_lossy(sql),
+            _ => return Err(format!("table {name:?} has no statement")),
+        };
+        let same =
+            old.tables.get(&**name).filter(|table| *table.sql == *sql && old.format == self.format);
+        let layout = match same {
+            Some(table) => table.layout.clone(),
+            None => Layout::parse(name, &sql, self.format)
+                .map_err(|error| {
+                    format!("SQLite cannot read the statement of table {name:?} ({error})")
+                })?
+                .into(),
+        };
+        let table = Table {
+            name: name.as_str().into(),
+            sql: sql.into(),
+            root: (root - 1) as PageNo,
+            layout,
+        };
+        match self.tables.insert(table.name.clone(), table) {
+            None => Ok(()),
+            Some(_) => Err(format!("it has two tables named {name:?}")),
+        }
+    }
+
+    /// Refuses a table whose rows cannot be put in order.
+    pub fn check_orders(&self) -> Result<()> {
+        self.tables.values().try_for_each(|table| match &table.layout.order {
+            Order::Unknown(collation) => Err(Error::Invalid(format!(
+                "table {:?} is WITHOUT ROWID and sorted by an application's own collation, \
+                 {collation:?}, so its rows cannot be followed; name the other tables",
+                table.name
+            ))),
+            _ => Ok(()),
+        })
+    }
+
+    /// Each table that either has, as it is here and in `new`. Those that are gone come first.
+    pub fn pairs<'a>(&'a self, new: &'a Self) -> impl Iterator<Item = [Option<&'a Table>; 2]> {
+        let gone = self.tables.values().filter(|old| !new.tables.contains_key(&old.name));
+        let kept = new.tables.values().map(|new| [self.tables.get(&new.name), Some(new)]);
+        gone.map(|old| [Some(old), None]).chain(kept)
+    }
+
+    pub fn changes(&self, new: &Self) -> Vec<SchemaChange> {
+        let change = |pair: [Option<&Table>; 2]| {
+            let [before, after] = pair.map(|table| table.map(|table| table.sql.to_string()));
+            let table = pair[0].or(pair[1])?.name.to_string();
+            (before != after).then_some(SchemaChange { table, before, after })
+        };
+        self.pairs(new).filter_map(change).collect()
+    }
+}

@@ -1,0 +1,166 @@
+//! A walk through one tree in key order, whose caller decides which subtrees to enter.
+
+use fencepost_core::{PAGE_BYTES, PageNo, Result};
+use fencepost_dbfile::btree::{Cell, Node};
+
+use crate::pages::{Pages, Side};
+
+/// SQLite itself takes a deeper tree for a corrupt one.
+pub const DEPTH_MAX: usize = 20;
+/// Two leaves are compared in blocks of this size, so that one bit for each fills a word.
+const BLOCK_BYTES: usize = PAGE_BYTES / u64::BITS as usize;
+/// What precedes a record of under 128 bytes in its cell, at most: its length and a rowid.
+const SHORT_CELL_HEADER_BYTES: usize = 1 + 9;
+
+/// What a walk has reached.
+#[derive(Clone, Copy)]
+pub enum Next {
+    /// A subtree, which it has not entered.
+    Page(PageNo),
+    Row,
+    End,
+}
+
+pub struct Walk {
+    side: Side,
+    has_rowids: bool,
+    /// Until it is entered or passed.
+    root: Option<PageNo>,
+    path: Vec<Frame>,
+    /// A tree has no page twice, so this stays within the volume's size.
+    pages_met: usize,
+}
+
+struct Frame {
+    page: PageNo,
+    node: Node,
+    /// Counts the children and rows that have been passed.
+    step: usize,
+    steps: usize,
+    /// The leaf that this one was last compared with, and the blocks in which they differ.
+    compared: Option<(PageNo, u64)>,
+}
+
+impl Frame {
+    /// Whether it is an interior page in which rows lie between the children.
+    fn alternates(&self) -> bool {
+        !self.node.is_leaf && !self.node.has_rowids
+    }
+
+    /// The child or cell that is next.
+    fn index(&self) -> usize {
+        if self.alternates() { self.step / 2 } else { self.step }
+    }
+
+    fn is_at_row(&self) -> bool {
+        self.node.is_leaf || (self.alternates() && self.step % 2 == 1)
+    }
+}
+
+impl Walk {
+    /// Without a root, the tree is empty.
+    pub fn new(side: Side, root: Option<PageNo>, has_rowids: bool) -> Self {
+        Self { side, has_rowids, root, path: Vec::new(), pages_met: 0 }
+    }
+
+    #[inline]
+    pub fn peek(&mut self, pages: &Pages<'_>) -> Result<Next> {
+        while self.path.pop_if(|frame| frame.step == frame.steps).is_some() {}
+        match self.path.last() {
+            None => Ok(self.root.map_or(Next::End, Next::Page)),
+            Some(frame) if frame.is_at_row() => Ok(Next::Row),
+            Some(frame) => match frame.node.child(frame.index()) {
+                Some(child) => Ok(Next::Page(child)),
+                None => Err(pages.garbled(self.side, frame.page)),
+            },
+        }
+    }
+
+    /// The row that [`Walk::peek`] has found.
+    #[inline]
+    pub fn cell(&self, pages: &Pages<'_>) -> Result<Cell<'_>> {
+        let frame = self.path.last().expect("a row is in a page");
+        frame.node.cell(frame.index()).ok_or_else(|| pages.garbled(self.side, frame.page))
+    }
+
+    /// The page that holds that row.
+    pub fn page(&self) -> PageNo {
+        self.path.last().map_or(0, |frame| frame.page)
+    }
+
+    /// Passes the row or the whole subtree that is next.
+    #[inline]
+    pub fn advance(&mut self) {
+        match self.path.last_mut() {
+            Some(frame) => frame.step += 1,
+            None => self.root = None,
+        }
+    }
+
+    /// Enters `page`, which is next. Its later siblings that are `likely` to be entered are read ahead.
+    pub async fn descend(
+        &mut self,
+        pages: &mut Pages<'_>,
+        page: PageNo,
+        likely: impl Fn(&PageNo) -> bool,
+    ) -> Result<()> {
+        let siblings = self.path.last().into_iter().flat_map(|parent| {
+            (parent.index() + 1..=parent.node.cells).filter_map(|index| parent.node.child(index))
+        });
+        let image = pages.get_ahead(self.side, page, siblings.filter(likely)).await?;
+        self.meet(pages, 1)?;
+        let node = Node::parse(page, image, pages.format(self.side).usable)
+            .filter(|node| node.has_rowids == self.has_rowids && self.path.len() < DEPTH_MAX)
+            .ok_or_else(|| pages.garbled(self.side, page))?;
+        let steps = match (node.is_leaf, node.has_rowids) {
+            (true, _) => node.cells,
+            (false, true) => node.cells + 1,
+            (false, false) => 2 * node.cells + 1,
+        };
+        self.advance();
+        self.path.push(Frame { page, node, step: 0, steps, compared: None });
+        Ok(())
+    }
+
+    /// Counts pages of this tree, so that a walk through pages that point in circles ends.
+    pub fn meet(&mut self, pages: &Pages<'_>, count: usize) -> Result<()> {
+        self.pages_met += count;
+        if self.pages_met > pages.count(self.side) as usize {
+            return Err(pages.malformed(self.side, "a table uses a page twice"));
+        }
+        Ok(())
+    }
+
+    /// If both walks are in leaves, passes the short rows that lie in the same bytes of both.
+    ///
+    /// Most rows of a written leaf are such, and this spares parsing them.
+    pub fn pass_same_rows(&mut self, other: &mut Self) {
+        let (Some(ours), Some(theirs)) = (self.path.last_mut(), other.path.last_mut()) else {
+            return;
+        };
+        if !ours.node.is_leaf || !theirs.node.is_leaf {
+            return;
+        }
+        let bytes = ours.node.bytes();
+        if ours.compared.is_none_or(|(page, _)| page != theirs.page) {
+            let blocks = bytes.chunks(BLOCK_BYTES).zip(theirs.node.bytes().chunks(BLOCK_BYTES));
+            let differing = blocks.enumerate().map(|(block, (a, b))| u64::from(a != b) << block);
+            ours.compared = Some((theirs.page, differing.sum()));
+        }
+        let differing = ours.compared.map_or(u64::MAX, |(_, differing)| differing);
+        let is_same = |(a, b): &(&[u8; 2], &[u8; 2])| {
+            let start = usize::from(u16::from_be_bytes(**a));
+            let Some(size @ ..0x80) = bytes.get(start).filter(|_| a == b).copied() else {
+                return false;
+            };
+            let last = start + SHORT_CELL_HEADER_BYTES + usize::from(size) - 1;
+            let blocks = last / BLOCK_BYTES - start / BLOCK_BYTES + 1;
+            (differing >> (start / BLOCK_BYTES)).trailing_zeros() as usize >= blocks
+        };
+        let offsets =
+            ours.node.offsets()[ours.step..].iter().zip(&theirs.node.offsets()[theirs.step..]);
+        let same = offsets.take_while(is_same).count();
+        ours.step += same;
+        theirs.step += same;
+    }
+}

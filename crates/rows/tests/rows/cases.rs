@@ -1,0 +1,149 @@
+//! Cases that random SQL seldom meets, and what a commit may cost.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use fencepost_core::rows::{Op, Origin, Row};
+use fencepost_core::{Commit, Error};
+use fencepost_rows::{Reader, Tables};
+
+use crate::rig::{Rig, text};
+
+fn count(to: u32) -> String {
+    format!("WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < {to})")
+}
+
+fn keys(rows: &[Row]) -> Vec<(Op, String)> {
+    rows.iter().map(|row| (row.op(), text(&row.key))).collect()
+}
+
+/// The rows of a commit, and how many pages were read for them.
+fn cost(rig: &mut Rig, sql: &str) -> (usize, usize) {
+    let commit = rig.commit(sql);
+    rig.volume.pages_read.store(0, Relaxed);
+    let parts = rig.volume.parts(&mut rig.reader, &commit).unwrap();
+    (parts.iter().map(|part| part.rows.len()).sum(), rig.volume.pages_read.load(Relaxed))
+}
+
+#[test]
+fn a_new_reader_reads_a_few_pages_of_a_large_database() {
+    let mut rig = Rig::new("");
+    rig.commit(&format!(
+        "CREATE TABLE a(id INTEGER PRIMARY KEY, x); CREATE TABLE b(k PRIMARY KEY, x) WITHOUT ROWID;
+         CREATE INDEX i ON b(x);
+         {} INSERT INTO a SELECT n, zeroblob(500) FROM r; INSERT INTO b SELECT id, printf('%400d', -id) FROM a",
+        count(20_000)
+    ));
+    assert!(rig.volume.states[1].len() > 6000);
+    let change =
+        |id| format!("UPDATE a SET x = 1 WHERE id = {id}; UPDATE b SET x = 1 WHERE k = {id}");
+    let (rows, pages) = cost(&mut rig, &change(7001));
+    assert!(rows == 2 && pages < 30, "{rows} {pages}");
+    assert_eq!(cost(&mut rig, &change(7002)), (2, 0));
+}
+
+#[test]
+fn a_change_in_an_overflow_page_alone_is_found_and_only_the_first_needs_a_scan() {
+    let mut rig = Rig::new("");
+    rig.commit(&format!(
+        "CREATE TABLE t(x); {} INSERT INTO t SELECT zeroblob(12000) FROM r",
+        count(2000)
+    ));
+    let poke = |rig: &mut Rig, rowid| {
+        rig.db.blob_open("main", "t", "x", rowid, false).unwrap().write_at(b"!", 11_000).unwrap();
+        cost(rig, "")
+    };
+    let (rows, pages) = poke(&mut rig, 5);
+    assert!(rows == 1 && pages > 4096, "{rows} {pages}");
+    assert_eq!(cost(&mut rig, "INSERT INTO t VALUES (zeroblob(12000))").0, 1);
+    for rowid in [900, 2001] {
+        let (rows, pages) = poke(&mut rig, rowid);
+        assert!(rows == 1 && pages < 40, "{rows} {pages}");
+    }
+}
+
+#[test]
+fn vacuum_moves_every_row_and_changes_none() {
+    let mut rig = Rig::new("");
+    rig.run(&format!(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, x); {} INSERT INTO t SELECT n, printf('%*d', n * 3, n) FROM r;
+         DELETE FROM t WHERE id % 3",
+        count(2000)
+    ));
+    assert_eq!(rig.run("VACUUM"), []);
+    assert_eq!(rig.run("PRAGMA auto_vacuum = FULL; VACUUM"), []);
+}
+
+#[test]
+fn a_key_is_deleted_before_it_comes_back_under_another_rowid() {
+    let mut rig = Rig::new("");
+    rig.run("CREATE TABLE t(sku TEXT PRIMARY KEY, price); INSERT INTO t(rowid, sku) VALUES (5, 'a'), (6, NULL)");
+    let rows = rig.run("REPLACE INTO t(rowid, sku, price) VALUES (1, 'a', 2); UPDATE t SET price = 3 WHERE rowid = 6");
+    let expected =
+        [(Op::Delete, "sku='a' "), (Op::Insert, "sku='a' "), (Op::Update, "sku=null rowid=6 ")];
+    assert_eq!(keys(&rows), expected.map(|(op, key)| (op, key.into())));
+}
+
+#[test]
+fn a_large_commit_comes_in_small_parts() {
+    let mut rig = Rig::new("");
+    let commit = rig.commit(&format!(
+        "CREATE TABLE t(x); {} INSERT INTO t SELECT zeroblob(900) FROM r",
+        count(30_000)
+    ));
+    let parts = rig.check(&commit);
+    let weights = parts.iter().map(|part| part.rows.iter().map(Row::weight_bytes).sum::<usize>());
+    assert!(parts.len() > 100 && weights.max() < Some(300_000));
+    assert!(rig.reader.weight_bytes() < 20 << 20);
+}
+
+#[test]
+fn odd_schemas_are_read() {
+    let mut rig = Rig::new("");
+    rig.db.create_collation("backwards", |a, b| b.cmp(a)).unwrap();
+    let rows = rig.run(
+        "CREATE TABLE a(x TEXT PRIMARY KEY COLLATE backwards CHECK (x != ''), y ANY) STRICT;
+         CREATE TABLE b AS SELECT 9e999 AS \"x y\", CAST(x'ff' AS TEXT) AS y;
+         CREATE VIEW v AS SELECT * FROM a; CREATE VIRTUAL TABLE f USING fts5(x);
+         INSERT INTO a VALUES ('p', 1), ('q', 1.0); INSERT INTO f VALUES ('some words'); ANALYZE",
+    );
+    assert!(rows.iter().any(|row| &*row.table == "f_content"));
+    let commit = rig.commit("CREATE TABLE r(RowId); INSERT INTO r VALUES ('mine')");
+    let parts = rig.volume.parts(&mut rig.reader, &commit).unwrap();
+    assert_eq!(keys(&parts[0].rows), [(Op::Insert, "_rowid_=1 ".into())]);
+}
+
+#[test]
+fn a_table_that_cannot_be_followed_is_named_and_can_be_left_out() {
+    for sql in [
+        "CREATE TABLE odd(x PRIMARY KEY COLLATE backwards) WITHOUT ROWID; INSERT INTO odd VALUES ('a')",
+        "CREATE TABLE odd(x); INSERT INTO odd VALUES (zeroblob(17000000))",
+    ] {
+        let mut rig = Rig::new("");
+        rig.db.create_collation("backwards", |a, b| b.cmp(a)).unwrap();
+        let commit = rig.commit(&format!("{sql}; CREATE TABLE t(x); INSERT INTO t VALUES (1)"));
+        let error = rig.volume.parts(&mut rig.reader, &commit).unwrap_err();
+        assert!(
+            matches!(&error, Error::Invalid(why) | Error::TooLarge(why) if why.contains("\"odd\""))
+        );
+        let parts = rig.volume.parts(&mut Reader::new(Tables::named(&["t".into()])), &commit);
+        assert_eq!(parts.unwrap()[0].rows.len(), 1);
+    }
+}
+
+#[test]
+fn imports_and_restores_are_marked() {
+    let mut rig = Rig::new("");
+    let mut origin = |sql, note: &str| {
+        let commit = Commit { note: note.into(), ..Commit::clone(&rig.commit(sql)) };
+        rig.check(&commit)[0].origin
+    };
+    assert_eq!(origin("CREATE TABLE t(x)", ""), None);
+    assert_eq!(origin("INSERT INTO t VALUES (1)", "restore of LSN one"), None);
+    assert_eq!(origin("", "restore of LSN 1"), Some(Origin::Restore));
+    assert_eq!(origin("", "import"), Some(Origin::Import));
+    // Every page is written, and the file has been through two transactions since.
+    assert_eq!(
+        origin("INSERT INTO t VALUES (2); INSERT INTO t VALUES (3)", "nightly"),
+        Some(Origin::Import)
+    );
+}
