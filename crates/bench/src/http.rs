@@ -195,6 +195,7 @@ fn event(data: &str) -> Result<Event> {
         note: commit.note.unwrap_or_default(),
         pages: PageSet::default(),
         writes: commit.pages.into_iter().map(page).collect::<Result<_>>()?,
+        rows: Default::default(),
         more: false,
     })
 }

@@ -17,6 +17,9 @@ struct Progress {
     after: Cursor,
     /// The byte of the volume up to which parts of the next commit have been delivered.
     part_end: u64,
+    /// How many of that commit's rows have been delivered, and how many this stream has brought.
+    rows_delivered: usize,
+    rows_received: usize,
     /// The checksum after that commit, while only parts of it have been delivered.
     part_checksum: Option<Checksum>,
     /// Whether a commit was delivered, and left the volume in being.
@@ -37,6 +40,7 @@ impl Cursors {
             if !first && progress.after.lsn != after.lsn {
                 return Err(gap(volume.as_str(), progress.after.lsn, after.lsn.next()));
             }
+            progress.rows_received = 0;
             progress.after =
                 Cursor { checksum: progress.after.checksum.or(after.checksum), ..after };
         }
@@ -66,11 +70,15 @@ impl Cursors {
         if event.head.lsn != cursor.after.lsn.next() {
             return Err(gap(event.volume.as_str(), cursor.after.lsn, event.head.lsn));
         }
-        if cursor.part_end != 0 {
+        let repeated = cursor.rows_delivered - cursor.rows_received.min(cursor.rows_delivered);
+        cursor.rows_received += event.rows.rows.len();
+        if cursor.part_checksum.is_some() {
             // The cursor says nothing of this commit, which may itself have been lost.
             Cursor { lsn: event.head.lsn, checksum: cursor.part_checksum }
                 .check(&event.volume, &event.head)?;
             drop_before(&mut event, cursor.part_end);
+            event.rows.rows.drain(..repeated.min(event.rows.rows.len()));
+            event.rows.schema.clear();
         }
         if !event.more {
             *cursor = Progress {
@@ -84,7 +92,9 @@ impl Cursors {
         let end = written_end.unwrap_or(byte(event.pages.end(), 0));
         cursor.part_end = cursor.part_end.max(end);
         cursor.part_checksum = Some(event.head.checksum);
-        Ok((end != 0).then_some(event))
+        cursor.rows_delivered += event.rows.rows.len();
+        let has_rows = !(event.rows.rows.is_empty() && event.rows.schema.is_empty());
+        Ok((end != 0 || has_rows).then_some(event))
     }
 }
 
@@ -158,6 +168,32 @@ mod tests {
         assert_eq!(sent[1], None);
         let got = sent.into_iter().flatten().flat_map(|event| event.writes);
         assert_eq!(Vec::from_iter(got.map(|write| (write.page, write.offset.into()))), spots);
+    }
+
+    #[test]
+    fn rows_that_come_again_after_a_reconnection_are_delivered_once() {
+        let row = |number: usize| proto::Row {
+            table: number.to_string(),
+            key: Some(Default::default()),
+            ..Default::default()
+        };
+        let part = |range: std::ops::Range<usize>| {
+            let schema = Vec::from_iter(range.contains(&0).then(Default::default));
+            let (more, columns, rows) =
+                (range.end < 6, vec![Default::default()], range.map(row).collect());
+            let rows = Some(proto::Rows { origin: 0, schema, columns, rows });
+            proto::Event { more, rows, ..event("a", 5) }
+        };
+        let (mut cursors, mut got) = (started(None), Vec::new());
+        for stream in [vec![0..2, 2..3], vec![0..1, 1..2], vec![0..4, 4..6]] {
+            cursors.start(vec![at("a", 4)], false).unwrap();
+            got.extend(
+                stream.into_iter().filter_map(|range| cursors.deliver(part(range)).unwrap()),
+            );
+        }
+        let tables = got.iter().flat_map(|event| &event.rows.rows).map(|row| &*row.table);
+        assert_eq!(String::from_iter(tables), "012345");
+        assert_eq!(got.iter().flat_map(|event| &event.rows.schema).count(), 1);
     }
 
     #[test]

@@ -73,6 +73,18 @@ impl Follow {
         self
     }
 
+    /// Also gets the [rows](Event::rows) that each commit changed. The volumes must be SQLite databases.
+    pub fn rows(mut self) -> Self {
+        self.0.rows.get_or_insert_default();
+        self
+    }
+
+    /// Like [`Follow::rows`], but only those of the tables that are named so, in any letter case.
+    pub fn table(mut self, name: &str) -> Self {
+        self.0.rows.get_or_insert_default().tables.push(name.into());
+        self
+    }
+
     /// Starts from the cursors that [`Feed::save`] last saved under this name. A volume without one
     /// starts at its first commit, never from now, so that nothing is missed between two runs.
     ///
@@ -219,6 +231,7 @@ impl Feed {
             prefix: self.request.prefix.clone(),
             prefix_from_head: false,
             detail: self.request.detail,
+            rows: self.request.rows.clone(),
             consumer: String::new(),
             start_at_head: false,
             share: self.request.share,

@@ -28,6 +28,8 @@ pub struct Event {
     pub pages: PageSet,
     /// With the other details, the new bytes, ascending by page and offset.
     pub writes: Vec<Write>,
+    /// With [`Follow::rows`](crate::Follow::rows), the rows that it changed. Otherwise empty.
+    pub rows: crate::Rows,
     /// Whether more parts of this commit follow. Apply a commit only once it is whole.
     pub more: bool,
 }
@@ -41,6 +43,7 @@ impl Event {
             note: event.note,
             pages: proto::page_set(&event.pages),
             writes: proto::writes(event.writes)?,
+            rows: event.rows.unwrap_or_default().try_into()?,
             more: event.more,
         })
     }

@@ -20,7 +20,9 @@ impl Client {
         from: impl AsyncRead + Unpin + Send,
     ) -> Result<Lsn> {
         let before = self.latest(volume).await?;
-        let commit = Commit::new(volume, before.lsn)?.page_count(page_count).note("import");
+        let commit = Commit::new(volume, before.lsn)?
+            .page_count(page_count)
+            .note(crate::Origin::IMPORT_NOTE);
         let parts = futures::stream::try_unfold((from, 0), async |(mut from, first)| {
             let end = page_count.min(first + (PART_BYTES / PAGE_BYTES) as u32);
             if first == end {

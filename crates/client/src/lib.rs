@@ -35,6 +35,7 @@ pub use commit::Commit;
 pub use consumers::{Consumer, Position};
 pub use error::{Error, Result};
 pub use feed::{Detail, Feed, Follow};
+pub use fencepost_core::rows::{Column, Op, Origin, Record, Row, Rows, SchemaChange, Value};
 pub use fencepost_core::{
     Base, Checksum, CommitId, Cursor, Error as ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo,
     PageSet, Timestamp, VolumeName, Write, changed_bytes, limits,

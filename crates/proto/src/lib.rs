@@ -5,6 +5,7 @@
 mod commit;
 mod event;
 mod failure;
+mod rows;
 mod update;
 
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated")]

@@ -10,9 +10,11 @@ from ._errors import (
     FeedGap,
     Forbidden,
     Invalid,
+    MalformedDatabase,
     NoSuchLsn,
     NoSuchPage,
     NoSuchVolume,
+    NotADatabase,
     OutcomeUnknown,
     Overloaded,
     TooLarge,
@@ -20,6 +22,7 @@ from ._errors import (
     Unavailable,
 )
 from ._feed import Detail, Feed
+from ._rows import Row, SchemaChange
 from ._snapshot import Snapshot
 from ._transaction import Transaction
 from ._values import PAGE_BYTES, PAGES_MAX, Committed, Cursor, Event, Position, State, Write
@@ -41,12 +44,16 @@ __all__ = [
     "FeedGap",
     "Forbidden",
     "Invalid",
+    "MalformedDatabase",
     "NoSuchLsn",
     "NoSuchPage",
     "NoSuchVolume",
+    "NotADatabase",
     "OutcomeUnknown",
     "Overloaded",
     "Position",
+    "Row",
+    "SchemaChange",
     "Snapshot",
     "State",
     "TooLarge",

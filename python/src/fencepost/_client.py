@@ -192,6 +192,7 @@ class Client:
         base, exists = self._last(volume)
         if exists and not replace:
             raise Invalid(f"the volume {volume} exists; pass replace=True to import over it")
+        note = note or "import"
         request = pb.CommitRequest(
             volume=volume, id=_commit.new_id(), base=base, page_count=page_count, note=note
         )
@@ -207,7 +208,9 @@ class Client:
         consumer: str | None = None,
         start_at_head: bool = False,
         worker: bool = False,
-        detail: Detail = "changes",
+        detail: Detail | None = None,
+        rows: bool = False,
+        tables: str | Iterable[str] = (),
     ) -> Feed:
         """Follows volumes: names start at their heads, and a mapping's after the LSNs given.
 
@@ -216,7 +219,14 @@ class Client:
         for which no LSN is given starts at its saved cursor, or else at 0: see `Feed.ack`.
         With `start_at_head`, a consumer that does not exist yet starts at the heads. With `worker`,
         the feed has only a share of the volumes, and the consumer's other workers have the rest.
+
+        With `rows`, each event has the rows that it changed in an SQLite database, and with
+        `tables` only theirs. `detail` is then "numbers" by default, and otherwise "changes".
         """
+        tables = [tables] if isinstance(tables, str) else list(tables)
+        row_filter = pb.RowFilter(tables=tables) if rows or tables else None
+        if detail is None:
+            detail = "changes" if row_filter is None else "numbers"
         if detail not in DETAILS:
             raise Invalid(f"detail is one of {', '.join(DETAILS)}; got {detail!r}")
         if from_head and consumer:
@@ -237,6 +247,7 @@ class Client:
             prefix=prefix,
             prefix_from_head=from_head,
             detail=DETAILS[detail],
+            rows=row_filter,
             consumer=consumer,
             start_at_head=start_at_head,
             share=0 if worker else None,

@@ -93,6 +93,18 @@ class Damaged(Error):
     object: str
 
 
+class NotADatabase(Error):
+    """Rows were asked of a volume that is not an SQLite database."""
+
+    code = "not_a_database"
+
+
+class MalformedDatabase(Error):
+    """The volume's pages are as they were committed, but break SQLite's file format."""
+
+    code = "malformed_database"
+
+
 class Unavailable(Error):
     """No node could serve the call in time. It committed nothing and never will."""
 

@@ -1,10 +1,11 @@
 """Following commits in order, across the failure of any node."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import Literal
 
-from ._errors import FeedGap, Invalid, NoSuchVolume, Unavailable, Unreachable
+from ._errors import Diverged, FeedGap, Invalid, NoSuchVolume, Unavailable, Unreachable
 from ._nodes import Node, Nodes, Patience, Stream, log
 from ._saver import Lease, Saver, save_cursors
 from ._values import Cursor, Event, cursor_messages, event_of
@@ -34,6 +35,8 @@ class Feed:
         self._request = request
         self._cursors: dict[str, Cursor] = {}
         self._share = request.share if request.HasField("share") else None
+        # For a commit that is delivered in part: its state, and how many of its rows have come.
+        self._begun: dict[str, tuple[pb.VolumeState, int]] = {}
         self._closed = False
         self._saver: Saver | None = None
         self._stream = nodes.insist(lambda node: self._open(node, request))
@@ -56,7 +59,9 @@ class Feed:
 
         It does not wait. The cursor is saved within a few seconds, and by `save` and `close`.
         """
-        self._named().advance(event.volume, event.cursor)
+        saver = self._named()
+        if not event.more:
+            saver.advance(event.volume, event.cursor)
 
     def save(self) -> None:
         """Returns once every `ack` so far is in the bucket."""
@@ -124,6 +129,7 @@ class Feed:
             share=self._share,
             prefix=self._request.prefix if self._request.HasField("prefix") else None,
             detail=self._request.detail,
+            rows=self._request.rows if self._request.HasField("rows") else None,
         )
 
     def _follow(self, connected: bool) -> Iterator[Event]:
@@ -155,6 +161,7 @@ class Feed:
         # Large commits in the making. If the stream breaks, they come again from their start.
         partial: dict[str, pb.Event] = {}
         self._check_share()
+        rows_received: Counter[str] = Counter()
         for message in self._stream:
             self._check_share()
             self._start(message)
@@ -162,21 +169,52 @@ class Feed:
                 due = self._cursors.get(part.volume, 0) + 1
                 if part.state.lsn != due:
                     raise FeedGap(f"{part.volume}: LSN {due} was due, and {part.state.lsn} came")
+                if part.HasField("rows"):
+                    self._drop_repeats(part, rows_received)
+                    if part.more and not part.pages and not part.writes:
+                        self._note_begun(part)
+                        if part.rows.rows or part.rows.schema:
+                            yield event_of(part)
+                        continue
+                elif self._request.HasField("rows") and part.volume not in partial:
+                    raise Invalid(f"{self._stream.node.url} is too old to send rows; upgrade it")
                 whole = partial.setdefault(part.volume, part)
                 if whole is not part:
                     whole.pages.extend(part.pages)
                     whole.writes.extend(part.writes)
                 if not part.more:
+                    whole.more = False
+                    self._begun.pop(part.volume, None)
+                    del rows_received[part.volume]
                     event = event_of(partial.pop(part.volume))
                     self._cursors[part.volume] = event.cursor
                     yield event
                     self._check_share()
 
     def _check_share(self) -> None:
-        if isinstance(self._saver, Lease):
+        if isinstance(self._saver, Lease) and not self._begun:
             before, self._share = self._share, self._saver.take_up_share()
             if self._share != before:
                 raise _ShareChanged
+
+    def _note_begun(self, part: pb.Event) -> None:
+        _, delivered = self._begun.get(part.volume, (None, 0))
+        self._begun[part.volume] = (part.state, delivered + len(part.rows.rows))
+
+    def _drop_repeats(self, part: pb.Event, received: Counter[str]) -> None:
+        """After a reconnection, a node sends a commit's rows from the first again."""
+        earlier = received[part.volume]
+        received[part.volume] += len(part.rows.rows)
+        state, delivered = self._begun.get(part.volume, (None, 0))
+        if state is None or state.lsn != part.state.lsn:
+            self._begun.pop(part.volume, None)
+        elif state.checksum != part.state.checksum:
+            error = Diverged(f"{part.volume}: LSN {state.lsn} is no longer the commit that it was")
+            error.volume, error.lsn = part.volume, state.lsn
+            raise error
+        else:
+            del part.rows.rows[: max(0, delivered - earlier)]
+            del part.rows.schema[:]
 
     def _is_complete(self) -> bool:
         """A stream that ends cleanly proves nothing, as a stopping node or a proxy may end it."""

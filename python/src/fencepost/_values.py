@@ -6,6 +6,7 @@ from datetime import datetime, timedelta, timezone
 from typing import Generic, TypeVar
 
 from ._errors import Invalid, TooLarge
+from ._rows import ORIGINS, Origin, Row, SchemaChange, rows_of, schema_of
 from .v1 import fencepost_pb2 as pb
 
 PAGE_BYTES = 4096
@@ -57,13 +58,21 @@ class Write:
 
 @dataclass(frozen=True)
 class Event(State):
-    """One commit, with the volume's state after it. `writes` is empty if bytes were not sent."""
+    """One commit, with the volume's state after it. `writes` is empty if bytes were not sent.
+
+    In a feed with rows, a commit with many of them takes several events, and all but the last have
+    `more`. Only the first has `schema`, and only the last has `pages` and `writes`.
+    """
 
     volume: str
     id: str
     note: str
     pages: Sequence[int]
     writes: Sequence[Write]
+    rows: Sequence[Row] = ()
+    schema: Sequence[SchemaChange] = ()
+    origin: Origin | None = None
+    more: bool = False
 
 
 @dataclass(frozen=True)
@@ -115,6 +124,10 @@ def event_of(event: pb.Event) -> Event:
         note=event.note,
         pages=pages_of(event.pages) or sorted({write.page for write in writes}),
         writes=writes,
+        rows=rows_of(event.rows) if event.rows.rows else (),
+        schema=schema_of(event.rows) if event.rows.schema else (),
+        origin=ORIGINS.get(event.rows.origin),
+        more=event.more,
     )
 
 

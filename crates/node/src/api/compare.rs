@@ -65,7 +65,7 @@ impl Caller {
 
 async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
     let Restore { volume, lsn, id, base } = request;
-    let note = format!("restore of LSN {lsn}");
+    let note = format!("{}{lsn}", fencepost_core::rows::Origin::RESTORE_NOTE);
     let head = match service.head(&volume, At::Head).await {
         Err(Error::NoSuchVolume { head, .. }) if head != Lsn::EMPTY => head,
         other => other?.lsn,

@@ -6,11 +6,13 @@ use std::{collections::VecDeque, pin::Pin, sync::Arc};
 use fencepost_core::{Commit, PAGE_BYTES, PageNo, Result, VolumeName, Write};
 use fencepost_history::upload_stretches;
 use fencepost_service::{Feed, FeedItem, Service};
-use futures::future::BoxFuture;
-use futures::{FutureExt, Stream, StreamExt};
+use futures::future::{BoxFuture, Either};
+use futures::stream::{BoxStream, MapOk};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 
 use super::Caller;
-use super::feed::{Content, Detail, Part, Step};
+use super::feed::{Content, Detail, Part, Step, Wanted};
+use super::rows::{Item, RowPart};
 use super::streams::{chunks, detached, images};
 use crate::bounds::{Hold, Ticket};
 use crate::observe::Watch;
@@ -27,6 +29,9 @@ const WRITES_AT_ONCE: usize = 256;
 /// Steps that are ready leave together, up to about this size. A batch never waits for more.
 const BATCH_BYTES: usize = 64 << 10;
 
+/// A feed without rows, or one with them.
+type Items = Either<MapOk<Feed, fn(FeedItem) -> Item>, BoxStream<'static, Result<Item>>>;
+
 enum Planned {
     Ready(Step),
     /// A part with the numbers of the pages whose bytes it needs.
@@ -42,9 +47,11 @@ pub struct Delivery {
     caller: Caller,
     detail: Detail,
     /// `None` once it has ended.
-    feed: Option<Feed>,
+    feed: Option<Items>,
     /// The steps of the feed's last item that are yet to leave.
     planned: VecDeque<Planned>,
+    /// They leave with the next part.
+    rows: Option<Arc<RowPart>>,
     watch: Watch,
     _ticket: Ticket,
 }
@@ -71,27 +78,36 @@ impl Stream for Delivery {
 impl Delivery {
     pub fn new(
         caller: Caller,
-        detail: Detail,
+        Wanted { detail, rows }: Wanted,
         first: Option<FeedItem>,
         rest: Feed,
         watch: Watch,
         ticket: Ticket,
     ) -> Self {
+        let rest = match rows {
+            None => Either::Left(rest.map_ok(Item::Plain as fn(_) -> _)),
+            Some(tables) => Either::Right(caller.clone().with_rows(rest, tables)),
+        };
         let mut delivery = Self {
             caller,
             detail,
             feed: Some(rest),
             planned: VecDeque::new(),
+            rows: None,
             watch,
             _ticket: ticket,
         };
-        delivery.plan(first.map(Ok));
+        delivery.plan(first.map(Item::Plain).map(Ok));
         delivery
     }
 
     /// The next step by itself.
     pub fn poll_step(&mut self, cx: &mut Context<'_>) -> Poll<Option<Step>> {
-        self.poll_planned(cx).map(|step| step.inspect(|step| self.note(step)))
+        let mut step = ready!(self.poll_planned(cx));
+        if let Some(Step::Part(part)) = &mut step {
+            part.rows = self.rows.take();
+        }
+        Poll::Ready(step.inspect(|step| self.note(step)))
     }
 
     fn poll_planned(&mut self, cx: &mut Context<'_>) -> Poll<Option<Step>> {
@@ -144,13 +160,20 @@ impl Delivery {
         })
     }
 
-    fn plan(&mut self, item: Option<Result<FeedItem>>) {
+    fn plan(&mut self, item: Option<Result<Item>>) {
         let step = match item {
-            Some(Ok(FeedItem::Commits(volume, commits))) => {
+            Some(Ok(Item::Plain(FeedItem::Commits(volume, commits)))) => {
                 return commits.into_iter().for_each(|commit| self.plan_commit(&volume, commit));
             }
-            Some(Ok(FeedItem::Started(cursors))) => Step::Started(cursors),
-            Some(Ok(FeedItem::Heartbeat | FeedItem::CatchingUp)) => Step::Heartbeat,
+            Some(Ok(Item::Rows(volume, commit, rows))) => {
+                if self.rows.insert(rows).is_last {
+                    return self.plan_commit(&volume, commit);
+                }
+                let content = Content::Numbers(Vec::new());
+                Step::Part(Part { volume, commit, content, rows: None, more: true })
+            }
+            Some(Ok(Item::Plain(FeedItem::Started(cursors)))) => Step::Started(cursors),
+            Some(Ok(Item::Plain(FeedItem::Heartbeat | FeedItem::CatchingUp))) => Step::Heartbeat,
             Some(Err(error)) => {
                 self.feed = None;
                 Step::Failed(error)
@@ -161,7 +184,13 @@ impl Delivery {
     }
 
     fn plan_commit(&mut self, volume: &VolumeName, commit: Arc<Commit>) {
-        let whole = Part { volume: volume.clone(), commit, content: Content::Inline, more: false };
+        let whole = Part {
+            volume: volume.clone(),
+            commit,
+            content: Content::Inline,
+            rows: None,
+            more: false,
+        };
         let (changes, detail) = (&whole.commit.changes, self.detail);
         let suits = |write: &Write| {
             detail == Detail::Changes || (detail == Detail::Pages && write.is_whole())
@@ -201,7 +230,7 @@ impl Delivery {
 
 impl Part {
     fn with(&self, content: Content, more: bool) -> Self {
-        Self { volume: self.volume.clone(), commit: self.commit.clone(), content, more }
+        Self { volume: self.volume.clone(), commit: self.commit.clone(), content, rows: None, more }
     }
 }
 
@@ -236,5 +265,6 @@ fn split(part: Part) -> impl DoubleEndedIterator<Item = Planned> {
 fn weigh(step: &Step) -> usize {
     let Step::Part(part) = step else { return 64 };
     let bytes: usize = part.writes().iter().map(|write| 16 + write.data.len()).sum();
-    128 + part.commit.note.len() + 16 * part.numbers().len() + bytes
+    let rows = part.rows.as_ref().map_or(0, |rows| rows.bytes);
+    128 + rows + part.commit.note.len() + 16 * part.numbers().len() + bytes
 }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use fencepost_core::{Commit, Cursor, Error, PageNo, Result, VolumeName, Write};
+use fencepost_rows::Tables;
 use fencepost_service::{FeedItem, Follow};
 use futures::{StreamExt, stream::BoxStream};
 
-use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, delivery::Delivery};
+use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, RowPart, delivery::Delivery};
 use crate::bounds::check_name_part;
 
 /// What a feed counts as beside its cursors: its buffers, while its client keeps up.
@@ -19,6 +20,13 @@ pub enum Detail {
     Numbers,
     Changes,
     Pages,
+}
+
+/// What a feed carries of each commit.
+pub struct Wanted {
+    pub detail: Detail,
+    /// The tables whose rows come too.
+    pub rows: Option<Tables>,
 }
 
 /// One step of a feed.
@@ -36,6 +44,8 @@ pub struct Part {
     pub volume: VolumeName,
     pub commit: Arc<Commit>,
     pub(super) content: Content,
+    /// A commit's rows come before its pages. The last of them share a part with its first pages.
+    pub rows: Option<Arc<RowPart>>,
     /// Whether another part of the commit follows.
     pub more: bool,
 }
@@ -77,9 +87,9 @@ impl Caller {
         &self,
         request: Follow,
         consumer: Option<&str>,
-        detail: Detail,
+        wanted: Wanted,
     ) -> Result<BoxStream<'static, Vec<Step>>> {
-        let delivery = self.open_feed(request, consumer, detail).await?;
+        let delivery = self.open_feed(request, consumer, wanted).await?;
         Ok(self.while_allowed(delivery, |error| vec![Step::Failed(error)]))
     }
 
@@ -88,7 +98,7 @@ impl Caller {
         &self,
         mut request: Follow,
         consumer: Option<&str>,
-        detail: Detail,
+        wanted: Wanted,
     ) -> Result<Delivery> {
         if let Some(prefix) = &mut request.prefix {
             check_name_part("prefix", prefix)?;
@@ -103,7 +113,13 @@ impl Caller {
             self.resume(consumer, &mut request).await?;
             check_cursors(&request)?;
             let mut feed = self.service().follow(request).await?;
-            Ok((feed.next().await.transpose()?, feed))
+            let first = feed.next().await.transpose()?;
+            if let (Some(FeedItem::Started(cursors)), Some(_)) = (&first, &wanted.rows)
+                && let [(volume, cursor)] = &cursors[..]
+            {
+                self.check_database(volume, *cursor).await?;
+            }
+            Ok((first, feed))
         };
         let address = self.client().address;
         let name = consumer.map_or(address.to_string(), |name| format!("{name} at {address}"));
@@ -112,7 +128,7 @@ impl Caller {
             ticket.grow(cursors.len().saturating_sub(named) * CURSOR_BYTES)?;
         }
         let watch = self.observer().watch(name);
-        Ok(Delivery::new(self.clone(), detail, first, feed, watch, ticket))
+        Ok(Delivery::new(self.clone(), wanted, first, feed, watch, ticket))
     }
 }
 

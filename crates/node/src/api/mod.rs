@@ -6,6 +6,7 @@ mod consumers;
 mod delivery;
 mod feed;
 mod jobs;
+mod rows;
 mod streams;
 mod sync;
 
@@ -26,7 +27,8 @@ pub use attempt::{Attempt, Ending};
 pub use compare::{Diff, Restore};
 pub use consumers::Consumer;
 pub use delivery::Delivery;
-pub use feed::{Detail, Part, Step};
+pub use feed::{Detail, Part, Step, Wanted};
+pub use rows::RowPart;
 pub use streams::detached;
 
 use crate::access::{Gate, Grant};
@@ -69,6 +71,7 @@ pub struct Node {
     read_sets: Budget,
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
+    decoders: rows::Decoders,
     gate: Arc<Gate>,
     stopping: CancellationToken,
 }
@@ -90,6 +93,7 @@ impl Node {
             read_sets: Budget::new(READ_SETS_BYTES_MAX),
             diffs: Default::default(),
             restores: Default::default(),
+            decoders: Default::default(),
             gate,
             stopping,
         }

@@ -2,21 +2,23 @@
 
 use fencepost_core::{Cursor, Error, Result, Share, VolumeName};
 use fencepost_proto::{self as proto, FeedMessage, status_of};
+use fencepost_rows::Tables;
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
+use prost::Message;
 use tonic::Status;
 
 use super::Replies;
-use crate::api::{Caller, Detail, Part, Step};
+use crate::api::{Caller, Detail, Part, Step, Wanted};
 
 pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Replies<FeedMessage>> {
-    let (follow, consumer, detail) = parse(&request)?;
-    let batches = caller.follow(follow, consumer, detail).await?;
+    let (follow, consumer, wanted) = parse(&request)?;
+    let batches = caller.follow(follow, consumer, wanted).await?;
     Ok(batches.flat_map(|steps| stream::iter(messages(steps))).boxed())
 }
 
 /// What to follow, as which consumer, and in what detail.
-pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Detail)> {
+pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wanted)> {
     let detail = match request.detail.try_into() {
         Ok(proto::Detail::Numbers) => Detail::Numbers,
         Ok(proto::Detail::Changes) => Detail::Changes,
@@ -31,7 +33,8 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, De
         share: request.share.map(Share),
     };
     let consumer = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
-    Ok((follow, consumer, detail))
+    let rows = request.rows.as_ref().map(|filter| Tables::named(&filter.tables));
+    Ok((follow, consumer, Wanted { detail, rows }))
 }
 
 pub fn cursors(started: Vec<(VolumeName, Cursor)>) -> Vec<proto::Cursor> {
@@ -49,7 +52,10 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
             Step::Started(started) => {
                 start = Some(FeedMessage { started: cursors(started), events: Vec::new() });
             }
-            Step::Part(part) => events.push(event(&part)),
+            Step::Part(part) => events.push(proto::Event {
+                rows: part.rows.as_ref().map(|part| (&part.rows).into()),
+                ..without_rows(&part)
+            }),
             Step::Heartbeat => heartbeat = true,
             Step::Failed(error) => failure = Some(status_of(error)),
         }
@@ -59,7 +65,17 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
     start.into_iter().chain(delivery).map(Ok).chain(failure.map(Err))
 }
 
-pub fn event(part: &Part) -> proto::Event {
+/// An event, encoded. Messages may be joined, so its rows are encoded once for all feeds.
+pub fn encoded_event(part: &Part) -> Vec<u8> {
+    let mut event = without_rows(part).encode_to_vec();
+    if let Some(part) = &part.rows {
+        let rows = || proto::Event { rows: Some((&part.rows).into()), ..Default::default() };
+        event.extend_from_slice(part.protobuf.get_or_init(|| rows().encode_to_vec().into()));
+    }
+    event
+}
+
+fn without_rows(part: &Part) -> proto::Event {
     proto::Event {
         pages: proto::page_runs(&part.numbers().iter().copied().collect()),
         writes: part.writes().iter().cloned().map(Into::into).collect(),

@@ -17,7 +17,7 @@ use prost::Message;
 use rustc_hash::FxHashMap;
 use tonic::Status;
 
-use super::feed::{cursors, event, parse};
+use super::feed::{cursors, encoded_event, parse};
 use super::{Replies, messages::Messages};
 use crate::api::{Caller, Delivery, Part, Step, detached};
 
@@ -139,8 +139,8 @@ async fn run(
     let opener = caller.clone();
     // On a task of its own, as it holds a share of the node's budget, polled or not.
     let opened = detached(async move {
-        let (follow, consumer, detail) = parse(&request)?;
-        opener.open_feed(follow, consumer, detail).await
+        let (follow, consumer, wanted) = parse(&request)?;
+        opener.open_feed(follow, consumer, wanted).await
     });
     let mut delivery = match opened.await {
         Ok(delivery) => delivery,
@@ -196,14 +196,14 @@ impl Outbox {
     /// Encodes a part, unless another feed has put the same into this batch.
     fn place_of(&mut self, part: Part) -> u32 {
         let next = self.batch.events.len() as u32;
-        if part.is_whole_commit() {
+        if part.is_whole_commit() && part.rows.is_none() {
             let entry = self.places.entry(Arc::as_ptr(&part.commit) as usize);
             let (place, _) = entry.or_insert_with(|| (next, part.commit.clone()));
             if *place != next {
                 return *place;
             }
         }
-        let event = event(&part).encode_to_vec();
+        let event = encoded_event(&part);
         self.bytes += event.len();
         self.batch.events.push(event.into());
         next

@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, body::Body};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use fencepost_core::{Commit, CommitId, Cursor, Error, Lsn, Result, VolumeName};
+use fencepost_rows::Tables;
 use fencepost_service::Follow;
 use futures::stream::{BoxStream, StreamExt};
 use serde::Serialize;
@@ -17,7 +18,7 @@ use serde_json::json;
 use super::Answer;
 use super::event_source::{EVENT_STREAM, LAST_EVENT_ID, error_event};
 use super::request::{self, Params};
-use crate::api::{Caller, Detail, Part, Step};
+use crate::api::{Caller, Detail, Part, RowPart, Step, Wanted};
 
 /// A commit without its pages.
 #[derive(Serialize)]
@@ -62,7 +63,7 @@ pub async fn one(
     headers: HeaderMap,
 ) -> Answer {
     let (volume, mut after) = (params.volume()?, params.optional("after")?);
-    let detail = detail(&mut params)?;
+    let wanted @ Wanted { detail, .. } = wanted(&mut params)?;
     params.finish()?;
     // Some clients forget their last id unless each stream states one. They would skip commits.
     let announce = after.is_none();
@@ -71,7 +72,7 @@ pub async fn one(
     }
     let follow = Follow { cursors: vec![(volume, after)], ..Follow::default() };
     let encoder = Encoder { single: true, announce, detail, ..Encoder::default() };
-    Ok(respond(encoder, caller.follow(follow, None, detail).await?))
+    Ok(respond(encoder, caller.follow(follow, None, wanted).await?))
 }
 
 pub async fn many(
@@ -91,7 +92,7 @@ pub async fn many(
         share: params.optional("share")?,
     };
     let consumer: Option<String> = params.optional("consumer")?;
-    let detail = detail(&mut params)?;
+    let wanted @ Wanted { detail, .. } = wanted(&mut params)?;
     params.finish()?;
     // A client that reconnects by itself would repeat or skip commits unawares.
     if headers.contains_key(LAST_EVENT_ID) && consumer.is_none() {
@@ -104,7 +105,13 @@ pub async fn many(
         caller.check_cursor(&volume, cursor).await?;
     }
     let encoder = Encoder { announce: true, detail, ..Encoder::default() };
-    Ok(respond(encoder, caller.follow(follow, consumer.as_deref(), detail).await?))
+    Ok(respond(encoder, caller.follow(follow, consumer.as_deref(), wanted).await?))
+}
+
+fn wanted(params: &mut Params) -> Result<Wanted> {
+    let (rows, tables) = (params.flag("rows")?, params.list::<String>("table")?);
+    let rows = (rows || !tables.is_empty()).then(|| Tables::named(&tables));
+    Ok(Wanted { detail: detail(params)?, rows })
 }
 
 fn detail(params: &mut Params) -> Result<Detail> {
@@ -160,6 +167,8 @@ impl Encoder {
         match step {
             Step::Started(cursors) => self.started(&cursors),
             Step::Part(part) => self.part(part),
+            // A comment would end the line of an unfinished event.
+            Step::Heartbeat if self.open.is_some() => self.text.push(' '),
             Step::Heartbeat => self.text.push_str(": heartbeat\n\n"),
             Step::Failed(cause) => {
                 self.last = None;
@@ -188,8 +197,9 @@ impl Encoder {
 
     fn part(&mut self, part: Part) {
         if self.open.is_none() {
-            self.open(&part.volume, &part.commit);
+            self.open(&part);
         }
+        part.rows.as_deref().inspect(|rows| self.rows(rows));
         for page in part.numbers() {
             self.entry(*page);
             self.text.push('}');
@@ -217,20 +227,46 @@ impl Encoder {
         if self.single { cursor.to_string() } else { format!("{volume}:{cursor}") }
     }
 
-    fn open(&mut self, volume: &VolumeName, commit: &Commit) {
+    fn open(&mut self, Part { volume, commit, rows, .. }: &Part) {
         let reached = self.last.as_ref().filter(|(last, _)| last == volume);
         let before = reached.map_or(commit.lsn().previous().into(), |(_, cursor)| *cursor);
         let id_before = self.id(volume, before);
         let summary = serde_json::to_string(&Summary::new(volume, commit));
         let summary = summary.expect("a summary is text and numbers");
         let unclosed = &summary[..summary.len() - 1];
-        let _ = write!(self.text, "event: commit\ndata: {unclosed},\"pages\":[");
+        let _ = write!(self.text, "event: commit\ndata: {unclosed},");
+        if let Some(RowPart { rows, .. }) = rows.as_deref() {
+            if let Some(origin) = rows.origin {
+                let _ = write!(self.text, "\"origin\":{},", json!(origin));
+            }
+            if !rows.schema.is_empty() {
+                let _ = write!(self.text, "\"schema\":{},", json!(rows.schema));
+            }
+        }
+        self.text.push_str(if rows.is_some() { "\"rows\":[" } else { "\"pages\":[" });
         self.open = Some(Open { id_before, has_entries: false });
     }
 
-    fn entry(&mut self, page: u32) {
+    fn rows(&mut self, part: &RowPart) {
+        if !part.rows.rows.is_empty() {
+            let encode = || serde_json::to_string(&part.rows.rows).expect("names are text");
+            let (comma, list) = (self.comma(), part.json.get_or_init(encode));
+            self.text.extend([comma, &list[1..list.len() - 1]]);
+        }
+        if let Some(open) = self.open.as_mut().filter(|_| part.is_last) {
+            self.text.push_str("],\"pages\":[");
+            open.has_entries = false;
+        }
+    }
+
+    /// What goes before the next entry of the open list.
+    fn comma(&mut self) -> &'static str {
         let follows = self.open.as_mut().is_some_and(|open| replace(&mut open.has_entries, true));
-        let comma = if follows { "," } else { "" };
+        if follows { "," } else { "" }
+    }
+
+    fn entry(&mut self, page: u32) {
+        let comma = self.comma();
         let _ = write!(self.text, "{comma}{{\"page\":{page}");
     }
 }

@@ -11,9 +11,18 @@ class Detail(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     DETAIL_NUMBERS: _ClassVar[Detail]
     DETAIL_CHANGES: _ClassVar[Detail]
     DETAIL_PAGES: _ClassVar[Detail]
+
+class Origin(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ORIGIN_TRANSACTION: _ClassVar[Origin]
+    ORIGIN_IMPORT: _ClassVar[Origin]
+    ORIGIN_RESTORE: _ClassVar[Origin]
 DETAIL_NUMBERS: Detail
 DETAIL_CHANGES: Detail
 DETAIL_PAGES: Detail
+ORIGIN_TRANSACTION: Origin
+ORIGIN_IMPORT: Origin
+ORIGIN_RESTORE: Origin
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -358,11 +367,12 @@ class Cursor(_message.Message):
     def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class FollowRequest(_message.Message):
-    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "consumer", "start_at_head", "share")
+    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "rows", "consumer", "start_at_head", "share")
     CURSORS_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FROM_HEAD_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
     START_AT_HEAD_FIELD_NUMBER: _ClassVar[int]
     SHARE_FIELD_NUMBER: _ClassVar[int]
@@ -370,13 +380,14 @@ class FollowRequest(_message.Message):
     prefix: str
     prefix_from_head: bool
     detail: Detail
+    rows: RowFilter
     consumer: str
     start_at_head: bool
     share: int
-    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ...) -> None: ...
+    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more")
+    __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
@@ -384,6 +395,7 @@ class Event(_message.Message):
     PAGES_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
     volume: str
     state: VolumeState
     id: str
@@ -391,7 +403,84 @@ class Event(_message.Message):
     pages: _containers.RepeatedCompositeFieldContainer[PageRun]
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     more: bool
-    def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ...) -> None: ...
+    rows: Rows
+    def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ..., rows: _Optional[_Union[Rows, _Mapping]] = ...) -> None: ...
+
+class RowFilter(_message.Message):
+    __slots__ = ("tables",)
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    tables: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, tables: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class Rows(_message.Message):
+    __slots__ = ("origin", "schema", "columns", "rows")
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    SCHEMA_FIELD_NUMBER: _ClassVar[int]
+    COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    origin: Origin
+    schema: _containers.RepeatedCompositeFieldContainer[SchemaChange]
+    columns: _containers.RepeatedCompositeFieldContainer[Columns]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    def __init__(self, origin: _Optional[_Union[Origin, str]] = ..., schema: _Optional[_Iterable[_Union[SchemaChange, _Mapping]]] = ..., columns: _Optional[_Iterable[_Union[Columns, _Mapping]]] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ...) -> None: ...
+
+class SchemaChange(_message.Message):
+    __slots__ = ("table", "before", "after")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    before: str
+    after: str
+    def __init__(self, table: _Optional[str] = ..., before: _Optional[str] = ..., after: _Optional[str] = ...) -> None: ...
+
+class Columns(_message.Message):
+    __slots__ = ("columns",)
+    COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    columns: _containers.RepeatedCompositeFieldContainer[Column]
+    def __init__(self, columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ...) -> None: ...
+
+class Column(_message.Message):
+    __slots__ = ("name", "declared_type")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    DECLARED_TYPE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    declared_type: str
+    def __init__(self, name: _Optional[str] = ..., declared_type: _Optional[str] = ...) -> None: ...
+
+class Row(_message.Message):
+    __slots__ = ("table", "key", "before", "after")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    key: Record
+    before: Record
+    after: Record
+    def __init__(self, table: _Optional[str] = ..., key: _Optional[_Union[Record, _Mapping]] = ..., before: _Optional[_Union[Record, _Mapping]] = ..., after: _Optional[_Union[Record, _Mapping]] = ...) -> None: ...
+
+class Record(_message.Message):
+    __slots__ = ("columns", "values")
+    COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    columns: int
+    values: _containers.RepeatedCompositeFieldContainer[Value]
+    def __init__(self, columns: _Optional[int] = ..., values: _Optional[_Iterable[_Union[Value, _Mapping]]] = ...) -> None: ...
+
+class Value(_message.Message):
+    __slots__ = ("integer", "real", "text", "blob", "invalid_text")
+    INTEGER_FIELD_NUMBER: _ClassVar[int]
+    REAL_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    BLOB_FIELD_NUMBER: _ClassVar[int]
+    INVALID_TEXT_FIELD_NUMBER: _ClassVar[int]
+    integer: int
+    real: float
+    text: str
+    blob: bytes
+    invalid_text: bytes
+    def __init__(self, integer: _Optional[int] = ..., real: _Optional[float] = ..., text: _Optional[str] = ..., blob: _Optional[bytes] = ..., invalid_text: _Optional[bytes] = ...) -> None: ...
 
 class FeedMessage(_message.Message):
     __slots__ = ("started", "events")

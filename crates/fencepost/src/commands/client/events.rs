@@ -3,16 +3,32 @@
 use std::fmt;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use fencepost::{Event, PageSet};
+use fencepost::{Event, PageSet, Record, Rows};
 use serde_json::{Value, json};
 
-use crate::commands::output::{Output, printable};
+use crate::commands::output::{Output, json_text, printable};
 
 /// A commit's line names this many runs of pages at most. Its JSON has them all.
 const RUNS_SHOWN_MAX: usize = 8;
 
 pub fn print(event: &Event, out: &mut Output) -> std::io::Result<()> {
     out.result(|| to_json(event), Line(event))
+}
+
+pub fn print_with_rows(event: &Event, out: &mut Output) -> std::io::Result<()> {
+    let Rows { origin, schema, rows } = &event.rows;
+    let json = || {
+        let mut json = to_json(event);
+        json["rows"] = json!(rows);
+        if origin.is_some() {
+            json["origin"] = json!(origin);
+        }
+        if !schema.is_empty() {
+            json["schema"] = json!(schema);
+        }
+        json
+    };
+    out.result(json, format_args!("{}{}", Line(event), RowLines(&event.rows)))
 }
 
 /// The fields of the HTTP feed.
@@ -46,7 +62,7 @@ struct Line<'a>(&'a Event);
 
 impl fmt::Display for Line<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Event { volume, head, id, note, pages, writes, more } = self.0;
+        let Event { volume, head, id, note, pages, writes, more, .. } = self.0;
         write!(f, "{volume}  LSN {}  {}  id {}  ", head.lsn, head.time, printable(id))?;
         let pages = pages.union(&writes.iter().map(|write| write.page).collect());
         match pages.len() {
@@ -59,6 +75,42 @@ impl fmt::Display for Line<'_> {
             f.write_str(" (goes on)")?;
         }
         if note.is_empty() { Ok(()) } else { write!(f, "  {}", printable(note)) }
+    }
+}
+
+/// A line for each change. That of an update names only the columns that differ.
+struct RowLines<'a>(&'a Rows);
+
+impl fmt::Display for RowLines<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for change in &self.0.schema {
+            let dropped = || format!("DROP TABLE {}", change.table);
+            write!(f, "\n  {}", printable(&change.after.clone().unwrap_or_else(dropped)))?;
+        }
+        let text = |value| json_text(&json!(value));
+        for row in &self.0.rows {
+            write!(f, "\n  {} {}", row.op().as_str(), printable(&row.table))?;
+            for (name, value) in row.key.iter() {
+                write!(f, " {}={}", printable(name), text(value))?;
+            }
+            let shown =
+                row.after.as_ref().or(row.before.as_ref()).into_iter().flat_map(Record::iter);
+            for (name, value) in shown.filter(|(name, _)| row.key.get(name).is_none()) {
+                match row
+                    .after
+                    .as_ref()
+                    .and(row.before.as_ref())
+                    .and_then(|before| before.get(name))
+                {
+                    Some(old) if old == value => {}
+                    Some(old) => {
+                        write!(f, "  {}: {} -> {}", printable(name), text(old), text(value))?
+                    }
+                    None => write!(f, "  {}: {}", printable(name), text(value))?,
+                }
+            }
+        }
+        Ok(())
     }
 }
 

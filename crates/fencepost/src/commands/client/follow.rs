@@ -40,6 +40,12 @@ pub struct Args {
     /// What the JSON has for each page.
     #[arg(long, env = "FENCEPOST_DETAIL", default_value = "numbers", ignore_case = true)]
     detail: DetailName,
+    /// Also prints the rows that each commit changed in an SQLite database.
+    #[arg(long, env = "FENCEPOST_ROWS", value_parser = clap::builder::BoolishValueParser::new())]
+    rows: bool,
+    /// Like --rows, but only those of this table. Repeat it, or use commas, for several.
+    #[arg(long, env = "FENCEPOST_TABLE", value_delimiter = ',')]
+    table: Vec<String>,
     /// Stops after this many commits.
     #[arg(long, env = "FENCEPOST_LIMIT")]
     limit: Option<u64>,
@@ -67,6 +73,10 @@ impl Args {
             DetailName::Changes => Detail::Changes,
             DetailName::Pages => Detail::Pages,
         });
+        if self.rows {
+            follow = follow.rows();
+        }
+        follow = self.table.iter().fold(follow, |follow, table| follow.table(table));
         for volume in &self.volume {
             follow = match self.after {
                 Some(after) => follow.resume(volume, after),
@@ -104,7 +114,7 @@ impl Run for Args {
             // Fails at once if the token may not save, and shows the consumer's lag from the start.
             feed.save().await?;
         }
-        let printed = print(&mut feed, self.limit.unwrap_or(u64::MAX), named, out);
+        let printed = print(&mut feed, &self, out);
         // Without cursors to save, a signal may end the process as usual, even in a blocked write.
         if !named {
             return printed.await;
@@ -118,7 +128,10 @@ impl Run for Args {
     }
 }
 
-async fn print(feed: &mut Feed, mut left: u64, saves: bool, out: &mut Output) -> Result<()> {
+async fn print(feed: &mut Feed, args: &Args, out: &mut Output) -> Result<()> {
+    let (mut left, saves) = (args.limit.unwrap_or(u64::MAX), args.consumer.is_some());
+    let print =
+        if args.rows || !args.table.is_empty() { events::print_with_rows } else { events::print };
     let mut save_at: Option<Instant> = None;
     let mut saving: Option<AbortOnDropHandle<()>> = None;
     while left > 0 {
@@ -145,7 +158,7 @@ async fn print(feed: &mut Feed, mut left: u64, saves: bool, out: &mut Output) ->
         };
         match next {
             Ok(Some(event)) => {
-                events::print(&event, out)?;
+                print(&event, out)?;
                 left -= u64::from(!event.more);
                 save_at = save_at.or_else(|| saves.then(|| Instant::now() + SAVE_AFTER));
             }

@@ -1,0 +1,195 @@
+//! Adds to a feed the rows that each of its commits changed.
+
+mod shared;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::{pin::pin, task::Poll, time::Duration};
+
+use async_stream::try_stream;
+use async_trait::async_trait;
+use bytes::Bytes;
+use fencepost_core::rows::{Row, Rows};
+use fencepost_core::{Commit, Cursor, Error, Lsn, Page, PageNo, Result, VolumeName};
+use fencepost_rows::{Reader, Source, Tables, check_header};
+use fencepost_service::{At, Feed, FeedItem};
+use futures::stream::{BoxStream, Stream, StreamExt};
+use tokio::{sync::mpsc, time::timeout};
+
+use super::{Caller, detached};
+pub use shared::Decoders;
+
+/// While rows take long to find, a feed shows this often that it is alive.
+const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
+/// The volumes of one feed that are decoded at once, as each may wait for the bucket.
+const VOLUMES_AHEAD: usize = 16;
+/// What decoding a large commit counts as: the pages that a reader keeps of both states, and rows.
+const LARGE_COMMIT_BYTES: usize = 48 << 20;
+
+/// Some or all of a commit's rows. Feeds share it, and so its encodings too.
+pub struct RowPart {
+    pub rows: Rows,
+    pub is_last: bool,
+    /// Roughly the memory that the rows take.
+    pub bytes: usize,
+    pub json: OnceLock<String>,
+    pub protobuf: OnceLock<Bytes>,
+}
+
+/// One step of a feed with rows.
+pub enum Item {
+    /// Anything but commits.
+    Plain(FeedItem),
+    Rows(VolumeName, Arc<Commit>, Arc<RowPart>),
+}
+
+/// One volume's wanted tables, as one caller reads them.
+#[derive(Clone)]
+struct Database {
+    caller: Caller,
+    volume: VolumeName,
+    tables: Tables,
+}
+
+impl RowPart {
+    fn new((rows, is_last): (Rows, bool)) -> Arc<Self> {
+        let statements =
+            rows.schema.iter().flat_map(|change| change.before.iter().chain(&change.after));
+        let bytes =
+            statements.map(String::len).chain(rows.rows.iter().map(Row::weight_bytes)).sum();
+        Arc::new(Self { rows, is_last, bytes, json: OnceLock::new(), protobuf: OnceLock::new() })
+    }
+}
+
+impl Caller {
+    /// Lets the feed of a volume that is no database fail at its start, when it can still have a
+    /// status code. What counts is the state after its first commit, if there is one yet.
+    pub(super) async fn check_database(&self, volume: &VolumeName, cursor: Cursor) -> Result<()> {
+        let read = async |lsn| self.service().read(volume, At::Lsn(lsn), &[0]).await;
+        let read = match read(cursor.lsn.next()).await {
+            Err(Error::NoSuchLsn { .. }) => read(cursor.lsn).await,
+            read => read,
+        };
+        // An empty volume is an empty database. The feed itself meets any other failure.
+        read.map_or(Ok(()), |(head, first)| {
+            check_header(&first[0], head.lsn).map_err(naming(volume))
+        })
+    }
+
+    pub(super) fn with_rows(
+        self,
+        mut feed: Feed,
+        tables: Tables,
+    ) -> BoxStream<'static, Result<Item>> {
+        let database = move |volume: &VolumeName| Database {
+            caller: self.clone(),
+            volume: volume.clone(),
+            tables: tables.clone(),
+        };
+        Box::pin(try_stream! {
+            // What the feed has ready, each with the task that starts on its rows.
+            let mut ready = VecDeque::new();
+            let mut volumes = Vec::new();
+            while let Some(item) = feed.next().await {
+                let mut next = Poll::Ready(Some(item));
+                volumes.clear();
+                while let Poll::Ready(Some(item)) = next {
+                    let (mut goes_on, mut ahead) = (false, None);
+                    if let Ok(FeedItem::Commits(volume, commits)) = &item && !volumes.contains(volume) {
+                        if !volumes.is_empty() {
+                            let (database, commits) = (database(volume), commits.clone());
+                            ahead = Some(detached(async move { database.decoded(&commits).await.map(drop) }));
+                        }
+                        volumes.push(volume.clone());
+                        goes_on = volumes.len() < VOLUMES_AHEAD;
+                    }
+                    ready.push_back((item, ahead));
+                    next = if goes_on { futures::poll!(feed.next()) } else { Poll::Pending };
+                }
+                while let Some((item, _ahead)) = ready.pop_front() {
+                    let (volume, commits) = match item? {
+                        FeedItem::Commits(volume, commits) => (volume, commits),
+                        other => {
+                            yield Item::Plain(other);
+                            continue;
+                        }
+                    };
+                    let mut parts = pin!(database(&volume).parts(commits));
+                    loop {
+                        match timeout(HEARTBEAT_GAP, parts.next()).await {
+                            Ok(Some(part)) => yield part.map_err(naming(&volume))?,
+                            Ok(None) => break,
+                            Err(_) => yield Item::Plain(FeedItem::CatchingUp),
+                        }
+                    }
+                }
+                if next.is_ready() {
+                    break;
+                }
+            }
+        })
+    }
+}
+
+impl Database {
+    /// The rows of consecutive commits.
+    fn parts(self, commits: Vec<Arc<Commit>>) -> impl Stream<Item = Result<Item>> {
+        try_stream! {
+            let mut rest = &commits[..];
+            while !rest.is_empty() {
+                for parts in self.decoded(rest).await? {
+                    let commit = rest.split_off_first().expect("each is a commit's");
+                    let item = |part| Item::Rows(self.volume.clone(), commit.clone(), part);
+                    if let Some(parts) = parts {
+                        for part in parts.iter() {
+                            yield item(part.clone());
+                        }
+                        continue;
+                    }
+                    let (sender, mut parts) = mpsc::channel(1);
+                    let decoding = detached(self.clone().send_large(commit.clone(), sender));
+                    while let Some(part) = parts.recv().await {
+                        yield item(part);
+                    }
+                    decoding.await?;
+                }
+            }
+        }
+    }
+
+    /// Decodes a commit whose rows are too many to keep, as fast as one feed takes them.
+    async fn send_large(self, commit: Arc<Commit>, to: mpsc::Sender<Arc<RowPart>>) -> Result<()> {
+        let _ticket = self.caller.admit_stream(LARGE_COMMIT_BYTES)?;
+        let mut reader = Reader::new(self.tables.clone());
+        let mut parts = pin!(reader.rows(&self, &commit));
+        while let Some(part) = parts.next().await
+            && to.send(RowPart::new(part?)).await.is_ok()
+        {}
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Source for Database {
+    async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>> {
+        // Pages that are in memory come without a pause, and a long walk would keep its thread.
+        if pages.len() > 16 {
+            tokio::task::yield_now().await;
+        }
+        Ok(self.caller.service().read(&self.volume, At::Lsn(lsn), pages).await?.1)
+    }
+}
+
+/// Adds the volume to an error about its rows, as a feed may have many.
+fn naming(volume: &VolumeName) -> impl Fn(Error) -> Error {
+    move |mut error| {
+        if let Error::NotADatabase(why)
+        | Error::MalformedDatabase(why)
+        | Error::TooLarge(why)
+        | Error::Invalid(why) = &mut error
+        {
+            *why = format!("{volume}: {why}");
+        }
+        error
+    }
+}

@@ -1,0 +1,224 @@
+//! Decodes each commit once for all the feeds that want the same tables of it.
+//!
+//! A decoder is a reader, and the rows of the last commits that it has read. A feed takes its rows
+//! from there, and the first to need the next commits has them decoded. Feeds that are far behind
+//! get a decoder of their own, and leave it once they reach a later one.
+
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+
+use fencepost_core::{Commit, Head, Lsn, Result, VolumeName};
+use fencepost_rows::{Reader, Tables};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use quick_cache::{Weighter, unsync::Cache};
+use tokio::time::Instant;
+
+use super::{Database, LARGE_COMMIT_BYTES, RowPart};
+use crate::api::detached;
+
+/// All decoders of a node. Past this, those of the quietest volumes are dropped.
+const DECODERS_BYTES_MAX: u64 = 256 << 20;
+/// Decoders for the same tables of one volume. One more replaces the one that was idle longest.
+const DECODERS_MAX: usize = 4;
+/// What a decoder and each of its commits count as beside their pages and rows.
+const DECODER_BYTES: usize = 8 << 10;
+const COMMIT_BYTES: usize = 512;
+/// The rows that a decoder keeps for slower feeds, and for how long.
+const RECENT_BYTES_MAX: usize = 16 << 20;
+const RECENT_AGE_MAX: Duration = Duration::from_secs(2);
+/// A commit with more rows than this is not kept. Each feed decodes it at its own pace.
+const SHARED_BYTES_MAX: usize = 8 << 20;
+/// A feed gets about this much at a time.
+const RUN_BYTES: usize = 1 << 20;
+
+/// A commit's rows, or `None` if they are too many to keep.
+pub type Parts = Option<Arc<[Arc<RowPart>]>>;
+
+type Key = (VolumeName, Tables);
+
+pub struct Decoders(Mutex<Cache<Key, Group, ByBytes>>);
+
+/// The decoders for one key.
+#[derive(Default)]
+struct Group {
+    decoders: Vec<Arc<Decoder>>,
+    bytes: usize,
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+struct Decoder {
+    reader: tokio::sync::Mutex<Reader>,
+    recent: Mutex<Recent>,
+}
+
+struct Recent {
+    commits: VecDeque<Decoded>,
+    /// The LSN after the last of them.
+    next: Lsn,
+    bytes: usize,
+    reader_bytes: usize,
+    used_at: Instant,
+}
+
+struct Decoded {
+    head: Head,
+    parts: Parts,
+    bytes: usize,
+    at: Instant,
+}
+
+impl Weighter<Key, Group> for ByBytes {
+    fn weight(&self, _: &Key, group: &Group) -> u64 {
+        group.bytes as u64
+    }
+}
+
+impl Default for Decoders {
+    fn default() -> Self {
+        Self(Mutex::new(Cache::with_weighter(DECODERS_BYTES_MAX, ByBytes)))
+    }
+}
+
+impl Decoders {
+    /// Of the decoders that have this commit or would read it next, the one that is furthest on.
+    fn find(&self, key: &Key, commit: &Commit) -> Arc<Decoder> {
+        let cache = &mut *self.0.lock();
+        let mut decoders = cache.get(key).map_or_else(Vec::new, |group| group.decoders.clone());
+        let fitting = decoders.iter().filter(|decoder| {
+            let recent = decoder.recent.lock();
+            recent.next == commit.lsn() || recent.get(commit).is_some()
+        });
+        if let Some(decoder) = fitting.max_by_key(|decoder| decoder.recent.lock().next) {
+            return decoder.clone();
+        }
+        decoders.sort_by_cached_key(|decoder| std::cmp::Reverse(decoder.recent.lock().used_at));
+        decoders.truncate(DECODERS_MAX - 1);
+        let (commits, next, used_at) = (VecDeque::new(), commit.lsn(), Instant::now());
+        let recent = Mutex::new(Recent { commits, next, bytes: 0, reader_bytes: 0, used_at });
+        let decoder = Arc::new(Decoder { reader: Reader::new(key.1.clone()).into(), recent });
+        decoders.push(decoder.clone());
+        cache.insert(key.clone(), Group::weighed(decoders));
+        decoder
+    }
+
+    fn weigh_again(&self, key: Key) {
+        let cache = &mut *self.0.lock();
+        if let Some(decoders) = cache.get(&key).map(|group| group.decoders.clone()) {
+            cache.insert(key, Group::weighed(decoders));
+        }
+    }
+}
+
+impl Group {
+    fn weighed(decoders: Vec<Arc<Decoder>>) -> Self {
+        let weigh = |decoder: &Arc<Decoder>| {
+            let recent = decoder.recent.lock();
+            DECODER_BYTES + recent.bytes + recent.reader_bytes
+        };
+        Self { bytes: decoders.iter().map(weigh).sum(), decoders }
+    }
+}
+
+impl Recent {
+    fn get(&self, commit: &Commit) -> Option<&Decoded> {
+        let place = self.commits.len().checked_sub(self.next.since(commit.lsn()) as usize)?;
+        self.commits.get(place).filter(|decoded| decoded.head.is_same(&commit.head))
+    }
+
+    /// The rows of the first of `commits`, as far as they are here.
+    fn run(&self, commits: &[Arc<Commit>]) -> Vec<Parts> {
+        let mut bytes = 0;
+        let found = commits.iter().map_while(|commit| {
+            let decoded = self.get(commit).filter(|_| bytes < RUN_BYTES)?;
+            bytes += decoded.bytes;
+            Some(decoded.parts.clone())
+        });
+        found.collect()
+    }
+
+    fn push(&mut self, decoded: Decoded) {
+        while let Some(oldest) = self.commits.front()
+            && (self.bytes + decoded.bytes > RECENT_BYTES_MAX
+                || oldest.at + RECENT_AGE_MAX < decoded.at)
+        {
+            self.bytes -= oldest.bytes;
+            self.commits.pop_front();
+        }
+        (self.next, self.used_at) = (decoded.head.lsn.next(), decoded.at);
+        self.bytes += decoded.bytes;
+        self.commits.push_back(decoded);
+    }
+}
+
+impl Database {
+    /// The rows of the first of some consecutive commits, and of as many more as make a run.
+    pub(super) async fn decoded(&self, commits: &[Arc<Commit>]) -> Result<Vec<Parts>> {
+        let (decoders, key) =
+            (&self.caller.node().decoders, (self.volume.clone(), self.tables.clone()));
+        loop {
+            let decoder = decoders.find(&key, &commits[0]);
+            let mut run = decoder.recent.lock().run(commits);
+            if run.is_empty() {
+                // On a task of its own, or a feed that is not read would keep the reader from the rest.
+                run = detached(self.clone().decode_run(decoder, commits.into())).await?;
+            }
+            if !run.is_empty() {
+                return Ok(run);
+            }
+        }
+    }
+
+    /// Gives nothing if the decoder has left these commits behind in the meantime.
+    async fn decode_run(
+        self,
+        decoder: Arc<Decoder>,
+        commits: Vec<Arc<Commit>>,
+    ) -> Result<Vec<Parts>> {
+        let mut reader = decoder.reader.lock().await;
+        if decoder.recent.lock().next != commits[0].lsn() {
+            drop(reader);
+            return Ok(decoder.recent.lock().run(&commits));
+        }
+        let (mut run, mut bytes) = (Vec::new(), 0);
+        while run.len() < commits.len() && bytes < RUN_BYTES {
+            let rest = &commits[run.len()..];
+            // A new reader can read ahead only once it has read a commit.
+            if run.len() < 2 {
+                reader.read_ahead(&self, rest).await?;
+            }
+            let decoded = match self.decode(&mut reader, &rest[0]).await {
+                Ok(decoded) => decoded,
+                Err(error) if run.is_empty() => return Err(error),
+                // The commits before it are delivered first.
+                Err(_) => break,
+            };
+            bytes += decoded.bytes;
+            run.push(decoded.parts.clone());
+            decoder.recent.lock().push(decoded);
+        }
+        decoder.recent.lock().reader_bytes = reader.weight_bytes();
+        self.caller.node().decoders.weigh_again((self.volume.clone(), self.tables.clone()));
+        Ok(run)
+    }
+
+    async fn decode(&self, reader: &mut Reader, commit: &Commit) -> Result<Decoded> {
+        let upload = commit.changes.bulk();
+        let _ticket = upload.map(|_| self.caller.admit_stream(LARGE_COMMIT_BYTES)).transpose()?;
+        let decoded =
+            |parts, bytes| Decoded { head: commit.head, parts, bytes, at: Instant::now() };
+        let (mut parts, mut bytes, mut stream) =
+            (Vec::new(), COMMIT_BYTES, pin!(reader.rows(self, commit)));
+        while let Some(part) = stream.try_next().await? {
+            let part = RowPart::new(part);
+            // As much again for its encodings.
+            bytes += 2 * part.bytes;
+            if bytes > SHARED_BYTES_MAX {
+                return Ok(decoded(None, COMMIT_BYTES));
+            }
+            parts.push(part);
+        }
+        Ok(decoded(Some(parts.into()), bytes))
+    }
+}

@@ -1,0 +1,115 @@
+//! Rows on the wire.
+
+use std::sync::Arc;
+
+use fencepost_core::rows as core;
+use fencepost_core::{Error, Result};
+
+use crate::value::Kind;
+use crate::{Column, Columns, Origin, Record, Row, Rows, SchemaChange, Value};
+
+impl From<&core::Rows> for Rows {
+    fn from(rows: &core::Rows) -> Self {
+        let mut lists: Vec<Arc<[core::Column]>> = Vec::new();
+        let mut record = |core::Record { columns, values }: &core::Record| {
+            // Rows come table by table, so a list that was used before is among the last.
+            let place = lists.iter().rposition(|list| Arc::ptr_eq(list, columns));
+            let place = place.unwrap_or_else(|| {
+                lists.push(columns.clone());
+                lists.len() - 1
+            });
+            Record { columns: place as u32, values: values.iter().map(Into::into).collect() }
+        };
+        let changed = rows.rows.iter().map(|row| Row {
+            table: row.table.to_string(),
+            key: Some(record(&row.key)),
+            before: row.before.as_ref().map(&mut record),
+            after: row.after.as_ref().map(&mut record),
+        });
+        let changed = changed.collect();
+        let column = |column: &core::Column| Column {
+            name: column.name.clone(),
+            declared_type: column.declared_type.clone(),
+        };
+        let change =
+            |core::SchemaChange { table, before, after }| SchemaChange { table, before, after };
+        let origin = match rows.origin {
+            None => Origin::Transaction,
+            Some(core::Origin::Import) => Origin::Import,
+            Some(core::Origin::Restore) => Origin::Restore,
+        };
+        Self {
+            origin: origin.into(),
+            schema: rows.schema.iter().cloned().map(change).collect(),
+            columns: lists
+                .iter()
+                .map(|list| Columns { columns: list.iter().map(column).collect() })
+                .collect(),
+            rows: changed,
+        }
+    }
+}
+
+impl TryFrom<Rows> for core::Rows {
+    type Error = Error;
+
+    fn try_from(rows: Rows) -> Result<Self> {
+        let origin = match rows.origin() {
+            Origin::Transaction => None,
+            Origin::Import => Some(core::Origin::Import),
+            Origin::Restore => Some(core::Origin::Restore),
+        };
+        let column = |Column { name, declared_type }| core::Column { name, declared_type };
+        let lists: Vec<Arc<[_]>> = rows
+            .columns
+            .into_iter()
+            .map(|list| list.columns.into_iter().map(column).collect())
+            .collect();
+        let misfit =
+            || Error::Invalid("a row in the node's answer does not fit its columns".into());
+        let record = |Record { columns, values }| -> Result<_> {
+            let columns = lists.get(columns as usize).filter(|list| list.len() == values.len());
+            let columns = columns.ok_or_else(misfit)?.clone();
+            Ok(core::Record { columns, values: values.into_iter().map(Into::into).collect() })
+        };
+        let row = |row: Row| {
+            Ok(core::Row {
+                table: row.table.into(),
+                key: record(row.key.ok_or_else(misfit)?)?,
+                before: row.before.map(record).transpose()?,
+                after: row.after.map(record).transpose()?,
+            })
+        };
+        let change =
+            |SchemaChange { table, before, after }| core::SchemaChange { table, before, after };
+        let schema = rows.schema.into_iter().map(change).collect();
+        Ok(Self { origin, schema, rows: rows.rows.into_iter().map(row).collect::<Result<_>>()? })
+    }
+}
+
+impl From<&core::Value> for Value {
+    fn from(value: &core::Value) -> Self {
+        let kind = match value.clone() {
+            core::Value::Null => None,
+            core::Value::Integer(integer) => Some(Kind::Integer(integer)),
+            core::Value::Real(real) => Some(Kind::Real(real)),
+            core::Value::Text(text) => Some(Kind::Text(text)),
+            core::Value::Blob(blob) => Some(Kind::Blob(blob.into())),
+            core::Value::InvalidText(text) => Some(Kind::InvalidText(text.into())),
+        };
+        Self { kind }
+    }
+}
+
+impl From<Value> for core::Value {
+    fn from(value: Value) -> Self {
+        match value.kind {
+            None => Self::Null,
+            Some(Kind::Integer(integer)) => Self::Integer(integer),
+            Some(Kind::Real(real)) => Self::Real(real),
+            Some(Kind::Text(text)) => Self::Text(text),
+            Some(Kind::Blob(blob)) => Self::Blob(blob.into()),
+            Some(Kind::InvalidText(text)) => Self::InvalidText(text.into()),
+        }
+    }
+}
