@@ -205,7 +205,7 @@ impl Ledger {
         while audit.cursor() < head.lsn {
             let before = audit.cursor();
             let replayed = async {
-                let mut feed = follow(history, &[(&self.name, before)]).await?;
+                let mut feed = follow(history, &[(&self.name, before)], false).await?;
                 while audit.cursor() < head.lsn && !audit.is_abandoned() {
                     audit.replay(checked(&next_event(&mut feed).await?));
                 }
@@ -258,11 +258,12 @@ pub async fn persist<T, F: Future<Output = Result<T>>>(mut call: impl FnMut() ->
     }
 }
 
-/// Whole commits, with the bytes that they wrote.
+/// Whole commits, with the bytes that they wrote, and their rows if asked for.
 pub type Events = BoxStream<'static, Result<Event>>;
 
-pub async fn follow(client: &Client, cursors: &[(&VolumeName, Lsn)]) -> Result<Events> {
+pub async fn follow(client: &Client, cursors: &[(&VolumeName, Lsn)], rows: bool) -> Result<Events> {
     let request = Follow::new().detail(fencepost_client::Detail::Changes);
+    let request = if rows { request.rows() } else { request };
     let request = (cursors.iter())
         .fold(request, |request, (volume, after)| request.volume(volume.as_str(), Some(*after)));
     let feed = client.follow(request).await.map_err(|error| error.into_kind())?;
@@ -271,6 +272,7 @@ pub async fn follow(client: &Client, cursors: &[(&VolumeName, Lsn)]) -> Result<E
         while event.more {
             let Some(part) = feed.next().await? else { return Ok(None) };
             event.writes.extend(part.writes);
+            event.rows.rows.extend(part.rows.rows);
             event.more = part.more;
         }
         Ok(Some((event, feed)))

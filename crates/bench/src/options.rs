@@ -228,6 +228,9 @@ pub(crate) struct RealStores {
     /// scenarios of failures have real stores too. [default: 200, 2 for chores, or 14,000 x scale]
     #[arg(long, env = "FENCEPOST_BENCH_STORES", conflicts_with = "scale", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub stores: Option<u32>,
+    /// Subscribers take each sale's rows too, and check them. Not with chores.
+    #[arg(long, env = "FENCEPOST_BENCH_ROWS", conflicts_with = "http", value_parser = BoolishValueParser::new())]
+    pub rows: bool,
     /// The size of a hot store.
     #[arg(long, env = "FENCEPOST_BENCH_HOT_MIB", default_value_t = 300.0, value_parser = between(1.0, STORE_MIB_MAX))]
     pub hot_mib: f64,
@@ -291,6 +294,11 @@ impl Options {
     /// Whether the volumes are SQLite databases, and the sales SQL.
     pub(crate) fn has_stores(&self) -> bool {
         matches!(self.scenario, Scenario::Stores | Scenario::Chores) || self.stores.stores.is_some()
+    }
+
+    /// Whether subscribers take rows. They can check only those of sales, so chores have none.
+    pub(crate) fn takes_rows(&self) -> bool {
+        self.stores.rows && self.has_stores() && self.scenario != Scenario::Chores
     }
 
     pub(crate) fn scale(&self) -> f64 {

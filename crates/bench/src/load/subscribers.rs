@@ -30,6 +30,8 @@ struct Subscriber {
     progress: Mutex<Vec<Subscription>>,
     /// `None` for one that stalls on purpose.
     delays: Option<Arc<Mutex<Latencies>>>,
+    /// Whether it takes rows. Each commit must then be a sale.
+    rows: bool,
     connected: AtomicBool,
     verdict: Mutex<Verdict>,
 }
@@ -60,6 +62,7 @@ impl Subscribers {
                 http: http.then(|| (rig.http.clone(), rig.route(seat.node))),
                 progress: Mutex::new(progress.collect()),
                 delays: (!stalls).then(|| delays[number % HISTOGRAMS].clone()),
+                rows: rig.options.takes_rows(),
                 connected: AtomicBool::new(false),
                 verdict: Mutex::default(),
             }));
@@ -153,7 +156,7 @@ impl Subscriber {
         let cursors: Vec<_> =
             self.cursors().into_iter().map(|(ledger, at)| (&ledger.name, at)).collect();
         let Some((http, route)) = &self.http else {
-            return ledger::follow(&self.client, &cursors).await;
+            return ledger::follow(&self.client, &cursors, self.rows).await;
         };
         let node = &route[failures % route.len()];
         let feeds = cursors.iter().map(|(volume, after)| http.follow(node, volume, *after));
@@ -166,6 +169,13 @@ impl Subscriber {
         let position =
             position.ok_or_else(|| Error::Invalid(format!("it delivered {}", event.volume)))?;
         self.progress.lock()[position].deliver(ledger::checked(event));
+        if let Some(stores) = self.chain.stores.as_ref().filter(|_| self.rows)
+            && !stores.store(self.volumes.start + position).is_sale(&event.rows.rows)
+        {
+            self.verdict
+                .lock()
+                .report(Rule::Feed, format!("the rows of LSN {} are no sale's", event.head.lsn));
+        }
         // An event that overtakes the acknowledgement has no delay.
         let acknowledged = self.ledgers()[position].acknowledged_at(event.head.lsn).unwrap_or(now);
         if let Some(delays) =

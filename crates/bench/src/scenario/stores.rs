@@ -14,7 +14,14 @@ const HELD_WAIT_MAX: clock::Micros = SECOND / 2;
 pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     let mut rig = Rig::any(options).await?;
     let shape = Shape::usual(&rig);
-    let run = Load::start(&mut rig, shape).await?.complete(&rig).await?;
+    let load = Load::start(&mut rig, shape).await?;
+    let stores = load.stores().filter(|_| options.takes_rows());
+    let run = load.complete(&rig).await?;
+    if let Some(stores) = stores {
+        // The first store is a hot one.
+        let rate = stores.store(0).rows_per_core_s(&rig.client(0)?).await?;
+        report.figure("sales_to_rows_per_core_s", rate);
+    }
 
     let volumes = || run.volumes.iter().map(|(volume, _)| volume);
     let sizes = || volumes().map(|volume| volume.bytes());

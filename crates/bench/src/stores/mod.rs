@@ -3,6 +3,7 @@
 mod books;
 mod chores;
 mod hrana;
+mod rows;
 mod shop;
 mod sql;
 mod tills;
