@@ -5,11 +5,13 @@
 //! | `images` | Pages in memory: at the head, a little behind it, and which to evict. |
 //! | `stored` | Pages on disk: the hash of each image there, and the patches since. |
 //! | `index` | Those hashes and patches as a checkpoint writes them. |
+//! | `ages` | When each page last changed, which makes a read of the bucket cheaper. |
 //! | `budget` | The memory that all volumes share. |
 //!
 //! Each commit passes through both halves, so both are always right at the head. A commit that cuts
 //! pages off, or whose writes were uploaded, *sweeps* those pages: both halves forget them.
 
+mod ages;
 mod budget;
 mod images;
 mod index;
@@ -21,6 +23,7 @@ use std::{ops::Range, sync::Arc};
 
 use fencepost_core::{Commit, Head, Page, PageNo, Write};
 
+pub use ages::Ages;
 pub use budget::Budget;
 pub use images::{Images, Queue};
 pub use index::{Index, Owner};

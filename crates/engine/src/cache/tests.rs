@@ -56,6 +56,7 @@ struct Volume {
     window: Stretch,
     commits: Vec<Arc<Commit>>,
     states: Vec<Vec<Page>>,
+    ages: Ages,
     adopts: bool,
     disk: BTreeMap<PageNo, Page>,
     index: Option<bytes::Bytes>,
@@ -73,7 +74,8 @@ impl Volume {
         let (window, commits, disk, index, checkpoint) = Default::default();
         let cache = Cache::new(&budget, Listing::default());
         let states = vec![vec![zero_page(); COUNT as usize]];
-        Self { budget, cache, window, commits, states, adopts: true, disk, index, checkpoint }
+        let ages = Ages::new(Budget::new(0), Lsn::EMPTY);
+        Self { budget, cache, ages, window, commits, states, adopts: true, disk, index, checkpoint }
     }
 
     fn head(&self) -> Lsn {
@@ -135,6 +137,7 @@ impl Volume {
         let commit = Arc::new(proposal.into_commit(&self.window.end(), Timestamp(0)));
         state[commit.head.page_count as usize..].fill(zero_page());
         self.cache.advance(&commit, self.adopts);
+        self.ages.advance(&commit);
         self.window.push(commit.clone());
         self.commits.push(commit);
         self.states.push(state);
@@ -238,6 +241,8 @@ proptest! {
                 for (page, found) in PAGES.iter().cycle().zip(found) {
                     let is_right = found.is_none_or(|found| found == volume.page(at, *page));
                     prop_assert!(is_right, "page {page} at LSN {at}");
+                    let earlier = volume.ages.unchanged_since(&[*page], at);
+                    prop_assert!(volume.page(earlier, *page) == volume.page(at, *page));
                 }
             }
             let images = (0..COUNT).filter(|page| volume.cache.images.has(*page)).count();

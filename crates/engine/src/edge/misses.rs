@@ -8,7 +8,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Head, Lsn, Page, PageNo, Result, zero_page};
+use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, zero_page};
 use tokio::time::timeout;
 
 use super::{Edge, archive::Purpose, replica::Replica};
@@ -88,15 +88,33 @@ impl Edge {
             }
         }
         if let Some(lacking) = miss.lacking() {
-            let purpose = if lacking.len() < SCAN_PAGES { Purpose::Miss } else { Purpose::Scan };
             tracing::debug!(pages = lacking.len(), "read pages from the bucket alone");
-            let contents = self.archived_pages(&replica, at, &lacking, purpose).await?;
+            let contents = self.read_alone(&replica, at, &lacking).await?;
             if let Some(state) = state.filter(|_| !is_scan) {
                 self.admit(&replica, state, lacking.into_iter().zip(contents.clone()).collect());
             }
             miss.fill(contents.into_iter().map(Some));
         }
         Ok(miss)
+    }
+
+    /// Reads just these pages from the bucket.
+    async fn read_alone(
+        self: &Arc<Self>,
+        replica: &Replica,
+        at: Lsn,
+        pages: &[PageNo],
+    ) -> Result<Vec<Page>> {
+        if pages.len() >= SCAN_PAGES {
+            return self.archived_pages(replica, at, pages, Purpose::Scan).await;
+        }
+        let earlier = replica.unchanged_since(pages, at);
+        match self.archived_pages(replica, earlier, pages, Purpose::Miss).await {
+            Err(Error::Expired { .. }) if earlier < at => {
+                self.archived_pages(replica, at, pages, Purpose::Miss).await
+            }
+            read => read,
+        }
     }
 
     /// Looks in memory, and then on disk.

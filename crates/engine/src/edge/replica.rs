@@ -12,7 +12,7 @@ use super::recovery::Recovery;
 use super::siblings::Siblings;
 use super::turns::Waiting;
 use super::warming::Warmth;
-use crate::cache::{Behind, Budget, Cache, Listing, by_page};
+use crate::cache::{Ages, Behind, Budget, Cache, Listing, by_page};
 
 /// A commit can be undone for this long, which covers the transactions that began before it.
 const UNDO_MICROS: u64 = 1_000_000;
@@ -37,6 +37,8 @@ struct State {
     /// As of the window's end.
     cache: Cache,
     budget: Arc<Budget>,
+    /// Kept from the first read of single pages from the bucket on.
+    ages: Option<Ages>,
     /// The cache from before the window last jumped ahead, until recovery takes it.
     behind: Option<Box<Behind>>,
     /// How often the window has started anew.
@@ -94,6 +96,7 @@ impl Replica {
             window: None,
             cache: Cache::new(&budget, Listing::default()),
             budget,
+            ages: None,
             behind: None,
             restarts: 0,
             has_gaps: true,
@@ -166,6 +169,7 @@ impl Replica {
         let Head { lsn, time, .. } = commit.head;
         self.foresight.lock().saw(by_page(&commit).map(|(page, _)| page));
         state.cache.advance(&commit, state.is_read);
+        state.ages.iter_mut().for_each(|ages| ages.advance(&commit));
         state.has_gaps |= commit.changes.bulk().is_some();
         state.is_unsaved = true;
         window.push(commit);
@@ -263,6 +267,15 @@ impl Replica {
         }
     }
 
+    /// An LSN, as early as is known, at which the pages were as they are at `at`.
+    pub fn unchanged_since(&self, pages: &[PageNo], at: Lsn) -> Lsn {
+        let state = &mut *self.state.lock();
+        let head = state.window.as_ref().map(|window| window.end().lsn);
+        let Some(head) = head.filter(|head| at <= *head) else { return at };
+        let ages = state.ages.get_or_insert_with(|| Ages::new(state.budget.clone(), head));
+        ages.unchanged_since(pages, at)
+    }
+
     pub fn note_gaps(&self) {
         self.state.lock().has_gaps = true;
     }
@@ -344,7 +357,7 @@ impl State {
         let at = before.map(|window| window.end()).filter(|_| cache.is_used());
         let behind = self.behind.take().or(at.map(|at| Box::new(Behind { cache, at, until: at })));
         self.behind = behind.filter(|_| from.is_some());
-        (self.restarts, self.has_gaps) = (self.restarts + 1, true);
+        (self.restarts, self.has_gaps, self.ages) = (self.restarts + 1, true, None);
         self.alert();
     }
 
