@@ -55,6 +55,7 @@ struct State {
     oldest_reads: [Option<Lsn>; 2],
     /// Whether the feeds are about to be alerted.
     has_news: bool,
+    /// Whether its pages are wanted here, and not only its commits.
     is_read: bool,
     /// Since a client last used the replica.
     idle_seconds: u32,
@@ -263,7 +264,7 @@ impl Replica {
         let state = &mut *self.state.lock();
         if let Some(window) = state.window.as_ref().filter(|w| w.state_at(at.lsn) == Some(at)) {
             add(&mut state.cache, window);
-            state.is_unsaved = true;
+            (state.is_read, state.is_unsaved) = (true, true);
         }
     }
 

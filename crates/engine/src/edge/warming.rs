@@ -134,7 +134,7 @@ impl Edge {
         };
         let warmth = &mut *replica.warmth.lock();
         let rests = warmth.rests_until.is_some_and(|until| Instant::now() < until);
-        if !warmth.is_wanted || warmth.has_pass || rests {
+        if !warmth.is_wanted || warmth.has_pass || rests || !self.has_room_to_warm() {
             return;
         }
         // A database grows at its end, so the pass starts there.

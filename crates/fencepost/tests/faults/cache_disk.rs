@@ -1,10 +1,10 @@
-//! A node's cache disk is corrupt or full.
+//! A node's cache disk is old, corrupt or full.
 
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use fencepost_client::{At, Lsn, PAGE_BYTES};
+use fencepost_client::{At, Client, Error, Lsn, PAGE_BYTES, Transaction};
 use fencepost_cluster::{Cluster, Disk, Options};
 use futures::future::join_all;
 
@@ -13,7 +13,7 @@ use crate::waiting::eventually;
 
 const CATALOGUE_PAGES: u32 = 1024;
 
-/// Young history bypasses the disk cache. A large import does not.
+/// A volume that is large enough to be kept on disk.
 async fn import_catalogue(rig: &Rig) -> Vec<u8> {
     let bytes =
         Vec::from_iter(rand::random_iter::<u8>().take(CATALOGUE_PAGES as usize * PAGE_BYTES));
@@ -78,6 +78,62 @@ async fn a_corrupt_cache_heals() {
         file.set_len(file.metadata().unwrap().len() / 3).unwrap();
     }
     read_history_cold(&mut rig, &catalogue).await;
+    rig.finish().await;
+}
+
+/// Tills that each count their sales in pages of their own, through any of these nodes.
+async fn count_sales(rig: &Rig, nodes: &[usize], counts: &mut [u8]) {
+    const TILL_PAGES: usize = 512;
+    let connect = |node: &usize| Client::new(&rig.cluster.node(*node).url()).unwrap();
+    // Without a cache of their own, they read the node's.
+    let clients = &Vec::from_iter(nodes.iter().map(|node| connect(node).with_page_cache(0)));
+    let till = async |(number, counts): (usize, &mut [u8])| {
+        for client in clients.iter().cycle().take(20) {
+            let place = rand::random_range(0..TILL_PAGES).min(rand::random_range(0..TILL_PAGES));
+            let (page, count) = ((number * TILL_PAGES + place) as u32, counts[place]);
+            let sell = async move |transaction: &mut Transaction| {
+                let seen = transaction.read(page).await?[0];
+                transaction.patch(page, 0, &[seen + 1])?;
+                Ok::<_, Error>(seen)
+            };
+            assert_eq!(client.transact("ledger", sell).await.unwrap().value, count, "page {page}");
+            counts[place] += 1;
+        }
+    };
+    join_all(counts.chunks_mut(TILL_PAGES).enumerate().map(till)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_killed_node_goes_on_with_its_disk_and_the_commits_that_it_missed() {
+    const PAGES: usize = 8192;
+    let mut options = Options { node_args: vec!["--cache-size=8MiB".into()], ..options() };
+    options
+        .node_env
+        .push(("FENCEPOST_LOG".into(), "fencepost_engine::edge::recovery=debug".into()));
+    let mut rig = Rig::on(Cluster::start(options).await.unwrap(), 2).await;
+    let page = |count: &u8| [vec![*count], vec![7; PAGE_BYTES - 1]].concat();
+    let mut counts = vec![0; PAGES];
+    let content = |counts: &[u8]| Vec::from_iter(counts.iter().flat_map(page));
+    rig.sites[0].client.import("ledger", PAGES as u32, &content(&counts)[..]).await.unwrap();
+    let victim = rig.sequencer().await;
+    let nodes = [victim, rig.others(victim)[0]];
+    let has_logged = |rig: &Rig, what: &str| {
+        rig.cluster.node(victim).process().log().contains(&format!("{what} volume=ledger"))
+    };
+
+    count_sales(&rig, &nodes, &mut counts).await;
+    eventually("a checkpoint is made", async || has_logged(&rig, "made a checkpoint")).await;
+    count_sales(&rig, &nodes, &mut counts).await;
+    rig.cluster.kill(victim);
+    count_sales(&rig, &nodes[1..], &mut counts).await;
+    rig.cluster.restart(victim, Disk::Old).await.unwrap();
+    count_sales(&rig, &nodes, &mut counts).await;
+    eventually("the cache is recovered", async || has_logged(&rig, "recovered a cache")).await;
+
+    let client = Client::new(&rig.cluster.node(victim).url()).unwrap();
+    let (_, read) =
+        client.read("ledger", At::Head, &Vec::from_iter(0..PAGES as u32)).await.unwrap();
+    assert!(read.concat() == content(&counts), "the ledger came back changed");
     rig.finish().await;
 }
 
