@@ -51,7 +51,7 @@ struct State {
     watchers: Vec<(Weak<Alerts>, usize)>,
     /// The LSN at which the transactions of a turn read.
     pinned: Option<Lsn>,
-    /// The oldest LSN that clients have read in this second, and in the one before.
+    /// The oldest LSN behind the head that clients have read in this second, and in the last.
     oldest_reads: [Option<Lsn>; 2],
     /// Whether the feeds are about to be alerted.
     has_news: bool,
@@ -242,7 +242,11 @@ impl Replica {
     pub fn read(&self, at: Lsn, pages: &[PageNo]) -> Vec<Option<Page>> {
         let state = &mut *self.state.lock();
         state.is_read = true;
-        if state.window.as_ref().is_some_and(|window| window.start() <= at) {
+        if state
+            .window
+            .as_ref()
+            .is_some_and(|window| (window.start()..window.end().lsn).contains(&at))
+        {
             state.oldest_reads[0] = Some(state.oldest_reads[0].map_or(at, |oldest| oldest.min(at)));
         }
         state.read(at, pages, pages.len() < BULK_READ_PAGES)
