@@ -153,3 +153,34 @@ def test_commits_that_a_takeover_loses_stay_out_of_the_cache(
         till.execute("UPDATE items SET price = price + 1")
     assert contents(witness) == contents(loser) == exported(cluster, volume, tmp_path)
     assert witness.execute(prices).fetchall() == [(102, ROWS - 20), (224, 20)]
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+def test_a_scan_of_a_scattered_index_takes_few_requests(start_cluster, connect, begin):
+    cluster = start_cluster(nodes=1)
+    office = connect(on=cluster)
+    office.executescript(ITEMS.replace("label)", "label UNIQUE)"))
+    analyst = connect(on=cluster)
+    analyst.execute(begin)
+    before = reads(cluster)
+    labels = analyst.execute("SELECT label FROM items ORDER BY label").fetchall()
+    assert reads(cluster) - before < 60, "the index has over 500 pages"
+    assert labels == sorted(office.execute("SELECT label FROM items NOT INDEXED"))
+
+
+@pytest.mark.parametrize("page_cache", ["2MiB", "256MiB"])
+def test_a_scan_keeps_its_state_while_rows_change_and_its_node_dies(
+    own_cluster, connect, page_cache
+):
+    office = connect(1, on=own_cluster)
+    office.executescript(ITEMS.replace(f"LIMIT {ROWS}", f"LIMIT {ROWS * 10}"))
+    truth = office.execute("SELECT * FROM items").fetchall()
+    analyst = connect(None, on=own_cluster, page_cache=page_cache)
+    scan, seen = analyst.execute("SELECT * FROM items"), []
+    for step in range(10):
+        seen += scan.fetchmany(ROWS)
+        reprice(office, step, "id % 50 = 0")
+        if step == 1:
+            own_cluster.nodes[0].kill()
+    assert seen + scan.fetchall() == truth
+    assert one(analyst, "SELECT count(*) FROM items WHERE price = 9") == ROWS // 5

@@ -42,7 +42,8 @@ impl Coming {
         let part = (window.len() / PARTS).clamp(SESSION_READ_PAGES_MAX, READ_PAGES_MAX);
         // A remainder waits until it fills a request, unless the reader is about to want it.
         let is_due = |pages: &&[PageNo]| {
-            pages.len() == part || window.iter().take(2 * part).any(|page| *page == pages[0])
+            pages.len() == part
+                || window.iter().take(2 * READ_PAGES_MAX).any(|page| *page == pages[0])
         };
         for pages in lacking.chunks(part).filter(is_due) {
             let task = AbortOnDropHandle::new(tokio::spawn(fetch(pages.to_vec())));

@@ -2,14 +2,18 @@
 //!
 //! A lone miss fetches one page. Once misses follow one another, along a [b-tree](tree) or through
 //! the [file](file), a growing window of the next pages is kept on its way while SQLite works.
+//! Many misses in one part of a tree fetch their [siblings].
 
 mod file;
+mod siblings;
 mod tree;
 
 use bytesize::ByteSize;
 use fencepost_client::{Attempt, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, View};
+use tokio::time::Instant;
 
 use file::FileScans;
+use siblings::Siblings;
 use tree::TreeScans;
 
 /// 16 MiB.
@@ -54,6 +58,7 @@ impl_source!(View, Attempt);
 pub struct ReadAhead {
     trees: TreeScans,
     file: FileScans,
+    siblings: Siblings,
     /// The state that the scans are of.
     lsn: Lsn,
     window_max: usize,
@@ -66,8 +71,8 @@ impl ReadAhead {
     /// room for several windows.
     pub fn new(cache: ByteSize) -> Self {
         let window_max = (cache.0 / PAGE_BYTES as u64 / 16).clamp(16, WINDOW_PAGES_MAX) as usize;
-        let (trees, file) = Default::default();
-        Self { trees, file, lsn: Lsn::EMPTY, window_max, window: 0 }
+        let (trees, file, siblings) = Default::default();
+        Self { trees, file, siblings, lsn: Lsn::EMPTY, window_max, window: 0 }
     }
 
     /// To be told of every page that SQLite reads.
@@ -86,18 +91,27 @@ impl ReadAhead {
         // Otherwise the sale after a report could be taken for its next step.
         if std::mem::replace(&mut self.lsn, lsn) != lsn {
             self.trees.end_scans();
-            self.file = FileScans::default();
+            (self.file, self.siblings) = Default::default();
         }
-        let next = match self.trees.after(source, page, self.window_max).await? {
-            Some(next) => next,
+        let mut place = self.trees.place_of(source, page);
+        let next = match place.take_if(|place| self.trees.continues(place)) {
+            Some(place) => self.trees.advance(source, place, self.window_max).await?,
             None => self.file.after(page, self.window_max),
+        };
+        let others = |pages: Vec<PageNo>| {
+            pages.into_iter().filter(|other| *other != page && *other < page_count)
         };
         self.window = next.len();
         if !next.is_empty() {
-            let next = next.into_iter().filter(|next| *next != page && *next < page_count);
-            source.read_ahead(&Vec::from_iter([page].into_iter().chain(next)));
+            source.read_ahead(&Vec::from_iter([page].into_iter().chain(others(next))));
         }
-        Ok(source.read(&[page]).await?.remove(0))
+        if let Some(siblings) = place.as_ref().and_then(|place| self.siblings.due(source, place)) {
+            source.read_ahead(&Vec::from_iter(others(siblings).take(self.window_max)));
+        }
+        let began = Instant::now();
+        let content = source.read(&[page]).await?.remove(0);
+        place.inspect(|place| self.siblings.count_miss(place, began.elapsed()));
+        Ok(content)
     }
 }
 

@@ -41,7 +41,11 @@ impl Source for Counted {
 fn cost(file: &Page, reads: impl IntoIterator<Item = PageNo>) -> (usize, usize) {
     let mut source = Counted { file: file.clone(), ..Counted::default() };
     let mut ahead = ReadAhead::new(ByteSize::mib(32));
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .unwrap();
     for page in reads {
         let content = source.cached(page);
         let content =
@@ -76,8 +80,8 @@ fn random_reads_fetch_little_else() {
     assert!(fetched < requests * 11 / 10, "{fetched} pages in {requests} requests");
 }
 
-#[test]
-fn a_scan_of_a_scattered_tree_fetches_only_that_tree_in_few_requests() {
+/// A table and an index that have grown side by side.
+fn scattered() -> (rusqlite::Connection, Page, tempfile::NamedTempFile) {
     let path = tempfile::NamedTempFile::new().unwrap();
     let db = rusqlite::Connection::open(path.path()).unwrap();
     db.execute_batch(
@@ -87,12 +91,32 @@ fn a_scan_of_a_scattered_tree_fetches_only_that_tree_in_few_requests() {
     )
     .unwrap();
     let file = Page::from(std::fs::read(path.path()).unwrap());
-    // A path sorts before those below it, and `~` after them.
+    (db, file, path)
+}
+
+/// The pages of a tree. Each has a path, which sorts before those below it, and `~` after them.
+fn pages(db: &rusqlite::Connection, tree: &str, clauses: &str) -> Vec<PageNo> {
+    let query = format!("SELECT pageno - 1 FROM dbstat WHERE name = ? {clauses}");
+    let mut query = db.prepare(&query).unwrap();
+    query.query_map([tree], |row| row.get(0)).unwrap().map(|page| page.unwrap()).collect()
+}
+
+#[test]
+fn many_random_reads_under_one_parent_fetch_the_rest_and_few_do_not() {
+    let (db, file, _path) = scattered();
+    let parent = pages(&db, "t", "AND path IN ('/', '/003/') ORDER BY path");
+    let leaves = pages(&db, "t", "AND path LIKE '/003/_%' ORDER BY pageno * 40503 % 65521");
+    let (requests, _) = cost(&file, parent.iter().chain(&leaves).copied());
+    assert!(requests < leaves.len() / 5, "{requests} requests for {} pages", leaves.len());
+    let (_, fetched) = cost(&file, parent.iter().chain(&leaves[..5]).copied());
+    assert!(fetched < 20, "{fetched} pages");
+}
+
+#[test]
+fn a_scan_of_a_scattered_tree_fetches_only_that_tree_in_few_requests() {
+    let (db, file, _path) = scattered();
     for (tree, order) in [("t", "path"), ("by_key", "path"), ("by_key", "path || '~' DESC")] {
-        let query = format!("SELECT pageno - 1 FROM dbstat WHERE name = ? ORDER BY {order}");
-        let mut query = db.prepare(&query).unwrap();
-        let pages = query.query_map([tree], |row| row.get(0)).unwrap();
-        let pages: Vec<PageNo> = pages.map(|page| page.unwrap()).collect();
+        let pages = pages(&db, tree, &format!("ORDER BY {order}"));
         let (requests, fetched) = cost(&file, pages.iter().copied());
         let is_cheap = requests < pages.len() / 50 && fetched < pages.len() * 21 / 20;
         assert!(is_cheap, "{tree} has {} pages: {fetched} in {requests} requests", pages.len());

@@ -39,8 +39,8 @@ struct Scan {
 }
 
 /// A page's place among its parent's children.
-struct Place {
-    parent: PageNo,
+pub struct Place {
+    pub parent: PageNo,
     siblings: Vec<PageNo>,
     index: usize,
 }
@@ -64,31 +64,37 @@ impl TreeScans {
         self.scans.clear();
     }
 
-    /// The next pages, if the miss continues a scan.
-    pub async fn after(
+    /// Whether a miss here continues a scan. If not, it may start one.
+    pub fn continues(&mut self, place: &Place) -> bool {
+        let page = place.siblings[place.index];
+        if let Some(index) = self.scans.iter().position(|scan| scan.leads_to(page)) {
+            self.scans[..=index].rotate_right(1);
+            return true;
+        }
+        for is_backward in [true, false] {
+            let expected = place.beyond(is_backward).into();
+            self.scans.insert(0, Scan { expected, window: 1, is_backward });
+        }
+        self.scans.truncate(SCANS_MAX);
+        false
+    }
+
+    /// The next pages of the scan that a miss here has just continued.
+    pub async fn advance(
         &mut self,
         source: &mut impl Source,
-        page: PageNo,
+        place: Place,
         window_max: usize,
-    ) -> Result<Option<Vec<PageNo>>> {
-        let Some(place) = self.place_of(source, page) else { return Ok(None) };
-        let Some(index) = self.scans.iter().position(|scan| scan.leads_to(page)) else {
-            for is_backward in [true, false] {
-                let expected = place.beyond(is_backward).into();
-                self.scans.insert(0, Scan { expected, window: 1, is_backward });
-            }
-            self.scans.truncate(SCANS_MAX);
-            return Ok(None);
-        };
-        let Scan { window, is_backward, .. } = self.scans.remove(index);
+    ) -> Result<Vec<PageNo>> {
+        let Scan { window, is_backward, .. } = self.scans.remove(0);
         let window = (window * GROWTH).min(window_max);
         let expected = self.following(source, place, window, is_backward).await?;
         let next = expected[..expected.len().min(window - 1)].to_vec();
         self.scans.insert(0, Scan { expected: expected.into(), window, is_backward });
-        Ok(Some(next))
+        Ok(next)
     }
 
-    fn place_of(&self, source: &impl Source, page: PageNo) -> Option<Place> {
+    pub fn place_of(&self, source: &impl Source, page: PageNo) -> Option<Place> {
         self.parents.iter().chain(&self.ancestors).find_map(|&parent| {
             let siblings = children(parent, source.cached(parent)?);
             let index = siblings.iter().position(|sibling| *sibling == page)?;
@@ -137,7 +143,7 @@ impl Scan {
 
 impl Place {
     /// The siblings that a scan comes to after this page.
-    fn beyond(&self, is_backward: bool) -> Vec<PageNo> {
+    pub fn beyond(&self, is_backward: bool) -> Vec<PageNo> {
         let (before, after) = (&self.siblings[..self.index], &self.siblings[self.index + 1..]);
         in_order(if is_backward { before } else { after }.to_vec(), is_backward)
     }
