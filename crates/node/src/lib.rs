@@ -16,7 +16,9 @@ mod http;
 pub mod observe;
 mod peer;
 mod server;
+mod ticks;
 
 pub use front::Parts;
 pub use peer::PeerNetwork;
 pub use server::Server;
+pub use ticks::Ticks;

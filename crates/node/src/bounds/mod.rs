@@ -30,6 +30,8 @@ pub use outgoing::Outgoing;
 pub use pool::Hold;
 use pool::Pool;
 
+use crate::Ticks;
+
 /// Small requests that are still arriving, and answers that are yet to leave. Past this, large
 /// reads are refused. At twice this, the slowest clients lose their connections.
 const BUFFERS_BYTES: usize = 256 << 20;
@@ -60,16 +62,18 @@ pub struct Client {
     pub address: SocketAddr,
     pub encrypted: bool,
     pools: Pools,
+    /// What is told of its transactions.
+    pub ticks: Arc<Ticks>,
     pub read_buffer: ReadBuffer,
     /// Cancelled in order to close the connection, which frees all that is buffered for it.
     evicted: CancellationToken,
 }
 
 impl Client {
-    pub fn new(address: SocketAddr, encrypted: bool, pools: Pools) -> Arc<Self> {
+    pub fn new(address: SocketAddr, encrypted: bool, pools: Pools, ticks: Arc<Ticks>) -> Arc<Self> {
         let evicted = CancellationToken::new();
         let read_buffer = ReadBuffer::new(pools.buffers.hold(address, &evicted));
-        Arc::new(Self { address, encrypted, pools, read_buffer, evicted })
+        Arc::new(Self { address, encrypted, pools, ticks, read_buffer, evicted })
     }
 
     /// Runs this client's connection until it ends or is evicted. It lets evicted ones go first.

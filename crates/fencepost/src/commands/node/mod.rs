@@ -12,7 +12,7 @@ use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::access::{Gate, Keys, is_guarded};
-use fencepost_node::{Parts, PeerNetwork, Server};
+use fencepost_node::{Parts, PeerNetwork, Server, Ticks};
 use futures::future::try_join3;
 use tracing_subscriber::EnvFilter;
 
@@ -32,20 +32,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .with_target(false)
         .init();
     fencepost_cluster::raise_open_file_limit();
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let ticks = Arc::new(Ticks::new(Duration::from_micros(args.tick_micros.into())));
+    let mut runtime = match args.threads() {
+        1 => tokio::runtime::Builder::new_current_thread(),
+        _ => tokio::runtime::Builder::new_multi_thread(),
+    };
+    let resting = ticks.clone();
+    runtime.on_thread_park(move || resting.rest());
     let runtime = runtime.worker_threads(args.threads()).enable_all().build()?;
-    let result = runtime.block_on(serve(args));
+    let result = runtime.block_on(serve(args, ticks));
     // All that was acknowledged is in the bucket, so nothing here is worth waiting for.
     runtime.shutdown_background();
     result
 }
 
-async fn serve(args: Args) -> anyhow::Result<()> {
+async fn serve(args: Args, ticks: Arc<Ticks>) -> anyhow::Result<()> {
     let mut stop = super::signals::interruption()?;
     memory::stay_within(args.cache_bytes(), args.feed_window.as_u64())?;
     let store = args.store.open()?;
-    let server =
-        Server::bind(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
+    let server = Server::bind(args.listen, ticks)
+        .with_context(|| format!("cannot listen on {}", args.listen))?;
     let (identity, has_tokens) = tokio::select! {
         joined = join(&store) => joined?,
         () = &mut stop => return Ok(()),
