@@ -176,7 +176,11 @@ impl Transaction {
             (Some(error), _) => Err(error.clone()),
             (None, Some(attempt)) => Ok(attempt),
             (None, None) => {
+                let asked = Instant::now();
                 let begun = self.client.begin_on(&self.volume, pages, None, self.uses_cache).await;
+                if begun.is_ok() {
+                    self.client.upkeep.note_start(asked.elapsed());
+                }
                 self.is_shed = begun.as_ref().is_err_and(Error::is_overloaded);
                 begun
             }
@@ -186,6 +190,10 @@ impl Transaction {
     async fn fetch(&mut self, pages: &[PageNo]) -> Result<()> {
         let needed: Vec<_> = pages.iter().copied().filter(|page| self.draft.needs(*page)).collect();
         if !needed.is_empty() {
+            let lacks = |attempt: &Attempt| needed.iter().any(|p| attempt.cached(*p).is_none());
+            if !self.uses_cache && self.attempt.as_ref().is_some_and(lacks) {
+                self.client.upkeep.note_second_read(&self.volume);
+            }
             let fetched = async { self.begun(&needed).await?.read(&needed).await }.await;
             for (page, content) in needed.into_iter().zip(self.watch(fetched)?) {
                 self.draft.learn(page, content);

@@ -39,6 +39,8 @@ struct State {
     /// The quickest miss so far. A slower one waited for the node, which no cache here would cure.
     round_trip: Option<Duration>,
     volumes: FxHashMap<VolumeName, Volume>,
+    /// Whether a transaction has ever started in less than [`FAR`].
+    is_near: bool,
     cache_users: FxHashMap<VolumeName, u32>,
 }
 
@@ -72,14 +74,28 @@ impl Volume {
 }
 
 impl Upkeep {
-    /// `None` if the transaction must have its pages sent whole.
+    /// `None` if the transaction is to have its pages sent whole. Beside the node that costs less
+    /// than caching them, unless the volume's transactions read in several steps.
     pub fn use_cache<'a>(&'a self, volume: &'a VolumeName) -> Option<CacheUser<'a>> {
         let mut state = self.0.lock();
+        if state.is_near && !state.volumes.contains_key(volume) {
+            return None;
+        }
         let users = state.cache_users.entry(volume.clone()).or_default();
         (*users < CACHE_USERS_MAX).then(|| {
             *users += 1;
             CacheUser(self, volume)
         })
+    }
+
+    /// Notes how long a transaction took to start.
+    pub fn note_start(&self, took: Duration) {
+        self.0.lock().is_near |= took < FAR;
+    }
+
+    /// Notes that a transaction without the cache has gone back for more pages.
+    pub fn note_second_read(&self, volume: &VolumeName) {
+        self.0.lock().volume(volume);
     }
 
     /// Notes the start of a transaction, and says whether to bring the cache up to date first.
@@ -135,5 +151,24 @@ impl Client {
         if volume.debt > DEBT_MAX && !std::mem::replace(&mut volume.has_task, true) {
             tokio::spawn(prefetch::run(self.clone(), name.clone()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn beside_the_node_only_volumes_that_are_read_in_steps_use_the_cache() {
+        let upkeep = Upkeep::default();
+        let [flat, tree] = ["flat", "tree"].map(|name| name.parse().unwrap());
+        upkeep.note_start(FAR);
+        assert!(upkeep.use_cache(&flat).is_some());
+        upkeep.note_start(FAR / 2);
+        upkeep.note_second_read(&tree);
+        assert!(upkeep.use_cache(&flat).is_none());
+        let users = [(); 3].map(|()| upkeep.use_cache(&tree));
+        assert_eq!(users.map(|user| user.is_some()), [true, true, false]);
+        assert!(upkeep.use_cache(&tree).is_some());
     }
 }
