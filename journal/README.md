@@ -22,6 +22,8 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [A damaged shard must not hold its lane](quarantine.md)
 - [How catch-up reads are shared](catch-up-reads.md)
 - [Where a node's memory was](memory.md)
+- [Warming volumes of any size](warming.md)
+- [A disk cache that stays current](disk-cache.md)
 - [Bounded memory for commits of tiny writes](tiny-writes.md)
 - [Named consumers in the bucket](consumers.md)
 - [Freezing the format, and what a first day's use changed](format-freeze.md)
