@@ -66,6 +66,18 @@ impl PageCache {
         })
     }
 
+    /// The same for one of several answers to a request. `earlier` is what the others have made.
+    pub fn update_again(
+        &self,
+        volume: &VolumeName,
+        held: &Held,
+        earlier: Option<View>,
+        update: Update,
+    ) -> View {
+        let Some(mut view) = earlier else { return self.update(volume, held, update) };
+        view.extend(update).map_or(view, |update| self.update(volume, held, update))
+    }
+
     /// A view of a durable state. Unless that is the copy's, it caches pages for itself alone.
     pub fn view_at(&self, volume: &VolumeName, state: Head) -> View {
         let update = Update { from: state, changes: Vec::new(), durable: state.lsn };

@@ -37,6 +37,18 @@ impl View {
         view
     }
 
+    /// Moves on by an update that starts at this state, or gives that update back.
+    pub(crate) fn extend(&mut self, update: Update) -> Option<Update> {
+        if !update.from.is_same(&self.head()) {
+            return Some(update);
+        }
+        self.drop_aside();
+        self.update.changes.extend(update.changes);
+        self.update.durable = update.durable;
+        self.pass_on_durable();
+        None
+    }
+
     /// The state that it shows.
     pub fn head(&self) -> Head {
         self.update.head()
@@ -142,6 +154,12 @@ impl View {
         *from = changes.drain(..end).next_back().map_or(*from, |last| last.head);
     }
 
+    fn drop_aside(&mut self) {
+        for page in self.pages_aside.drain() {
+            self.cache.0.lock().take(self.aside, page);
+        }
+    }
+
     /// How many of the changes the copy includes, if it is at one of this view's states.
     fn copy_position(&self, copies: &Copies) -> Option<usize> {
         let copy = copies.get(&self.volume).filter(|copy| copy.id == self.copy)?;
@@ -151,9 +169,7 @@ impl View {
 
 impl Drop for View {
     fn drop(&mut self) {
-        for page in &self.pages_aside {
-            self.cache.0.lock().take(self.aside, *page);
-        }
+        self.drop_aside();
     }
 }
 

@@ -34,6 +34,8 @@ enum Step {
     Ask,
     /// The node answers a request, with the tip or with the head.
     Answer(Index, bool),
+    /// A view was only a preview, and its request is answered again.
+    Extend(Index),
     Fetch(Index, PageNo),
     /// A view's transaction is confirmed, or commits, if nothing has come between.
     Finish(Index, Option<Edit>),
@@ -59,6 +61,7 @@ fn steps() -> impl Strategy<Value = Step> {
         1 => index().prop_map(Step::Rewind),
         5 => Just(Step::Ask),
         5 => (index(), any::<bool>()).prop_map(|(index, tip)| Step::Answer(index, tip)),
+        3 => index().prop_map(Step::Extend),
         8 => (index(), 0..PAGES).prop_map(|(index, page)| Step::Fetch(index, page)),
         3 => (index(), prop::option::of(edits())).prop_map(|(i, edit)| Step::Finish(i, edit)),
         1 => index().prop_map(Step::Close),
@@ -146,19 +149,32 @@ impl World {
         proposal
     }
 
-    /// What a node would send, by way of the wire.
     fn answer(&mut self, held: &Held, at_tip: bool) {
         let known = self.states[..=self.durable].get(held.have.state.lsn.0 as usize);
         let from = known.filter(|known| known.head.is_same(&held.have.state));
         let from = from.filter(|_| held.have.behind_max > 0);
         let from = from.unwrap_or(&self.states[self.durable]).head;
         let end = if at_tip { self.states.len() - 1 } else { self.durable };
-        let after = &self.states[from.lsn.0 as usize + 1..=end];
-        let commits: Vec<_> = after.iter().flat_map(|state| state.commit.clone()).collect();
-        let packed = fencepost_proto::Update::pack(from, &commits, Lsn(self.durable as u64));
-        let view = self.cache.update(&self.volume, held, Update::try_from(packed).unwrap());
+        let view = self.cache.update(&self.volume, held, self.update(from, end));
         assert_eq!(view.head(), self.states[end].head);
         self.views.push((view, self.states[end].pages.clone()));
+    }
+
+    fn extend(&mut self, index: usize) {
+        let sent = self.views[index].0.head();
+        if self.states.get(sent.lsn.0 as usize).is_some_and(|state| state.head == sent) {
+            let update = self.update(sent, self.states.len() - 1);
+            let earlier = Some(self.views.remove(index).0);
+            let view = self.cache.update_again(&self.volume, &Held::default(), earlier, update);
+            self.views.push((view, self.tip().pages.clone()));
+        }
+    }
+
+    /// What a node would send, by way of the wire.
+    fn update(&self, from: Head, end: usize) -> Update {
+        let after = &self.states[from.lsn.0 as usize + 1..=end];
+        let commits: Vec<_> = after.iter().flat_map(|state| state.commit.clone()).collect();
+        fencepost_proto::Update::pack(from, &commits, Lsn(self.durable as u64)).try_into().unwrap()
     }
 
     fn finish(&mut self, index: usize, edit: Option<Edit>) {
@@ -190,6 +206,7 @@ impl World {
                 view.keep(page, &pages[page as usize]);
                 assert!(view.page(page).is_some(), "a page that was just fetched is cached");
             }
+            Step::Extend(index) if views > 0 => self.extend(index.index(views)),
             Step::Finish(index, edit) if views > 0 => self.finish(index.index(views), edit),
             Step::Close(index) if views > 0 => drop(self.views.remove(index.index(views))),
             _ => {}

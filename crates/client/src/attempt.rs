@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use crate::node::ANSWER_TIME_MAX;
+use crate::preview::Previewed;
 use crate::session::{Reply, Session, Ticket};
 use crate::snapshot::{READS_IN_FLIGHT_MAX, check_pages};
 use crate::view::{Coming, View, fill};
@@ -139,7 +140,9 @@ impl Client {
                 Begin { volume: name, pages: pages.to_vec(), turn_ms, have, waiter: number };
             let asked = Instant::now();
             let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { this.by };
-            let reply = match session.begin(volume, begin, by).await {
+            let previewed = waiter.and(held).map(|held| Previewed::new(self, volume, held));
+            let previewer = previewed.clone().map(Previewed::previewer);
+            let reply = match session.begin(volume, begin, previewer, by).await {
                 Err(Fault::Answered(ErrorKind::Overloaded(_)))
                     if waiter.is_some() && asked.elapsed() > REQUEST_TIME_MAX / 2 =>
                 {
@@ -150,7 +153,15 @@ impl Client {
             let (client, volume) = (self.clone(), volume.clone());
             let place = Place { client, node: this.index, session, volume, uses_cache };
             let queued = turn.map_or(Duration::ZERO, |_| asked.elapsed());
-            Ok(Attempt { queued, ..place.attempt(reply, pages, held)? })
+            Ok(Attempt {
+                queued,
+                ..place.attempt(
+                    reply,
+                    pages,
+                    held,
+                    previewed.and_then(|previewed| previewed.take()),
+                )?
+            })
         });
         begun.await
     }
@@ -378,7 +389,7 @@ impl Place {
     fn outcome(self, reply: Reply, next: &Next) -> Result<Outcome> {
         let again = match (reply, next) {
             (Reply::Commit(reply), _) => return Ok(Outcome::Done(Lsn(reply.lsn))),
-            (reply, Some((retry, held))) => self.attempt(reply, &retry.pages, held.as_ref()),
+            (reply, Some((retry, held))) => self.attempt(reply, &retry.pages, held.as_ref(), None),
             (_, None) => Err(Fault::misfit()),
         };
         Ok(Outcome::Again(again.map_err(Fault::into_kind)?))
@@ -389,6 +400,7 @@ impl Place {
         reply: Reply,
         asked: &[PageNo],
         held: Option<&Held>,
+        previewed: Option<cache::View>,
     ) -> Result<Attempt, Fault> {
         let Reply::Attempt(ticket, attempt) = reply else { return Err(Fault::misfit()) };
         let (Client { cache, upkeep, .. }, volume) = (&self.client, &self.volume);
@@ -400,7 +412,7 @@ impl Place {
             return Ok(Attempt { place: self, ticket, base, pages, coming, queued });
         };
         let update = attempt.update.ok_or_else(Fault::misfit)?;
-        let mut pages = cache.update(volume, held, update.try_into()?);
+        let mut pages = cache.update_again(volume, held, previewed, update.try_into()?);
         upkeep.note_current(volume, held);
         // Those that the cache has come empty.
         for (page, content) in asked.iter().zip(attempt.pages) {

@@ -17,6 +17,7 @@ mod history;
 mod import;
 mod node;
 mod prefetch;
+mod preview;
 mod route;
 mod session;
 mod settle;

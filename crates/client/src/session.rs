@@ -25,6 +25,9 @@ const COMMITTING_FOR: Duration = Duration::from_millis(500);
 /// A call with its rough size on the wire.
 type Queued = (Call, usize);
 
+/// Takes in the previews of one start, as they arrive.
+pub type Previewer = Arc<dyn Fn(proto::Update) + Send + Sync>;
+
 /// The stream ends when the last handle is dropped.
 pub struct Session {
     url: Arc<str>,
@@ -36,7 +39,7 @@ pub struct Session {
 #[derive(Default)]
 struct Waiting {
     last_number: u64,
-    callers: FxHashMap<u64, oneshot::Sender<Result<Reply, Fault>>>,
+    callers: FxHashMap<u64, Caller>,
     /// The last call that had been made when the last answer came.
     last_number_at_answer: u64,
     /// Set once a call has waited in vain with no answer to any other. Pings do not show that, as
@@ -45,6 +48,11 @@ struct Waiting {
     committed_at: Option<Instant>,
     ended: Option<Fault>,
     starts: Starts<Queued>,
+}
+
+struct Caller {
+    reply: oneshot::Sender<Result<Reply, Fault>>,
+    previewer: Option<Previewer>,
 }
 
 /// An answer that is not a failure.
@@ -111,7 +119,7 @@ impl Session {
 
     /// Sends a call, and waits for its answer until `by`.
     pub async fn call(&self, kind: call::Kind, by: Instant) -> Result<Reply, Fault> {
-        self.exchange(kind, None, by).await
+        self.exchange(kind, None, None, by).await
     }
 
     /// The same for the start of an attempt, which may have to wait for earlier ones.
@@ -119,15 +127,17 @@ impl Session {
         &self,
         volume: &VolumeName,
         begin: proto::Begin,
+        previewer: Option<Previewer>,
         by: Instant,
     ) -> Result<Reply, Fault> {
-        self.exchange(call::Kind::Begin(begin), Some(volume), by).await
+        self.exchange(call::Kind::Begin(begin), Some(volume), previewer, by).await
     }
 
     async fn exchange(
         &self,
         kind: call::Kind,
         starts_on: Option<&VolumeName>,
+        previewer: Option<Previewer>,
         by: Instant,
     ) -> Result<Reply, Fault> {
         let size = size_bytes(&kind);
@@ -139,7 +149,7 @@ impl Session {
             }
             let number = waiting.last_number + 1;
             waiting.last_number = number;
-            waiting.callers.insert(number, caller);
+            waiting.callers.insert(number, Caller { reply: caller, previewer });
             let queued = (Call { number, kind: Some(kind) }, size);
             let due = match starts_on {
                 Some(volume) => waiting.starts.offer(volume, queued, Instant::now()),
@@ -218,7 +228,7 @@ impl Router {
         };
         let mut waiting = self.waiting.lock();
         for (_, caller) in waiting.callers.drain() {
-            let _ = caller.send(Err(fault.clone()));
+            let _ = caller.reply.send(Err(fault.clone()));
         }
         waiting.ended = Some(fault);
     }
@@ -235,7 +245,7 @@ impl Router {
                 }
                 Next::Refuse((Call { number, .. }, _)) => {
                     if let Some(caller) = callers.remove(&number) {
-                        let _ = caller.send(Err(Fault::Shed));
+                        let _ = caller.reply.send(Err(Fault::Shed));
                     }
                 }
             }
@@ -252,6 +262,15 @@ impl Router {
             Some(answer::Kind::Attempt(attempt)) => {
                 Ok(Reply::Attempt(Ticket { number, queue: Some(self.queue.clone()) }, attempt))
             }
+            Some(answer::Kind::Preview(update)) => {
+                let previewer = self
+                    .waiting
+                    .lock()
+                    .callers
+                    .get(&number)
+                    .and_then(|caller| caller.previewer.clone());
+                return previewer.map_or((), |take_in| take_in(update));
+            }
             None => Err(Fault::misfit()),
         };
         let caller = {
@@ -263,7 +282,7 @@ impl Router {
             waiting.callers.remove(&number)
         };
         if let Some(caller) = caller {
-            let _ = caller.send(reply);
+            let _ = caller.reply.send(reply);
         }
     }
 }

@@ -7,11 +7,13 @@ use async_trait::async_trait;
 use fencepost_bucket::{Store, Urgency};
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
-    Bulk, Changes, Commit, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName,
-    Write,
+    Bulk, Changes, Commit, Have, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal, Result,
+    VolumeName, Write,
 };
 use fencepost_history::History;
-use fencepost_service::{At, Feed, Follow, LaneStatus, Network, Service, Status, Transaction};
+use fencepost_service::{
+    At, CommitsSince, Feed, Follow, LaneStatus, Network, Service, Status, Transaction,
+};
 use futures::stream::BoxStream;
 use tokio::time::{Instant, timeout};
 
@@ -173,6 +175,10 @@ impl Service for Engine {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
         self.edge.begin(volume, turn, first_pages).await
+    }
+
+    async fn preview(&self, volume: &VolumeName, have: Have, seen: Lsn) -> Option<CommitsSince> {
+        self.edge.preview(volume, have, seen).await
     }
 
     async fn follow(&self, request: Follow) -> Result<Feed> {

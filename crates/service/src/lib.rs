@@ -98,6 +98,10 @@ pub trait Service: Send + Sync {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>>;
 
+    /// For a client that waits for a turn: the commits from the state that it has to a recent tip,
+    /// once this node knows one well past `seen`. `None` if it cannot tell them. It may never answer.
+    async fn preview(&self, volume: &VolumeName, have: Have, seen: Lsn) -> Option<CommitsSince>;
+
     /// Follows volumes from their cursors. The first item is [`FeedItem::Started`].
     async fn follow(&self, request: Follow) -> Result<Feed>;
 

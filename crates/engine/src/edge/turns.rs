@@ -8,6 +8,7 @@ use fencepost_sequencer::{Answer, Grant, Question, Request};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::preview::LastGrant;
 use super::table::{Seat, Table, Waiter, Wish};
 use super::{Edge, out_of_time, replica::Replica, transaction::View};
 use crate::{links::Link, transport::Path};
@@ -42,6 +43,7 @@ pub struct Waiting {
     kept: BTreeMap<NonZeroU64, Place>,
     has_task: bool,
     spoiled_turn: Option<u64>,
+    pub last_grant: LastGrant,
 }
 
 impl Waiting {
@@ -161,6 +163,9 @@ impl Turn {
         let standing =
             replica.waiting.lock().waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
         replica.pin(Some(grant.head.lsn));
+        if *covered == PageSet::all() {
+            replica.waiting.lock().last_grant.set(grant.head, &grant.queued);
+        }
         let left = Table::serve(self, grant, standing).await;
         replica.waiting.lock().waiters.splice(..0, left);
     }

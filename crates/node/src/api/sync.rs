@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, Error, Have, Head, Page, PageNo, Result, VolumeName};
+use fencepost_core::{Commit, Error, Have, Head, Lsn, Page, PageNo, Result, VolumeName};
 use fencepost_proto::{UPDATE_BYTES_MAX, Update, change_bytes};
-use fencepost_service::At;
+use fencepost_service::{At, CommitsSince};
 
 use super::{Caller, read_bytes};
 use crate::observe::Operation;
@@ -37,6 +37,17 @@ impl Caller {
         };
         let bytes = read_bytes(pages)? + UPDATE_BYTES_MAX;
         self.answer(bytes, self.observer().time(Operation::Read, sync)).await
+    }
+
+    /// See [`Service::preview`](fencepost_service::Service::preview).
+    pub async fn preview(
+        &self,
+        volume: &VolumeName,
+        have: Have,
+        seen: Lsn,
+    ) -> Option<CommitsSince> {
+        self.grant().may_read(volume).ok()?;
+        self.service().preview(volume, have, seen).await
     }
 
     /// As many of the commits from `have` to `head` as one answer holds. `None` if the client had

@@ -5,6 +5,7 @@ mod feed;
 mod feeds;
 mod messages;
 mod session;
+mod updates;
 
 use std::{sync::Arc, time::Duration};
 

@@ -2,9 +2,8 @@
 
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
-use fencepost_core::{Error, PAGE_BYTES, PageNo, Result};
+use fencepost_core::{Error, PAGE_BYTES, PageNo, Result, VolumeName};
 use fencepost_proto::{self as proto, answer, call, finish, status_of};
-use fencepost_service::CommitsSince;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use hyper::rt::Executor;
@@ -15,6 +14,7 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use super::messages::{Messages, Taken};
+use super::updates::{Previews, Updates};
 use super::{Replies, calls};
 use crate::api::{Attempt, Caller, Ending, new_id, since};
 use crate::bounds::{Budget, Hold, SMALL_BYTES_MAX, Ticket};
@@ -61,6 +61,8 @@ struct Session {
     buffered: (Hold, usize),
     /// Counts the session, and the most attempts that it has had open.
     standing: (Ticket, usize),
+    previews: Previews,
+    previewed: mpsc::Receiver<(u64, proto::Update)>,
     begun: u64,
     begun_told: u64,
     /// Each start holds a clone while it waits for its pages.
@@ -69,7 +71,10 @@ struct Session {
 
 pub fn start(caller: Caller, calls: Messages, crew: &Crew) -> Result<Replies<proto::Answers>> {
     let (sender, mut receiver) = mpsc::channel(1);
+    let (previews, previewed) = mpsc::channel(1);
     let session = Session {
+        previews,
+        previewed,
         unsent_bytes: 0,
         buffered: (caller.client().buffer(0), 0),
         standing: (caller.admit_stream(UNSENT_STEP_BYTES)?, 0),
@@ -101,6 +106,8 @@ impl Session {
             tokio::select! {
                 biased;
                 Some(done) = self.running.next() => self.record(done),
+                // A client that does not read is sent no more of them.
+                Some(preview) = self.previewed.recv(), if self.unsent.is_empty() => self.queue_preview(preview),
                 Ok(permit) = sender.reserve(), if self.has_news() => {
                     permit.send(Ok(self.batch()));
                 }
@@ -183,17 +190,27 @@ impl Session {
             Some(call::Kind::Begin(request)) => {
                 self.expect_attempt(call.number)?;
                 let fetching = Arc::downgrade(&self.fetching);
+                let mut updates = request.have.map(Updates::new).transpose()?;
+                let previews = (request.waiter != 0).then(|| (self.previews.clone(), call.number));
                 Box::pin(async move {
                     let began = Instant::now();
-                    let (volume, pages) = (request.volume.parse()?, &request.pages);
+                    let (volume, pages): (VolumeName, _) =
+                        (request.volume.parse()?, &request.pages);
                     let attempt = match (turn(request.turn_ms), request.waiter.try_into()) {
                         (Some(hold), Ok(waiter)) => {
-                            caller.wait_for_turn(volume, hold, waiter, pages).await?
+                            let turn = caller.wait_for_turn(volume.clone(), hold, waiter, pages);
+                            match updates.as_mut().zip(previews) {
+                                Some((updates, to)) => {
+                                    Box::pin(updates.preview_until(turn, (&caller, &volume), to))
+                                        .await?
+                                }
+                                None => turn.await?,
+                            }
                         }
                         (turn, _) => caller.begin(volume, turn, pages).await?,
                     };
                     let _fetching = fetching.upgrade();
-                    since(began, offer(&caller, attempt, &request.pages, request.have)).await
+                    since(began, offer(&caller, attempt, &request.pages, updates)).await
                 })
             }
             Some(call::Kind::AttemptRead(request)) => {
@@ -233,7 +250,15 @@ impl Session {
         Ok(())
     }
 
+    fn queue_preview(&mut self, (number, update): (u64, proto::Update)) {
+        self.queue(number, answer::Kind::Preview(update), None);
+    }
+
     fn record(&mut self, Done { number, result, ticket }: Done) {
+        // The attempt's update may start where its last preview ends.
+        if let Ok(preview) = self.previewed.try_recv() {
+            self.queue_preview(preview);
+        }
         let result = result.inspect_err(|error| self.caller.count(error));
         let (kind, attempt) =
             result.unwrap_or_else(|error| (answer::Kind::Failure(error.into()), None));
@@ -243,6 +268,10 @@ impl Session {
                 None => drop(self.attempts.remove(&number)),
             }
         }
+        self.queue(number, kind, ticket);
+    }
+
+    fn queue(&mut self, number: u64, kind: answer::Kind, ticket: Option<Ticket>) {
         let answer = proto::Answer { number, kind: Some(kind) };
         let bytes = answer.encoded_len();
         self.unsent_bytes += bytes;
@@ -275,7 +304,8 @@ async fn finish(
 ) -> Result<(answer::Kind, Option<Attempt>)> {
     let began = Instant::now();
     let attempt = open.write().await.take().ok_or_else(closed)?;
-    let retry = turn(request.retry_ms);
+    let (retry, updates) =
+        (turn(request.retry_ms), request.retry_have.map(Updates::new).transpose()?);
     let ending = match request.kind {
         Some(finish::Kind::Commit(commit)) => {
             caller.commit_in(attempt, commit.into_proposal(new_id)?, retry).await?
@@ -286,7 +316,7 @@ async fn finish(
     match ending {
         Ending::Done(lsn) => Ok((answer::Kind::Commit(proto::CommitReply { lsn: lsn.0 }), None)),
         Ending::Again(attempt) => {
-            since(began, offer(&caller, attempt, &request.retry_pages, request.retry_have)).await
+            since(began, offer(&caller, attempt, &request.retry_pages, updates)).await
         }
     }
 }
@@ -295,16 +325,10 @@ async fn offer(
     caller: &Caller,
     attempt: Attempt,
     pages: &[PageNo],
-    have: Option<proto::Have>,
+    updates: Option<Updates>,
 ) -> Result<(answer::Kind, Option<Attempt>)> {
-    let (mut update, mut cached) = (None, Vec::new());
-    if let Some(have) = have {
-        let known = have.checked()?;
-        let CommitsSince { from, commits, durable } = attempt.commits_since(known);
-        update = Some(proto::Update::pack(from, &commits, durable));
-        cached = if from.is_same(&known.state) { have.pages } else { cached };
-        cached.sort_unstable();
-    }
+    let (update, cached) = updates.map(|updates| updates.finish(&attempt)).unzip();
+    let cached = cached.unwrap_or_default();
     let lacks = |page: &PageNo| cached.binary_search(page).is_err();
     let lacking: Vec<_> = pages.iter().copied().filter(lacks).collect();
     let mut read = caller.read_in(&attempt, &lacking).await?.into_iter();

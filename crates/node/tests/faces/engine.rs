@@ -173,6 +173,15 @@ impl Service for Scripted {
         Ok(Box::new(Attempt { _open: self.attempts.clone(), warmed }))
     }
 
+    async fn preview(
+        &self,
+        _: &VolumeName,
+        _: fencepost_core::Have,
+        _: Lsn,
+    ) -> Option<fencepost_service::CommitsSince> {
+        None
+    }
+
     async fn follow(&self, request: Follow) -> Result<Feed> {
         let (volume, given) = (request.cursors[0].0.clone(), self.pages_given.clone());
         behave(&volume).await?;

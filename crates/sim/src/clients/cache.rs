@@ -4,16 +4,30 @@
 //! compared with one that the audit checks.
 
 use fencepost_cache::{Held, View};
-use fencepost_core::{Page, PageNo, VolumeName};
-use fencepost_service::{CommitsSince, Transaction};
+use fencepost_core::{Page, PageNo, Update, VolumeName};
+use fencepost_service::{CommitsSince, Service, Transaction};
+use futures::FutureExt;
 
 use super::Clients;
-use crate::world::trace;
+use crate::{Node, world::trace};
 
 /// What the cache shows of one attempt.
 pub(super) struct Cached(pub View);
 
 impl Clients {
+    /// Takes in the preview that a node would send to a client that begins to wait now.
+    pub(super) fn preview(&self, node: &Node, volume: &VolumeName, held: &Held) {
+        let preview = node.engine.preview(volume, held.have, held.have.state.lsn).now_or_never();
+        if let Some(CommitsSince { from, commits, durable }) = preview.flatten() {
+            trace::count("client cache: preview");
+            let befores = std::iter::once(from).chain(commits.iter().map(|commit| commit.head));
+            if !commits.iter().zip(befores).all(|(commit, before)| commit.follows(&before)) {
+                trace::violation(format_args!("a preview of {volume} is no chain from {from:?}"));
+            }
+            self.cache.update(volume, held, over_the_wire(CommitsSince { from, commits, durable }));
+        }
+    }
+
     /// Takes in the update that a node sends with an attempt.
     pub(super) fn cached(
         &self,
@@ -21,11 +35,13 @@ impl Clients {
         held: &Held,
         attempt: &dyn Transaction,
     ) -> Cached {
-        let CommitsSince { from, commits, durable } = attempt.commits_since(held.have);
-        let update = fencepost_proto::Update::pack(from, &commits, durable);
-        let update = update.try_into().expect("a node's update is well formed");
-        Cached(self.cache.update(volume, held, update))
+        Cached(self.cache.update(volume, held, over_the_wire(attempt.commits_since(held.have))))
     }
+}
+
+fn over_the_wire(CommitsSince { from, commits, durable }: CommitsSince) -> Update {
+    let update = fencepost_proto::Update::pack(from, &commits, durable);
+    update.try_into().expect("a node's update is well formed")
 }
 
 impl Cached {

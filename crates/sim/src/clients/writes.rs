@@ -237,6 +237,7 @@ impl Clients {
         thinking: Duration,
     ) -> Option<Lsn> {
         let mut held = self.cache.held(volume, reads);
+        self.preview(node, volume, &held);
         let (began, request) = (self.tick(), node.engine.begin(volume, turn, reads));
         let mut attempt = self.ask(node, ("begin", &(volume, turn)), request).await?.ok()?;
         for _ in 0..20 {

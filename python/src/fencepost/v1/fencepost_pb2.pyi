@@ -339,7 +339,7 @@ class Answers(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., begun: _Optional[int] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("number", "failure", "head", "read", "commit", "attempt", "synced")
+    __slots__ = ("number", "failure", "head", "read", "commit", "attempt", "synced", "preview")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     FAILURE_FIELD_NUMBER: _ClassVar[int]
     HEAD_FIELD_NUMBER: _ClassVar[int]
@@ -347,6 +347,7 @@ class Answer(_message.Message):
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     SYNCED_FIELD_NUMBER: _ClassVar[int]
+    PREVIEW_FIELD_NUMBER: _ClassVar[int]
     number: int
     failure: Failure
     head: VolumeState
@@ -354,7 +355,8 @@ class Answer(_message.Message):
     commit: CommitReply
     attempt: Attempt
     synced: SyncReply
-    def __init__(self, number: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., head: _Optional[_Union[VolumeState, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., commit: _Optional[_Union[CommitReply, _Mapping]] = ..., attempt: _Optional[_Union[Attempt, _Mapping]] = ..., synced: _Optional[_Union[SyncReply, _Mapping]] = ...) -> None: ...
+    preview: Update
+    def __init__(self, number: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., head: _Optional[_Union[VolumeState, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., commit: _Optional[_Union[CommitReply, _Mapping]] = ..., attempt: _Optional[_Union[Attempt, _Mapping]] = ..., synced: _Optional[_Union[SyncReply, _Mapping]] = ..., preview: _Optional[_Union[Update, _Mapping]] = ...) -> None: ...
 
 class Cursor(_message.Message):
     __slots__ = ("volume", "after", "checksum")
