@@ -5,13 +5,17 @@ use std::{cmp::Ordering, sync::Arc};
 use fencepost_core::limits::ROW_BYTES_MAX;
 use fencepost_core::rows::{Record, Row};
 use fencepost_core::{Error, Result};
+use rustc_hash::FxHashSet;
 
 use crate::layout::Order;
 use crate::marks::Marks;
 use crate::pages::{Pages, Side};
-use crate::record::compare;
+use crate::record::{Fields, compare};
 use crate::schema::Table;
 use crate::walk::{Next, Walk};
+
+/// The memory for the keys of a table whose order is unknown.
+const KEYS_BYTES_MAX: usize = 32 << 20;
 
 /// Which changes one pass through a table gives.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +35,8 @@ pub struct Diff<'a> {
     is_same_layout: bool,
     /// The second of two changes that one step has found.
     queued: Option<Row>,
+    /// Every key of the new tree, once they have been needed for lack of an order.
+    new_keys: Option<FxHashSet<Vec<u8>>>,
 }
 
 struct Tree<'a> {
@@ -47,6 +53,7 @@ type Taken = (Arc<str>, Record, Record);
 /// The passes that give a table's changes. A key is always deleted before it is inserted again.
 pub fn passes<'a>(tables: [Option<&'a Table>; 2], marks: &'a Marks) -> Vec<Diff<'a>> {
     let [Some(old), Some(new)] = tables else { return vec![Diff::new(tables, marks, Pass::All)] };
+    let marks = if let Order::Unknown(_) = old.layout.order { &Marks::All } else { marks };
     if Arc::ptr_eq(&old.layout, &new.layout) && old.root == new.root && !marks.has(old.root) {
         Vec::new()
     } else if !old.layout.sorts_like(&new.layout) {
@@ -65,7 +72,7 @@ impl<'a> Diff<'a> {
         };
         let is_same_layout = old.zip(new).is_some_and(is_same);
         let (old, new) = (Tree::new(Side::Old, old), Tree::new(Side::New, new));
-        Self { old, new, marks, pass, is_same_layout, queued: None }
+        Self { old, new, marks, pass, is_same_layout, queued: None, new_keys: None }
     }
 
     pub async fn next(&mut self, pages: &mut Pages<'_>) -> Result<Option<Row>> {
@@ -120,18 +127,69 @@ impl<'a> Diff<'a> {
                         new.advance();
                         continue;
                     }
-                    let layout = &self.new.table.expect("it has a row").layout;
-                    let Order::Key(key) = &layout.order else {
+                    let table = self.new.table.expect("it has a row");
+                    let (order, fields) = (&table.layout.order, table.layout.order.fields());
+                    if *order == Order::Rowid {
                         return Ok(Some(a.rowid.cmp(&b.rowid)));
+                    }
+                    let a = pages.key(Side::Old, a, fields).await?;
+                    let b = pages.key(Side::New, b, fields).await?;
+                    let order = match order {
+                        Order::Key(key) => compare(&a, &b, key, table.layout.format.encoding),
+                        _ => {
+                            Box::pin(infer_order(pages, table, &mut self.new_keys, [&a, &b]))
+                                .await?
+                        }
                     };
-                    let a = pages.key(Side::Old, a, key.len()).await?;
-                    let b = pages.key(Side::New, b, key.len()).await?;
-                    let order = compare(&a, &b, key, layout.format.encoding);
                     return order.map(Some).ok_or_else(|| pages.garbled(Side::New, new.page()));
                 }
             }
         }
     }
+}
+
+/// Sorts an old row against a new one without their collation. The keys that both trees have are in
+/// one order in both, so the old row comes first unless the new tree has its key further on.
+async fn infer_order(
+    pages: &mut Pages<'_>,
+    table: &Table,
+    new_keys: &mut Option<FxHashSet<Vec<u8>>>,
+    records: [&[u8]; 2],
+) -> Result<Option<Ordering>> {
+    let fields = table.layout.order.fields();
+    let [Some(old), Some(new)] = records.map(|record| Fields::prefix(record, fields)) else {
+        return Ok(None);
+    };
+    if old == new {
+        return Ok(Some(Ordering::Equal));
+    }
+    let keys = match new_keys {
+        Some(keys) => keys,
+        None => new_keys.insert(all_keys(pages, table).await?),
+    };
+    Ok(Some(if keys.contains(&old) { Ordering::Greater } else { Ordering::Less }))
+}
+
+async fn all_keys(pages: &mut Pages<'_>, table: &Table) -> Result<FxHashSet<Vec<u8>>> {
+    let (mut walk, mut keys, mut bytes) =
+        (Walk::new(Side::New, Some(table.root), false), FxHashSet::default(), 0);
+    let fields = table.layout.order.fields();
+    while walk.reach_row(pages, drop).await? {
+        let record = pages.key(Side::New, walk.cell(pages)?, fields).await?;
+        let key =
+            Fields::prefix(&record, fields).ok_or_else(|| pages.garbled(Side::New, walk.page()))?;
+        bytes += 2 * size_of_val(&key) + key.len();
+        if bytes > KEYS_BYTES_MAX {
+            return Err(Error::TooLarge(format!(
+                "table {:?} is WITHOUT ROWID, is sorted by an application's own collation, and has too \
+                 many rows to be followed without it; name the other tables",
+                table.name
+            )));
+        }
+        keys.insert(key);
+        walk.advance();
+    }
+    Ok(keys)
 }
 
 /// The delete, and the insert or update, that lead from one row to another in the same place.
@@ -183,7 +241,8 @@ impl<'a> Tree<'a> {
             Order::Key(key) => {
                 compare(last, &record, key, layout.format.encoding) == Some(Ordering::Less)
             }
-            _ => *rowid < cell.rowid,
+            Order::Rowid => *rowid < cell.rowid,
+            Order::Unknown(_) => true,
         });
         let decoded = layout.decode(cell.rowid, &record).filter(|_| ascends);
         let (key, values) = decoded.ok_or_else(|| pages.garbled(self.side, self.walk.page()))?;

@@ -45,8 +45,8 @@ pub enum Order {
     Rowid,
     /// The fields with which each record starts.
     Key(Vec<Sorting>),
-    /// A key with a collation, so named, that only the writer has.
-    Unknown(String),
+    /// A key of so many fields, with a collation that only the writer has.
+    Unknown(usize),
 }
 
 /// Where a column's value is.
@@ -66,6 +66,7 @@ enum Place {
 impl Layout {
     pub fn parse(name: &str, sql: &str, format: Format) -> Result<Self> {
         let db = Connection::open_in_memory()?;
+        db.collation_needed(|db, name| db.create_collation(name, str::cmp))?;
         db.execute_batch(SCAFFOLD)?;
         let plant = |root: u32| {
             db.execute_batch("PRAGMA writable_schema = ON")?;
@@ -94,10 +95,7 @@ impl Layout {
             true => (columns.iter().map(|column| column.name.clone()).collect(), Order::Rowid),
             false => fields_and_order(&db, name, format)?,
         };
-        let defaults = match order {
-            Order::Unknown(_) => vec![Value::Null; columns.len()],
-            _ => defaults(&db, name, &columns, key_index.first().filter(|_| !has_rowids))?,
-        };
+        let defaults = defaults(&db, name, &columns, key_index.first().filter(|_| !has_rowids))?;
         let place = |(number, (column, default)): (usize, (&Column, Value))| {
             if key_index.is_empty() && key == [number] {
                 return Ok(Place::Rowid);
@@ -165,7 +163,11 @@ impl Layout {
 impl Order {
     /// How many fields of a record decide its place.
     pub fn fields(&self) -> usize {
-        if let Self::Key(key) = self { key.len() } else { 0 }
+        match self {
+            Self::Rowid => 0,
+            Self::Key(key) => key.len(),
+            Self::Unknown(fields) => *fields,
+        }
     }
 }
 
@@ -175,11 +177,9 @@ fn fields_and_order(db: &Connection, table: &str, format: Format) -> Result<(Vec
     let fields: Vec<(String, bool, String, bool)> = all(db, query, table, |row| row.try_into())?;
     let key = fields.iter().filter(|(_, is_key, ..)| *is_key).map(|(.., name, is_descending)| {
         let is_descending = *is_descending && format.has_descending_keys;
-        Collation::named(name)
-            .map(|collation| Sorting { collation, is_descending })
-            .ok_or(name.clone())
+        Collation::named(name).map(|collation| Sorting { collation, is_descending })
     });
-    let order = key.collect::<Result<_, _>>().map_or_else(Order::Unknown, Order::Key);
+    let order = key.clone().collect::<Option<_>>().map_or(Order::Unknown(key.count()), Order::Key);
     Ok((fields.into_iter().map(|(name, ..)| name).collect(), order))
 }
 

@@ -118,7 +118,10 @@ impl Marker<'_, '_> {
     async fn search(&mut self, table: &Table, page: PageNo, node: &Node) -> Result<bool> {
         self.path.clear();
         let (format, order) = (table.layout.format, &table.layout.order);
-        let fits = node.cells > 0 && node.has_rowids == (*order == Order::Rowid);
+        // A table that cannot be searched is compared whole, and needs no marks.
+        let fits = !matches!(order, Order::Unknown(_))
+            && node.cells > 0
+            && node.has_rowids == (*order == Order::Rowid);
         let Some(first) = node.cell(0).filter(|_| fits) else { return Ok(table.root == page) };
         let key = match self.pages.key(Side::Old, first, order.fields()).await {
             Ok(key) if node.has_rowids || Fields::has(&key, order.fields()) => key,

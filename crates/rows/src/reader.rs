@@ -105,7 +105,6 @@ impl Reader {
             let origin = origin(&mut pages, commit).await?;
             let (mut part, mut bytes) = (Rows { origin, ..Rows::default() }, 0);
             if !Arc::ptr_eq(&old, &new) {
-                new.check_orders()?;
                 part.schema = old.changes(&new);
             }
             let marks = Marks::find(&mut pages, &old, &mut self.hints).await?;
@@ -131,7 +130,7 @@ async fn old_schema(pages: &mut Pages<'_>, tables: &Tables) -> Result<Arc<Schema
     match Schema::read(pages, Side::Old, tables, &Arc::default()).await {
         // What was no database had no rows.
         Err(Error::NotADatabase(_)) => Ok(Arc::default()),
-        schema => schema.and_then(|schema| schema.check_orders().map(|()| schema)),
+        schema => schema,
     }
 }
 

@@ -57,6 +57,17 @@ impl<'a> Fields<'a> {
         Fields::of(record).is_some_and(|fields| fields.take(count).flatten().count() == count)
     }
 
+    /// The types and the bytes of the first `count` fields of `record`.
+    pub fn prefix(record: &[u8], count: usize) -> Option<Vec<u8>> {
+        let mut rest = Fields::of(record)?;
+        let Fields { types, body } = rest;
+        (0..count).try_for_each(|_| rest.next()?.map(drop))?;
+        Some(
+            [&types[..types.len() - rest.types.len()], &body[..body.len() - rest.body.len()]]
+                .concat(),
+        )
+    }
+
     fn take_field(&mut self) -> Option<Field<'a>> {
         let serial_type = usize::try_from(varint(&mut self.types)?).ok()?;
         let length = match serial_type {

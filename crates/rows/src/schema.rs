@@ -8,11 +8,11 @@ use fencepost_core::{Error, Lsn, Page, PageNo, Result};
 use fencepost_dbfile::header::{self, HEADER_BYTES};
 use rustc_hash::FxHashSet;
 
-use crate::layout::{Layout, Order};
+use crate::layout::Layout;
 use crate::pages::{Format, Pages, Side};
 use crate::reader::Tables;
 use crate::record::{Encoding, Fields};
-use crate::walk::{Next, Walk};
+use crate::walk::Walk;
 
 #[derive(Clone)]
 pub struct Table {
@@ -88,29 +88,18 @@ impl Schema {
         old: &Self,
     ) -> Result<()> {
         let mut walk = Walk::new(side, Some(0), true);
-        loop {
-            match walk.peek(pages)? {
-                Next::End => return Ok(()),
-                Next::Page(page) => {
-                    self.pages.insert(page);
-                    walk.descend(pages, page, |_| true).await?;
-                }
-                Next::Row => {
-                    let cell = walk.cell(pages)?;
-                    self.bytes = self.bytes.saturating_add(cell.size);
-                    if self.bytes > ROW_BYTES_MAX {
-                        let why = format!(
-                            "a feed of rows takes a schema of {ROW_BYTES_MAX} bytes at most"
-                        );
-                        return Err(Error::TooLarge(why));
-                    }
-                    let note = |page| _ = self.pages.insert(page);
-                    let record = pages.long_record(side, cell, note).await?;
-                    self.add(&record, wanted, old).map_err(|why| pages.malformed(side, why))?;
-                    walk.advance();
-                }
+        while walk.reach_row(pages, |page| _ = self.pages.insert(page)).await? {
+            let cell = walk.cell(pages)?;
+            self.bytes = self.bytes.saturating_add(cell.size);
+            if self.bytes > ROW_BYTES_MAX {
+                let why = format!("a feed of rows takes a schema of {ROW_BYTES_MAX} bytes at most");
+                return Err(Error::TooLarge(why));
             }
+            let record = pages.long_record(side, cell, |page| _ = self.pages.insert(page)).await?;
+            self.add(&record, wanted, old).map_err(|why| pages.malformed(side, why))?;
+            walk.advance();
         }
+        Ok(())
     }
 
     /// Takes one row of the schema table.
@@ -158,18 +147,6 @@ impl Schema {
             None => Ok(()),
             Some(_) => Err(format!("it has two tables named {name:?}")),
         }
-    }
-
-    /// Refuses a table whose rows cannot be put in order.
-    pub fn check_orders(&self) -> Result<()> {
-        self.tables.values().try_for_each(|table| match &table.layout.order {
-            Order::Unknown(collation) => Err(Error::Invalid(format!(
-                "table {:?} is WITHOUT ROWID and sorted by an application's own collation, \
-                 {collation:?}, so its rows cannot be followed; name the other tables",
-                table.name
-            ))),
-            _ => Ok(()),
-        })
     }
 
     /// Each table that either has, as it is here and in `new`. Those that are gone come first.

@@ -122,6 +122,22 @@ impl Walk {
         Ok(())
     }
 
+    /// Enters every page up to the next row, and says whether there is one.
+    pub async fn reach_row(
+        &mut self,
+        pages: &mut Pages<'_>,
+        mut note: impl FnMut(PageNo),
+    ) -> Result<bool> {
+        loop {
+            match self.peek(pages)? {
+                Next::Page(page) => {
+                    self.descend(pages, page, |_| true).await.map(|()| note(page))?
+                }
+                next => return Ok(matches!(next, Next::Row)),
+            }
+        }
+    }
+
     /// Counts pages of this tree, so that a walk through pages that point in circles ends.
     pub fn meet(&mut self, pages: &Pages<'_>, count: usize) -> Result<()> {
         self.pages_met += count;

@@ -99,7 +99,6 @@ fn a_large_commit_comes_in_small_parts() {
 #[test]
 fn odd_schemas_are_read() {
     let mut rig = Rig::new("");
-    rig.db.create_collation("backwards", |a, b| b.cmp(a)).unwrap();
     let rows = rig.run(
         "CREATE TABLE a(x TEXT PRIMARY KEY COLLATE backwards CHECK (x != ''), y ANY) STRICT;
          CREATE TABLE b AS SELECT 9e999 AS \"x y\", CAST(x'ff' AS TEXT) AS y;
@@ -113,21 +112,14 @@ fn odd_schemas_are_read() {
 }
 
 #[test]
-fn a_table_that_cannot_be_followed_is_named_and_can_be_left_out() {
-    for sql in [
-        "CREATE TABLE odd(x PRIMARY KEY COLLATE backwards) WITHOUT ROWID; INSERT INTO odd VALUES ('a')",
-        "CREATE TABLE odd(x); INSERT INTO odd VALUES (zeroblob(17000000))",
-    ] {
-        let mut rig = Rig::new("");
-        rig.db.create_collation("backwards", |a, b| b.cmp(a)).unwrap();
-        let commit = rig.commit(&format!("{sql}; CREATE TABLE t(x); INSERT INTO t VALUES (1)"));
-        let error = rig.volume.parts(&mut rig.reader, &commit).unwrap_err();
-        assert!(
-            matches!(&error, Error::Invalid(why) | Error::TooLarge(why) if why.contains("\"odd\""))
-        );
-        let parts = rig.volume.parts(&mut Reader::new(Tables::named(&["t".into()])), &commit);
-        assert_eq!(parts.unwrap()[0].rows.len(), 1);
-    }
+fn a_row_past_the_limit_names_its_table_which_can_be_left_out() {
+    let mut rig = Rig::new("");
+    let commit =
+        rig.commit("CREATE TABLE big AS SELECT zeroblob(17000000); CREATE TABLE t AS SELECT 1");
+    let error = rig.volume.parts(&mut rig.reader, &commit).unwrap_err();
+    assert!(matches!(&error, Error::TooLarge(why) if why.contains("\"big\"")));
+    let parts = rig.volume.parts(&mut Reader::new(Tables::named(&["t".into()])), &commit);
+    assert_eq!(parts.unwrap()[0].rows.len(), 1);
 }
 
 #[test]

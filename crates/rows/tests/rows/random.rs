@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use crate::rig::Rig;
 
 const COMMITS: usize = 80;
-const TABLES: [&str; 12] = [
+const TABLES: [&str; 13] = [
     "(a INTEGER PRIMARY KEY, b, c TEXT)",
     "(a REAL, b BLOB, c integer primary key autoincrement)",
     "(a, b DOUBLE, c)",
@@ -18,6 +18,7 @@ const TABLES: [&str; 12] = [
     "(a, b TEXT COLLATE NOCASE, c REAL UNIQUE, PRIMARY KEY(b DESC, a)) WITHOUT ROWID",
     "(a, b, c, PRIMARY KEY(c COLLATE RTRIM, b DESC, c)) WITHOUT ROWID",
     "(a INTEGER PRIMARY KEY, b, c) WITHOUT ROWID",
+    "(a, b COLLATE backwards, c, PRIMARY KEY(b, a)) WITHOUT ROWID",
     "(v AS (typeof(a)), a INTEGER PRIMARY KEY, s REAL AS (length(b)) STORED, b, c)",
     "(v AS (typeof(a)), a, s AS (length(c)) STORED, b REAL PRIMARY KEY, c) WITHOUT ROWID",
 ];

@@ -78,11 +78,7 @@ pub struct Rig {
 impl Rig {
     pub fn new(pragmas: &str) -> Self {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let db = Connection::open(file.path()).unwrap();
-        db.execute_batch(&format!(
-            "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; {pragmas}"
-        ))
-        .unwrap();
+        let db = open(&file, pragmas);
         Self {
             file,
             db,
@@ -100,8 +96,7 @@ impl Rig {
     pub fn restore(&mut self, lsn: usize) {
         self.db = Connection::open_in_memory().unwrap();
         std::fs::write(self.file.path(), self.volume.states[lsn].concat()).unwrap();
-        self.db = Connection::open(self.file.path()).unwrap();
-        self.db.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF").unwrap();
+        self.db = open(&self.file, "");
     }
 
     /// Runs SQL as one commit of the volume, without reading its rows.
@@ -190,6 +185,14 @@ impl Rig {
         });
         rows.unwrap().map(|row| row.unwrap()).collect()
     }
+}
+
+fn open(file: &tempfile::NamedTempFile, pragmas: &str) -> Connection {
+    let db = Connection::open(file.path()).unwrap();
+    db.create_collation("backwards", |a, b| b.to_lowercase().cmp(&a.to_lowercase())).unwrap();
+    db.execute_batch(&format!("PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; {pragmas}"))
+        .unwrap();
+    db
 }
 
 pub fn text(record: &Record) -> String {

@@ -183,10 +183,8 @@ impl Source for Database {
 /// Adds the volume to an error about its rows, as a feed may have many.
 fn naming(volume: &VolumeName) -> impl Fn(Error) -> Error {
     move |mut error| {
-        if let Error::NotADatabase(why)
-        | Error::MalformedDatabase(why)
-        | Error::TooLarge(why)
-        | Error::Invalid(why) = &mut error
+        if let Error::NotADatabase(why) | Error::MalformedDatabase(why) | Error::TooLarge(why) =
+            &mut error
         {
             *why = format!("{volume}: {why}");
         }
