@@ -14,15 +14,20 @@ use fencepost_core::{Commit, Cursor, Error, Lsn, Page, PageNo, Result, VolumeNam
 use fencepost_rows::{Reader, Source, Tables, check_header};
 use fencepost_service::{At, Feed, FeedItem};
 use futures::stream::{BoxStream, Stream, StreamExt};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
-use super::{Caller, detached};
+use super::{Caller, detached, streams::taken_by_client};
 pub use shared::Decoders;
 
 /// While rows take long to find, a feed shows this often that it is alive.
 const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
 /// The volumes of one feed that are decoded at once, as each may wait for the bucket.
 const VOLUMES_AHEAD: usize = 16;
+/// No more of them are started once their commits take this much.
+const AHEAD_BYTES_MAX: usize = 512 << 10;
+/// How often a feed asks for room to decode a large commit.
+const ROOM_GAP: Duration = Duration::from_millis(250);
 /// What decoding a large commit counts as: the pages that a reader keeps of both states, and rows.
 const LARGE_COMMIT_BYTES: usize = 48 << 20;
 
@@ -91,7 +96,7 @@ impl Caller {
             let mut ready = VecDeque::new();
             let mut volumes = Vec::new();
             while let Some(item) = feed.next().await {
-                let mut next = Poll::Ready(Some(item));
+                let (mut next, mut bytes) = (Poll::Ready(Some(item)), 0);
                 volumes.clear();
                 while let Poll::Ready(Some(item)) = next {
                     let (mut goes_on, mut ahead) = (false, None);
@@ -101,7 +106,8 @@ impl Caller {
                             ahead = Some(detached(async move { database.decoded(&commits).await.map(drop) }));
                         }
                         volumes.push(volume.clone());
-                        goes_on = volumes.len() < VOLUMES_AHEAD;
+                        bytes += commits.iter().map(|commit| commit.weight_bytes()).sum::<usize>();
+                        goes_on = volumes.len() < VOLUMES_AHEAD && bytes < AHEAD_BYTES_MAX;
                     }
                     ready.push_back((item, ahead));
                     next = if goes_on { futures::poll!(feed.next()) } else { Poll::Pending };
@@ -137,17 +143,20 @@ impl Database {
         try_stream! {
             let mut rest = &commits[..];
             while !rest.is_empty() {
-                for parts in self.decoded(rest).await? {
+                'commits: for parts in self.decoded(rest).await? {
                     let commit = rest.split_off_first().expect("each is a commit's");
                     let item = |part| Item::Rows(self.volume.clone(), commit.clone(), part);
-                    if let Some(parts) = parts {
-                        for part in parts.iter() {
-                            yield item(part.clone());
+                    let mut sent = 0;
+                    while let Some(part) = parts.get(sent) {
+                        let is_last = part.is_last;
+                        yield item(part);
+                        if is_last {
+                            continue 'commits;
                         }
-                        continue;
+                        sent += 1;
                     }
                     let (sender, mut parts) = mpsc::channel(1);
-                    let decoding = detached(self.clone().send_large(commit.clone(), sender));
+                    let decoding = detached(self.clone().send_large(commit.clone(), sent, sender));
                     while let Some(part) = parts.recv().await {
                         yield item(part);
                     }
@@ -157,14 +166,29 @@ impl Database {
         }
     }
 
-    /// Decodes a commit whose rows are too many to keep, as fast as one feed takes them.
-    async fn send_large(self, commit: Arc<Commit>, to: mpsc::Sender<Arc<RowPart>>) -> Result<()> {
-        let _ticket = self.caller.admit_stream(LARGE_COMMIT_BYTES)?;
+    /// Decodes a commit for one feed, as fast as that takes the parts after those already `sent`.
+    async fn send_large(
+        self,
+        commit: Arc<Commit>,
+        sent: usize,
+        to: mpsc::Sender<Arc<RowPart>>,
+    ) -> Result<()> {
+        // All feeds of a volume get here at once, so they take turns and are not refused.
+        let hold = loop {
+            match self.caller.client().transfer(LARGE_COMMIT_BYTES) {
+                Ok(hold) => break hold,
+                Err(_) => sleep(ROOM_GAP).await,
+            }
+        };
         let mut reader = Reader::new(self.tables.clone());
-        let mut parts = pin!(reader.rows(&self, &commit));
-        while let Some(part) = parts.next().await
-            && to.send(RowPart::new(part?)).await.is_ok()
-        {}
+        let parts = pin!(reader.rows(&self, &commit).enumerate());
+        let mut parts = taken_by_client(parts, hold);
+        while let Some((number, part)) = parts.next().await {
+            let part = part?;
+            if number >= sent && to.send(RowPart::new(part)).await.is_err() {
+                break;
+            }
+        }
         Ok(())
     }
 }

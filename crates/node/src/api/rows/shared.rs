@@ -4,7 +4,8 @@
 //! from there, and the first to need the next commits has them decoded. Feeds that are far behind
 //! get a decoder of their own, and leave it once they reach a later one.
 
-use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::{collections::VecDeque, pin::pin, time::Duration};
 
 use fencepost_core::{Commit, Head, Lsn, Result, VolumeName};
 use fencepost_rows::{Reader, Tables};
@@ -31,8 +32,12 @@ const SHARED_BYTES_MAX: usize = 8 << 20;
 /// A feed gets about this much at a time.
 const RUN_BYTES: usize = 1 << 20;
 
-/// A commit's rows, or `None` if they are too many to keep.
-pub type Parts = Option<Arc<[Arc<RowPart>]>>;
+/// A commit's rows, as a feed holds them.
+pub enum Parts {
+    One(Arc<RowPart>),
+    /// They last as long as their decoder keeps them, so that a stalled feed holds little.
+    Many(Weak<Vec<Arc<RowPart>>>),
+}
 
 type Key = (VolumeName, Tables);
 
@@ -64,9 +69,29 @@ struct Recent {
 
 struct Decoded {
     head: Head,
-    parts: Parts,
+    /// None if they are too many to keep.
+    parts: Arc<Vec<Arc<RowPart>>>,
     bytes: usize,
     at: Instant,
+}
+
+impl Parts {
+    /// `None` if the feed has to decode this part by itself.
+    pub fn get(&self, number: usize) -> Option<Arc<RowPart>> {
+        match self {
+            Self::One(part) => Some(part.clone()),
+            Self::Many(parts) => parts.upgrade()?.get(number).cloned(),
+        }
+    }
+}
+
+impl Decoded {
+    fn lend(&self) -> Parts {
+        match &self.parts[..] {
+            [part] => Parts::One(part.clone()),
+            _ => Parts::Many(Arc::downgrade(&self.parts)),
+        }
+    }
 }
 
 impl Weighter<Key, Group> for ByBytes {
@@ -133,7 +158,7 @@ impl Recent {
         let found = commits.iter().map_while(|commit| {
             let decoded = self.get(commit).filter(|_| bytes < RUN_BYTES)?;
             bytes += decoded.bytes;
-            Some(decoded.parts.clone())
+            Some(decoded.lend())
         });
         found.collect()
     }
@@ -195,7 +220,7 @@ impl Database {
                 Err(_) => break,
             };
             bytes += decoded.bytes;
-            run.push(decoded.parts.clone());
+            run.push(decoded.lend());
             decoder.recent.lock().push(decoded);
         }
         decoder.recent.lock().reader_bytes = reader.weight_bytes();
@@ -215,10 +240,10 @@ impl Database {
             // As much again for its encodings.
             bytes += 2 * part.bytes;
             if bytes > SHARED_BYTES_MAX {
-                return Ok(decoded(None, COMMIT_BYTES));
+                return Ok(decoded(Arc::default(), COMMIT_BYTES));
             }
             parts.push(part);
         }
-        Ok(decoded(Some(parts.into()), bytes))
+        Ok(decoded(parts.into(), bytes))
     }
 }
