@@ -27,7 +27,7 @@ const TRANSACTIONS: [&str; 3] = [
 /// For each setting, the pages after each transaction.
 static DATABASES: LazyLock<[[Vec<Page>; 3]; 2]> = LazyLock::new(|| {
     SETTINGS.map(|settings| {
-        let db = rusqlite::Connection::open_in_memory().unwrap();
+        let mut db = rusqlite::Connection::open_in_memory().unwrap();
         db.execute_batch(settings).unwrap();
         TRANSACTIONS.map(|sql| {
             db.execute_batch(sql).unwrap();

@@ -32,7 +32,7 @@ async fn ids(feed: &mut Feed, first: Event) -> Vec<i64> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_row_of_a_large_commit_comes_once_though_its_node_dies() {
-    let mut cluster = start(StoreKind::Memory, 2).await;
+    let cluster = start(StoreKind::Memory, 2).await;
     let client = client(&cluster, 1);
     import(&client, "v", 40_000).await;
     let mut feed = client.follow(Follow::new().volume("v", Some(Lsn(0))).table("T")).await.unwrap();
