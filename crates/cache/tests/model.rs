@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fencepost_cache::{Held, PageCache, View};
+use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
     Bulk, Changes, Commit, CommitId, Head, Lsn, PAGE_BYTES, Page, PageNo, Proposal, Resize,
     Timestamp, Update, VolumeName, Write, zero_page,
@@ -174,7 +175,9 @@ impl World {
     fn update(&self, from: Head, end: usize) -> Update {
         let after = &self.states[from.lsn.0 as usize + 1..=end];
         let commits: Vec<_> = after.iter().flat_map(|state| state.commit.clone()).collect();
-        fencepost_proto::Update::pack(from, &commits, Lsn(self.durable as u64)).try_into().unwrap()
+        fencepost_proto::Update::pack(from, &commits, Lsn(self.durable as u64), READ_PAGES_MAX)
+            .try_into()
+            .unwrap()
     }
 
     fn finish(&mut self, index: usize, edit: Option<Edit>) {

@@ -17,7 +17,7 @@ pub use commit::{base, writes};
 pub use event::{checksum, checksum_bytes, page_runs, page_set, state};
 pub use failure::{FAILURE_TRAILER, error_of, status_of};
 pub use generated::*;
-pub use update::{UPDATE_BYTES_MAX, change_bytes};
+pub use update::fitting;
 
 /// The contract as an encoded `FileDescriptorSet`.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

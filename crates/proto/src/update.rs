@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use fencepost_core::limits::PAGES_MAX;
+use fencepost_core::limits::{PAGE_BYTES, PAGES_MAX};
 use fencepost_core::{self as core, Commit, Error, Head, Lsn, PageSet, Result, check_writes};
 
 use crate::{Change, Have, Update, page_runs, page_set, state};
 
-/// Once the commits of an update pass this size, the rest are sent as page numbers only.
-pub const UPDATE_BYTES_MAX: usize = 768 << 10;
+/// What an update's commits and the pages that go with them may take. With the page numbers of the
+/// commits that do not fit, an answer stays under 3 MiB.
+const ANSWER_BYTES_MAX: usize = 2816 << 10;
 /// A change with more runs of pages names one run that covers them all.
 const RUNS_MAX: usize = 8192;
 /// The page, the offset and the length before a write's bytes.
@@ -21,8 +22,17 @@ const WRITE_HEADER_BYTES: usize = 8;
 const STATE_BYTES: usize = 64;
 const RUN_BYTES: usize = 12;
 
-/// What a commit adds to an update.
-pub fn change_bytes(commit: &Commit) -> usize {
+/// How many of the commits fit into an update that goes with this many pages.
+pub fn fitting(commits: &[Arc<Commit>], pages: usize) -> usize {
+    let mut bytes = pages * PAGE_BYTES;
+    let fits = |commit: &&Arc<Commit>| {
+        bytes += change_bytes(commit);
+        bytes <= ANSWER_BYTES_MAX
+    };
+    commits.iter().take_while(fits).count()
+}
+
+fn change_bytes(commit: &Commit) -> usize {
     let runs = commit.changes.bulk().map_or(0, |bulk| bulk.pages.runs().len());
     STATE_BYTES + RUN_BYTES * runs + packed_bytes(commit.changes.inline())
 }
@@ -32,17 +42,11 @@ fn packed_bytes(writes: &[core::Write]) -> usize {
 }
 
 impl Update {
-    /// The update that `commits` make after `from`, in at most 1 MiB.
-    pub fn pack(from: Head, commits: &[Arc<Commit>], durable: Lsn) -> Self {
-        let (mut changes, mut bytes) = (Vec::with_capacity(commits.len()), 0);
-        for commit in commits {
-            bytes += change_bytes(commit);
-            if bytes > UPDATE_BYTES_MAX {
-                break;
-            }
-            changes.push(Change::of(commit));
-        }
-        let rest = &commits[changes.len()..];
+    /// The update that `commits` make after `from`. Those that do not [fit](fitting) beside `pages`
+    /// are sent as page numbers only.
+    pub fn pack(from: Head, commits: &[Arc<Commit>], durable: Lsn, pages: usize) -> Self {
+        let (whole, rest) = commits.split_at(fitting(commits, pages));
+        let mut changes: Vec<_> = whole.iter().map(|commit| Change::of(commit)).collect();
         let rest = rest.chunk_by(|commit, _| commit.lsn() != durable);
         changes.extend(rest.map(Change::summing_up));
         Self { from: Some(from.into()), changes, durable: durable.0 }

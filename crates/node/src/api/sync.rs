@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fencepost_core::{Commit, Error, Have, Head, Lsn, Page, PageNo, Result, VolumeName};
-use fencepost_proto::{UPDATE_BYTES_MAX, Update, change_bytes};
+use fencepost_proto::{Update, fitting};
 use fencepost_service::{At, CommitsSince};
 
 use super::{Caller, read_bytes};
@@ -11,6 +11,8 @@ use crate::observe::Operation;
 
 /// The commits read for one answer. A client that is further behind asks again.
 const COMMITS_MAX: u64 = 2048;
+/// What an update counts as while it is made. Most are far smaller, and none is three times as large.
+const UPDATE_BYTES: usize = 1 << 20;
 
 /// An update, and the pages asked for if it reaches a fresh head.
 pub struct Synced {
@@ -25,17 +27,21 @@ impl Caller {
             // A read, unlike a question for the head, makes the node follow the volume.
             let (head, _) = self.service().read(volume, At::Head, &[]).await?;
             let (from, commits) = match self.commits_since(volume, have, head).await? {
-                Some(commits) => (have.state, commits),
+                Some(mut commits) => {
+                    commits.truncate(fitting(&commits, pages.len()).max(1));
+                    (have.state, commits)
+                }
                 None => (head, Vec::new()),
             };
             let reached = commits.last().map_or(from.lsn, |last| last.lsn());
+            let update = Update::pack(from, &commits, reached, pages.len());
             let pages = match reached == head.lsn {
                 true => Some(self.pages_or_zeros(volume, head, pages).await?),
                 false => None,
             };
-            Ok(Synced { update: Update::pack(from, &commits, reached), pages })
+            Ok(Synced { update, pages })
         };
-        let bytes = read_bytes(pages)? + UPDATE_BYTES_MAX;
+        let bytes = read_bytes(pages)? + UPDATE_BYTES;
         self.answer(bytes, self.observer().time(Operation::Read, sync)).await
     }
 
@@ -50,7 +56,7 @@ impl Caller {
         self.service().preview(volume, have, seen).await
     }
 
-    /// As many of the commits from `have` to `head` as one answer holds. `None` if the client had
+    /// The first of the commits from `have` to `head`. `None` if the client had
     /// better start afresh, or must.
     async fn commits_since(
         &self,
@@ -63,16 +69,10 @@ impl Caller {
             return Ok(state.is_same(&head).then(Vec::new));
         }
         let limit = behind.min(COMMITS_MAX) as usize;
-        let mut commits = match self.service().commits(volume, state.lsn, limit).await {
+        let commits = match self.service().commits(volume, state.lsn, limit).await {
             Err(Error::Expired { .. }) => return Ok(None),
             commits => commits?,
         };
-        let mut bytes = 0;
-        let fitting = commits.iter().take_while(|commit| {
-            bytes += change_bytes(commit);
-            bytes <= UPDATE_BYTES_MAX
-        });
-        commits.truncate(fitting.count().max(1));
         Ok(commits.first().is_some_and(|first| first.follows(&state)).then_some(commits))
     }
 

@@ -327,7 +327,7 @@ async fn offer(
     pages: &[PageNo],
     updates: Option<Updates>,
 ) -> Result<(answer::Kind, Option<Attempt>)> {
-    let (update, cached) = updates.map(|updates| updates.finish(&attempt)).unzip();
+    let (update, cached) = updates.map(|updates| updates.finish(&attempt, pages.len())).unzip();
     let cached = cached.unwrap_or_default();
     let lacks = |page: &PageNo| cached.binary_search(page).is_err();
     let lacking: Vec<_> = pages.iter().copied().filter(lacks).collect();

@@ -1,8 +1,8 @@
 //! What one start of an attempt sends to the client's page cache.
 
-use std::pin::pin;
+use std::{pin::pin, sync::Arc};
 
-use fencepost_core::{Have, Head, PageNo, Result, VolumeName};
+use fencepost_core::{Commit, Have, Head, PageNo, Result, VolumeName};
 use fencepost_proto as proto;
 use fencepost_service::CommitsSince;
 use tokio::sync::mpsc;
@@ -35,11 +35,14 @@ impl Updates {
         (previews, number): (Previews, u64),
     ) -> T {
         let preview = async {
-            while let Some(commits) = caller.preview(volume, self.have, self.sent.lsn).await
-                && commits.commits.last().is_some_and(|last| last.lsn() > self.sent.lsn)
+            while let Some(since) = caller.preview(volume, self.have, self.sent.lsn).await
+                && let (from, unsent) = self.unsent(&since)
+                && let commits @ [.., last] = &unsent[..proto::fitting(unsent, 0)]
+                && last.lsn() > self.sent.lsn
                 && let Ok(room) = previews.reserve().await
             {
-                room.send((number, self.pack(commits)));
+                self.sent = last.head;
+                room.send((number, proto::Update::pack(from, commits, since.durable, 0)));
             }
         };
         let mut turn = pin!(turn);
@@ -50,21 +53,21 @@ impl Updates {
         }
     }
 
-    /// The update that goes with the attempt, and the pages that need not.
-    pub fn finish(mut self, attempt: &Attempt) -> (proto::Update, Vec<PageNo>) {
-        let commits = attempt.commits_since(self.have);
-        if !commits.from.is_same(&self.have.state) {
+    /// The update that goes with the attempt and its `pages`, and those of them that need not go.
+    pub fn finish(mut self, attempt: &Attempt, pages: usize) -> (proto::Update, Vec<PageNo>) {
+        let since = attempt.commits_since(self.have);
+        if !since.from.is_same(&self.have.state) {
             self.cached.clear();
         }
-        (self.pack(commits), self.cached)
+        let (from, commits) = self.unsent(&since);
+        (proto::Update::pack(from, commits, since.durable, pages), self.cached)
     }
 
     /// Leaves out what the client has been sent, unless that tip has been lost since.
-    fn pack(&mut self, CommitsSince { from, commits, durable }: CommitsSince) -> proto::Update {
-        let known = commits.iter().position(|commit| commit.head.is_same(&self.sent));
-        let (from, rest) =
-            known.map_or((from, &commits[..]), |last| (self.sent, &commits[last + 1..]));
-        self.sent = rest.last().map_or(from, |last| last.head);
-        proto::Update::pack(from, rest, durable)
+    fn unsent<'a>(&self, since: &'a CommitsSince) -> (Head, &'a [Arc<Commit>]) {
+        match since.commits.iter().position(|commit| commit.head.is_same(&self.sent)) {
+            Some(last) => (self.sent, &since.commits[last + 1..]),
+            None => (since.from, &since.commits),
+        }
     }
 }

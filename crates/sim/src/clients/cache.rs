@@ -40,7 +40,7 @@ impl Clients {
 }
 
 fn over_the_wire(CommitsSince { from, commits, durable }: CommitsSince) -> Update {
-    let update = fencepost_proto::Update::pack(from, &commits, durable);
+    let update = fencepost_proto::Update::pack(from, &commits, durable, 0);
     update.try_into().expect("a node's update is well formed")
 }
 
