@@ -1,17 +1,19 @@
 //! Heads, listings, pages and ranges of commits.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Commit, Error, Head, Lsn, Page, PageNo, Result, Shard, VolumeName};
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::At;
 use futures::future::try_join_all;
+use tokio::time::timeout;
 
 use super::replica::{After, Replica};
 use super::{Edge, unexpected};
 
 /// The commits in one answer.
 const COMMITS_BYTES_MAX: usize = 4 << 20;
+const OPENING_PATIENCE: Duration = Duration::from_millis(100);
 
 impl Edge {
     /// The volume's replica, and the latest state that it knows.
@@ -21,9 +23,18 @@ impl Edge {
             if let Some(head) = replica.used() {
                 return Ok((replica, head));
             }
-            // Its answer comes behind the reply to the request to follow.
-            Box::pin(self.fresh_head(volume)).await?;
+            Box::pin(self.open(&replica)).await?;
         }
+    }
+
+    /// Waits for the reply to the request to follow, by asking a question whose answer comes behind
+    /// it. Many who want the same new volume share one question, unless its answer is late.
+    async fn open(&self, replica: &Replica) -> Result<()> {
+        let _alone = timeout(OPENING_PATIENCE, replica.opening.lock()).await;
+        if replica.head().is_none() {
+            self.fresh_head(&replica.volume).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn fresh_head(&self, volume: &VolumeName) -> Result<Head> {

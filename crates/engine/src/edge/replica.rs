@@ -28,6 +28,8 @@ pub struct Replica {
     pub siblings: Mutex<Siblings>,
     pub warmth: Mutex<Warmth>,
     pub recovery: Mutex<Recovery>,
+    /// Held by whoever asks for its first state.
+    pub opening: tokio::sync::Mutex<()>,
     state: Mutex<State>,
 }
 
@@ -110,8 +112,8 @@ impl Replica {
             idle_seconds: 0,
         };
         let state = Mutex::new(state);
-        let (waiting, foresight, siblings, warmth, recovery) = Default::default();
-        Self { volume, waiting, foresight, siblings, warmth, recovery, state }
+        let (waiting, foresight, siblings, warmth, recovery, opening) = Default::default();
+        Self { volume, waiting, foresight, siblings, warmth, recovery, opening, state }
     }
 
     /// The latest state known here, which may be behind.

@@ -12,7 +12,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::replica::{Diverged, Pushed, Replica};
 use crate::cache::Budget;
 use crate::config::Env;
-use crate::links::{Link, Routes};
+use crate::links::{Followers, Link, Routes};
 
 /// Feeds are woken at most this often, so that the commits of several lanes leave in one write.
 const NEWS_GAP: Duration = Duration::from_millis(4);
@@ -72,29 +72,6 @@ impl Replicas {
         shard.insert(volume.clone(), replica.clone());
         self.request(volume.shard(), Request::Follow(volume.clone(), None));
         replica
-    }
-
-    /// Asks a shard's new link for all that its replicas have missed.
-    pub fn follow_again(&self, shard: Shard, link: &Link) {
-        for (volume, replica) in self.shards[shard.index()].lock().iter() {
-            link.request(Request::Follow(volume.clone(), replica.head().map(|head| head.lsn)));
-        }
-    }
-
-    pub fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>) {
-        if let Some(replica) = self.get(volume) {
-            let head = commits.last().map_or(from.lsn, |last| last.lsn());
-            match replica.resume(from, head) {
-                Ok(()) => commits.into_iter().for_each(|commit| self.push_to(&replica, commit)),
-                Err(Diverged) => self.follow_anew(volume),
-            }
-        }
-    }
-
-    pub fn push(&self, volume: &VolumeName, commit: Arc<Commit>) {
-        if let Some(replica) = self.get(volume) {
-            self.push_to(&replica, commit);
-        }
     }
 
     /// Wakes every feed.
@@ -162,6 +139,30 @@ impl Replicas {
                     keep
                 });
             }
+        }
+    }
+}
+
+impl Followers for Replicas {
+    fn follow_again(&self, shard: Shard, link: &Link) {
+        for (volume, replica) in self.shards[shard.index()].lock().iter() {
+            link.request(Request::Follow(volume.clone(), replica.head().map(|head| head.lsn)));
+        }
+    }
+
+    fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>) {
+        if let Some(replica) = self.get(volume) {
+            let head = commits.last().map_or(from.lsn, |last| last.lsn());
+            match replica.resume(from, head) {
+                Ok(()) => commits.into_iter().for_each(|commit| self.push_to(&replica, commit)),
+                Err(Diverged) => self.follow_anew(volume),
+            }
+        }
+    }
+
+    fn push(&self, volume: &VolumeName, commit: Arc<Commit>) {
+        if let Some(replica) = self.get(volume) {
+            self.push_to(&replica, commit);
         }
     }
 }

@@ -70,6 +70,14 @@ impl Lanes {
         self.held.lock().values().filter_map(Hold::running).collect()
     }
 
+    /// Whether a lane runs here or is being taken.
+    pub fn has_any(&self) -> bool {
+        self.held
+            .lock()
+            .values()
+            .any(|hold| matches!(hold, Hold::Taking) || hold.running().is_some())
+    }
+
     /// The lane, if it runs here once any takeover under way has ended.
     pub async fn settled(&self, lane: Lane) -> Option<Arc<Running>> {
         wait_for(&self.changed, || match self.held.lock().get(&lane) {

@@ -1,7 +1,8 @@
 //! This node's links to the sequencers of all lanes.
 //!
 //! One task for each lane finds its sequencer ([`search`]) or takes its place ([`vacancy`]), serves
-//! the link until it breaks ([`serve`]), and starts again. [`Routes`] says which link serves a shard.
+//! the link until it breaks ([`serve`]), and starts again. [`Routes`] says which link serves a shard,
+//! and [`credit`] when work on it may start.
 
 mod clues;
 mod credit;
@@ -16,31 +17,44 @@ mod vacancy;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use fencepost_core::Lane;
+use fencepost_core::{Commit, Head, Lane, Shard, VolumeName};
 use parking_lot::Mutex;
 
-use crate::{config::Env, edge::Replicas, lanes::Lanes, transport::Placement};
+use crate::{config::Env, lanes::Lanes, transport::Placement};
 use clues::Clues;
 pub use credit::Credit;
 pub use link::Link;
 pub use routes::Routes;
 
-/// Up to this size, a cluster can afford that every node watches every lane closely, and keeps its
-/// list of members current.
-const SMALL_CLUSTER: usize = 32;
+/// Where links deliver the commits of the volumes that this node follows.
+pub trait Followers: Send + Sync {
+    /// Asks a shard's new link for all that has been missed.
+    fn follow_again(&self, shard: Shard, link: &Link);
+
+    /// Following starts from this state, with these commits after it.
+    fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>);
+
+    /// The next durable commit, or a repeat.
+    fn push(&self, volume: &VolumeName, commit: Arc<Commit>);
+}
 
 pub struct Linker {
     env: Arc<Env>,
     routes: Arc<Routes>,
     lanes: Arc<Lanes>,
-    replicas: Arc<Replicas>,
+    followers: Arc<dyn Followers>,
     /// The lanes that have a task.
     kept: Mutex<BTreeSet<Lane>>,
 }
 
 impl Linker {
-    pub fn start(env: Arc<Env>, routes: Arc<Routes>, lanes: Arc<Lanes>, replicas: Arc<Replicas>) {
-        Arc::new(Self { env, routes, lanes, replicas, kept: Mutex::default() }).keep_links();
+    pub fn start(
+        env: Arc<Env>,
+        routes: Arc<Routes>,
+        lanes: Arc<Lanes>,
+        followers: Arc<dyn Followers>,
+    ) {
+        Arc::new(Self { env, routes, lanes, followers, kept: Mutex::default() }).keep_links();
     }
 
     /// Takes in the claims of one lane's manifest, and links to the lanes that they lead to.

@@ -26,6 +26,7 @@ const SLOW: Duration = Duration::from_millis(30);
 pub struct Pings {
     /// When those were sent that have no pong yet.
     out: VecDeque<Instant>,
+    last_sent_at: Option<Instant>,
     since_anything: u32,
     since_pong: u32,
     quickest: Option<Duration>,
@@ -38,6 +39,7 @@ pub struct Pings {
 impl Pings {
     pub fn sent(&mut self) {
         self.out.push_back(Instant::now());
+        self.last_sent_at = self.out.back().copied();
         self.since_anything += 1;
         self.since_pong += 1;
     }
@@ -62,8 +64,9 @@ impl Pings {
         self.out.len() >= OUTSTANDING_PINGS
     }
 
-    pub fn awaits_pong(&self) -> bool {
-        !self.out.is_empty()
+    /// The time since the last ping, if every ping has its pong.
+    pub fn idle_for(&self) -> Option<Duration> {
+        self.last_sent_at.filter(|_| self.out.is_empty()).map(|at| at.elapsed())
     }
 
     fn slack(&self) -> u32 {

@@ -132,6 +132,12 @@ impl Routes {
         links.values().filter(|link| link.hears_directly()).count() * 2 > links.len()
     }
 
+    /// For how many of the lanes before `lane` a node is the standby.
+    pub(super) fn standby_duties(&self, address: &str, lane: Lane) -> usize {
+        let is_its = |link: &&Arc<Link>| link.report().standby.as_deref() == Some(address);
+        self.links.lock().range(..lane).map(|(_, link)| link).filter(is_its).count()
+    }
+
     /// The most nodes that any lane has.
     pub(super) fn cluster_size(&self) -> usize {
         self.links.lock().values().map(|link| link.report().members).max().unwrap_or(0)

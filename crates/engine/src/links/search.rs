@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::{DialError, Opened};
-use super::{Clues, Linker, SMALL_CLUSTER};
+use super::{Clues, Linker};
 use crate::config::Env;
 use crate::transport::{Call, call};
 
@@ -18,12 +18,16 @@ pub(super) const ANSWER_PATIENCE: Duration = Duration::from_millis(160);
 const ANSWER_PATIENCE_MAX: Duration = Duration::from_millis(1500);
 /// The pause between rounds of dialling, as a share of the patience.
 pub(super) const ROUND_GAP_SHARE: u32 = 8;
+/// The pause is also that share of the time that the search has lasted, up to this.
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
 const WITNESSES_ASKED: usize = 3;
 /// The standby has this long, and up to as long again, before other nodes step in.
 const STANDBY_LEAD: Duration = Duration::from_millis(900);
 /// In a crowd they step in over a longer time. For those who can take the lane, at most this many
 /// times as long.
-const HEIRS_CROWD_MAX: u32 = 3;
+const HEIRS_CROWD_MAX: f64 = 3.0;
+/// So many nodes can search at full pace at once.
+const SEARCHERS: f64 = 32.0;
 
 /// One search. It asks nodes and the bucket side by side, and they share what they find.
 pub(super) struct Search<'a> {
@@ -34,9 +38,14 @@ pub(super) struct Search<'a> {
     pub changed: Notify,
     /// When this node stops leaving the lane to the standby.
     pub steps_in_at: Instant,
-    /// How many small clusters' worth of nodes may be searching too. This node searches as many
-    /// times more slowly, or together they would swamp those whom they ask. 1 for the successor.
-    crowd: u32,
+    /// How many times more slowly than a lone node this one searches, or all together would swamp
+    /// those whom they ask. It grows with the cluster, and is 1 for the successor.
+    pub crowd: f64,
+}
+
+/// [`Search::crowd`], for a node that is not the successor.
+pub(super) fn crowd(nodes: usize) -> f64 {
+    (nodes as f64 / SEARCHERS).max(1.0)
 }
 
 impl Linker {
@@ -44,7 +53,7 @@ impl Linker {
     pub(super) async fn search(self: &Arc<Self>, lane: Lane, clues: &mut Clues) -> Option<Opened> {
         let nodes = clues.members.max(self.routes.cluster_size());
         let is_next = self.env.is_me(clues.successor.as_ref());
-        let crowd = if is_next { 1 } else { nodes.div_ceil(SMALL_CLUSTER).max(1) as u32 };
+        let crowd = if is_next { 1.0 } else { crowd(nodes) };
         let spread = if self.env.may_sequence() { crowd.min(HEIRS_CROWD_MAX) } else { crowd };
         let search = Search {
             linker: self,
@@ -54,7 +63,7 @@ impl Linker {
             changed: Notify::new(),
             steps_in_at: Instant::now()
                 + STANDBY_LEAD
-                + self.env.host.jitter(STANDBY_LEAD * spread),
+                + self.env.host.jitter(STANDBY_LEAD.mul_f64(spread)),
             crowd,
         };
         let found = tokio::select! {
@@ -82,10 +91,13 @@ impl Search<'_> {
     }
 
     async fn among_witnesses(&self) -> Opened {
-        if self.crowd > 1 {
-            sleep(self.env.host.jitter(ANSWER_PATIENCE * self.crowd / 2)).await;
-        }
+        self.wait_for_crowd(ANSWER_PATIENCE / 2).await;
         self.repeat(|patience| self.ask_witnesses(patience)).await
+    }
+
+    /// Waits for a random share of `time` for each further crowd's worth of nodes.
+    pub async fn wait_for_crowd(&self, time: Duration) {
+        sleep(self.env.host.jitter(time.mul_f64(self.crowd - 1.0))).await;
     }
 
     /// Tries again after a pause, or as soon as there is a new clue.
@@ -93,13 +105,16 @@ impl Search<'_> {
         &self,
         attempt: impl Fn(Duration) -> F,
     ) -> Opened {
-        let mut patience = ANSWER_PATIENCE;
+        let (mut patience, began) = (ANSWER_PATIENCE, Instant::now());
         loop {
             let news = pin!(self.changed.notified());
             if let Some(opened) = attempt(patience).await {
                 return opened;
             }
-            drop(timeout(patience * self.crowd / ROUND_GAP_SHARE, news).await);
+            // The longer nobody has been found, the less it matters to be quick.
+            let backoff = (began.elapsed() / ROUND_GAP_SHARE).min(BACKOFF_MAX);
+            let gap = patience.mul_f64(self.crowd) / ROUND_GAP_SHARE;
+            drop(timeout(gap.max(backoff), news).await);
             patience = patience.mul_f64(1.15).min(ANSWER_PATIENCE_MAX);
         }
     }
@@ -155,8 +170,8 @@ impl Search<'_> {
             return Some(select_ok([direct.boxed(), relayed.boxed()]).await.ok()?.0);
         }
         if deaf == 0 && (count > 0 || unreached) {
-            // A crowd's witnesses may only be busy.
-            if self.crowd == 1 || !self.linker.routes.hears_most() {
+            // If other sequencers are heard, the witnesses may only be busy.
+            if !self.linker.routes.hears_most() {
                 self.note(|clues| !mem::replace(&mut clues.isolated, true));
             }
         } else if deaf * 2 > count && standby_for.is_some() {

@@ -9,10 +9,13 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::clues::{Clues, Ending};
-use super::{Link, Linker, SMALL_CLUSTER, dial::Opened};
+use super::{Link, Linker, dial::Opened, search::crowd};
 use crate::transport::{FromLane, Path, Presence, Report, ToLane};
 
 const PING_GAP: Duration = Duration::from_millis(125);
+/// A link on which nothing is awaited is pinged once in this time for each node of the cluster, and
+/// at least with each proof. Otherwise pings would be most of a large cluster's packets.
+const IDLE_PING_GAP_PER_NODE: Duration = Duration::from_millis(8);
 /// Each ping through the bucket is a put.
 const INBOX_PING_GAP: Duration = Duration::from_millis(400);
 /// In a cluster of up to this size, nodes share their reads of young segments (`peers.rs`), and must
@@ -42,7 +45,8 @@ impl Linker {
         let tolerance = clues.tolerance_for(&report, path);
         self.take_report(&link, report);
         let mut direct = pin!(self.direct_way(lane, path, &sequencer));
-        let mut superseded = pin!(self.superseded(lane, link.report().epoch));
+        let mut superseded =
+            pin!(self.superseded(lane, link.report().epoch, crowd(link.report().members)));
         let mut pings = interval(if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP });
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (began, mut prove_at, mut better) = (Instant::now(), Instant::now(), None);
@@ -108,22 +112,27 @@ impl Linker {
         (self.search(link.lane, &mut clues).await, clues)
     }
 
-    /// Whether a link can go without pings until its next proof. In a large cluster, pings would be
-    /// most of a sequencer's packets, and only those who decide on a takeover need them all.
-    fn may_rest(&self, link: &Link) -> bool {
+    /// Whether a link can do without a ping now. Those who decide on a takeover never skip one.
+    fn may_skip_ping(&self, link: &Link) -> bool {
         let report = link.report();
         let mut watchers = report.witnesses.iter().chain(&report.standby);
-        report.members > SMALL_CLUSTER
-            && !link.is_kept_waiting()
-            && !link.pings.lock().awaits_pong()
+        // It is called once in each gap, so that it sees what has waited for as long.
+        !link.is_kept_waiting()
+            && link
+                .pings
+                .lock()
+                .idle_for()
+                .is_some_and(|idle| idle < IDLE_PING_GAP_PER_NODE * report.members as u32)
             && !watchers.any(|node| self.env.is_me(Some(node)))
     }
 
     fn ping(&self, link: &Link, isolated: bool, prove_at: &mut Instant) {
-        if self.may_rest(link) && Instant::now() < *prove_at {
+        if self.may_skip_ping(link) && Instant::now() < *prove_at {
             return;
         }
-        let (sequences, lanes) = (self.env.may_sequence(), self.lanes.running().len());
+        // Each lane gives way to those before it, so that two never choose the same standby in turn.
+        let duties = self.routes.standby_duties(&self.env.config.address, link.lane);
+        let (sequences, lanes) = (self.env.may_sequence(), self.lanes.running().len() + duties);
         let wait = link.pings.lock().wait();
         // Through the bucket, a ping's time says nothing about load.
         link.is_slow.store(wait > SLOW_WAIT && link.path != Path::Inbox, Relaxed);
@@ -163,10 +172,10 @@ impl Linker {
             match message {
                 FromLane::Reply(Reply::Answer(number, answer)) => link.deliver(number, answer),
                 FromLane::Reply(Reply::Commit(volume, commit)) => {
-                    self.replicas.push(&volume, commit)
+                    self.followers.push(&volume, commit)
                 }
                 FromLane::Reply(Reply::Following(volume, from, commits)) => {
-                    self.replicas.resume(&volume, from, commits);
+                    self.followers.resume(&volume, from, commits);
                 }
                 // It names a commit that was never sent, so the two ends disagree.
                 FromLane::Reply(Reply::Durable(_)) => return Some(Ending::Closed),
@@ -186,7 +195,7 @@ impl Linker {
         *link.report.lock() = report.clone();
         self.learn(link.lane, &report.claims);
         for shard in self.routes.update(link, &report.serving) {
-            self.replicas.follow_again(shard, link);
+            self.followers.follow_again(shard, link);
         }
         self.routes.wake();
         self.routes.urge_adoption(link);

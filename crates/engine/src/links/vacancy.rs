@@ -18,6 +18,8 @@ use crate::transport::{Hello, Path, Pipe, placements};
 use crate::waiting::wait_for;
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
+/// How long a node that has a lane leaves a free one to the standby and to nodes that have none.
+const IDLE_NODES_LEAD: Duration = Duration::from_millis(700);
 /// The pause between races for a crowded inbox. Nodes that could not take the lane pause longer.
 const CROWDED_PAUSE: Duration = Duration::from_millis(200);
 const THIN_PAUSES: u32 = 10;
@@ -28,10 +30,10 @@ const INBOX_PATIENCE_RINGS: u32 = 10;
 const INBOX_PATIENCE_MAX: Duration = Duration::from_secs(8);
 
 impl Linker {
-    /// Returns once the manifest names a later epoch.
-    pub(super) async fn superseded(&self, lane: Lane, epoch: Epoch) {
+    /// Returns once the manifest names a later epoch. See [`Search::crowd`].
+    pub(super) async fn superseded(&self, lane: Lane, epoch: Epoch, crowd: f64) {
         loop {
-            sleep(MANIFEST_GAP).await;
+            sleep(MANIFEST_GAP.mul_f64(crowd)).await;
             let manifest = Manifest::load(&self.env.store, lane).await;
             if manifest.is_ok_and(|manifest| manifest.epoch.number > epoch.number) {
                 return;
@@ -43,6 +45,10 @@ impl Linker {
 impl Search<'_> {
     /// Follows the manifest, and takes the lane when that is called for.
     pub async fn in_bucket(&self) -> Option<Opened> {
+        // Most of a crowd hears of the new sequencer from the standby or a witness, and need not read.
+        if self.clues.lock().successor.is_some() {
+            self.wait_for_crowd(MANIFEST_GAP).await;
+        }
         while self.linker.routes.uses(self.lane) {
             match self.consult_bucket().await {
                 Ok(Some(opened)) => return Some(opened),
@@ -79,11 +85,17 @@ impl Search<'_> {
         tokio::select! {
             biased;
             () = self.vacancy(&manifest), if self.env.may_sequence() => {}
-            () = self.linker.superseded(self.lane, manifest.epoch) => return Ok(None),
+            () = self.linker.superseded(self.lane, manifest.epoch, self.crowd) => return Ok(None),
             answer = self.try_inbox(&manifest), if manifest.sequencer.is_some() => {
                 if let Some(opened) = answer? {
                     return Ok(Some(opened));
                 }
+            }
+        }
+        if self.lets_others_go_first() {
+            let superseded = self.linker.superseded(self.lane, manifest.epoch, 1.0);
+            if timeout(IDLE_NODES_LEAD, superseded).await.is_ok() {
+                return Ok(None);
             }
         }
         self.env.twins.begins(self.lane, manifest.epoch.number + 1);
@@ -94,6 +106,14 @@ impl Search<'_> {
             sleep(ANSWER_PATIENCE / ROUND_GAP_SHARE).await;
         }
         Ok(own.ok())
+    }
+
+    /// Many lanes are free at once when the store comes back. If the quickest node took them all,
+    /// they would have to move again just as the backlog clears.
+    fn lets_others_go_first(&self) -> bool {
+        let clues = self.clues.lock();
+        let has_other_heir = clues.successor.is_some() && !self.env.is_me(clues.successor.as_ref());
+        has_other_heir && self.linker.lanes.has_any()
     }
 
     /// Waits until it is known that the manifest's sequencer is gone, and it is this node's turn.

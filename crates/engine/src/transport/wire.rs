@@ -45,7 +45,7 @@ pub enum ToLane {
 pub struct Presence {
     /// Whether it would run a lane.
     pub sequences: bool,
-    /// How many it runs.
+    /// How many it runs, or stands by for among the lanes before this one.
     pub lanes: usize,
     /// Whether it found no peer at all when it last looked for this lane.
     pub isolated: bool,

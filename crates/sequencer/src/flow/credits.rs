@@ -24,6 +24,9 @@ use crate::{LinkId, sequencer::Asker};
 /// process shows in one tick only.
 const DELAY_MAX: Duration = Duration::from_millis(60);
 const SLOW_TICKS: u32 = 2;
+/// A full link lets a quick message through now and then, so its slowness is remembered this long.
+const WARY_TICKS: u32 = 12;
+/// Slowness that lasts this long, with little being sent, is taken for the links' own.
 const BLAMELESS_TICKS: u32 = 60;
 /// With less spent in a tick, it is not the commits that make links slow, but perhaps machines that
 /// are busy with other work. Rationing would only add to the delay.
@@ -82,6 +85,8 @@ pub(crate) struct Credits {
     spent_usually: f64,
     slow_ticks: u32,
     calm_ticks: u32,
+    /// Counts down from when links were last slow.
+    wary_ticks: u32,
 }
 
 impl Credits {
@@ -89,8 +94,9 @@ impl Credits {
         self.limit.is_some()
     }
 
-    pub fn links_are_slow(&self) -> bool {
-        self.slow_ticks >= SLOW_TICKS
+    /// Whether links have been slow of late, whatever the cause.
+    pub fn links_were_slow(&self) -> bool {
+        self.wary_ticks > 0
     }
 
     /// Whether links have long been slow although the lane sends little, as after a change of route.
@@ -165,10 +171,11 @@ impl Credits {
     }
 
     fn adjust_limit(&mut self, now: Duration, delay: Option<Duration>) {
-        let is_slow = delay.is_some_and(|delay| delay > DELAY_MAX);
-        self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
-        let is_full =
-            (self.links_are_slow() && self.spent_usually >= SPENT_BYTES_MIN) || self.is_suspended;
+        let is_late = delay.is_some_and(|delay| delay > DELAY_MAX);
+        self.slow_ticks = if is_late { self.slow_ticks.saturating_add(1) } else { 0 };
+        let is_slow = self.slow_ticks >= SLOW_TICKS;
+        self.wary_ticks = if is_slow { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
+        let is_full = (is_slow && self.spent_usually >= SPENT_BYTES_MIN) || self.is_suspended;
         let was_reached = mem::take(&mut self.was_reached) || !self.order.is_empty();
         self.calm_ticks =
             if is_full || was_reached { 0 } else { self.calm_ticks.saturating_add(1) };

@@ -47,7 +47,7 @@ impl Sequencer {
 
     /// Whether this node's link is full, with commits or with anything else, or was just now.
     pub fn is_congested(&self) -> bool {
-        self.is_rationing() || self.credits.links_are_slow()
+        self.is_rationing() || self.credits.links_were_slow()
     }
 
     /// Ends turns and credits that have lapsed, and adjusts the limit on credits. Call it once in

@@ -105,7 +105,7 @@ fn only_a_lasting_delay_under_a_heavy_load_is_a_reason_to_ration() {
 #[test]
 fn a_link_that_has_become_longer_is_not_taken_for_a_full_one_for_ever() {
     let mut rig = rationing();
-    (0..70).for_each(|_| rig.tick_with_delay(200));
+    (0..80).for_each(|_| rig.tick_with_delay(200));
     assert!(!rig.sequencer.is_congested());
 }
 

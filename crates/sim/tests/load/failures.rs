@@ -1,6 +1,6 @@
 //! A failure under load is felt only by those who need what failed, and only while it lasts.
 
-use fencepost_sim::world::{ms, spawn};
+use fencepost_sim::world::{Fate, ms, spawn};
 
 use crate::chain::*;
 
@@ -55,5 +55,21 @@ fn a_stopped_sequencer() {
     fail_the_sequencer(|chain, node| {
         let cluster = chain.cluster.clone();
         spawn(async move { cluster.stop(node).await }).forget();
+    });
+}
+
+/// Every call must also be answered within 10 s, or the simulator reports it.
+#[test]
+fn the_store_hangs_for_30_s() {
+    FOUR_LANES.run(async |chain| {
+        chain.pass(4).await;
+        let usual = chain.pass(4).await;
+        let hang = chain.cluster.store.intercept(|_| Some(Fate::Lost));
+        chain.pass(30).await;
+        hang.cancel();
+        chain.pass(3).await;
+        let after = chain.pass(4).await;
+        chain.close().await;
+        assert_usual(&chain.all(&after), &chain.all(&usual), "3 s after");
     });
 }
