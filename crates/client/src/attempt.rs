@@ -121,6 +121,7 @@ impl Client {
         uses_cache: bool,
     ) -> Result<Attempt> {
         let (pages, tries) = (along(pages), Tries::of_transaction(self.nodes.timeout).on(volume));
+        self.nodes.retries.note_first_try();
         let turn_ms = turn.map_or(0, milliseconds);
         let mut held = uses_cache.then(|| self.cache.held(volume, pages));
         if held.as_ref().is_some_and(|held| self.upkeep.starts_behind(volume, held)) {

@@ -18,6 +18,7 @@ mod import;
 mod node;
 mod prefetch;
 mod preview;
+mod retries;
 mod route;
 mod session;
 mod settle;

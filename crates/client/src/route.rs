@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::node::{ANSWER_TIME_MAX, Node};
-use crate::{ErrorKind, Result, VolumeName, choice::Choice, error::Fault};
+use crate::{ErrorKind, Result, VolumeName, choice::Choice, error::Fault, retries::RetryBudget};
 
 /// A transaction that is told `overloaded` this often gives up, which takes about 2 s. If all went
 /// on until their timeouts, their backlog would long outlast its cause.
@@ -35,6 +35,7 @@ pub struct Nodes {
     /// Whether any node has ever answered.
     reached: AtomicBool,
     probing: Once,
+    pub retries: RetryBudget,
     pub timeout: Duration,
 }
 
@@ -45,6 +46,7 @@ impl Nodes {
             all,
             reached: false.into(),
             probing: Once::new(),
+            retries: RetryBudget::default(),
             timeout,
         }
     }
@@ -159,7 +161,8 @@ pub struct Tries {
     /// Of the volume that the call is about.
     shard: usize,
     failures: usize,
-    overloads_left: usize,
+    /// `None` for a call that is no transaction, and goes on until its deadline.
+    overloads_left: Option<usize>,
     waits_for_work: u32,
     /// Why a node last said that it cannot serve the call.
     cause: Option<String>,
@@ -173,14 +176,14 @@ impl Tries {
             deadline,
             shard: 0,
             failures: 0,
-            overloads_left: usize::MAX,
+            overloads_left: None,
             waits_for_work: 0,
             cause: None,
         }
     }
 
     pub fn of_transaction(timeout: Duration) -> Self {
-        Self { overloads_left: OVERLOADS_MAX, ..Self::new(timeout) }
+        Self { overloads_left: Some(OVERLOADS_MAX), ..Self::new(timeout) }
     }
 
     pub fn on(self, volume: &VolumeName) -> Self {
@@ -234,7 +237,12 @@ impl Tries {
     /// [`Tries::failed`], where the node has been blamed already.
     pub async fn pause(&mut self, nodes: &Nodes, error: ErrorKind) -> Result<(), ErrorKind> {
         self.failures += 1;
-        self.overloads_left -= usize::from(matches!(error, ErrorKind::Overloaded(_)));
+        if let (ErrorKind::Overloaded(_), Some(left)) = (&error, &mut self.overloads_left) {
+            *left -= 1;
+            if *left == 0 || !nodes.retries.take() {
+                return Err(error);
+            }
+        }
         let rounds = match error {
             ErrorKind::Overloaded(_) => self.failures,
             _ => self.failures / nodes.all.len(),
@@ -248,7 +256,7 @@ impl Tries {
             _ => PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8))),
         };
         let due = Instant::now() + pause.mul_f64(rand::random_range(0.5..=1.0));
-        if due >= self.deadline || self.overloads_left == 0 {
+        if due >= self.deadline {
             return Err(error);
         }
         tokio::time::sleep_until(due).await;
