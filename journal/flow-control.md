@@ -66,3 +66,46 @@ a p99 of 77-81 ms. The price is up to 40 ms more on a feed at that size.
   ordinary volumes' median from 0.3 s to 0.6-1.7. It was dropped.
 - The first limit could fall to 128 KiB. Real processes on a busy machine then rationed a light load, and refused some of it, which
   no simulated run had shown. Now only a load over 4 MB/s is rationed, and a few waiting starts get 2 s.
+
+## On real processes
+
+`fencepost bench --scenario thin --scale 0.05 --warmup 8 --seconds 30`, with debug builds, one run each, side by side on a machine whose load
+was over 100. So only the counts mean much. The proxy delays and never loses, which is the one case that the valve handled.
+
+| | link | offered | acknowledged | usual again after | takeovers |
+|---|---|---|---|---|---|
+| valve | 5.35 MB/s | 3,144/s | 2,013/s | 2 s | 0 |
+| credits | 5.17 MB/s | 3,153/s | 1,931/s | 1 s | 0 |
+
+Both clients had the retry budget (`client/src/retries.rs`), whose own effect was not measured. Loss, and a limit on packets, have not been run on real processes.
+
+## Failures
+
+In the simulator, a sequencer that is killed, frozen, cut off or stopped did not raise other lanes' p99 by more than 6 ms, before
+these changes or after. What raises it on real machines is a lack of CPU, which the simulator does not have.
+
+The rows below are 400 nodes with ten lanes at 3,000 sales a second, of which 4 sequencers and 36 edges are cut off for 12 s. Each
+figure is one run. Usually the nodes send the store 92 reads a second.
+
+| | before | after |
+|---|---|---|
+| Cut off from everything: reads in the first second | 2,659 | 1,007 |
+| The same, each second of the cut. This counts requests of cut-off nodes that never arrive. | 743 | 559 |
+| The same: dials and calls in all | 6,854 | 9,197 |
+| The same: the longest sale on a healthy node | 1.2 s | 1.3 s |
+| Cut off from peers only: reads each second | 6,464 | 6,568 |
+| 20 nodes while the store hangs: dials and calls each second | 2,000 | 390 |
+
+Most nodes now hear of a new sequencer from its standby before they read the manifest, and a search that finds nobody backs off. Why
+the dials rose at 400 nodes was not found out. The reads of nodes that reach only the bucket are their mailboxes' polls, and were left alone.
+
+When the store came back after 30 s, the quickest node often took two lanes, and the planner moved one just as the backlog cleared. A node that
+has a lane now lets others go first, and lanes choose different standbys. The p99 3 s later was the usual one in five seeds of six, where it had been in
+two of three, so that proves little.
+
+## Not done
+
+- The failure detector is still one for each link, with its slack and tolerance. No simulated run deposed a sequencer for a full link, so
+  there was no failing case to judge a new one by.
+- Relayed reads still stop at 64 nodes, and neither they nor copies between siblings count against a window.
+- Each commit still leaves the sequencer once for each follower.

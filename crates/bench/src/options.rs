@@ -75,6 +75,8 @@ pub enum Scenario {
     Chores,
     /// The middle third of the run has --surge times the rate.
     Overload,
+    /// In the middle third of the run, the only sequencer's link carries half of what the load needs.
+    Thin,
     /// 40 writers change one page, --round-trip-ms from the sequencer.
     Contended,
     /// The busiest sequencer is killed, --trials times.

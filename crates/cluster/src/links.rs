@@ -2,9 +2,14 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+/// A limited link makes up for this much time that late timers have lost.
+const CATCH_UP: Duration = Duration::from_millis(5);
 
 /// What becomes of the bytes that one node sends to another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,10 +40,19 @@ impl Table {
     }
 }
 
-/// Cuts and delays the traffic between nodes. Clients and the store are not affected.
+/// What one node sends to all others.
+#[derive(Default)]
+struct Outflow {
+    sent_bytes: u64,
+    /// The bytes a second that it may send, and when those so far will have passed.
+    limit: Option<(f64, Instant)>,
+}
+
+/// Cuts, limits and delays the traffic between nodes. Clients and the store are not affected.
 #[derive(Clone, Default)]
 pub struct Links {
     pub(crate) table: watch::Sender<Table>,
+    outflows: Arc<Mutex<HashMap<usize, Outflow>>>,
 }
 
 impl Links {
@@ -65,6 +79,30 @@ impl Links {
     /// Opens every link.
     pub fn heal(&self) {
         self.all(Link::Open);
+    }
+
+    /// Limits the bytes a second that a node sends to all others together. The rest waits.
+    pub fn limit(&self, node: usize, bytes_per_s: Option<f64>) {
+        self.outflows.lock().entry(node).or_default().limit = bytes_per_s.zip(Some(Instant::now()));
+    }
+
+    /// What a node has sent to others so far.
+    pub fn sent_bytes(&self, node: usize) -> u64 {
+        self.outflows.lock().get(&node).map_or(0, |outflow| outflow.sent_bytes)
+    }
+
+    /// Counts bytes that a node sends, and waits for as long as its limit demands.
+    pub(crate) async fn pass(&self, node: usize, bytes: usize) {
+        let passed_at = {
+            let mut outflows = self.outflows.lock();
+            let outflow = outflows.entry(node).or_default();
+            outflow.sent_bytes += bytes as u64;
+            let Some((bytes_per_s, passed_at)) = &mut outflow.limit else { return };
+            let starts_at = (*passed_at).max(Instant::now() - CATCH_UP);
+            *passed_at = starts_at + Duration::from_secs_f64(bytes as f64 / *bytes_per_s);
+            *passed_at
+        };
+        sleep_until(passed_at).await;
     }
 
     fn add(&self, rules: &[(Option<usize>, Option<usize>, Link)]) {

@@ -151,6 +151,9 @@ async fn pump(
             if let Link::Delay(delay) = link {
                 sleep_closely_until(sent + delay).await;
             }
+            if from != to {
+                links.pass(from, chunk.len()).await;
+            }
             output.write_all(&chunk).await?;
         }
         output.shutdown().await

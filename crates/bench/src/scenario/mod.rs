@@ -8,6 +8,7 @@ mod overload;
 mod restart;
 mod stampede;
 mod stores;
+mod thin;
 mod transfer;
 
 use std::ops::Range;
@@ -54,6 +55,7 @@ pub async fn run(options: &Options) -> Result<Report> {
         Scenario::Stalled => steady(options, true).await?,
         Scenario::Contended => contended(options, &mut report).await?,
         Scenario::Overload => overload::run(options, &mut report).await?,
+        Scenario::Thin => thin::run(options, &mut report).await?,
         Scenario::Kill => failover::run(options, Failure::Kill, &mut report).await?,
         Scenario::Freeze => failover::run(options, Failure::Freeze, &mut report).await?,
         Scenario::Cut => failover::run(options, Failure::Cut, &mut report).await?,
