@@ -14,18 +14,18 @@ const SHRINK_AT: f64 = 0.8;
 const SKEW_AT: f64 = 1.6;
 /// How many looks in a row must agree before lanes are added. Moving pauses a shard briefly.
 const GROW_LOOKS: u32 = 2;
-/// The same when only bytes or strain call for them, as in a bulk load that may soon be over.
+/// The same when only bytes or rationing call for them, as in a bulk load that may soon be over.
 const HEAVY_LOOKS: u32 = 5;
 /// The same for changes that only save money or even things out.
 const SETTLE_LOOKS: u32 = 12;
-/// A strained lane is taken to be this many times as busy.
-const STRAIN_FACTOR: f64 = 4.0;
-/// Strain alone calls for no more lanes than this. If so many do not end it, the whole cluster is
+/// A lane that rations is taken to be this many times as busy.
+const RATIONING_FACTOR: f64 = 4.0;
+/// Rationing alone calls for no more lanes than this. If so many do not end it, the whole cluster is
 /// slow, and each further lane would only cost every node a link.
-const STRAIN_LANES_MAX: f64 = 6.0;
-/// No lane is dropped for this many looks after one was strained: the load that they show is low
+const RATIONING_LANES_MAX: f64 = 6.0;
+/// No lane is dropped for this many looks after one rationed: the load that they show is low
 /// for as long as the cluster is recovering.
-const STRAIN_LOOKS: u32 = 30;
+const RATIONING_LOOKS: u32 = 30;
 
 /// One lane as the planner sees it.
 #[derive(Clone, Debug)]
@@ -62,7 +62,7 @@ pub struct Planner {
     lanes_min: usize,
     looks_over: u32,
     looks_wasteful: u32,
-    looks_since_strain: u32,
+    looks_since_rationing: u32,
 }
 
 impl Planner {
@@ -73,7 +73,7 @@ impl Planner {
             lanes_min: 1,
             looks_over: 0,
             looks_wasteful: 0,
-            looks_since_strain: STRAIN_LOOKS,
+            looks_since_rationing: RATIONING_LOOKS,
         }
     }
 
@@ -90,13 +90,13 @@ impl Planner {
         let by_count = lanes.iter().map(|lane| lane.commits_per_s).sum::<f64>() / self.aim_per_lane;
         let demand = self.weighed_demand(lanes, nodes.len()).max(by_count);
         let is_rationing = lanes.iter().any(|lane| lane.is_rationing);
-        self.looks_since_strain =
-            if is_rationing { 0 } else { self.looks_since_strain.saturating_add(1) };
+        self.looks_since_rationing =
+            if is_rationing { 0 } else { self.looks_since_rationing.saturating_add(1) };
         let wanted = (demand.ceil() as usize).clamp(self.lanes_min, Shard::COUNT);
         let is_short = |demand| demand > count * GROW_AT || lanes.len() < self.lanes_min;
         let over = is_short(demand) && wanted > lanes.len();
         let grow_looks = if is_short(by_count) { GROW_LOOKS } else { HEAVY_LOOKS };
-        let is_calm = self.looks_since_strain >= STRAIN_LOOKS;
+        let is_calm = self.looks_since_rationing >= RATIONING_LOOKS;
         let under = is_calm && demand < (count - 1.0) * SHRINK_AT && wanted < lanes.len();
         let skewed = busiest > SKEW_AT * (total / count).max(1.0);
         self.looks_over = if over { self.looks_over + 1 } else { 0 };
@@ -115,15 +115,15 @@ impl Planner {
         Some(Plan::HandOver(crowded.lane, idlest.to_string()))
     }
 
-    /// How many lanes bytes and strain call for. They are a node's limits, so it is never more
+    /// How many lanes bytes and rationing call for. They are a node's limits, so it is never more
     /// than there are nodes.
     fn weighed_demand(&self, lanes: &[LaneLoad], nodes: usize) -> f64 {
         let in_lanes =
             |load: fn(&LaneLoad) -> f64| lanes.iter().map(load).sum::<f64>() / self.aim_per_lane;
         let hidden = in_lanes(|lane| {
-            sum(&lane.shards) * if lane.is_rationing { STRAIN_FACTOR } else { 1.0 }
+            sum(&lane.shards) * if lane.is_rationing { RATIONING_FACTOR } else { 1.0 }
         });
-        let weighed = in_lanes(|lane| sum(&lane.shards)).max(hidden.min(STRAIN_LANES_MAX));
+        let weighed = in_lanes(|lane| sum(&lane.shards)).max(hidden.min(RATIONING_LANES_MAX));
         weighed.min(nodes as f64)
     }
 }

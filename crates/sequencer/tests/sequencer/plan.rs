@@ -148,7 +148,7 @@ fn a_quiet_cluster_keeps_the_fewest_lanes_asked_for() {
 }
 
 #[test]
-fn a_strained_lane_splits_although_it_accepts_little_and_stays_split_for_a_while() {
+fn a_lane_that_rations_splits_although_it_accepts_little_and_stays_split_for_a_while() {
     let (mut cluster, loads) = (Cluster::new(8), [AIM * 0.7 / Shard::COUNT as f32; Shard::COUNT]);
     assert_eq!(cluster.changes(&loads), 0);
     cluster.is_rationing = true;

@@ -79,6 +79,27 @@ fn three_times_what_the_link_carries() {
     squeeze(SMALL, Limit { bytes: 1.0, packets: 1e3, buffer: BY_DELAY }, 3.0, 0.9);
 }
 
+/// The test that collapsed on separate machines: one lane at 2,400 sales a second.
+const CROWD: Shape = Shape {
+    nodes: 400,
+    hot: Shops { count: 4, sales_per_s: 150.0, nodes: 58 },
+    ordinary: Shops { count: 560, sales_per_s: 3.2, nodes: 3 },
+    sale_bytes: 400,
+    ..SMALL
+};
+
+#[test]
+#[ignore = "it takes minutes"]
+fn half_the_bytes_by_loss_on_400_nodes() {
+    squeeze(CROWD, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.65);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn half_the_packets_by_delay_on_400_nodes() {
+    squeeze(CROWD, Limit { bytes: 1e3, packets: 0.5, buffer: BY_DELAY }, 1.0, 0.8);
+}
+
 #[test]
 fn an_edge_with_a_thin_link_slows_nobody_else_and_keeps_its_own_shops() {
     SMALL.run(async |chain| {
