@@ -14,6 +14,8 @@ from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
 
+import fencepost
+
 BINARY = Path(
     os.environ.get("FENCEPOST_BIN", Path(__file__).parent / "target/debug/fencepost")
 ).resolve()
@@ -130,6 +132,16 @@ class Cluster(ExitStack):
 def binary() -> Path:
     assert BINARY.exists(), f"{BINARY} is missing: run `cargo build`, or set FENCEPOST_BIN"
     return BINARY
+
+
+@pytest.fixture(scope="session")
+def extension(binary: Path) -> Path:
+    """The SQLite extension that lies beside the binary. This process has then loaded it."""
+    path = binary.with_name("libfencepost_sqlite.so")
+    assert path.exists(), f"{path} is missing: run `cargo build -p fencepost-sqlite`"
+    os.environ["FENCEPOST_EXTENSION"] = str(path)
+    fencepost.sqlite_uri("any")
+    return path
 
 
 @pytest.fixture(scope="session")

@@ -1,54 +1,55 @@
-"""Orders more of an item each time a store runs low: exactly once, however often it restarts.
+"""Orders more of an item each time a shop runs low: exactly once, however often it restarts.
 
-Page 0 of each volume `store-*` holds the stock of 128 items, as little-endian 32-bit counts.
-Each order is a commit to `orders.STORE`, whose note lists the items.
+    python examples/replenish.py
 
-    python examples/replenish.py        # FENCEPOST_NODE names the nodes
+It follows the table `items` of every `shop-*` that tills.py makes, and writes to that shop's
+`orders`. Start it several times, and the processes share the shops.
 
 The named consumer remembers how far it has come, but saves that only about once a second, so
-after a crash some commits come again. The order book therefore records the store's LSN in the
-same transaction as the order, and ignores what it has seen.
+after a crash some commits come again. An order's key is therefore the LSN that caused it.
 """
 
-import contextlib
-import json
-import struct
-from functools import partial
+import sqlite3
+from contextlib import closing, suppress
 
 import fencepost
 
-ITEMS = 128
 LOW = 5
-STOCK = struct.Struct(f"<{ITEMS}I")
-# The store's LSN when the book last changed, and which items were low then.
-BOOK = struct.Struct(f"<Q{ITEMS}?")
+ORDERS = "CREATE TABLE IF NOT EXISTS orders(lsn INTEGER, item TEXT, PRIMARY KEY (lsn, item))"
 
 
-def order(tx: fencepost.Transaction, lsn: int, low: list[bool]) -> list[int]:
-    """Returns the items that have newly run low."""
-    seen, *was_low = BOOK.unpack_from(tx.read(0))
-    if lsn <= seen or low == was_low:
-        return []
-    tx.write(0, BOOK.pack(lsn, *low))
-    items = [item for item in range(ITEMS) if low[item] and not was_low[item]]
-    tx.note = json.dumps(items)
-    return items
+def is_low(item: dict[str, fencepost.Value] | None) -> bool:
+    return item is not None and isinstance(item["stock"], int) and item["stock"] < LOW
+
+
+def order(shop: str, lsn: int, item: fencepost.Value) -> bool:
+    """Returns whether the order is new."""
+    while True:
+        try:
+            with closing(fencepost.connect(shop)) as db, db:
+                db.execute(ORDERS)
+                insert = "INSERT OR IGNORE INTO orders VALUES (?, ?)"
+                return db.execute(insert, [lsn, item]).rowcount == 1
+        except sqlite3.OperationalError as error:
+            # A node failed during the transaction, and nothing was saved.
+            if error.sqlite_errorname != "SQLITE_BUSY_SNAPSHOT":
+                raise
 
 
 def main() -> None:
     with (
         fencepost.Client() as client,
-        client.follow(prefix="store-", consumer="replenish", detail="pages") as feed,
+        client.follow(prefix="shop-", tables=["items"], consumer="replenish", worker=True) as feed,
     ):
         for event in feed:
-            for stock in (write.data for write in event.writes if write.page == 0):
-                low = [count < LOW for count in STOCK.unpack_from(stock)]
-                place = partial(order, lsn=event.lsn, low=low)
-                for item in client.transact(f"orders.{event.volume}", place, prefetch=[0]).value:
-                    print(f"{event.volume} ran low on item {item} at LSN {event.lsn}", flush=True)
+            for row in event.rows:
+                item = row.key["name"]
+                has_run_low = is_low(row.after) and not is_low(row.before)
+                if has_run_low and order(event.volume, event.lsn, item):
+                    print(f"{event.volume} ran low on {item!s} at LSN {event.lsn}", flush=True)
             feed.ack(event)
 
 
 if __name__ == "__main__":
-    with contextlib.suppress(KeyboardInterrupt):
+    with suppress(KeyboardInterrupt):
         main()

@@ -1,8 +1,8 @@
 """Tills that sell from one shop's stock at the same time, each in a process of its own.
 
-    /usr/bin/python3 examples/tills.py shop-7 --tills 8 --sales 25
+    python examples/tills.py shop-7 --tills 8 --sales 25
 
-No item is sold that is not there, and the books balance. See sql_volume.py for the set-up.
+No item is sold that is not there, and the books balance.
 """
 
 import argparse
@@ -12,7 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from functools import partial
 
-from sql_volume import connect
+from fencepost import connect
 
 SETUP = """
 BEGIN IMMEDIATE;
@@ -28,7 +28,6 @@ def sell(db: sqlite3.Connection, till: int, item: str) -> bool:
     while True:
         try:
             with db:
-                db.execute("BEGIN IMMEDIATE")
                 take = "UPDATE items SET stock = stock - 1 WHERE name = ? AND stock > 0"
                 taken = db.execute(f"{take} RETURNING pence", [item]).fetchall()
                 for (pence,) in taken:

@@ -1,5 +1,6 @@
 """The package as users get it: its manual, its messages, and its installation."""
 
+import os
 import re
 import shutil
 import subprocess
@@ -18,6 +19,12 @@ client, volume = fencepost.Client(sys.argv[1]), sys.argv[2]
 lsn = client.transact(volume, lambda tx: tx.write(0, b"hello")).lsn
 print(lsn, client.snapshot(volume, lsn).read(0)[:5], next(client.follow({volume: 0})).pages)
 """
+SQL = """
+import fencepost, sys
+with fencepost.connect(sys.argv[2] + "-sql", sys.argv[1]) as db:
+    db.execute("CREATE TABLE stock(item)")
+print(db.execute("SELECT fencepost_lsn()").fetchone())
+"""
 
 
 def run(*command, **options):
@@ -26,11 +33,12 @@ def run(*command, **options):
     return done.stdout
 
 
-def test_the_manuals_examples_run_and_type_check(own_cluster, tmp_path):
+def test_the_manuals_examples_run_and_type_check(own_cluster, extension, tmp_path):
     blocks = re.findall(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)
     assert len(blocks) >= 5
     (tmp_path / "manual.py").write_text("\n".join(blocks))
     env = {**own_cluster.env, "FENCEPOST_NODE": ",".join(own_cluster.urls)}
+    env["FENCEPOST_EXTENSION"] = str(extension)
     run(sys.executable, "manual.py", cwd=tmp_path, env=env)
     run(sys.executable, "-m", "mypy", "--strict", "manual.py", cwd=tmp_path)
 
@@ -44,13 +52,15 @@ def test_the_messages_match_the_contract(tmp_path):
         assert not stale, "make them again, as python/src/fencepost/v1/__init__.py says"
 
 
-def wheel(folder):
-    run(sys.executable, "-m", "build", "--outdir", folder, ROOT / "python")
+def wheel(folder, extension):
+    """The extension is built already, which saves minutes. scripts/check-install builds it anew."""
+    env = {**os.environ, "FENCEPOST_EXTENSION": str(extension)}
+    run(sys.executable, "-m", "build", "--outdir", folder, ROOT / "python", env=env)
     return next(folder.glob("*.whl"))
 
 
-def git_url(folder):
-    """A repository of the working tree's files, so that the test needs no commit or history."""
+def git_url(folder, _):
+    """A repository of the package's files alone, from which the extension cannot be built."""
     shutil.copytree(ROOT / "python", folder / "python", symlinks=True)
     shutil.copy(ROOT / "LICENSE", folder)
     author = ["-c", "user.name=test", "-c", "user.email=test@example.invalid"]
@@ -60,8 +70,16 @@ def git_url(folder):
 
 
 @pytest.mark.parametrize("source", [wheel, git_url])
-def test_it_installs_and_runs_outside_the_checkout(cluster, volume, tmp_path, source):
+def test_it_installs_and_runs_outside_the_checkout(cluster, extension, volume, tmp_path, source):
     run(sys.executable, "-m", "venv", tmp_path / "venv")
-    python = tmp_path / "venv/bin/python"
-    run(python, "-m", "pip", "install", source(tmp_path / "source"), cwd=tmp_path)
-    assert run(python, "-c", MAIN_JOB, cluster.urls[0], volume, cwd=tmp_path) == "1 b'hello' [0]\n"
+    python, package = tmp_path / "venv/bin/python", source(tmp_path / "source", extension)
+    env = {k: v for k, v in cluster.env.items() if k not in ("PYTHONPATH", "LD_LIBRARY_PATH")}
+    options = {"cwd": tmp_path, "env": env}
+    run(python, "-m", "pip", "install", package, **options)
+    assert run(python, "-c", MAIN_JOB, cluster.urls[0], volume, **options) == "1 b'hello' [0]\n"
+    sql = [python, "-c", SQL, cluster.urls[0], volume]
+    done = subprocess.run(sql, capture_output=True, text=True, **options)
+    if source is wheel:
+        assert done.stdout == "(1,)\n" and "-any.whl" not in package.name, done.stderr
+    else:
+        assert "cannot load the SQLite extension" in done.stderr

@@ -1,18 +1,10 @@
-"""Connections and shells on volumes, with the extension that lies beside the binary."""
+"""Connections and shells on volumes."""
 
 import sqlite3
 import subprocess
 
 import pytest
-from volumes import load, uri
-
-
-@pytest.fixture(scope="session")
-def extension(binary):
-    path = binary.with_name("libfencepost_sqlite.so")
-    assert path.exists(), f"{path} is missing: run `cargo build -p fencepost-sqlite`"
-    load(path)
-    return path
+from volumes import uri
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""Client for Fencepost, a transactional, versioned page store. Start with `Client`."""
+"""Client for Fencepost, a transactional, versioned page store. Start with `connect`."""
 
 from ._client import Client
 from ._errors import (
@@ -22,8 +22,9 @@ from ._errors import (
     Unavailable,
 )
 from ._feed import Detail, Feed
-from ._rows import Row, SchemaChange
+from ._rows import Row, SchemaChange, Value
 from ._snapshot import Snapshot
+from ._sqlite import Connection, connect, extension_path, sqlite_uri
 from ._transaction import Transaction
 from ._values import PAGE_BYTES, PAGES_MAX, Committed, Cursor, Event, Position, State, Write
 
@@ -33,6 +34,7 @@ __all__ = [
     "Client",
     "Committed",
     "Conflict",
+    "Connection",
     "Cursor",
     "Damaged",
     "Detail",
@@ -60,5 +62,9 @@ __all__ = [
     "Transaction",
     "Unauthenticated",
     "Unavailable",
+    "Value",
     "Write",
+    "connect",
+    "extension_path",
+    "sqlite_uri",
 ]
