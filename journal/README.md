@@ -26,6 +26,8 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [A disk cache that stays current](disk-cache.md)
 - [Bounded memory for commits of tiny writes](tiny-writes.md)
 - [Named consumers in the bucket](consumers.md)
+- [A replica and a sink that survive `kill -9`](replica-and-sink.md)
+- [A `connect` that cannot lose an update](python-connect.md)
 - [Freezing the format, and what a first day's use changed](format-freeze.md)
 
 ## Interfaces

@@ -187,6 +187,6 @@ async fn work(worker: &mut Worker, mut left: u64, out: &mut Output) -> Result<()
     Ok(())
 }
 
-fn warn(error: &fencepost::Error) {
+pub fn warn(error: &fencepost::Error) {
     eprintln!("Warning: {}; still trying", printable(&error.to_string()));
 }

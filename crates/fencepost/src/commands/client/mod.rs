@@ -7,6 +7,8 @@ mod export;
 mod follow;
 mod import;
 mod inspect;
+mod replica;
+mod sink;
 mod sqlite_file;
 
 use fencepost::{At, Client, Lsn, Timestamp};
@@ -33,6 +35,10 @@ pub enum Command {
     Import(Connected<import::Args>),
     /// Saves one state of a volume as a file.
     Export(Connected<export::Args>),
+    /// Keeps a local SQLite file current with a volume.
+    Replica(Connected<replica::Args>),
+    /// Writes the rows that commits change to Parquet files, each row once.
+    Sink(Connected<sink::Args>),
     /// Makes a past state the head again, by a new commit.
     Restore(Connected<change::Restore>),
     /// Deletes a volume, by a commit. Its earlier LSNs stay readable.
@@ -53,6 +59,8 @@ impl Command {
             Self::Diff(command) => command.run(),
             Self::Import(command) => command.run(),
             Self::Export(command) => command.run(),
+            Self::Replica(command) => command.run(),
+            Self::Sink(command) => command.run(),
             Self::Restore(command) => command.run(),
             Self::Delete(command) => command.run(),
             Self::Consumers(command) => command.run(),

@@ -44,7 +44,7 @@ pub fn check(path: Option<&Path>, start: &[u8], size: u64) -> Result<()> {
 }
 
 /// The least size at which a database with this start and `size` bytes so far could be whole.
-fn whole_size(start: &[u8], size: u64) -> u64 {
+pub fn whole_size(start: &[u8], size: u64) -> u64 {
     if start.len() < HEADER_BYTES {
         return PAGE_BYTES as u64;
     }
@@ -69,6 +69,17 @@ fn is_in_wal_mode(start: &[u8]) -> bool {
 pub fn leave_wal_mode(start: &mut [u8]) {
     if is_in_wal_mode(start) {
         start[FORMAT_VERSIONS].fill(1);
+    }
+}
+
+/// Sets a header's change counters. If its count of pages was not valid, it becomes `page_count`.
+pub fn stamp(start: &mut [u8], counter: u32, page_count: u32) {
+    let [first, second] = CHANGE_COUNTERS;
+    if start[first..][..4] != start[second..][..4] {
+        start[PAGE_COUNT..][..4].copy_from_slice(&page_count.to_be_bytes());
+    }
+    for at in CHANGE_COUNTERS {
+        start[at..][..4].copy_from_slice(&counter.to_be_bytes());
     }
 }
 

@@ -1,0 +1,145 @@
+//! `fencepost replica`: keeps a local SQLite file current.
+//!
+//! Commits are first *staged* in a temporary file, for as long as the network takes. Between two
+//! commits, all that is staged goes into the replica as one SQLite transaction. So readers see only
+//! states that the volume had, and never wait for the network.
+
+mod file;
+mod journal;
+mod position;
+mod staged;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::FalseyValueParser;
+use fencepost::{At, Client, Detail, ErrorKind, Follow, Lsn, VolumeName};
+use futures::{TryStreamExt, future::OptionFuture};
+use serde_json::json;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use self::file::Replica;
+use super::{Run, follow::warn};
+use crate::commands::output::{Output, printable};
+
+/// After a write, readers get the file for at least this long, and for three times as long as it took.
+const REST_MIN: Duration = Duration::from_millis(50);
+/// The wait after a reader would not let go, or after no node answered.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    volume: VolumeName,
+    /// Other programs may read it at any time. FILE-replica says which state it has.
+    file: PathBuf,
+    /// Stops once the file has every commit that was acknowledged before the start.
+    #[arg(long, env = "FENCEPOST_ONCE", value_parser = FalseyValueParser::new())]
+    once: bool,
+}
+
+impl Run for Args {
+    async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
+        // This also undoes a write that a crash cut short, which must not wait for the network.
+        let mut replica = Replica::open(&self.file, &self.volume)
+            .with_context(|| format!("cannot keep a replica in {}", self.file.display()))?;
+        loop {
+            let Err(error) = self.keep_current(client, &mut replica, out).await else {
+                return Ok(());
+            };
+            match error.downcast_ref::<fencepost::Error>().map(|error| (error, error.kind())) {
+                // The file's state is not in the history, or the commits after it are gone.
+                Some((
+                    _,
+                    ErrorKind::Diverged { .. }
+                    | ErrorKind::NoSuchLsn { .. }
+                    | ErrorKind::Expired { .. },
+                )) => {
+                    eprintln!(
+                        "Warning: {}; copying the volume anew",
+                        printable(&error.to_string())
+                    );
+                    replica.forget();
+                }
+                Some((error, kind)) if kind.is_transient() && !self.once => warn(error),
+                _ => return Err(error),
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+impl Args {
+    async fn keep_current(
+        &self,
+        client: &Client,
+        replica: &mut Replica,
+        out: &mut Output,
+    ) -> Result<()> {
+        let volume = self.volume.as_str();
+        let start = client.snapshot(volume, At::Head).await?;
+        let mut staged = replica.stage()?;
+        let mut due = None;
+        let cursor = match replica.cursor() {
+            Some(cursor) => cursor,
+            None => {
+                let (mut pages, mut number) = (start.export(), 0);
+                staged.advance(start.head())?;
+                while let Some(batch) = pages.try_next().await? {
+                    for page in batch {
+                        staged.write(number, 0, &page)?;
+                        number += 1;
+                    }
+                }
+                due = Some(Instant::now());
+                (*start.head()).into()
+            }
+        };
+        let mut feed =
+            client.follow(Follow::new().resume(volume, cursor).detail(Detail::Changes)).await?;
+        let (mut writable_at, mut is_inside_commit) = (Instant::now(), false);
+        let (mut has_ended, mut has_reported) = (false, false);
+        loop {
+            let lsn = replica.cursor().map_or(Lsn::EMPTY, |cursor| cursor.lsn);
+            if !has_reported && lsn >= start.lsn() {
+                let text = format_args!("{} has {volume} at LSN {lsn}.", self.file.display());
+                out.result(|| json!({"volume": volume, "lsn": lsn}), text)?;
+                out.flush()?;
+                has_reported = true;
+            }
+            if self.once && has_reported {
+                return Ok(());
+            }
+            ensure!(!has_ended, "{volume} was deleted; the file keeps its state at LSN {lsn}");
+            let write_at = due.filter(|_| !is_inside_commit);
+            if write_at.is_some_and(|at| at <= Instant::now()) {
+                let began = Instant::now();
+                if replica.apply(&mut staged)? {
+                    writable_at = Instant::now() + REST_MIN.max(3 * began.elapsed());
+                    due = None;
+                } else {
+                    eprintln!(
+                        "Warning: a reader's transaction keeps the file behind; still trying"
+                    );
+                    due = Some(Instant::now() + RETRY_AFTER);
+                }
+                continue;
+            }
+            tokio::task::consume_budget().await;
+            let event = tokio::select! {
+                Some(()) = OptionFuture::from(write_at.map(sleep_until)) => continue,
+                event = feed.next() => event?,
+            };
+            let Some(event) = event else {
+                has_ended = true;
+                continue;
+            };
+            staged.advance(&event.head)?;
+            for write in &event.writes {
+                staged.write(write.page, write.span().start, &write.data)?;
+            }
+            is_inside_commit = event.more;
+            // A volume without pages is of no use to readers, who keep its last state.
+            due = (event.head.page_count > 0).then(|| due.unwrap_or(writable_at));
+        }
+    }
+}

@@ -1,0 +1,42 @@
+# A replica and a sink that survive `kill -9`
+
+## The replica: changing pages under readers
+
+A shop must look prices up while it is cut off, in a file that its programs keep open. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Write a new file, and rename it | An open reader keeps the old one for ever, and each sale would cost a copy of 300 MiB. |
+| Apply row events by SQL | Indexes, triggers, views and rowids need rebuilding, and the result cannot be compared with the volume byte for byte. |
+| `sqlite_dbpage`, as `sqlite3_rsync` uses | The best: SQLite would journal, and WAL mode would work. But it is a compile option that the bundled SQLite lacks, and `cargo install` gives us no way to set it. |
+| Write WAL frames | Readers would never wait. But we would have to keep SQLite's shared-memory index by hand. |
+| **Take SQLite's lock through SQLite, and write its rollback journal ourselves** | The journal is 25 lines, and any reader recovers from our crash. Readers need a busy timeout. |
+
+What each part is for:
+
+- **Staging.** An import comes in parts over minutes. With the lock held meanwhile, a line that broke would lock the shop out of
+  its prices, which is the one thing to prevent. So commits go to a sparse file first, and the lock covers only local writes.
+- **Counters of its own.** Two imports can have the same change counter and schema cookie, and a reader would keep its cache.
+  The replica counts for itself, and keeps the volume's true header aside, since the feed's patches are relative to that.
+- **The cursor** has 24 bytes, and the header has 20 free. So it is in a second file, which is given the old and the new position before each write. The change
+  counter picks one. It rises by 1,001, so that a stray local write matches neither.
+- **Short patience.** A writer that waits for a long reader holds SQLite's PENDING lock, which keeps new readers out. It gives up after 250 ms.
+- **The page at 1 GiB** is SQLite's lock page. In a journal it would end the playback early, so it is never written.
+
+The test kills the command 30 times under a writer and a reader. Every other kill waits until a complete journal exists, since
+random moments seldom fall there. A power cut is not tested: the order of the syncs is SQLite's own, and only reasoned.
+
+## The sink: files and cursors in one step
+
+| option | verdict |
+|---|---|
+| A named consumer as the cursor | The save and the files cannot be atomic, so rows repeat. It is optional, for lag and retention only. |
+| Cursors in each file's footer | One batch has a file for each table, and users could not move old files away. |
+| Publish, then checkpoint; delete the surplus after a crash | A query could see rows that then vanish and come again under another name. |
+| **Write aside, commit a checkpoint that lists the files, then move them** | Chosen. A visible file is final. |
+
+A commit larger than memory spills to files that wait for its end. Half of the test's 40 kills come just as a batch's first file appears.
+
+Columns are typed, since `sum(after.pence)` is the point. A JSON column would have needed no decision, but every query would cast.
+The table's columns are inside the structs `before` and `after`, so that a column named `op` or `time` cannot collide with ours.
+The `parquet` crate is used without Arrow: its column writer needs about 30 lines more, and spares seven crates.

@@ -1,0 +1,213 @@
+"""`fencepost replica`, with readers that keep the file open."""
+
+import json
+import random
+import sqlite3
+import subprocess
+import threading
+import time
+from contextlib import ExitStack, closing
+
+import pytest
+
+import fencepost
+
+BANK = """
+CREATE TABLE accounts(id INTEGER PRIMARY KEY, pence, padding);
+WITH n(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n WHERE id < 300)
+INSERT INTO accounts SELECT id, 100, randomblob(2000) FROM n;
+CREATE TABLE steps(count); INSERT INTO steps VALUES (0);
+"""
+
+
+def until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+class Site(ExitStack):
+    """A volume, and its replica in a file."""
+
+    def __init__(self, cluster, binary, volume, folder):
+        super().__init__()
+        self.cluster, self.volume, self.folder = cluster, volume, folder
+        self.file = folder / "replica.db"
+        self.command = [binary, "replica", volume, self.file, "--node", ",".join(cluster.urls)]
+
+    def load(self, script):
+        """Replaces the volume with a new database."""
+        (path := self.folder / "source.db").unlink(missing_ok=True)
+        with closing(sqlite3.connect(path)) as db:
+            db.executescript(script)
+        with fencepost.Client(self.cluster.urls) as client:
+            client.import_file(self.volume, path, replace=True)
+
+    def start(self):
+        process = subprocess.Popen(self.command, env=self.cluster.env, stdout=subprocess.PIPE)
+        self.enter_context(process)
+        self.callback(process.kill)
+        return process
+
+    def once(self):
+        command = [*self.command, "--once"]
+        return subprocess.run(command, env=self.cluster.env, capture_output=True, text=True)
+
+    def reader(self):
+        db = sqlite3.connect(self.file, isolation_level=None, timeout=60, check_same_thread=False)
+        return self.enter_context(closing(db))
+
+    def assert_equal_to_the_volume(self):
+        self.cluster.run("export", self.volume, self.folder / "export.db")
+        assert self.file.read_bytes()[100:] == (self.folder / "export.db").read_bytes()[100:]
+        assert self.reader().execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+@pytest.fixture
+def site(cluster, binary, volume, tmp_path):
+    with Site(cluster, binary, volume, tmp_path) as site:
+        yield site
+
+
+def test_readers_see_only_whole_commits_while_it_is_killed_again_and_again(site, extension):
+    site.load(BANK)
+    assert site.once().returncode == 0
+    draws, done, seen, failures = random.Random(1), threading.Event(), [0], []
+    journal = site.file.with_name("replica.db-journal")
+
+    def write():
+        db, draws = fencepost.connect(site.volume, nodes=site.cluster.urls), random.Random(2)
+        while not done.is_set():
+            with db:
+                for sign in 1, -1:
+                    change = "UPDATE accounts SET pence = pence + ?, padding = randomblob(?)"
+                    which = draws.randrange(10)
+                    db.execute(f"{change} WHERE id % 10 = ?", [sign, draws.randrange(6000), which])
+                db.execute("UPDATE steps SET count = count + 1")
+            if draws.random() < 0.1:
+                db.execute("VACUUM")
+
+    def read():
+        db = site.reader()
+        while not done.wait(0.005):
+            query = "SELECT sum(pence), (SELECT count FROM steps) FROM accounts"
+            [(total, steps)] = db.execute(query)
+            assert total == 30_000 and steps >= seen[-1]
+            assert db.execute("PRAGMA quick_check").fetchall() == [("ok",)]
+            seen.append(steps)
+
+    def guard(work):
+        try:
+            work()
+        except BaseException as error:
+            failures.append(error)
+
+    def is_overwriting():
+        """Whether a kill would leave a journal that has to be played back."""
+        try:
+            with journal.open("rb") as file:
+                return file.read(1) == b"\xd9"
+        except FileNotFoundError:
+            return False
+
+    threads = [threading.Thread(target=guard, args=[work]) for work in (write, read)]
+    for thread in threads:
+        thread.start()
+    try:
+        for life in range(30):
+            replica = site.start()
+            time.sleep(draws.random() * 0.3)
+            while life % 2 and not is_overwriting():
+                assert replica.poll() is None and not failures
+            replica.kill()
+            replica.wait()
+    finally:
+        done.set()
+        for thread in threads:
+            thread.join()
+    assert not failures and len(set(seen)) >= 5
+    assert site.once().returncode == 0
+    site.assert_equal_to_the_volume()
+
+
+def test_an_open_reader_follows_imports_that_repeat_the_headers_counters(site):
+    site.load("CREATE TABLE prices(item, pence); INSERT INTO prices VALUES ('tea', 1)")
+    assert b"at LSN 1." in site.start().stdout.readline()
+    db = site.reader()
+    query = "SELECT item, pence FROM prices"
+    assert db.execute(query).fetchall() == [("tea", 1)]
+    site.load("CREATE TABLE prices(item, pence); INSERT INTO prices VALUES ('tea', 2)")
+    until(lambda: db.execute(query).fetchall() != [("tea", 1)])
+    site.load("CREATE TABLE prices(pence, item); INSERT INTO prices VALUES (3, 'tea')")
+    until(lambda: db.execute(query).fetchall() != [("tea", 2)])
+    assert db.execute(query).fetchall() == [("tea", 3)]
+    site.assert_equal_to_the_volume()
+
+
+def test_a_long_read_keeps_its_state_and_only_delays_the_replica(site):
+    site.load(BANK)
+    site.start().stdout.readline()
+    long, other = site.reader(), site.reader()
+    long.execute("BEGIN")
+    long.execute("SELECT * FROM steps").fetchall()
+    site.load(f"{BANK} UPDATE steps SET count = 1; DELETE FROM accounts; VACUUM")
+    time.sleep(1.5)
+    for db in long, other:
+        assert db.execute("SELECT count(*) FROM accounts").fetchall() == [(300,)]
+    long.execute("COMMIT")
+    until(lambda: other.execute("SELECT * FROM steps").fetchall() == [(1,)])
+    site.assert_equal_to_the_volume()
+
+
+def test_it_serves_while_cut_off_and_follows_a_bucket_that_was_put_back(
+    start_cluster, binary, tmp_path
+):
+    cluster = start_cluster(nodes=1)
+    with Site(cluster, binary, "shop", tmp_path) as site:
+        site.load(BANK)
+        assert site.once().returncode == 0
+        for process in (*cluster.nodes, cluster.store):
+            process.kill()
+        replica, db = site.start(), site.reader()
+        time.sleep(1)
+        assert db.execute("SELECT * FROM steps").fetchall() == [(0,)] and replica.poll() is None
+        # The store forgets all, so LSN 1 comes again with other content.
+        replica.kill()
+        for process in (cluster.store, *cluster.nodes):
+            process.start()
+        site.load(f"{BANK} UPDATE steps SET count = 7")
+        assert "copying the volume anew" in site.once().stderr
+        assert db.execute("SELECT * FROM steps").fetchall() == [(7,)]
+        site.assert_equal_to_the_volume()
+
+
+def test_a_local_write_is_noticed_and_undone(site):
+    site.load(BANK)
+    replica = site.start()
+    replica.stdout.readline()
+    site.reader().execute("DELETE FROM accounts")
+    site.cluster.run("restore", site.volume, "--lsn", "1")
+    assert replica.wait(60) == 1
+    assert site.once().returncode == 0
+    site.assert_equal_to_the_volume()
+    [position, *_] = json.loads(site.file.with_name("replica.db-replica").read_text())["positions"]
+    assert position["cursor"].startswith("2-")
+
+
+def test_refusals(site):
+    assert "no volume" in site.once().stderr
+    with fencepost.Client(site.cluster.urls) as client:
+        client.transact(site.volume, lambda tx: tx.write(0, b"plain bytes"))
+        assert "not an SQLite database" in site.once().stderr
+        site.load(BANK)
+        replica = site.start()
+        replica.stdout.readline()
+        assert "another `fencepost replica`" in site.once().stderr
+        client.delete(site.volume)
+    assert replica.wait(60) == 1
+    assert site.reader().execute("SELECT count(*) FROM accounts").fetchall() == [(300,)]
+    site.command[2] = "other"
+    assert f"a replica of {site.volume}" in site.once().stderr
+    site.command[3] = site.folder / "source.db"
+    assert "is not a replica" in site.once().stderr
