@@ -11,12 +11,13 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `runner` | Takes a request through its turn, its run and its commit. |
+//! | `runner`, `desk` | A request's way through its turn, its run and its commit. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `pipeline` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
 
+mod desk;
 mod disk;
 mod failure;
 pub mod limits;

@@ -1,13 +1,15 @@
 //! Takes a request through its turn, its run and its commit.
 
-use std::sync::Arc;
+use std::{pin::Pin, sync::Arc};
 
 use fencepost_core::{CommitId, Error, Lsn, PageSet, VolumeName};
 use fencepost_service::{Outcome, Service};
+use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use crate::desk::Late;
 use crate::hrana::{StreamRequest, StreamResult};
 use crate::limits::ANSWER_TIME_MAX;
 use crate::pipeline::Pipeline;
@@ -18,8 +20,8 @@ use crate::streams::{Baton, Stream, Streams};
 use crate::volumes::{Volume, Volumes};
 use crate::{Failure, may_write};
 
-/// Threads that run SQL. Many may be waiting for pages.
-const THREADS_MAX: usize = 256;
+/// Threads that run SQL. Many may be waiting for pages or turns.
+const THREADS_MAX: usize = 512;
 /// Readers take at most this many of them, so that writers always find one.
 const READERS_MAX: usize = 64;
 /// SQL gives way to the node's own threads, which must answer pings on time.
@@ -69,13 +71,29 @@ pub struct Runner {
     streams: Streams,
 }
 
+/// One run of a request's SQL.
+struct Attempt {
+    request: Arc<Request>,
+    remote: Remote,
+    runtime: Handle,
+    volume: Arc<Volume>,
+    streams: Streams,
+    stream: Stream,
+    /// The connection with the stream's open transaction.
+    open: Option<Session>,
+    deadline: Instant,
+}
+
 /// A request whose SQL has run.
 struct Ran {
-    session: Session,
     stream: Stream,
+    open: Option<Session>,
+    texts: Charge,
     results: Vec<StreamResult>,
     charge: Charge,
-    ending: Ending,
+    commits: bool,
+    /// See [`settle`]. Nothing is sent until it is polled.
+    durable: MaybeDone<BoxFuture<'static, Result<Option<Lsn>, Error>>>,
 }
 
 impl Runner {
@@ -130,72 +148,104 @@ impl Runner {
         open: Option<Session>,
         deadline: Instant,
     ) -> Result<Reply, Failure> {
-        let volume = self.volumes.get(&request.volume);
-        let run = timeout_at(deadline, self.run_sql(request, &volume, stream, open, deadline));
-        let Ran { session, stream, results, charge, ending } = run.await.map_err(|_| late())??;
+        let attempt = Attempt {
+            request: request.clone(),
+            remote: Remote { service: self.service.clone(), volume: request.volume.clone() },
+            runtime: Handle::current(),
+            volume: self.volumes.get(&request.volume),
+            streams: self.streams.clone(),
+            stream,
+            open,
+            deadline,
+        };
+        let has_source =
+            attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
+        let writes = !has_source && request.may_write.is_ok() && may_write(&request.requests);
+        let Ran { stream, open, texts, results, charge, commits, mut durable } = match writes {
+            true => self.in_new_turn(attempt).await?,
+            false => timeout_at(deadline, self.apart(attempt, has_source))
+                .await
+                .map_err(|_| late())??,
+        };
+        drop(timeout_at(deadline, &mut durable).await);
+        let lsn = match Pin::new(&mut durable).take_output() {
+            Some(lsn) => lsn?,
+            None if commits => return Err(Failure::unknown(request.id.clone())),
+            None => return Err(late()),
+        };
+        let baton = self.streams.suspend(&request.volume, stream, open, texts);
+        Ok(Reply { baton, results, lsn, has_committed: commits, charge })
+    }
+
+    /// Runs a writer at its volume's desk.
+    async fn in_new_turn(&self, attempt: Attempt) -> Result<Ran, Failure> {
+        let (volume, request) = (attempt.volume.clone(), attempt.request.clone());
+        let run = volume.desk.run(self.threads(), attempt.deadline, async move {
+            let turn = attempt.remote.turn().await?;
+            let mut ran = attempt.run(Some(turn))?;
+            // This sends the commit and seats the next writer. The request's own task waits.
+            let _ = futures::poll!(&mut ran.durable);
+            Ok(ran)
+        });
+        run.await.unwrap_or_else(|why| match why {
+            Late::Withdrawn => Err(late()),
+            Late::Running => Err(Failure::unknown(request.id.clone())),
+        })
+    }
+
+    /// Runs a reader, or the next part of an open transaction, on a thread of its own.
+    async fn apart(&self, mut attempt: Attempt, has_source: bool) -> Result<Ran, Failure> {
+        let mut permits = Vec::new();
+        if attempt.open.as_mut().and_then(Session::turn_ends_at).is_none() {
+            for readers in [&attempt.volume.readers, &self.readers] {
+                permits.push(readers.clone().acquire_owned().await);
+            }
+        }
+        let snapshot = if has_source { None } else { Some(attempt.remote.snapshot().await?) };
+        let run = self.threads().spawn_blocking(move || (attempt.run(snapshot), permits).0);
+        run.await.map_err(|why| Error::Unavailable(why.to_string()))?
+    }
+
+    fn threads(&self) -> &Handle {
+        self.threads.as_ref().expect("it is taken only when dropped").handle()
+    }
+}
+
+impl Attempt {
+    /// It blocks. A `source` is given unless the open transaction has one.
+    fn run(self, source: Option<Source>) -> Result<Ran, Failure> {
+        let Self { request, remote, runtime, volume, streams, mut stream, open, deadline } = self;
+        let in_turn = source.as_ref().is_some_and(|source| source.turn.is_some());
+        let session = open.or_else(|| volume.take_session(in_turn));
+        let (mut bytes, mut charge) = (session.as_ref().map_or(0, |s| s.bytes), Charge::default());
+        let (mut session, results, ending) = memory::metered(&mut bytes, || {
+            let mut session = session.map_or_else(|| Session::open(remote, runtime), Ok)?;
+            session.start(source, deadline)?;
+            let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
+            let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };
+            let results = pipeline.run(&request.requests)?;
+            session.finish(&request.id).map(|ending| (session, results, ending))
+        })?;
+        session.bytes = bytes;
         let is_open = !session.connection.is_autocommit();
-        let texts = self.streams.check_room(&stream, is_open)?;
-        let has_committed = matches!(ending, Ending::Commit(..));
-        // Before the turn ends, so that the next writer finds this connection.
+        let texts = streams.check_room(&stream, is_open)?;
         let open = if is_open {
             Some(session)
         } else {
-            volume.keep_session(session, !matches!(ending, Ending::Read(_)));
+            // Before the turn ends, so that the next writer finds this connection.
+            volume.keep_session(session, matches!(ending, Ending::Commit(..) | Ending::Confirm(_)));
             None
         };
-        let lsn = match timeout_at(deadline, settle(ending)).await {
-            Ok(lsn) => lsn?,
-            Err(_) if has_committed => return Err(Failure::unknown(request.id.clone())),
-            Err(_) => return Err(late()),
-        };
-        let baton = self.streams.suspend(&request.volume, stream, open, texts);
-        Ok(Reply { baton, results, lsn, has_committed, charge })
-    }
-
-    async fn run_sql(
-        &self,
-        request: &Arc<Request>,
-        volume: &Volume,
-        mut stream: Stream,
-        mut open: Option<Session>,
-        deadline: Instant,
-    ) -> Result<Ran, Failure> {
-        let remote = Remote { service: self.service.clone(), volume: request.volume.clone() };
-        let holds_turn = open.as_mut().and_then(Session::turn_ends_at).is_some();
-        let has_source = open.as_ref().is_some_and(|session| session.connection.is_locked());
-        let writes = holds_turn
-            || (!has_source && request.may_write.is_ok() && may_write(&request.requests));
-        let permits = if writes { None } else { Some(self.admit_reader(volume).await) };
-        let source: Option<Source> = match writes {
-            _ if has_source => None,
-            true => Some(remote.turn().await?),
-            false => Some(remote.snapshot().await?),
-        };
-        let session = open.or_else(|| volume.take_session(writes));
-        let (request, runtime) = (request.clone(), Handle::current());
-        let run = move || {
-            let _permits = permits;
-            let (mut bytes, mut charge) =
-                (session.as_ref().map_or(0, |s| s.bytes), Charge::default());
-            let (mut session, results, ending) = memory::metered(&mut bytes, || {
-                let mut session = session.map_or_else(|| Session::open(remote, runtime), Ok)?;
-                session.start(source, deadline)?;
-                let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
-                let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };
-                let results = pipeline.run(&request.requests)?;
-                session.finish(&request.id).map(|ending| (session, results, ending))
-            })?;
-            session.bytes = bytes;
-            Ok(Ran { session, stream, results, charge, ending })
-        };
-        let threads = self.threads.as_ref().expect("it is taken only when dropped");
-        threads.spawn_blocking(run).await.map_err(|why| Error::Unavailable(why.to_string()))?
-    }
-
-    async fn admit_reader(&self, volume: &Volume) -> [OwnedSemaphorePermit; 2] {
-        let of_volume = volume.readers.clone().acquire_owned().await;
-        [of_volume, self.readers.clone().acquire_owned().await]
-            .map(|permit| permit.expect("never closed"))
+        let commits = matches!(ending, Ending::Commit(..));
+        Ok(Ran {
+            stream,
+            open,
+            texts,
+            results,
+            charge,
+            commits,
+            durable: maybe_done(settle(ending).boxed()),
+        })
     }
 }
 

@@ -71,7 +71,7 @@ struct Held {
     _expiry: AbortOnDropHandle<()>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Streams(Arc<Mutex<FxHashMap<u128, Held>>>);
 
 impl Streams {

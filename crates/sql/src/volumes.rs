@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use crate::desk::Desk;
 use crate::limits::NODE_BYTES_MAX;
 use crate::session::Session;
 use crate::sqlite::memory;
@@ -29,6 +30,7 @@ pub struct Volumes(Arc<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>);
 
 pub struct Volume {
     pub readers: Arc<Semaphore>,
+    pub desk: Desk,
     state: Mutex<State>,
 }
 
@@ -49,8 +51,11 @@ impl Volumes {
     }
 
     pub fn get(&self, name: &VolumeName) -> Arc<Volume> {
-        let new =
-            || Volume { readers: Semaphore::new(READERS_MAX).into(), state: Mutex::default() };
+        let new = || Volume {
+            readers: Semaphore::new(READERS_MAX).into(),
+            desk: Desk::default(),
+            state: Mutex::default(),
+        };
         let volume = self.0.lock().entry(name.clone()).or_insert_with(|| new().into()).clone();
         volume.state.lock().is_used = true;
         volume
