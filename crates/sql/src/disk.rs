@@ -17,10 +17,13 @@ use tokio::time::{Instant, timeout_at};
 use crate::Failure;
 use crate::limits::CHANGED_PAGES_MAX;
 use crate::source::{Remote, Source, are_same};
+use crate::sqlite::memory::Charge;
 
 const PAGE: u64 = PAGE_BYTES as u64;
 /// Pages in one read from the node. Many more would count as a scan, and wait their turn.
 const READ_PAGES: usize = 128;
+/// A writer keeps this many pages, and then starts afresh.
+const KNOWN_PAGES_MAX: usize = 16_384;
 
 pub struct Disk {
     remote: Remote,
@@ -38,6 +41,10 @@ pub struct Disk {
     /// Whether SQLite's own cache may hold pages of another state.
     is_stale: bool,
     draft: Draft,
+    /// Pages of the shown state that were read or written in a turn. A commit is compared with them,
+    /// as the node would have to apply every commit that is not durable yet to make them again.
+    known: FxHashMap<PageNo, Page>,
+    known_charge: Charge,
     /// Why a call from SQLite failed.
     pub failure: Option<Failure>,
 }
@@ -60,6 +67,8 @@ impl Disk {
             schema: None,
             is_stale: false,
             draft: Draft::default(),
+            known: FxHashMap::default(),
+            known_charge: Charge::default(),
             failure: None,
         }
     }
@@ -88,6 +97,7 @@ impl Disk {
             return Ok(true);
         }
         self.is_stale = true;
+        self.forget();
         self.first = self.fetch(0)?;
         self.first.as_deref().map_or(Ok(()), check_header)?;
         let schema = Schema::read(|page| self.page(page))?;
@@ -100,10 +110,11 @@ impl Disk {
     pub fn take_changes(&mut self) -> Result<Option<Changed>, Failure> {
         let Some(first) = self.draft.get(0).cloned() else { return Ok(None) };
         let draft = std::mem::take(&mut self.draft);
-        let existing: Vec<_> = draft.pages().filter(|page| *page < self.shown.page_count).collect();
-        let mut old = FxHashMap::default();
-        for pages in existing.chunks(READ_PAGES) {
-            old.extend(pages.iter().copied().zip(self.fetch_all(pages)?));
+        let is_unknown =
+            |page: &PageNo| *page < self.shown.page_count && !self.known.contains_key(page);
+        for pages in Vec::from_iter(draft.pages().filter(is_unknown)).chunks(READ_PAGES) {
+            let contents = self.fetch_all(pages)?;
+            self.learn(pages.iter().copied().zip(contents));
         }
         let cookie = |first: &Page| header::number(first, SCHEMA_COOKIE);
         if self.first.as_ref().map(cookie) != Some(cookie(&first)) {
@@ -111,7 +122,26 @@ impl Disk {
         }
         self.first = Some(first);
         let page_count = draft.page_count(self.shown.page_count);
-        Ok(Some(Changed { writes: draft.into_writes(|page| old.get(&page).cloned()), page_count }))
+        let written =
+            Vec::from_iter(draft.pages().filter_map(|page| Some((page, draft.get(page)?.clone()))));
+        let writes = draft.into_writes(|page| self.known.get(&page).cloned());
+        if page_count < self.shown.page_count || self.known.len() + written.len() > KNOWN_PAGES_MAX
+        {
+            self.forget();
+        } else {
+            self.learn(written);
+        }
+        Ok(Some(Changed { writes, page_count }))
+    }
+
+    fn learn(&mut self, pages: impl IntoIterator<Item = (PageNo, Page)>) {
+        let before = self.known.len();
+        self.known.extend(pages);
+        self.known_charge.add((self.known.len() - before) * PAGE_BYTES);
+    }
+
+    fn forget(&mut self) {
+        (self.known, self.known_charge) = Default::default();
     }
 
     /// Names the state that SQLite has made. If its commit is lost, no turn will bring that name.
@@ -122,9 +152,10 @@ impl Disk {
     /// From now on the file is empty, and no read waits for the node.
     pub fn close(&mut self) {
         (self.shown, self.first) = Default::default();
+        self.forget();
     }
 
-    fn page(&self, page: PageNo) -> Result<Option<Page>, Failure> {
+    fn page(&mut self, page: PageNo) -> Result<Option<Page>, Failure> {
         match self.draft.get(page) {
             Some(content) => Ok(Some(content.clone())),
             None if page == 0 => Ok(self.first.as_ref().map(|first| header::translate(first, 0))),
@@ -132,8 +163,16 @@ impl Disk {
         }
     }
 
-    fn fetch(&self, page: PageNo) -> Result<Option<Page>, Failure> {
-        if page < self.shown.page_count { Ok(self.fetch_all(&[page])?.pop()) } else { Ok(None) }
+    fn fetch(&mut self, page: PageNo) -> Result<Option<Page>, Failure> {
+        if page >= self.shown.page_count || self.known.contains_key(&page) {
+            return Ok(self.known.get(&page).cloned());
+        }
+        let content = self.fetch_all(&[page])?.pop();
+        let in_turn = self.source.as_ref().is_some_and(|source| source.turn.is_some());
+        if in_turn && self.known.len() < KNOWN_PAGES_MAX {
+            self.learn(content.clone().map(|content| (page, content)));
+        }
+        Ok(content)
     }
 
     fn fetch_all(&self, pages: &[PageNo]) -> Result<Vec<Page>, Failure> {
