@@ -1,7 +1,8 @@
 //! The database file that a connection sees: a state of its volume, with a draft on top.
 //!
 //! SQLite keeps changed pages and its journal in memory, and writes here only to commit. So the
-//! draft always holds whole transactions.
+//! draft always holds whole transactions. It is written only in a turn, whose state lasts for the
+//! rest of the request.
 
 use std::ffi::c_int;
 
@@ -82,6 +83,10 @@ impl Disk {
         let late = "the volume's pages or its turn did not come in time; nothing was saved, so try \
                     again";
         Ok(self.runtime.block_on(in_time).map_err(|_| Error::Unavailable(late.into()))??)
+    }
+
+    fn is_in_turn(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.turn.is_some())
     }
 
     pub fn shows(&self, source: &Source) -> bool {
@@ -168,8 +173,7 @@ impl Disk {
             return Ok(self.known.get(&page).cloned());
         }
         let content = self.fetch_all(&[page])?.pop();
-        let in_turn = self.source.as_ref().is_some_and(|source| source.turn.is_some());
-        if in_turn && self.known.len() < KNOWN_PAGES_MAX {
+        if self.is_in_turn() && self.known.len() < KNOWN_PAGES_MAX {
             self.learn(content.clone().map(|content| (page, content)));
         }
         Ok(content)
@@ -213,6 +217,11 @@ impl File for Disk {
         let page = page_number(offset);
         if !offset.is_multiple_of(PAGE) || data.len() != PAGE_BYTES {
             return Err(Error::Invalid(header::other_page_size()).into());
+        }
+        if !self.is_in_turn() {
+            let message = "a statement wrote that SQLite had called read-only; nothing was saved, \
+                           so run it after BEGIN IMMEDIATE";
+            return Err(Failure::new("SQLITE_READONLY", Error::Invalid, message));
         }
         if page >= PAGES_MAX {
             return Err(Failure::too_large(format!("a volume has at most {PAGES_MAX} pages")));

@@ -125,7 +125,7 @@ impl Session {
             return Ok(Ending::Nothing);
         };
         let (ending, turn) = match (turn, changed) {
-            (None, None) => (Ending::Read(head), None),
+            (None, _) => (Ending::Read(head), None),
             (Some(turn), None) if is_locked => (Ending::Nothing, Some(turn)),
             (Some(turn), None) => (Ending::Confirm(turn), None),
             (Some(turn), Some(Changed { writes, page_count })) => {
@@ -143,11 +143,6 @@ impl Session {
                 head = head.next(proposal.changes.content(), page_count, false, head.time);
                 disk.made(head);
                 (Ending::Commit(turn, proposal.into()), None)
-            }
-            (None, Some(_)) => {
-                let message = "a statement wrote that SQLite had called read-only; nothing was \
-                               saved, so run it after BEGIN IMMEDIATE";
-                return Err(Failure::new("SQLITE_READONLY", Error::Invalid, message));
             }
         };
         disk.source = is_locked.then_some(Source { head, turn });

@@ -3,8 +3,8 @@
 use crate::hrana::{Stmt, StreamRequest};
 pub use crate::sqlite::is_complete;
 
-/// Each statement that can write has one of these.
-const WRITING: [&str; 12] = [
+/// Nearly every statement that writes has one of these.
+const WRITING: [&str; 13] = [
     "INSERT",
     "UPDATE",
     "DELETE",
@@ -17,6 +17,7 @@ const WRITING: [&str; 12] = [
     "VACUUM",
     "ANALYZE",
     "REINDEX",
+    "OPTIMIZE",
 ];
 
 /// A guess at whether requests will write, so that they can start in a turn. A wrong one costs

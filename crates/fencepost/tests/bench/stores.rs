@@ -34,6 +34,13 @@ async fn a_distant_till_waits_for_its_round_trips() {
 }
 
 #[tokio::test]
+async fn tills_that_send_sql_over_http_keep_exact_books_without_the_extension() {
+    let distant = "--stores 1 --warmup 1 --flat-out --round-trip-ms 50 --sql-over-http --tls";
+    let figures = clean_run(&format!("{SMALL} {QUICK} {distant} --extension ./absent.so")).await;
+    assert_eq!(figures["attempts_per_commit"], 1.0, "{figures}");
+}
+
+#[tokio::test]
 async fn chores_give_the_answers_of_a_local_file() {
     let chores = "--scenario chores --warmup 1 --nodes 2 --latency 0";
     let figures = clean_run(&format!("{SMALL} {chores}")).await;

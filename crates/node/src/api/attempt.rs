@@ -74,6 +74,11 @@ impl Caller {
         Ok(Attempt { volume, transaction })
     }
 
+    /// Counts a commit that this caller's SQL has made, on this node or another.
+    pub fn count_commit(&self, began: Instant) {
+        self.observer().succeeded(Operation::Commit, began);
+    }
+
     pub async fn read_in(&self, attempt: &Attempt, pages: &[PageNo]) -> Result<Vec<Page>> {
         if pages.is_empty() {
             return Ok(Vec::new());

@@ -20,8 +20,8 @@ use crate::limits::{CONNECTION_BYTES_MAX, NODE_BYTES_MAX};
 const SMALL_REQUEST_BYTES: usize = 4 << 20;
 /// The stack of a thread that runs SQL. Only the part that is touched takes memory.
 pub const STACK_BYTES: usize = 64 << 20;
-/// SQLite does not limit how deeply views refer to views. It allocates at each level, so this does,
-/// and leaves room for the later passes over the same tree.
+/// SQLite limits how deeply expressions, views and triggers nest, each by itself. It allocates at each
+/// level, so this limits them together, and leaves room for later passes over the same tree.
 const STACK_DEPTH_MAX: usize = STACK_BYTES / 16;
 /// The clock is read at every this many allocations, and at each one that is larger than two pages.
 const ALLOCATIONS_PER_LOOK: u32 = 64;

@@ -115,7 +115,7 @@ impl Sql {
         params: Params,
         body: Body,
     ) -> Result<Response, Failure> {
-        let volume = params.volume()?;
+        let (began, volume) = (Instant::now(), params.volume()?);
         params.finish()?;
         caller.grant().may_read(&volume)?;
         let (body, _hold) = request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
@@ -131,6 +131,7 @@ impl Sql {
             response.headers_mut().insert(LSN_HEADER, lsn.0.into());
             if answered.has_committed {
                 self.runner.note_commit(&volume, lsn);
+                caller.count_commit(began);
             }
         }
         Ok(response)

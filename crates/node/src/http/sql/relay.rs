@@ -15,7 +15,7 @@ use crate::peer::{SQL_ROUTE, Unanswered};
 /// How often a node that waits for the sequencer's answer checks that it still is the sequencer.
 const LOOK_GAP: Duration = Duration::from_millis(100);
 /// One that has only passed the volume on answers within this. One that is frozen does not.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Sql {
     /// `None` if the call has not left this node, and may run here instead. A stream that was
