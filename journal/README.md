@@ -38,6 +38,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Cursors that name their state](cursors-with-checksums.md)
 - [Turns over HTTP](http-turns.md)
 - [The Rust client](client.md)
+- [Clients keep their pages, and are sent changes](client-cache.md)
 - [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md)
 - [SQLite: what a VFS is not told](sqlite-edges.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md)
