@@ -59,6 +59,18 @@ in between.
 Sharing packets also helps a healthy cluster. One lane at the peak on 400 nodes went from 23,700 packets a second to 17,500, with
 a p99 of 77-81 ms. The price is up to 40 ms more on a feed at that size.
 
+## At 400 nodes
+
+The same test with one lane at 2,400 sales a second, for seed 0. It was not run with the valve.
+
+| | half the bytes, by loss | half the packets, by delay |
+|---|---|---|
+| As above | 75% | 10% |
+| Packets 133 ms apart, pongs among them; rationing lasts while links are slow | 85% | 106% |
+
+The 10% was a collapse of the old kind, which 20 nodes had hidden. Packets 50 ms apart are 8,000 a second on 400 links, and every node
+that is kept waiting pings eight times a second. No limit on bytes reduces either. On 20 nodes the same change took the packet rows to 107% and 96%.
+
 ## Wrong guesses
 
 - I expected loss to need a more cautious signal than the median. The upper quartile kept 64-68% where the median kept 74-83%.

@@ -180,11 +180,13 @@ pub enum Reply {
     Fresh,
     /// Whether transactions need a [`Question::Credit`] from now on. On a new link they do not.
     Rationing(bool),
+    /// The answer to a ping. It has a receipt like any reply, so an idle link is measured too.
+    Pong,
 }
 
 impl Reply {
     /// What any reply counts as, beside the commits in it.
-    pub const BYTES_MIN: usize = 32;
+    pub(crate) const BYTES_MIN: usize = 32;
 
     /// Roughly what it takes on a link. Both ends must come to the same figure.
     pub fn size_bytes(&self) -> usize {

@@ -145,8 +145,9 @@ impl Running {
             ToLane::Request(request) => core.sequencer.handle(link, request),
             ToLane::Ping(presence) => {
                 core.roster.heard(link, presence, core.now);
-                core.roster.send(link, FromLane::Pong);
-                core.sequencer.pong_sent(link);
+                if let Some(pong) = core.sequencer.ping(link) {
+                    core.roster.send(link, FromLane::Reply(pong));
+                }
             }
             ToLane::Members => core.roster.send(link, FromLane::Members(core.roster.members())),
             ToLane::Order(order) => drop(self.orders.send(order)),

@@ -160,7 +160,6 @@ impl Linker {
     ) -> Option<Ending> {
         let size_bytes = |message: &FromLane| match message {
             FromLane::Reply(reply) => reply.size_bytes(),
-            FromLane::Pong => Reply::BYTES_MIN,
             _ => 0,
         };
         link.received(batch.iter().map(size_bytes).sum());
@@ -181,7 +180,7 @@ impl Linker {
                 FromLane::Reply(Reply::Durable(_)) => return Some(Ending::Closed),
                 FromLane::Reply(Reply::Fresh) => link.proved(),
                 FromLane::Reply(Reply::Rationing(is_on)) => link.is_rationed.store(is_on, Relaxed),
-                FromLane::Pong => link.pings.lock().answered(),
+                FromLane::Reply(Reply::Pong) => link.pings.lock().answered(),
                 FromLane::Report(report) => self.take_report(link, report),
                 FromLane::Members(members) => *self.routes.members.lock() = members,
                 FromLane::Made(names) => self.routes.new_volumes.lock().add(names),

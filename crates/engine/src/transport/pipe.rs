@@ -79,7 +79,7 @@ fn append(frame: Vec<u8>, message: &impl Serialize) -> Vec<u8> {
 
 fn decode_all<T: Bounded>(frame: &[u8]) -> Option<Vec<T>> {
     let (mut messages, mut rest) = (Vec::new(), frame);
-    // A message of one byte takes a hundred in memory, so their number needs a bound too.
+    // A message of two bytes takes a hundred in memory, so their number needs a bound too.
     while !rest.is_empty() && frame.len() - rest.len() < FRAME_BYTES {
         let message;
         (message, rest) = take(rest)?;
@@ -146,9 +146,9 @@ mod tests {
         let (up, down) = frames();
         assert_eq!((count::<ToLane>(&up), count::<FromLane>(&down)), (Some(3), Some(3)));
         assert_eq!(count::<ToLane>(&up[..up.len() - 1]), None);
-        let pongs = |count| encode(&FromLane::Pong).repeat(count);
-        assert_eq!(count::<FromLane>(&pongs(FRAME_BYTES)), Some(FRAME_BYTES));
-        assert_eq!(count::<FromLane>(&pongs(FRAME_BYTES + 1)), None);
+        let pongs = |count| encode(&FromLane::Reply(Reply::Pong)).repeat(count);
+        assert_eq!(count::<FromLane>(&pongs(FRAME_BYTES / 2)), Some(FRAME_BYTES / 2));
+        assert_eq!(count::<FromLane>(&pongs(FRAME_BYTES / 2 + 1)), None);
     }
 
     proptest! {

@@ -66,7 +66,6 @@ pub enum Order {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromLane {
     Reply(Reply),
-    Pong,
     Report(std::sync::Arc<Report>),
     Members(Vec<Member>),
     /// These volumes have had their first commits. `None` if they are too many to name.

@@ -31,7 +31,7 @@ const BLAMELESS_TICKS: u32 = 60;
 /// With less spent in a tick, it is not the commits that make links slow, but perhaps machines that
 /// are busy with other work. Rationing would only add to the delay.
 const SPENT_BYTES_MIN: f64 = (400 << 10) as f64;
-/// It ends when no start has had to wait for this many ticks.
+/// It ends when links have been quick, and no start has had to wait, for this many ticks.
 const CALM_TICKS: u32 = 5;
 /// How long a credit is taken to be out until that has been measured, and the weight of one measure.
 const FIRST_CYCLE: Duration = Duration::from_millis(150);
@@ -178,7 +178,7 @@ impl Credits {
         let is_full = (is_slow && self.spent_usually >= SPENT_BYTES_MIN) || self.is_suspended;
         let was_reached = mem::take(&mut self.was_reached) || !self.order.is_empty();
         self.calm_ticks =
-            if is_full || was_reached { 0 } else { self.calm_ticks.saturating_add(1) };
+            if is_slow || is_full || was_reached { 0 } else { self.calm_ticks.saturating_add(1) };
         match (&mut self.limit, delay) {
             (None, _) if is_full => {
                 let out_bytes = self.spent_usually * FIRST_CYCLE.div_duration_f64(TICK);

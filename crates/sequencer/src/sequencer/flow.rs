@@ -14,8 +14,11 @@ const CATCH_UP_BYTES: usize = 16 << 10;
 /// Commits for a link's node to follow wait for an answer to share a packet with, for as long as it
 /// takes to keep all links together under this rate. With few links they do not wait at all.
 const FOLLOWER_PACKETS_PER_MS: usize = 10;
-/// While the lane rations, a link's packets are this far apart, as packets may be what is short.
-const RATIONED_PACKET_GAP: Duration = Duration::from_millis(50);
+/// While the lane rations, packets may be what is short. Then nearly everything waits, to keep all
+/// links under this rate, within these bounds. Nodes would take a longer wait for silence.
+const RATIONED_PACKETS_PER_MS: usize = 3;
+const RATIONED_GAP_MS_MIN: usize = 50;
+const RATIONED_GAP_MS_MAX: usize = 200;
 
 impl Sequencer {
     /// Takes a new link. `address` is its node's, if other nodes can probably reach it there too.
@@ -27,12 +30,15 @@ impl Sequencer {
         self.outflows.entry(link).or_default();
     }
 
-    /// Notes that a pong has been sent. It counts as a reply of [`Reply::BYTES_MIN`], so that an
-    /// idle link is measured too.
-    pub fn pong_sent(&mut self, link: LinkId) {
-        self.outflows
-            .entry(link)
-            .and_modify(|outflow| outflow.sent(Reply::BYTES_MIN as u64, self.now));
+    /// Takes a ping, and gives the pong if it is to be sent at once, even by a sequencer that may not
+    /// speak yet. While the lane rations, it shares the link's next packet instead.
+    pub fn ping(&mut self, link: LinkId) -> Option<Reply> {
+        if self.is_rationing() {
+            self.replies.push((link, Reply::Pong));
+            return None;
+        }
+        self.outflows.get_mut(&link)?.sent(Reply::Pong.size_bytes() as u64, self.now);
+        Some(Reply::Pong)
     }
 
     /// Gives links a smaller window than they should have, to make nodes fall behind in tests.
@@ -107,16 +113,16 @@ impl Sequencer {
     fn push_reply(&mut self, link: LinkId, reply: Reply) {
         let (links, is_rationing) = (self.outflows.len(), self.is_rationing());
         let outflow = self.outflows.get_mut(&link).expect("only an open link is replied to");
-        let gap = match reply {
+        let gap_ms = match reply {
             // Other nodes wait for as long as this one has the turn.
-            Reply::Answer(_, Ok(Answer::Turn(_))) => Duration::ZERO,
-            _ if is_rationing => RATIONED_PACKET_GAP,
-            Reply::Commit(..) | Reply::Durable(_) => {
-                Duration::from_millis((links / FOLLOWER_PACKETS_PER_MS) as u64)
+            Reply::Answer(_, Ok(Answer::Turn(_))) => 0,
+            _ if is_rationing => {
+                (links / RATIONED_PACKETS_PER_MS).clamp(RATIONED_GAP_MS_MIN, RATIONED_GAP_MS_MAX)
             }
-            _ => Duration::ZERO,
+            Reply::Commit(..) | Reply::Durable(_) => links / FOLLOWER_PACKETS_PER_MS,
+            _ => 0,
         };
-        let due_at = outflow.flushed_at() + gap;
+        let due_at = outflow.flushed_at() + Duration::from_millis(gap_ms as u64);
         if let Some(before) = outflow.push(reply, due_at) {
             before.inspect(|before| _ = self.packets_due.remove(&(*before, link)));
             self.packets_due.insert((due_at, link));
