@@ -33,6 +33,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 ## Interfaces
 
 - [The HTTP and gRPC faces](faces.md)
+- [The CPU cost of a commit](cpu.md)
 - [No request takes a node down](bounds.md)
 - [One client or node must not spoil things for the others](neighbours.md)
 - [Cursors that name their state](cursors-with-checksums.md)
