@@ -12,8 +12,8 @@ use crate::{Page, PageNo, Result, snapshot::SESSION_READ_PAGES_MAX};
 /// A large window is split into this many requests, so that the reader can start on the first. It is
 /// topped up once the reader is through one of them.
 const PARTS: usize = 4;
-/// 64 MiB. Past this the oldest requests are given up, as their scans have most likely ended.
-const PAGES_MAX: usize = 16_384;
+/// 128 MiB. Past this the oldest requests are given up, as their scans have most likely ended.
+const PAGES_MAX: usize = 32_768;
 
 /// The requests of one state that are on their way, or that have arrived and are still unread.
 /// Dropping it ends them.

@@ -16,8 +16,8 @@ use file::FileScans;
 use siblings::Siblings;
 use tree::TreeScans;
 
-/// 16 MiB.
-const WINDOW_PAGES_MAX: u64 = 4096;
+/// 32 MiB, which hides the bucket's latency if the node is cold.
+const WINDOW_PAGES_MAX: u64 = 8192;
 /// How much wider each miss of a scan makes its window.
 const GROWTH: usize = 4;
 /// A smaller window is one request, which the miss waits for.
