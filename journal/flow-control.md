@@ -1,7 +1,7 @@
 # Credits and cursors
 
 [Thin networks](congestion.md) ended with a collapse that only separate machines could show. This entry is how the simulator
-came to show it, and what replaced the valve. All figures are from `crates/sim/tests/load`, on virtual time, for seeds 0 to 2.
+came to show it, and what replaced the valve. All figures are from `crates/sim/tests/load`, on virtual time, for three or four seeds.
 
 ## Seeing it
 
@@ -16,18 +16,18 @@ carry that went into acknowledged sales, with each sale counted once for each no
 
 | the sequencer's link | kept, valve | kept, credits | ordinary volumes' sales saved | p99 2 s after, in ms (usually 85) |
 |---|---|---|---|---|
-| half the bytes, by delay | 92-94% | 89-93% | 85-88% → all | 91-122 → 87-90 |
-| half the bytes, by loss | 51-58% | 72-74% | 48-58% → all | 1,651 or refused → 87-88 |
-| half the packets, by delay | 19-20% | 89-94% | 13% → all | refused → 88-90 |
-| half the packets, by loss | 52-61% | 87-95% | 43-48% → all | refused → 86-89 |
-| three times the load | 95-100% | 99-103% | 78-82% → all | 85-86 → 87-89 |
+| half the bytes, by delay | 92-94% | 91-93% | 85-88% → all | 91-122 → 90 |
+| half the bytes, by loss | 51-58% | 71-81% | 48-58% → all | 1,651 or more → 89-91 |
+| half the packets, by delay | 19-20% | 105-107% | 13% → all | refused → 87-90 |
+| half the packets, by loss | 52-61% | 96-99% | 43-48% → all | refused → 89-90 |
+| three times the load | 95-100% | 97-100% | 78-82% → all | 85-86 → 89-90 |
 
 The valve refused 3,300 to 11,600 sales in each run after they had read their pages. Credits refuse none so late. Neither lost the
-lane. The aim of 80% is missed where bytes are lost: the link stands idle while connections wait to retransmit. Kept can pass 100% because
-slots carry no earlier batches on a full link.
+lane. The aim of 80% is missed in two runs of four where bytes are lost: the link stands idle while connections wait to retransmit. Kept can pass 100% because
+slots carry no earlier batches on a full link, and packets are fuller.
 
 With one edge's link at half of what its hot volumes need, 14-16% of its ordinary volumes' sales were saved. With cursors all are,
-at a median of 0.6 to 1.4 s.
+at a median of 0.5 to 1.1 s.
 
 ## Where the credits are
 
@@ -113,7 +113,7 @@ the dials rose at 400 nodes was not found out. The reads of nodes that reach onl
 
 When the store came back after 30 s, the quickest node often took two lanes, and the planner moved one just as the backlog cleared. A node that
 has a lane now lets others go first, and lanes choose different standbys. The p99 3 s later was the usual one in five seeds of six, where it had been in
-two of three, so that proves little.
+two of three, so that proves little. The other seed shows about 200 ms.
 
 ## Not done
 
