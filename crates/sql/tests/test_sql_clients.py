@@ -78,6 +78,7 @@ def test_the_shell_runs_a_script_as_an_editor_saves_it(shell):
         SELECT * FROM stock"""
     printed = "name\nsales\nstock\nitem            count\ntea; \\u{1b}[2J  9\n"
     assert shell(script=script.replace("\n", "\r\n").encode()) == (0, printed, "")
+    assert "BEGIN\n            UPDATE stock" in shell(".schema")[1]
     _, printed, _ = shell("--json", "SELECT item, 1.5 AS price FROM sales")
     assert json.loads(printed) == {"item": "x'00ff'", "price": 1.5}
 

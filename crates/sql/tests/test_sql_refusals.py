@@ -1,9 +1,11 @@
 """Bad input, and the bounds on what SQL can reach and take."""
 
+import random
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import libsql
 import pytest
 from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream
 
@@ -57,6 +59,26 @@ def test_a_volume_that_is_no_sound_database_is_named(stream, cluster, volume, tm
     refused(till, SELL, "SQLITE_CORRUPT: .*malformed")
 
 
+def test_random_damage_gives_errors_and_leaves_no_trace(till, cluster, volume):
+    rows = f"{COUNT_TO.format(300)} SELECT i, printf('%.*c', i * 18, 'x') FROM n"
+    till.script(f"CREATE INDEX counts ON stock(count); INSERT INTO stock {rows}")
+    draws, sound, codes = random.Random(1), till.lsn, set()
+    with fencepost.Client(cluster.urls) as client:
+        for _ in range(60):
+            offset = draws.choice([draws.randrange(16, 130), draws.randrange(3800, 4090)])
+            damage = fencepost.Write(draws.choice([0, 0, 1, 2, 3]), draws.randbytes(2), offset)
+            client.commit(volume, client.head(volume).lsn, [damage])
+            for sql in ["SELECT max(count) FROM stock", "DELETE FROM stock WHERE rowid % 3 = 0"]:
+                try:
+                    till.run(sql)
+                except SqlError as error:
+                    codes.add(error.code)
+            client.restore(volume, sound)
+            assert till.one("SELECT count(*) FROM stock") == 301
+    assert "SQLITE_CORRUPT" in codes and all(code.startswith("SQLITE_") for code in codes)
+    assert till.one("PRAGMA integrity_check") == "ok"
+
+
 def test_sql_reaches_no_file_and_leaves_nothing_for_the_next_client(till, stream, tmp_path):
     for sql in [
         f"ATTACH '{tmp_path}/a' AS a",
@@ -89,6 +111,10 @@ def test_a_token_limits_sql_as_it_does_pages(start_cluster, volume):
     writer.run("BEGIN", SELL)
     reader.baton = writer.baton
     refused(reader, "COMMIT", "FORBIDDEN")
+    with_token = libsql.connect(
+        f"{cluster.urls[0]}/v1/volumes/{volume}/sql", auth_token=reads.strip()
+    )
+    assert with_token.execute(TEA).fetchall() == [(10,)]
     refused(Stream(cluster.urls[0], "another", writes.strip()), TEA, "covers only")
     refused(Stream(cluster.urls[0], volume), TEA, "unauthenticated")
 

@@ -65,6 +65,20 @@ def test_a_cursor_gives_a_batch_as_lines(till):
     assert kinds == [None, "step_begin", "row", "step_end", "step_error"]
 
 
+def test_migrations_and_virtual_tables_pass_the_guard(till):
+    till.script(
+        """CREATE VIRTUAL TABLE notes USING fts5(text); INSERT INTO notes VALUES ('green tea');
+        CREATE INDEX trimmed ON stock(trim(item, 't')); ALTER TABLE stock RENAME TO shelf;
+        ALTER TABLE shelf RENAME count TO held; ANALYZE; PRAGMA optimize; VACUUM"""
+    )
+    till.run("PRAGMA user_version = 3")
+    assert till.run(
+        "SELECT * FROM notes('tea')",
+        "SELECT held FROM shelf WHERE trim(item, 't') = 'ea'",
+        "SELECT * FROM pragma_user_version, (SELECT value FROM json_each('[1]'))",
+    ) == [[("green tea",)], [(10,)], [(3, 1)]]
+
+
 def test_an_import_with_the_same_schema_cookie_is_noticed(stream, cluster, volume, tmp_path):
     till = stream()
     for tables in ["ab", "ba"]:

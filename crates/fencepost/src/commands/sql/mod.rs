@@ -19,7 +19,7 @@ const PIECE_BYTES: usize = 256 << 10;
 const HELP: &str = "End each statement with a semicolon. Also: .tables, .schema, .quit";
 const TABLES: &str = "SELECT name FROM sqlite_schema
     WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name";
-const SCHEMA: &str = "SELECT sql || ';' AS sql FROM sqlite_schema WHERE sql NOT NULL";
+const SCHEMA: &str = "SELECT sql || ';' AS [.schema] FROM sqlite_schema WHERE sql NOT NULL";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -138,7 +138,7 @@ fn is_blank(text: &str) -> bool {
     is_complete(&format!(";{}", text.trim_start_matches('\u{feff}')))
 }
 
-/// A table for people, or an object for each row.
+/// A table for people, or an object for each row. The schema keeps its line breaks.
 fn print(out: &mut Output, StmtResult { cols, rows, .. }: &StmtResult) -> io::Result<()> {
     let names = || cols.iter().map(|column| column.name.as_deref().unwrap_or_default());
     if out.json {
@@ -147,6 +147,16 @@ fn print(out: &mut Output, StmtResult { cols, rows, .. }: &StmtResult) -> io::Re
     }
     if cols.is_empty() {
         return Ok(());
+    }
+    if names().eq([".schema"]) {
+        let texts = rows.iter().flat_map(|row| &row.values).filter_map(|value| match value {
+            Value::Text { value } => Some(value),
+            _ => None,
+        });
+        let mut lines = texts.flat_map(|text| text.lines());
+        return lines.try_for_each(|line| {
+            out.result(|| json!(null), printable(&line.replace('\t', "    ")))
+        });
     }
     let heading: Vec<_> = names().map(printable).collect();
     let cells = rows.iter().map(|row| row.values.iter().map(as_text).collect::<Vec<_>>());
