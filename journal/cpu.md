@@ -11,7 +11,7 @@ node. One binary against itself gave 204 and 208 µs. Builds had no LTO unless i
 ## The result
 
 Three pairs of 0.1 and `53ff82d` with the changes below, both with LTO: 300 and 204, 245 and 185, 277 and 195 µs. That is 0.7 of 0.1.
-Without ticks one pair gave 282 and 285, so the other gains here only paid for what was added since 0.1.
+`--scale 1` and the highest rate were not measured. Without ticks one pair gave 282 and 285, so the other gains here only paid for what was added since 0.1.
 
 ## The roofline
 
@@ -56,15 +56,19 @@ a client's feeds in one stream. In two runs that were not a pair, with four thre
 | 4 threads; 2 threads with ticks of 2 ms | 234; 161 | 84; 99 |
 | 4 threads; the same without huge pages | 221; 238 | 86; 85 |
 | **4 threads; the same with ticks of 1 ms and three standing by** | **229; 169, and 231; 165** | 86; 88, and 83; 90 |
-| the same at 7,500 commits a second for each node, one run after the other | 172; 119 | 85; 92 |
+| the same, eight more pairs on two quiet machines, half with LTO | 190-243; 130-188 | 82-88; 85-92 |
+| the same, two pairs on a machine that lost about 14% of its time to its host | 241; 210, and 239; 211 | 131; 189, and 159; 226 |
+| 4 threads and the same ticks at 7,500 commits a second for each node, one run after the other | 172; 119 | 85; 92 |
 
 We guessed that ticks alone would give most of the gain. They give little: most comes from keeping the work on one core. But a node
 with one thread has nothing to spare, and at 5,000-7,500 commits a second it had a p99 of 0.7-1.4 s in three of seven runs. So the other
-threads stand by, and join in when the first has not rested for 3 ms (`node/src/ticks.rs`). The price is 2 to 7 ms at p99, on nodes with
+threads stand by, and join in when the first has not rested for 3 ms (`node/src/ticks.rs`). The price is 2 to 8 ms at p99, on nodes with
 1,500 transactions a second or more. `--tick-micros 0` trades it back. SQL tills ask for turns, which stops the ticks: twelve on one
 volume made 186 and 181 sales a second with that option, and 191 and 186 without it.
 
-A contended page pays most: its p99 was 93-166 ms, against 80-102 ms without ticks or with 0.1. Skipping the sleep after each commit that built on
+A starved machine pays far more: on that one, a pair that both ticked had p99s of 0.7 and 5 s, and 983 failed commits. Ticks should
+probably stop when sleeps end late; that was not tried. A contended page's p99 rose by about 5 ms in those eight pairs, but was 115-166 ms
+beside 0.1's 95-102. Skipping the sleep after each commit that built on
 another made that worse (124 and 140 ms against 98 and 99), and was dropped.
 
 Keeping exactly two of four threads at work does not fit Tokio: a thread that waits in the park hook counts as searching, and then no other is woken.
