@@ -48,6 +48,46 @@ shard in which this node has not yet saved one of its cursors, so a running cons
 
 A test moves a save across a pass in steps of 7 ms. Exactly one of the two wins each time.
 
+## Six thousand consumers
+
+Release 0.1 read every consumer for each list, 32 at a time, and so could not list 6,000 within a request's 10 s. With a retention,
+each shard's pass read them all again.
+
+| option | verdict |
+|---|---|
+| More reads at once | A node has 128 connections to the store, and leases depend on some being free. It does nothing for retention. |
+| Many consumers in one object | A list would be 64 reads, but all their saves would queue for one write a second. |
+| An index of the lowest cursors | It is a second truth that a save must change atomically with the first. |
+| **Remember each object with its entity tag, and read only those whose tag in the listing has changed** | Built (7af1e2f). No two writes are alike, so an equal tag is an equal object. |
+
+With 6,000 idle consumers, a store of 20-80 ms and a debug build on a busy machine, a node's first list took 5.4 s and the next 0.3 s. Under
+a retention of 1 s and 200 writers, two nodes made 14 reads a second. The first try ran 256 reads at once, as whole-object reads. The cap on connections made that
+no faster than 112, and put them in the same queue as the reads that renew leases. They are now background reads, 64 at a time. So a
+first list of more than about 11,000 consumers misses its 10 s, and the next goes on from what that one read.
+
+Tags save nothing when every consumer moves. So each list earns a rest of 2 ms for each read, and retention does not look while it is owed more than a second. It
+merges without dropping anything meanwhile. Waiting would have held up merges that have nothing to do with retention. In the simulator, with
+3,000 consumers that each move every 4 s, that alone took retention from 590 reads a second to 400. Its periodic looks, every 10 s there, are not held back.
+
+## Workers
+
+| option | verdict |
+|---|---|
+| Feeds with one name share by default | Breaks programs of 0.1 that run two, each of which expects every commit. |
+| The node holds the lease while the feed's stream is open | No new call, but a frozen worker on quiet volumes keeps its share. |
+| An object for each worker, and shares by hashing | No contention, but nothing says when the old owner has saved and stopped, so each change repeats commits. |
+| **Leases on shards in the consumer's object, renewed by the worker's saves** | Built. One write saves the last cursors and frees the shards, so an orderly change repeats nothing. |
+
+The unit is the shard, so a share is 64 bits whatever the number of volumes, and a new volume has an owner before it exists. Leases use the time of day. That is
+safe because they decide only who does the work: every owner starts from the saved cursors. The price is the object's limit of one write a second.
+
+A worker must report the share that it was last given as well as the one that it follows. It may take the former up while the heartbeat is on its way.
+
+## Starting at the head
+
+`from_head` with a consumer already meant "from 0" in 0.1, so the option has a new name. The node saves the heads before it delivers anything. A consumer that starts
+when no volume exists has no cursor to save, and would be new again at its next start, skipping all that came between. So the record has a flag for that.
+
 ## What went wrong
 
 The first test of racing nodes lost acknowledged saves. The fault was in the in-memory bucket: its

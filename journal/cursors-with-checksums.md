@@ -33,12 +33,12 @@ hand-written clients that echo the id unprotected. The changelog has the upgrade
 
 ## Named consumers
 
-Their records still hold bare LSNs. They lie in the same bucket and go back with it, so a stored checksum would always
-match. The danger is a *running* consumer, which saves a lost cursor over the restored one and so skips commits for
+Their records lie in the same bucket and usually go back with it, and a stored checksum then matches. They hold one all the same (7af1e2f), as a copy of a live
+bucket can take a consumer later than the log, and an operator can keep `consumers/` on purpose. The other danger is a *running* consumer, which saves a lost cursor over the restored one and so skips commits for
 good. So a save is checked. The Rust client saves all its cursors each time, and looking up thousands of old ones every
 second would be heavy, so only cursors that advance are checked. That costs one more get for each save.
 
-A consumer that starts anew after a restore cannot be told what it had handled: only its own records know.
+A consumer whose record went back too cannot be told what it had handled: only its own records know.
 
 ## Python
 

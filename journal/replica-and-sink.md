@@ -23,8 +23,12 @@ What each part is for:
 - **Short patience.** A writer that waits for a long reader holds SQLite's PENDING lock, which keeps new readers out. It gives up after 250 ms.
 - **The page at 1 GiB** is SQLite's lock page. In a journal it would end the playback early, so it is never written.
 
-The test kills the command 30 times under a writer and a reader. Every other kill waits until a complete journal exists, since
+The test kills the command 30 times under a writer and a reader. Every other kill waits until the file is being overwritten, since
 random moments seldom fall there. A power cut is not tested: the order of the syncs is SQLite's own, and only reasoned.
+
+A debug build, on a machine at twice its cores' load, copied a volume of 1.03 GiB from a node on loopback in 4.8 s and in 4.3 s. Of updates 100 ms apart, an open
+reader saw half within 23 ms of their acknowledgement and all within 62 ms in the first run. In the second that was 201 ms and 515 ms. The cause was not measured; a write
+makes six syncs on a shared disk. Killed just after it had cut that file down to two pages, it left a journal across the lock page, from which the reader got the old state back.
 
 ## The sink: files and cursors in one step
 

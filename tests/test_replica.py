@@ -107,7 +107,8 @@ def test_readers_see_only_whole_commits_while_it_is_killed_again_and_again(site,
         """Whether a kill would leave a journal that has to be played back."""
         try:
             with journal.open("rb") as file:
-                return file.read(1) == b"\xd9"
+                is_whole = file.read(1) == b"\xd9"
+            return is_whole and site.file.stat().st_mtime_ns > journal.stat().st_mtime_ns
         except FileNotFoundError:
             return False
 

@@ -108,6 +108,16 @@ async fn the_manuals_examples_run_on_minio() {
 }
 
 #[tokio::test]
+async fn the_readmes_sale_comes_as_the_row_that_it_shows() {
+    let shell = Shell::on(Options::new(BINARY, 1)).await;
+    let block = include_str!("../../../../README.md").split("```console\n").nth(1).unwrap();
+    let lines = Vec::from_iter(block.lines().take_while(|line| *line != "```"));
+    let commands = Vec::from_iter(lines.iter().filter_map(|line| line.strip_prefix("$ ")));
+    let printed = shell.ok(&commands.join("\n"));
+    assert_eq!(printed.lines().last(), lines.last().copied(), "{printed}");
+}
+
+#[tokio::test]
 async fn the_readmes_curl_lines_print_what_it_shows() {
     let shell = Shell::on(Options::new(BINARY, 3)).await;
     let mut readme = include_str!("../../../../README.md").replace("\\\n", "");

@@ -4,8 +4,9 @@ use fencepost_consumers::{Consumers, set_retention};
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_service::Service;
 use fencepost_sim::world::{Kind, Request, ms};
-use fencepost_sim::{Clients, Setup, compact_briskly, sale, script};
-use tokio::time::sleep;
+use fencepost_sim::{Clients, Setup, compact_briskly, sale, script, trial};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 
 use crate::stage::*;
 
@@ -101,4 +102,40 @@ fn a_cursor_that_is_saved_while_a_pass_is_published_is_refused() {
             assert_eq!(save_during_a_pass(&clients, is_manifest).await, (refused, Lsn(5)));
         },
     );
+}
+
+#[test]
+fn retention_goes_on_at_a_bounded_cost_while_thousands_of_consumers_move() {
+    const CONSUMERS: usize = 3000;
+    trial(1, looking_every(10_000), async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
+        cluster.restart_cold().await;
+        let (node, consumers) = (cluster.node(0), Consumers::new(cluster.operator()));
+        let reads = Trap::watch(cluster, |request| request.key.starts_with("consumers/c"));
+        let (began, rounds) = (Instant::now(), 25);
+        for round in 0..rounds {
+            let save = async |number| {
+                let cursors = [(shop(), Lsn(round + 1))].into();
+                consumers.save(&format!("c{number}"), cursors).await.unwrap()
+            };
+            let sell = async |number| {
+                let volume = format!("ledger-{number}").parse().unwrap();
+                node.wait(node.engine.commit(sale(&volume, Lsn(round)))).await.unwrap().unwrap()
+            };
+            tokio::join!(join_all((0..CONSUMERS).map(save)), join_all((0..40).map(sell)));
+            sleep(ms(1500)).await;
+        }
+        // Each save is a get and a put.
+        let by_retention = reads.keys().len() - 2 * CONSUMERS * rounds as usize;
+        let allowed = 500 * began.elapsed().as_secs() as usize + CONSUMERS;
+        assert!((CONSUMERS..allowed).contains(&by_retention), "{by_retention} reads");
+
+        sleep(ms(90_000)).await;
+        cluster.restart_cold().await;
+        let (node, ledger) = (cluster.node(0), "ledger-0".parse().unwrap());
+        let first = node.wait(node.engine.commits(&ledger, Lsn::EMPTY, 1)).await.unwrap();
+        assert!(matches!(first, Err(Error::Expired { .. })), "{first:?}");
+    });
 }

@@ -77,6 +77,7 @@ impl Args {
     ) -> Result<()> {
         let volume = self.volume.as_str();
         let start = client.snapshot(volume, At::Head).await?;
+        ensure!(start.page_count() > 0, "{volume} has no pages; the file stays as it is");
         let mut staged = replica.stage()?;
         let mut due = None;
         let cursor = match replica.cursor() {

@@ -11,7 +11,7 @@ use clap::builder::FalseyValueParser;
 use fencepost::{Client, Event, Feed, Follow, Lsn, VolumeName};
 use futures::future::OptionFuture;
 use serde_json::json;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::{folder::Folder, table::Change};
 use super::{Run, follow::warn, interruption};
@@ -19,6 +19,8 @@ use crate::commands::output::Output;
 
 /// With this much of rows in memory, they go to files without waiting for `--every`.
 const HELD_BYTES_MAX: usize = 64 << 20;
+/// The wait after no node answered at the start.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,7 +70,13 @@ impl Run for Args {
         let mut folder = Folder::open(&self.folder)
             .with_context(|| format!("cannot write to {}", self.folder.display()))?;
         let mut awaited = self.awaited(client).await?;
-        let mut feed = client.follow(self.request(&folder)).await?;
+        let mut feed = loop {
+            match client.follow(self.request(&folder)).await {
+                Err(error) if error.kind().is_transient() && !self.once => warn(&error),
+                feed => break feed?,
+            }
+            sleep(RETRY_AFTER).await;
+        };
         for (volume, lsn) in feed.cursors() {
             arrive(&mut awaited, volume, lsn);
         }
