@@ -3,14 +3,13 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use fencepost_bucket::envelope::Stored;
-use fencepost_core::Lsn;
 use fencepost_log::{Content, Slot};
 use futures::{StreamExt, channel::mpsc};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::world::{Fate, Kind, Request, Weather, dice, ms, spawn, trace};
-use crate::{Clients, Cluster, sale};
+use crate::{Clients, Cluster};
 
 /// The kinds of fault.
 #[derive(Clone, Copy, Debug)]
@@ -235,16 +234,11 @@ impl Saboteur {
                 );
             fate.clone()
         });
-        // The first commits to new volumes do not wait for each other. No consumer would keep
-        // those from retention, though.
-        let node = self.cluster.serving(victim).filter(|_| !self.clients.retains.get());
+        let node = self.cluster.serving(victim);
         let mut commits = Vec::new();
         for node in node.iter().cycle().take(dice::within(2..14)) {
-            let volume = format!("new-{}", dice::any()).parse().expect("it is a valid name");
             let (clients, node) = (self.clients.clone(), node.clone());
-            commits.push(spawn(
-                async move { clients.commit(&node, &sale(&volume, Lsn::EMPTY)).await },
-            ));
+            commits.push(spawn(async move { clients.write_nothing(&node).await }));
             sleep(ms(15)).await;
         }
         let process = self.cluster.process(victim);

@@ -166,6 +166,18 @@ impl Clients {
         }
     }
 
+    /// A commit that reads and writes no page, so that many can be on their way at once.
+    pub async fn write_nothing(&self, node: &Node) {
+        let volumes = Vec::from_iter(self.volumes.borrow().keys().cloned());
+        if !volumes.is_empty() {
+            let volume = dice::pick(&volumes);
+            let (changes, reads) = (Changes::Inline(Vec::new()), Some(Default::default()));
+            let proposal = Proposal { changes, reads, ..sale(&volume, self.acknowledged(&volume)) };
+            let settled = is_final(self.commit(node, &proposal).await.as_ref());
+            self.pursue(proposal, settled).await;
+        }
+    }
+
     /// A commit outside a transaction: blind writes, a resize, a deletion or an upload.
     pub async fn write_plainly(
         &self,
