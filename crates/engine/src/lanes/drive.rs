@@ -50,7 +50,9 @@ impl Running {
             }
         }
         if let Some(put) = core.sequencer.poll_put() {
-            self.spawn(self.clone().put(put));
+            for _ in 0..fencepost_sequencer::trial("TRIAL_COPIES").unwrap_or(1) {
+                self.spawn(self.clone().put(put.clone()));
+            }
         }
         if let Some(probe) = core.sequencer.poll_probe() {
             self.spawn(self.clone().probe(probe));
