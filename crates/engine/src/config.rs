@@ -92,7 +92,7 @@ impl Default for Tuning {
             flush_gap: Duration::from_secs(2),
             flush_gap_per_shard: Duration::from_millis(125),
             collect_delay: Duration::from_secs(5),
-            lane_aim: fencepost_sequencer::trial("TRIAL_LANE_AIM").unwrap_or(8000) as f64,
+            lane_aim: 8000.0,
             plan_gap: Duration::from_secs(1),
             inline_bytes_max: INLINE_BYTES_MAX,
             link_window_bytes: None,

@@ -21,7 +21,7 @@ mod volume;
 pub use load::Load;
 pub use loans::Borrowed;
 pub use messages::{Answer, Grant, LinkId, Locate, Located, Question, Receipt, Reply, Request};
-pub use pipeline::{LEASE, Probe, Put, trial};
+pub use pipeline::{LEASE, Probe, Put};
 pub use plan::{LaneLoad, Plan, Planner};
 pub use scan::Wanted;
 pub use sequencer::{Cut, ScanStep, Sequencer};

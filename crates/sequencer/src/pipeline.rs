@@ -37,13 +37,8 @@ const CARRIED_BYTES_MAX: usize = 512 << 10;
 /// A larger batch is sent once only.
 const CARRIED_BATCH_BYTES_MAX: usize = 256 << 10;
 
-/// A number from the environment, for comparing ways to a faster commit.
-pub fn trial(name: &str) -> Option<u64> {
-    std::env::var(name).ok()?.parse().ok()
-}
-
 /// A slot to create.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Put {
     /// Its number in the epoch.
     pub slot: u64,
@@ -129,8 +124,7 @@ impl Pipeline {
         let all: f64 = rates.clone().sum();
         let hot: f64 = rates.filter(|rate| *rate >= HOT_COMMITS_PER_S).sum();
         let gap = Duration::from_secs_f64(SLOT_COMMITS / all.max(1.0)).clamp(GAP_MIN, GAP_MAX);
-        let trial = trial("TRIAL_GAP_US").map(Duration::from_micros);
-        self.gap = trial.or(Some(if hot > all / 2.0 { GAP_HOT } else { gap }));
+        self.gap = Some(if hot > all / 2.0 { GAP_HOT } else { gap });
     }
 
     /// When there will be a put or a probe to start, if nothing else happens.
@@ -161,13 +155,12 @@ impl Pipeline {
 
     /// How many of the batches in flight the next slot carries.
     fn carried(&self) -> usize {
-        let most = trial("TRIAL_CARRY").unwrap_or(REACH) as usize;
         let mut bytes = 0;
         let fits = |earlier: &&Flying| {
             bytes += earlier.weight_bytes;
             earlier.weight_bytes <= CARRIED_BATCH_BYTES_MAX && bytes <= CARRIED_BYTES_MAX
         };
-        self.flying.iter().rev().take(self.room.batches()).take_while(fits).count().min(most)
+        self.flying.iter().rev().take(self.room.batches()).take_while(fits).count()
     }
 
     /// A probe proves something only while every started batch is durable: otherwise the epoch

@@ -50,9 +50,7 @@ impl Running {
             }
         }
         if let Some(put) = core.sequencer.poll_put() {
-            for _ in 0..fencepost_sequencer::trial("TRIAL_COPIES").unwrap_or(1) {
-                self.spawn(self.clone().put(put.clone()));
-            }
+            self.spawn(self.clone().put(put));
         }
         if let Some(probe) = core.sequencer.poll_probe() {
             self.spawn(self.clone().probe(probe));
