@@ -27,14 +27,14 @@ whatever the node does. The 2,000 need 140 requests in flight or more. The runs 
 ## What each step gained
 
 `fencepost bench --scenario stores --stores 1 --sql-over-http --round-trip-ms 20 --flat-out --tills 240`: 8 nodes, 300 MiB, a store 20-80 ms away, release builds without LTO.
-Each figure is one run of 8 to 12 s on 32 cores that other work kept at a load of 58 to 72. The two runs of the last step show the noise.
+Each figure is one run of 8 to 12 s on 32 cores that other work kept at a load of 58 to 76. The three runs of the last step show the noise.
 
 | step | sales a second | nodes' CPU for a sale |
 |---|---|---|
 | Each request's SQL on a thread of a pool (93a0364) | 814 | 2.9 ms |
 | One thread for a volume's writers, which also sends the commit | 1,314 | 2.0 ms |
 | The connection keeps 32 MiB of the pages that it read and wrote, to compare commits with | 1,726 | 1.7 ms |
-| 64 MiB of them, and the engine's credits, which landed in between | 2,359 and 1,619 | 1.1 and 1.2 ms |
+| 64 MiB of them, and the engine's credits, which landed in between | 2,359, 1,619 and 1,908 | 1.1 to 1.3 ms |
 | The same without routing: each node runs its own tills' SQL | 1,269 | 1.2 ms |
 
 - The pool was the first guess, as it is the simplest. But each sale then woke three threads in a row, and the pool dealt sales out to five threads with cold processor caches.
@@ -43,7 +43,7 @@ Each figure is one run of 8 to 12 s on 32 cores that other work kept at a load o
 - Routing gained less than expected, because one turn serves up to 48 waiters, and these nodes are on one machine. It should gain more where a turn costs a real round trip.
 - The SQL thread now takes about 0.22 ms for a sale, and was running for half of the time. It is not known how much of the rest is the machine's load.
 
-With 40 tills and one request each, it gave 529 a second. At 300 a second the p50 was 79 ms and the p99 113 ms.
+With 40 tills and one request each, it gave 529 a second. At 300 a second the p50 was 78 to 79 ms and the p99 111 to 113 ms, in two runs.
 
 ## Faults
 
