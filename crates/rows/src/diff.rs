@@ -99,7 +99,7 @@ impl<'a> Diff<'a> {
         let like = move |page| move |sibling: &_| !may_differ(page) || may_differ(*sibling);
         loop {
             if is_same_layout {
-                old.pass_same_rows(new);
+                old.pass_same_cells(new, may_differ);
             }
             match (old.peek(pages)?, new.peek(pages)?) {
                 (Next::End, Next::End) => return Ok(None),

@@ -1,16 +1,16 @@
 //! A walk through one tree in key order, whose caller decides which subtrees to enter.
 
 use fencepost_core::{PAGE_BYTES, PageNo, Result};
-use fencepost_dbfile::btree::{Cell, Node};
+use fencepost_dbfile::btree::{Cell, Node, pointer};
 
 use crate::pages::{Pages, Side};
 
 /// SQLite itself takes a deeper tree for a corrupt one.
 pub const DEPTH_MAX: usize = 20;
-/// Two leaves are compared in blocks of this size, so that one bit for each fills a word.
+/// Two pages are compared in blocks of this size, so that one bit for each fills a word.
 const BLOCK_BYTES: usize = PAGE_BYTES / u64::BITS as usize;
-/// What precedes a record of under 128 bytes in its cell, at most: its length and a rowid.
-const SHORT_CELL_HEADER_BYTES: usize = 1 + 9;
+/// What precedes a record of under 128 bytes in its cell, at most: a child or its length, and a rowid.
+const SHORT_CELL_HEADER_BYTES: usize = 4 + 9;
 
 /// What a walk has reached.
 #[derive(Clone, Copy)]
@@ -37,7 +37,7 @@ struct Frame {
     /// Counts the children and rows that have been passed.
     step: usize,
     steps: usize,
-    /// The leaf that this one was last compared with, and the blocks in which they differ.
+    /// The page that this one was last compared with, and the blocks in which they differ.
     compared: Option<(PageNo, u64)>,
 }
 
@@ -147,36 +147,53 @@ impl Walk {
         Ok(())
     }
 
-    /// If both walks are in leaves, passes the short rows that lie in the same bytes of both.
+    /// If both walks are at the start of a cell, passes the short cells that lie in the same bytes of
+    /// both pages, up to one whose child `may_differ`.
     ///
-    /// Most rows of a written leaf are such, and this spares parsing them.
-    pub fn pass_same_rows(&mut self, other: &mut Self) {
+    /// Most cells of a page are such, and this spares parsing them.
+    pub fn pass_same_cells(&mut self, other: &mut Self, may_differ: impl Fn(PageNo) -> bool) {
         let (Some(ours), Some(theirs)) = (self.path.last_mut(), other.path.last_mut()) else {
             return;
         };
-        if !ours.node.is_leaf || !theirs.node.is_leaf {
+        let (node, steps_each) = (&ours.node, 1 + usize::from(ours.alternates()));
+        if node.is_leaf != theirs.node.is_leaf || (ours.step | theirs.step) % steps_each != 0 {
             return;
         }
-        let bytes = ours.node.bytes();
+        let bytes = node.bytes();
         if ours.compared.is_none_or(|(page, _)| page != theirs.page) {
-            let blocks = bytes.chunks(BLOCK_BYTES).zip(theirs.node.bytes().chunks(BLOCK_BYTES));
-            let differing = blocks.enumerate().map(|(block, (a, b))| u64::from(a != b) << block);
-            ours.compared = Some((theirs.page, differing.sum()));
+            ours.compared = Some((theirs.page, differing_blocks(bytes, theirs.node.bytes())));
         }
         let differing = ours.compared.map_or(u64::MAX, |(_, differing)| differing);
-        let is_same = |(a, b): &(&[u8; 2], &[u8; 2])| {
-            let start = usize::from(u16::from_be_bytes(**a));
-            let Some(size @ ..0x80) = bytes.get(start).filter(|_| a == b).copied() else {
-                return false;
+        let is_same = |offset: [u8; 2]| {
+            let start = usize::from(u16::from_be_bytes(offset));
+            let size = match (node.is_leaf, node.has_rowids) {
+                (true, _) => *bytes.get(start)?,
+                (false, true) => 0,
+                (false, false) => *bytes.get(start + 4)?,
             };
             let last = start + SHORT_CELL_HEADER_BYTES + usize::from(size) - 1;
-            let blocks = last / BLOCK_BYTES - start / BLOCK_BYTES + 1;
-            (differing >> (start / BLOCK_BYTES)).trailing_zeros() as usize >= blocks
+            let (first, last) = (start / BLOCK_BYTES, last / BLOCK_BYTES);
+            let is_clean = node.is_leaf || !may_differ(pointer(bytes, start)?);
+            Some(
+                size < 0x80
+                    && is_clean
+                    && (differing >> first).trailing_zeros() as usize > last - first,
+            )
         };
-        let offsets =
-            ours.node.offsets()[ours.step..].iter().zip(&theirs.node.offsets()[theirs.step..]);
-        let same = offsets.take_while(is_same).count();
-        ours.step += same;
-        theirs.step += same;
+        let [a, b] = [&*ours, &*theirs]
+            .map(|frame| frame.node.offsets().get(frame.index()..).unwrap_or_default());
+        let same =
+            a.iter().zip(b).take_while(|(a, b)| a == b && is_same(**a) == Some(true)).count();
+        ours.step += same * steps_each;
+        theirs.step += same * steps_each;
     }
+}
+
+/// A bit for each block in which two pages differ.
+fn differing_blocks(a: &[u8], b: &[u8]) -> u64 {
+    if std::ptr::eq(a, b) {
+        return 0;
+    }
+    let blocks = a.chunks(BLOCK_BYTES).zip(b.chunks(BLOCK_BYTES)).enumerate();
+    blocks.map(|(block, (a, b))| u64::from(a != b) << block).sum()
 }
