@@ -80,6 +80,14 @@ def test_http_and_the_command_give_the_same_json(shop, cluster, volume):
     assert printed.splitlines()[1:] == ["  update items id=1  price: 2.0 -> 2.5"]
 
 
+def test_transactions_over_http_have_rows_and_no_origin(cluster, client, volume):
+    cluster.run("sql", volume, "CREATE TABLE t(x); INSERT INTO t VALUES (1);")
+    cluster.run("sql", volume, "UPDATE t SET x = 2; UPDATE t SET x = 3;")
+    with client.follow({volume: 0}, rows=True) as feed:
+        found = [(e.origin, [row.after for row in e.rows]) for e in islice(feed, 2)]
+    assert found == [(None, [{"x": 1}]), (None, [{"x": 3}])]
+
+
 def test_an_import_and_a_restore_are_marked(shop, cluster, client, volume):
     shop.db.executescript("DELETE FROM log; DELETE FROM items")
     client.import_file(volume, shop.path, replace=True, note="nightly")

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use async_stream::try_stream;
 use fencepost_core::rows::{Origin, Rows};
-use fencepost_core::{Commit, Error, Head, PAGE_BYTES, PageSet, Result};
+use fencepost_core::{Commit, Error, Head, PAGE_BYTES, PageSet, Result, Write};
 use fencepost_dbfile::header::{CHANGE_COUNTER, number};
 use futures::Stream;
 
@@ -142,11 +142,14 @@ async fn origin(pages: &mut Pages<'_>, commit: &Commit) -> Result<Option<Origin>
     if commit.note == Origin::IMPORT_NOTE {
         return Ok(Some(Origin::Import));
     }
-    if pages.written.is_empty() || pages.written.len() < commit.head.page_count as usize {
+    // An import with a note of its own replaces every page whole. A small first commit looks the
+    // same whoever made it. A transaction, such as `VACUUM`, adds one to the header's count of changes.
+    let kept = commit.page_count_before.min(commit.head.page_count) as usize;
+    let is_whole = commit.changes.inline().iter().all(Write::is_whole);
+    let is_telling = kept > 0 || commit.changes.bulk().is_some();
+    if !is_whole || !is_telling || pages.written.len() < kept.max(1) {
         return Ok(None);
     }
-    // An import with a note of its own. A transaction may write every page too, but it adds one to
-    // the header's count of changes.
     let before = match commit.page_count_before {
         0 => 0,
         _ => number(&pages.get(Side::Old, 0).await?, CHANGE_COUNTER),

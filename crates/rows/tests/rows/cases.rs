@@ -133,9 +133,12 @@ fn imports_and_restores_are_marked() {
     assert_eq!(origin("INSERT INTO t VALUES (1)", "restore of LSN one"), None);
     assert_eq!(origin("", "restore of LSN 1"), Some(Origin::Restore));
     assert_eq!(origin("", "import"), Some(Origin::Import));
-    // Every page is written, and the file has been through two transactions since.
-    assert_eq!(
-        origin("INSERT INTO t VALUES (2); INSERT INTO t VALUES (3)", "nightly"),
-        Some(Origin::Import)
-    );
+    // One request of SQL can bring several transactions in one commit.
+    let two = "INSERT INTO t VALUES (2); INSERT INTO t VALUES (3)";
+    assert_eq!(origin(two, "nightly"), None);
+    for (sql, origin) in [(two, Some(Origin::Import)), ("DELETE FROM t", None)] {
+        rig.db.execute_batch(sql).unwrap();
+        let upload = rig.volume.commit(&rig.bytes(), true);
+        assert_eq!(rig.check(&upload)[0].origin, origin);
+    }
 }
