@@ -45,6 +45,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [SQLite: what a VFS is not told](sqlite-edges.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md)
 - [Read-ahead that follows the b-tree](read-ahead.md)
+- [Rows from pages](rows.md)
 - [Metrics and the status page](status.md)
 
 ## Testing and measuring
