@@ -97,7 +97,9 @@ A first model, with two successors that both read slot by slot, did not finish i
 
 Its clients wait for their commits, so few slots were in flight. A planted acknowledgement past a gap took 1,897 seeds to show, and
 carrying past the reach did not show in 2,000. The fault `Scramble` now starts up to 13 slots in a row, and makes them and the fences late.
-Its first version wrote to new volumes that no subscriber waited for, and so failed 26 of 70,000 seeds on a feed that had been told to stop.
+Eight planted faults in the new rules now each show within 111 seeds. A ninth, taking a slot past a gap as proof for the lease, did
+not show in 2,000. It is not in the list of planted faults: a test of the sequencer catches it, and the `freshness` model has the rule.
+The first version of `Scramble` wrote to new volumes that no subscriber waited for, and so failed 26 of 70,000 seeds on a feed that had been told to stop.
 
 ## Upgrading, with real processes
 
