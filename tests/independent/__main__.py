@@ -7,11 +7,13 @@ import secrets
 import shutil
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
-from . import record, recorder
+from . import record, recorder, shop_checks
 from .checks import CHECKS, tally
 from .clients import RECOVERY_S
+from .companions import Companions
 from .faults import Faults
 from .model import Model
 from .rig import STORE, Rig
@@ -25,6 +27,7 @@ def record_cluster(args: argparse.Namespace) -> int:
     nodes = [node.rstrip("/") for node in args.node]
     prefix = f"promise-{secrets.token_hex(4)}-"
     target = Target(nodes, args.folder, prefix, args.token, args.ca_file, args.consumers)
+    target = replace(target, extension=args.extension)
     with recorder.clients(target, args.seed, args.processes, args.transact):
         time.sleep(args.seconds)
     recorder.audit(target, args.seed)
@@ -47,11 +50,11 @@ def check_record(args: argparse.Namespace) -> int:
 
 def judge(entries: list[record.Entry]) -> int:
     model = Model(entries)
-    print(json.dumps(dict(sorted(tally(model).items()))))
+    print(json.dumps(dict(sorted((tally(model) | shop_checks.tally(model)).items()))))
     if not model.of("verify"):
         print("The record has no report from `fencepost verify`, so the bucket is not checked.")
     violations = 0
-    for check in CHECKS:
+    for check in CHECKS + (shop_checks.CHECKS if model.run["shops"] else ()):
         findings = list(check(model))
         violations += len(findings)
         print(f"{check.__name__}: {f'{len(findings)} VIOLATIONS' if findings else 'ok'}")
@@ -66,12 +69,15 @@ def run_locally(args: argparse.Namespace) -> int:
         rig.start(args.latency, args.retention)
         urls = [node.url for node in rig.nodes]
         target = Target(urls, args.folder / "record", "promise-", None, None, True, args.retention)
+        if args.extension:
+            target = replace(target, extension=args.extension, replica=args.folder / "replica.db")
         journal = record.Journal(target.folder, "faults")
-        faults = Faults(rig, journal, args.seed)
         if args.bench:
             load = (f"--scale={args.bench}", f"--seconds={max(args.seconds, 45)}", "--warmup=0")
             bench = rig.spawn("bench", "bench", "--json", *load, "--patience=45", "--node", *urls)
         with recorder.clients(target, args.seed, args.processes, args.transact) as met_retention:
+            companions = Companions(rig, target)
+            faults = Faults(rig, journal, args.seed, companions.all)
             faults.run(args.seconds)
             if args.retention:
                 met_retention.wait(RETENTION_WAIT_S)
@@ -80,6 +86,7 @@ def run_locally(args: argparse.Namespace) -> int:
         # What the audit reads can then come from the bucket alone.
         faults.restart(rig.nodes, "empty")
         recorder.audit(target, args.seed)
+        companions.audit()
         for node in rig.nodes:
             node.kill()
             shutil.rmtree(node.cache)
@@ -102,6 +109,7 @@ def main() -> int:
         step.add_argument("--seconds", type=int, default=60)
         step.add_argument("--processes", type=int, default=4)
         step.add_argument("--transact", action="store_true", help="needs the fencepost package")
+        step.add_argument("--extension", type=Path, help="the SQLite extension; adds SQL clients")
     remote.add_argument("--node", nargs="+", action="extend", required=True, metavar="URL")
     remote.add_argument("--token", default=os.environ.get("FENCEPOST_TOKEN"))
     remote.add_argument("--ca-file", default=os.environ.get("FENCEPOST_CA_FILE"))

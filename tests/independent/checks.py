@@ -257,7 +257,7 @@ def no_acknowledgement_without_the_store(model: Model) -> Findings:
 
 
 def answers_come_in_time(model: Model) -> Findings:
-    for entry in model.of(*REQUESTS):
+    for entry in model.of(*REQUESTS, "sql", "shop head", "shop restore"):
         start: float = entry.get("sent") or entry["t0"]
         for away in model.of("away"):
             if away["node"] == entry["node"] and away["t0"] < entry["t1"]:
@@ -339,6 +339,7 @@ def tally(model: Model) -> Counter[str]:
     counts["expired"] = len(list(expiries(model)))
     counts["trims seen"] = len({(volume, oldest) for _, volume, _, oldest in expiries(model)})
     counts.update(cursor_checks.retention_under_load(model))
+    counts["events of workers"] = sum(len(es) for e in model.of("workers") for es in e["lives"])
     counts["faults"] = len(model.of("fault"))
     counts["most lanes"] = max((int(fault["lanes"]) for fault in model.of("fault")), default=0)
     for state in (state for volume in model.volumes.values() for state in volume.states[1:]):
@@ -379,6 +380,7 @@ CHECKS: tuple[Callable[[Model], Findings], ...] = (
     feeds_reach_the_head,
     cursor_checks.cursors_are_kept_and_only_rise,
     cursor_checks.consumers_resume_from_their_cursors,
+    cursor_checks.workers_miss_nothing,
     cursor_checks.retention_passes_no_cursor,
     cursor_checks.only_old_history_expires,
     no_acknowledgement_without_the_store,

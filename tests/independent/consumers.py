@@ -57,7 +57,8 @@ def read_around(user: User, volume: str, lsn: int) -> int:
 
 def keep_whole(user: User) -> None:
     """Cursors at 0 must keep all history of the other volumes, whatever the retention."""
-    insist(partial(save, user, "keeper", dict.fromkeys(user.wire.target.volumes, 0)))
+    target = user.wire.target
+    insist(partial(save, user, "keeper", dict.fromkeys(target.volumes + target.shops, 0)))
 
 
 class Tills:

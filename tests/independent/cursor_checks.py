@@ -72,6 +72,17 @@ def consumers_resume_from_their_cursors(model: Model) -> Findings:
                     yield f"{volume} began after {start}, which is none of {possible}", during
 
 
+def workers_miss_nothing(model: Model) -> Findings:
+    for entry in model.of("workers"):
+        printed = {(e["volume"], e["lsn"], e["checksum"]) for life in entry["lives"] for e in life}
+        logs = (model.volumes[name].log for name in model.run["volumes"])
+        true = {(c["volume"], c["lsn"], c["checksum"]) for log in logs for c in log}
+        if missed := true - printed:
+            yield "no worker got these commits", sorted(missed)
+        if stray := printed - true:
+            yield "a worker got commits that are not in the history", sorted(stray)
+
+
 def is_of_many(entry: Entry) -> bool:
     return "prefix" in entry or len(entry["cursors"]) > 1
 

@@ -1,21 +1,24 @@
 """The faults. Each round deals all of them, in an order that the seed decides."""
 
+import multiprocessing
+import os
 import random
 import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
+from .companions import Command
 from .record import Journal
 from .rig import Node, Rig
 
 
 class Faults:
-    def __init__(self, rig: Rig, journal: Journal, seed: int) -> None:
-        self.rig, self.journal = rig, journal
+    def __init__(self, rig: Rig, journal: Journal, seed: int, commands: list[Command]) -> None:
+        self.rig, self.journal, self.commands = rig, journal, commands
         self.rng = random.Random(seed)
 
     def run(self, seconds: float) -> None:
@@ -33,9 +36,12 @@ class Faults:
             "kill, old cache": lambda node: self.restart([node], "old"),
             "kill, empty cache": lambda node: self.restart([node], "empty"),
             "kill, corrupt cache": lambda node: self.restart([node], "corrupt"),
+            "kill, earlier cache": self._put_back_cache,
+            "kill two, caches swapped": self._swap_caches,
             "terminate": lambda node: self.restart([node], "old", signal.SIGTERM),
             "kill all": lambda _: self.restart(self.rig.nodes, "corrupt"),
             "pause": self._pause,
+            "clients pause": self._pause_clients,
             "peers hang": lambda node: self._cut([node], hang=True),
             "peers refused": lambda node: self._cut([node], hang=False),
             "no peers, then a kill": self._cut_all_and_kill,
@@ -58,6 +64,10 @@ class Faults:
         for node in self.rig.nodes:
             if node.process.poll() is not None:
                 raise RuntimeError(f"{node.name} ended by itself during: {name}")
+        for command in self.commands:
+            command.supervise()
+        if pick < 0.4:
+            self.rng.choice(self.commands).restart()
 
     @contextmanager
     def _noted(self, kind: str, **fields: Any) -> Iterator[None]:
@@ -67,6 +77,25 @@ class Faults:
 
     def _linger(self) -> None:
         time.sleep(self.rng.uniform(1, 3.5))
+
+    def _put_back_cache(self, node: Node) -> None:
+        """The copy is taken while the node writes, and only once, so it gets ever older."""
+        copy = node.cache.with_suffix(".copy")
+        if not copy.exists():
+            with suppress(shutil.Error):
+                shutil.copytree(node.cache, copy)
+            self._linger()
+        node.kill()
+        shutil.rmtree(node.cache)
+        shutil.copytree(copy, node.cache)
+        self.restart([node], "old")
+
+    def _swap_caches(self, node: Node) -> None:
+        other = self.rng.choice([other for other in self.rig.nodes if other is not node])
+        node.kill()
+        other.kill()
+        node.cache, other.cache = other.cache, node.cache
+        self.restart([node, other], "old")
 
     def restart(self, nodes: list[Node], cache: str, how: int = signal.SIGKILL) -> None:
         for node in nodes:
@@ -85,6 +114,17 @@ class Faults:
             node.process.send_signal(signal.SIGSTOP)
             self._linger()
             node.process.send_signal(signal.SIGCONT)
+
+    def _pause_clients(self, _: Node) -> None:
+        """One command, and one process of cashiers, which is likely to hold a turn."""
+        children = multiprocessing.active_children()
+        pids = [child.pid for child in children if child.pid and child.name == "extension-0"]
+        pids.append(self.rng.choice(self.commands).process.pid)
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(self.rng.uniform(2, 6))
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
     def _cut(self, nodes: list[Node], hang: bool, then: Callable[[], None] | None = None) -> None:
         for node in nodes:

@@ -26,6 +26,7 @@ def events(response: HTTPResponse) -> Iterator[dict[str, str]]:
 
 
 class Follower:
+    kind = "feed"
     stays_s: tuple[float, ...] = (2, 10, 60)
 
     def __init__(self, wire: Wire, volumes: list[str], detail: str, seed: str) -> None:
@@ -58,7 +59,7 @@ class Follower:
         except (OSError, HTTPException) as error:
             seen["failure"] = repr(error)
         seen["t1"] = time.monotonic()
-        self.wire.journal.add("feed", node=node, detail=self.detail, **seen)
+        self.wire.journal.add(self.kind, node=node, detail=self.detail, **seen)
         time.sleep(0.1)
 
     def _about(self) -> Entry:

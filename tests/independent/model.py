@@ -37,18 +37,39 @@ def written(plan: Entry) -> set[int]:
     return {write[0] for write in plan.get("writes", [])}
 
 
-class Volume:
+class Timeline:
+    """Between which LSNs a volume's head lay at each moment."""
+
+    def set_sent(self, first_sent: list[float]) -> None:
+        """When the commit at each LSN, from 0, was first sent."""
+        self._sent_highs = list(accumulate(first_sent, max))
+
+    def set_acks(self, acks: list[tuple[float, int]]) -> None:
+        self._ack_times = [at for at, _ in sorted(acks)]
+        self._ack_highs = [0, *accumulate((lsn for _, lsn in sorted(acks)), max)]
+
+    def floor(self, at: float) -> int:
+        """The highest LSN that had been acknowledged by then."""
+        return self._ack_highs[bisect_left(self._ack_times, at)]
+
+    def ceiling(self, at: float) -> int:
+        """The highest LSN that could exist by then, as all up to it had been sent."""
+        return bisect_left(self._sent_highs, at) - 1
+
+    def possible_heads(self, entry: Entry) -> range:
+        return range(self.floor(entry["t0"]), self.ceiling(entry["t1"]) + 1)
+
+
+class Volume(Timeline):
     def __init__(self, log: list[Entry], sent: dict[str, tuple[float, Entry]]) -> None:
         self.log = log
         self.lsn_of = {key_of(logged): logged["lsn"] for logged in log}
         self.states = [State([], exists=False)]
-        self._ack_times: list[float] = []
-        self._ack_highs = [0]
         images: list[list[bytes]] = [[]]
         for logged in log:
             first_sent, plan = sent.get(key_of(logged), (-math.inf, {}))
             self._apply(images, State([], not plan.get("delete"), logged, plan, first_sent))
-        self._sent_highs = list(accumulate((state.first_sent for state in self.states), max))
+        self.set_sent([state.first_sent for state in self.states])
 
     def _apply(self, images: list[list[bytes]], state: State) -> None:
         plan, before = state.plan, self.states[-1]
@@ -69,24 +90,9 @@ class Volume:
         images.append(image)
         self.states.append(state)
 
-    def set_acks(self, acks: list[tuple[float, int]]) -> None:
-        self._ack_times = [at for at, _ in sorted(acks)]
-        self._ack_highs = [0, *accumulate((lsn for _, lsn in sorted(acks)), max)]
-
-    def floor(self, at: float) -> int:
-        """The highest LSN that had been acknowledged by then."""
-        return self._ack_highs[bisect_left(self._ack_times, at)]
-
-    def ceiling(self, at: float) -> int:
-        """The highest LSN that could exist by then, as all up to it had been sent."""
-        return bisect_left(self._sent_highs, at) - 1
-
     def lsn_at(self, time: str) -> int:
         """The last commit at or before this time."""
         return bisect_right(self.log, moment(time), key=lambda logged: moment(logged["time"]))
-
-    def possible_heads(self, entry: Entry) -> range:
-        return range(self.floor(entry["t0"]), self.ceiling(entry["t1"]) + 1)
 
     def conflicts(self, plan: Entry, head: int) -> bool:
         """Whether the rules refuse this commit when the volume is at `head`."""

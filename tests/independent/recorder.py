@@ -7,11 +7,13 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
+from itertools import product
 from multiprocessing.synchronize import Event
 
-from . import consumers
+from . import consumers, shops
 from .clients import User, insist, read_whole_log
 from .follower import Follower, follow_to_head
+from .sql import load_extension
 from .wire import Target, Wire
 
 DETAILS = ("pages", "changes", "numbers")
@@ -36,6 +38,28 @@ def work_tills(target: Target, seed: int, stop: Event, met_retention: Event) -> 
     actions = enumerate(tills.actions())
     jobs = [partial(repeat, User(wire, f"c{n}", seed), action, stop) for n, action in actions]
     run_all([*jobs, partial(tills.keep_opening, stop), partial(tills.consume, stop), tills.follow])
+
+
+def work_shops(target: Target, way: str, index: int, seed: int, stop: Event) -> None:
+    load_extension(str(target.extension))
+    run_all(shops.cashiers(Wire(target, f"{way}-{index}"), way, index, seed, stop))
+
+
+def watch_shops(target: Target, seed: int, stop: Event) -> None:
+    load_extension(str(target.extension))
+    wire = Wire(target, "shops")
+
+    def read_replica() -> None:
+        while target.replica and not stop.wait(1):
+            shops.read_replica(wire, target.replica)
+
+    jobs: list[Callable[[], None]] = [read_replica]
+    for action in (shops.read_the_past, shops.restore):
+        jobs.append(partial(repeat, User(wire, action.__name__, seed), action, stop))
+    for shop, detail in product(target.shops, ("rows", "stock")):
+        user = User(wire, f"{shop} {detail}", seed)
+        jobs.append(partial(shops.follow_rows, user, shop, detail, stop))
+    run_all(jobs)
 
 
 def work(target: Target, index: int, seed: int, transact: bool, stop: Event) -> None:
@@ -69,7 +93,8 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
     wire = Wire(target, "run")
     clock = time.time() - time.monotonic()
     options = {"transact": transact, "consumers": target.consumers, "retention": target.retention}
-    wire.journal.add("run", nodes=target.nodes, volumes=target.volumes, clock=clock, **options)
+    names = {"nodes": target.nodes, "volumes": target.volumes, "shops": target.shops}
+    wire.journal.add("run", clock=clock, **names, **options)
     spawn = multiprocessing.get_context("spawn")
     stop, met_retention = spawn.Event(), spawn.Event()
     workers = [
@@ -80,6 +105,12 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
         consumers.keep_whole(User(wire, "keeper", seed))
         args = (target, seed, stop, met_retention)
         workers.append(spawn.Process(target=work_tills, args=args, daemon=True))
+    if target.shops:
+        shops.open_shops(User(wire, "opener", seed))
+        workers.append(spawn.Process(target=watch_shops, args=(target, seed, stop), daemon=True))
+        for way, index in product(("extension", "http"), range(max(1, processes // 2))):
+            cashiers = partial(work_shops, target, way, index, seed, stop)
+            workers.append(spawn.Process(target=cashiers, name=f"{way}-{index}", daemon=True))
     for worker in workers:
         worker.start()
     try:
@@ -123,5 +154,7 @@ def audit(target: Target, seed: int) -> None:
 
     with ThreadPoolExecutor(len(target.volumes)) as pool:
         list(pool.map(audit_volume, range(len(target.volumes)), target.volumes))
+    for shop in target.shops:
+        shops.audit(User(wire, f"audit-{shop[-4:]}", seed), shop)
     if target.consumers:
         consumers.audit(User(wire, "audit", seed))

@@ -44,6 +44,21 @@ def events(model, detail):
     return max((feed["events"] for feed in feeds), key=len)
 
 
+def every_commit(model):
+    return [logged for name in model.run["volumes"] for logged in model.volumes[name].log]
+
+
+@caught_by(cursor_checks.workers_miss_nothing)
+def a_handover_skips_a_commit(model):
+    return {"kind": "workers", "lives": [every_commit(model)[:5], every_commit(model)[6:]]}
+
+
+@caught_by(cursor_checks.workers_miss_nothing)
+def a_worker_gets_a_commit_that_was_lost(model):
+    commits = every_commit(model)
+    return {"kind": "workers", "lives": [commits, [commits[0] | {"checksum": "0"}]]}
+
+
 @caught_by(checks.acknowledged_commits_survive)
 def the_last_commit_is_lost(model):
     for log in logs(model, "strict"):

@@ -32,6 +32,14 @@ class Target:
     ca_file: str | None = None
     consumers: bool = False
     retention: int | None = None
+    extension: Path | None = None
+    replica: Path | None = None
+
+    @property
+    def shops(self) -> list[str]:
+        """The volumes that are SQLite databases."""
+        names = ("busy", "rush", "calm") if self.extension else ()
+        return [f"{self.prefix.removesuffix('-')}_{name}" for name in names]
 
     @property
     def tills(self) -> str:
@@ -132,6 +140,8 @@ def parse(kind: str, response: HTTPResponse, data: bytes) -> Entry:
         turn, size = response.headers["Fencepost-Turn"], response.headers["Fencepost-Page-Count"]
         return {"turn": turn, "page_count": int(size), "pages": page_digests(data)}
     answer: Entry = json.loads(data)
+    if response.status == 200 and kind == "sql":
+        answer["lsn"] = int(response.headers["Fencepost-Lsn"] or 0)
     if retry := response.headers["Retry-After"]:
         answer["retry_after"] = retry
     return answer

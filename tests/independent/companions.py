@@ -1,0 +1,81 @@
+"""Commands that run beside a local cluster and are killed too: a replica, and three workers."""
+
+import json
+import time
+
+from . import shops
+from .clients import RECOVERY_S, User, current_heads
+from .record import Entry
+from .rig import Rig
+from .wire import Target, Wire
+
+WORKERS = 3
+
+
+class Command:
+    """Each of its lives has its own output, as a kill may cut the last line short."""
+
+    def __init__(self, rig: Rig, name: str, *args: str) -> None:
+        self.rig, self.name, self._args = rig, name, args
+        self.lives: list[str] = []
+        self._start()
+
+    def _start(self, *more: str) -> None:
+        self.lives.append(f"{self.name}-{len(self.lives)}")
+        self.process = self.rig.spawn(self.lives[-1], *self._args, *more)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def restart(self, *more: str) -> None:
+        self.kill()
+        self._start(*more)
+
+    def supervise(self) -> None:
+        """A command may give up only if it has never reached a node, as the manual says."""
+        if self.process.poll() is not None:
+            life = self.lives[-1]
+            if self.printed(life) or self.rig.result(life, "log").get("error") != "unavailable":
+                raise RuntimeError(f"{life} ended by itself: see its log in {self.rig.folder}")
+            self._start()
+
+    def printed(self, life: str) -> list[Entry]:
+        *lines, _ = (self.rig.folder / f"{life}.out").read_text().split("\n")
+        events = (event for event in map(json.loads, lines) if not event.get("more"))
+        return [{name: event[name] for name in ("volume", "lsn", "checksum")} for event in events]
+
+
+class Companions:
+    def __init__(self, rig: Rig, target: Target) -> None:
+        self.target = target
+        nodes = ("--node", ",".join(target.nodes))
+        follow = ("follow", "--json", "--prefix", target.prefix, "--consumer=workers", "--worker")
+        self.workers = [Command(rig, f"worker-{n}", *follow, *nodes) for n in range(WORKERS)]
+        self.all = list(self.workers)
+        if target.replica:
+            file = str(target.replica)
+            self.all.append(Command(rig, "replica", "replica", target.shops[0], file, *nodes))
+
+    def _lives(self) -> list[list[Entry]]:
+        return [worker.printed(life) for worker in self.workers for life in worker.lives]
+
+    def audit(self) -> None:
+        """The replica and the workers must reach the heads. One worker is gone for good."""
+        wire = Wire(self.target, "audit")
+        self.workers[0].kill()
+        for worker in self.workers[1:]:
+            worker.supervise()
+        if self.target.replica:
+            self.all[-1].restart("--once")
+            self.all[-1].process.wait(RECOVERY_S)
+            shops.read_replica(wire, self.target.replica, is_last=True)
+        heads = current_heads(User(wire, "workers", 0), self.target.volumes)
+        deadline = time.monotonic() + RECOVERY_S
+        while time.monotonic() < deadline:
+            if set(heads.items()) <= {(e["volume"], e["lsn"]) for es in self._lives() for e in es}:
+                break
+            time.sleep(0.5)
+        for worker in self.workers:
+            worker.kill()
+        wire.journal.add("workers", lives=self._lives())
