@@ -61,7 +61,9 @@ async fn dev_outlives_a_node_keeps_its_data_and_leaves_no_process() {
     shell(&format!("kill -9 {}", dev.pids()[1]));
     eventually("the death is reported", async || dev.process.log().contains("node-0 has")).await;
     assert_eq!(dev.curl(1), "hello\n");
-    assert!(dev.curl(2).contains("id: 1\n"));
+    let feed = dev.curl(2);
+    let is_checksum = |text: &str| text.len() == 32 && u128::from_str_radix(text, 16).is_ok();
+    assert!(feed.lines().filter_map(|line| line.strip_prefix("id: 1-")).any(is_checksum), "{feed}");
     shell(&format!("kill -INT {}", dev.process.pid()));
     assert!(dev.process.wait(ANSWER_TIME_MAX).await.unwrap().success());
     dev.children_end().await;
