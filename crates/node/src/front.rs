@@ -97,6 +97,7 @@ pub async fn answer(front: Option<&Front>, request: Request, client: &Arc<Client
         request.map(|body| Body::new(http::Lingering(body, client.clone())))
     };
     let event_source = http::EventSource::behind(&request);
+    let refuse = http::refuser(request.uri().path());
     let routed = match front {
         Some(front) => front.route(request, client, is_grpc).await,
         None => Err(Error::Unavailable("this node is waiting for its object store".into())),
@@ -110,7 +111,7 @@ pub async fn answer(front: Option<&Front>, request: Request, client: &Arc<Client
     }
     let mut response = routed.unwrap_or_else(|error| match is_grpc {
         true => status_of(error).into_http::<Body>(),
-        false => http::Refusal(error).into_response(),
+        false => refuse(error),
     });
     if let Some(event_source) = event_source {
         response = event_source.adapt(response);

@@ -24,6 +24,8 @@ async fn the_store_answers_503_at_start_up() {
     let waiting = site.get(0, "/healthz").await;
     waiting.refused(503, "unavailable");
     assert_eq!(waiting.headers["retry-after"], "1");
+    let sql = site.get(0, "/v1/volumes/v/sql/v3").await;
+    assert_eq!(sql.refused(503, "unavailable")["code"], "UNAVAILABLE");
     site.cluster.control().heal().await.unwrap();
     site.cluster.wait_for(0).await.unwrap();
     site.fill("v", 0, 0, 1).await;

@@ -246,6 +246,14 @@ async fn off_thread_if<T: Send + 'static>(
     }
 }
 
+/// How to refuse a request for `path` that does not reach its route.
+pub fn refuser(path: &str) -> fn(Error) -> Response {
+    match path.strip_prefix("/v1/volumes/").and_then(|rest| rest.split('/').nth(1)) {
+        Some("sql" | "v2" | "v3") => |error| refuse(error.into()),
+        _ => |error| Refusal(error).into_response(),
+    }
+}
+
 /// An error as on every route, with the `code` that libSQL's clients show.
 fn refuse(Failure { error, code, message }: Failure) -> Response {
     let mut body = error::body(&error);
