@@ -3,7 +3,7 @@
 Each entry has one decision: the problem, the options with their numbers, and what failed. Entries
 describe the code when they were written. The [manual](../README.md#manual) describes it now.
 
-## The design
+## The log and its commits
 
 - [The design family](design-family.md)
 - [The plain design, and its three failures](plain-design.md)
@@ -12,41 +12,56 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Turns: 300 commits a second on one page](turns.md)
 - [Refusals that must be true](true-refusals.md)
 - [Judging a base that is far behind](old-bases.md)
+- [A checksum on every put](put-checksums.md)
+
+## Overload and failure
+
 - [Staying up at the peak, and past it](overload.md)
+- [Thin networks](congestion.md), and the valve that the next entry replaced
+- [Credits and cursors](flow-control.md)
 - [A failure that other volumes do not feel](failover.md)
 - [A throttled store is not a dead one](throttling.md)
-- [A checksum on every put](put-checksums.md)
-- [Thin networks](congestion.md)
-- [Credits and cursors](flow-control.md)
+- [No request takes a node down](bounds.md)
+- [One client or node must not spoil things for the others](neighbours.md)
+
+## Stored history
+
 - [Whole pages or changed bytes](whole-pages-or-changed-bytes.md)
 - [The shape of the tiers](tiers.md)
-- [A damaged shard must not hold its lane](quarantine.md)
 - [How catch-up reads are shared](catch-up-reads.md)
+- [A damaged shard must not hold its lane](quarantine.md)
+- [Bounded memory for commits of tiny writes](tiny-writes.md)
+- [Freezing the format, and what a first day's use changed](format-freeze.md)
+
+## A node's caches and CPU
+
 - [Where a node's memory was](memory.md)
 - [Warming volumes of any size](warming.md)
 - [A disk cache that stays current](disk-cache.md)
-- [Bounded memory for commits of tiny writes](tiny-writes.md)
-- [Named consumers in the bucket](consumers.md)
-- [A replica and a sink that survive `kill -9`](replica-and-sink.md)
-- [A `connect` that cannot lose an update](python-connect.md)
-- [Freezing the format, and what a first day's use changed](format-freeze.md)
+- [The CPU cost of a commit](cpu.md)
 
-## Interfaces
+## Interfaces and clients
 
 - [The HTTP and gRPC faces](faces.md)
-- [The CPU cost of a commit](cpu.md)
-- [No request takes a node down](bounds.md)
-- [One client or node must not spoil things for the others](neighbours.md)
-- [Cursors that name their state](cursors-with-checksums.md)
 - [Turns over HTTP](http-turns.md)
 - [The Rust client](client.md)
 - [Clients keep their pages, and are sent changes](client-cache.md)
+- [Metrics and the status page](status.md)
+
+## SQL
+
 - [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md)
 - [SQLite: what a VFS is not told](sqlite-edges.md)
-- [SQL over HTTP: the transaction travels to the data](sql-over-http.md)
 - [Read-ahead that follows the b-tree](read-ahead.md)
+- [A `connect` that cannot lose an update](python-connect.md)
+- [SQL over HTTP: the transaction travels to the data](sql-over-http.md)
+
+## Feeds
+
+- [Named consumers in the bucket](consumers.md)
+- [Cursors that name their state](cursors-with-checksums.md)
 - [Rows from pages](rows.md)
-- [Metrics and the status page](status.md)
+- [A replica and a sink that survive `kill -9`](replica-and-sink.md)
 
 ## Testing and measuring
 

@@ -1,16 +1,16 @@
 # The baseline
 
-The tag `baseline` is commit `872b151`. It holds the first figures in `docs/performance.md`.
+The baseline is commit `872b151`. Its `docs/performance.md` has the first figures.
 
 `fencepost bench --scale 0.1` passed with no wrong answer the first time that it ran on lanes, at
 `0908164`, one commit after the nodes switched to them. Three of the six recorded runs are of that
-commit, and three of `1200e64`. The tagged commit also has fixes that landed while they ran.
+commit, and three of `1200e64`. The baseline also has fixes that were made while they ran.
 
 The machine was oversubscribed during all six, so do not divide later times by those. Measure the
 baseline again beside the candidate, with the candidate's generator for both:
 
 ```sh
-git worktree add ../baseline baseline
+git worktree add ../baseline 872b151
 cargo build --release --manifest-path ../baseline/Cargo.toml
 fencepost bench --scale 0.1 --binary ../baseline/target/release/fencepost
 ```

@@ -36,7 +36,7 @@ not find is dropped. Provisional commits stay in the attempt's view, and are app
 | Previews (ca57929), on 40 MiB | 450-570/s before, 666 and 731/s after | The tills then wait for the store, and hardly for the turn. |
 | Updates of 2.75 MiB, not 0.75 (e0f61e7) | cold: 300/s was never reached in 10 s before, and held from 2.4 s after | See the wrong guesses. |
 
-The two parts of the second step landed together. By itself, running the connection on the till's thread took a miss from about 0.53 to 0.37 ms,
+The two parts of the second step are one commit. By itself, running the connection on the till's thread took a miss from about 0.53 to 0.37 ms,
 in two pairs of runs. It takes two of a miss's four wake-ups away.
 
 Before previews, one hand-over within a node took, in µs: commit to node 300, next seat 130, packing 125, node to till 465, decoding and applying 375,

@@ -34,7 +34,7 @@ Each figure is one run of 8 to 12 s on 32 cores that other work kept at a load o
 | Each request's SQL on a thread of a pool (93a0364) | 814 | 2.9 ms |
 | One thread for a volume's writers, which also sends the commit | 1,314 | 2.0 ms |
 | The connection keeps 32 MiB of the pages that it read and wrote, to compare commits with | 1,726 | 1.7 ms |
-| 64 MiB of them, and the engine's credits, which landed in between | 2,359, 1,619 and 1,908 | 1.1 to 1.3 ms |
+| 64 MiB of them, and the engine's credits, which were added in between | 2,359, 1,619 and 1,908 | 1.1 to 1.3 ms |
 | The same without routing: each node runs its own tills' SQL | 1,269 | 1.2 ms |
 
 - The pool was the first guess, as it is the simplest. But each sale then woke three threads in a row, and the pool dealt sales out to five threads with cold processor caches.
