@@ -9,7 +9,7 @@ from typing import Any
 
 from .model import Findings, Model, Timeline
 from .record import Entry
-from .shops import ITEMS, OPENING, SALE_COLUMNS, SAVING, weight
+from .shops import CHORES, ITEMS, OPENING, SALE_COLUMNS, weight
 from .sql import UNKNOWN
 
 Row = list[Any] | None
@@ -28,6 +28,8 @@ EXCUSED = {
 def key_of(event: Entry) -> str:
     if event.get("origin") == "restore":
         return str(event["id"])
+    if event["note"].startswith("chore "):
+        return str(event["note"].removeprefix("chore "))
     keys = [row["after"][1] for row in event["rows"] if row["table"] == "sales" and row["after"]]
     return " and ".join(keys)
 
@@ -45,7 +47,7 @@ class Shop(Timeline):
         self._versions: dict[Place, list[tuple[int, Row]]] = defaultdict(list)
         self._commit(self._stocked(OPENING, set(range(ITEMS)), sold=0), 0)
         for sale in self.sales[2:]:
-            self._apply(sale.get("plan", {}))
+            self._apply({} if sale.get("mode") in CHORES else sale.get("plan", {}))
         self.set_sent([sale.get("t0", -math.inf) for sale in self.sales])
         saved = [(sale["t1"], sale["lsn"]) for sale in sales if sale["outcome"] == "saved"]
         self.set_acks([(-math.inf, 1), *saved])
@@ -248,7 +250,7 @@ def tally(model: Model) -> Counter[str]:
     )
     for shop, sale in sales(model, "unknown"):
         counts["unknown, and in the history"] += sale["plan"]["key"] in shop.lsn_of
-    counts.update(f"saved: {s['mode']}" for _, s in sales(model, "saved") if s["mode"] in SAVING)
+    counts.update(f"saved: {s['mode']}" for _, s in sales(model, "saved"))
     counts["row events"] = sum(len(feed["events"]) for feed in model.of("rows"))
     counts["shop exports"] = len(model.of("copy", status=200))
     counts["replica states"] = len({copy["sum"] for copy in model.of("replica")})

@@ -28,9 +28,10 @@ ITEMS = 2500
 OPENING: Entry = {"key": "opening", "repeats": 120}
 SALE_COLUMNS = ("key", "receipt", "low", "high", "other", "repeats")
 LABEL = "replace(hex(zeroblob({repeats})), '00', {key})"
+INDEX = "CREATE INDEX by_last ON stock(last)"
 SCHEMA = [
     "CREATE TABLE stock(item INTEGER PRIMARY KEY, sold, last, label)",
-    "CREATE INDEX by_last ON stock(last)",
+    INDEX,
     "CREATE TABLE sales(number INTEGER PRIMARY KEY,"
     " key, receipt UNIQUE, low, high, other, repeats)",
     "CREATE TRIGGER sell AFTER INSERT ON sales BEGIN"
@@ -46,14 +47,18 @@ STOCK = "SELECT item, sold, last, iif(replace(label, last, '') = '', length(labe
 LAST_SALE = "SELECT * FROM sales ORDER BY number DESC LIMIT 1"
 SAVING = ("batch", "interactive", "deferred", "one statement")
 MODES = (*SAVING, "rolled back", "nothing written", "read", "long read")
+# These change no row, but move pages and change the schema. Their key is in their note.
+CHORES = ("vacuum", "new index")
 
 
 def rounds(mode: str, plan: Entry) -> list[list[str]]:
     """A transaction's statements, grouped into requests."""
     stock = f"{STOCK} WHERE item IN ({', '.join(map(str, plan['looks']))}) ORDER BY item"
     sell = f"INSERT INTO sales VALUES (NULL, {', '.join(repr(plan[c]) for c in SALE_COLUMNS)})"
-    look = [LAST_SALE, stock]
+    look, note = [LAST_SALE, stock], f"VALUES (fencepost_note('chore {plan['key']}'))"
     return {
+        "vacuum": [[note, "VACUUM"]],
+        "new index": [["BEGIN IMMEDIATE", note, "DROP INDEX by_last", INDEX, "COMMIT"]],
         "batch": [["BEGIN IMMEDIATE", *look, sell, "COMMIT"]],
         "interactive": [["BEGIN IMMEDIATE", *look], [sell], ["COMMIT"]],
         "deferred": [["BEGIN", *look], [sell, "COMMIT"]],
@@ -96,7 +101,7 @@ class Cashier:
 
     def transact(self, mode: str, plan: Entry, **fields: Any) -> Entry:
         seen: Entry = {"t0": time.monotonic(), "lsn": None, "saw": [], "code": None}
-        requests = rounds(mode, plan)
+        requests, commits = rounds(mode, plan), mode in SAVING + CHORES
         try:
             for statements in requests:
                 is_last = statements is requests[-1]
@@ -104,10 +109,10 @@ class Cashier:
                 pairs = zip(statements, results, strict=True)
                 seen["saw"] += [rows for sql, rows in pairs if sql.startswith("SELECT")]
                 time.sleep(0.05 if mode == "long read" else 0)
-            outcome = "saved" if mode in SAVING else "read"
+            outcome = "saved" if commits else "read"
         except Failure as failure:
             seen |= {"code": failure.code, "message": str(failure), "lsn": None}
-            may_commit = mode in SAVING and is_last and failure.code in UNKNOWN
+            may_commit = commits and is_last and failure.code in UNKNOWN
             outcome = "unknown" if may_commit else "refused"
         about = {"volume": self.shop, "way": self.link.way, "mode": mode, "plan": plan, **fields}
         return self.user.wire.journal.add(
@@ -172,6 +177,14 @@ def read_the_past(user: User) -> None:
         cashier.transact("read", cashier.plan(), asked=lsn)
     export(user.wire, user.node(), shop, user.rng.choice((None, None, lsn)))
     time.sleep(0.5)
+
+
+def do_chore(user: User) -> None:
+    shop, nodes = user.rng.choice(user.wire.target.shops), user.wire.target.nodes
+    with closing(Extension(user.wire, shop, user.rng.sample(nodes, len(nodes)))) as link:
+        cashier = Cashier(user, shop, link)
+        cashier.transact(user.rng.choice(CHORES), cashier.plan())
+    time.sleep(2)
 
 
 def restore(user: User) -> None:

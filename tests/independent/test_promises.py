@@ -12,10 +12,9 @@ def step(*args, python=(), env=None):
     return done.stdout
 
 
-def test_every_promise_holds_through_every_fault(binary, tmp_path):
-    step(
-        "local", tmp_path / "run", "--binary", binary, "--seconds=0", "--transact", "--bench=0.005"
-    )
+def test_every_promise_holds_through_every_fault(binary, extension, tmp_path):
+    clients = ("--transact", "--bench=0.005", "--extension", extension)
+    step("local", tmp_path / "run", "--binary", binary, "--seconds=0", *clients)
 
 
 def test_retention_spares_consumers_through_every_fault(binary, tmp_path):
