@@ -34,6 +34,8 @@ pub struct Measured {
     pub lanes: Option<usize>,
     /// In the timed part.
     pub takeovers: Option<u32>,
+    /// In the timed part.
+    pub shards_moved: Option<usize>,
     /// Of the sales that were due in the timed part, by kind, and of other calls.
     pub waits: BTreeMap<String, Latencies>,
     /// Of the sales that were due in each second.
@@ -108,6 +110,7 @@ impl Measured {
             subscribers: 0,
             lanes: None,
             takeovers: None,
+            shards_moved: None,
             waits: BTreeMap::new(),
             each_second: vec![Latencies::default(); length.div_ceil(SECOND) as usize],
             each_second_commits: vec![0; length.div_ceil(SECOND) as usize],
@@ -217,6 +220,7 @@ impl Measured {
         self.subscribers += part.subscribers;
         self.lanes = self.lanes.max(part.lanes);
         self.takeovers = self.takeovers.max(part.takeovers);
+        self.shards_moved = self.shards_moved.max(part.shards_moved);
         part.waits.iter().for_each(|(kind, waits)| self.waits(kind).absorb(waits));
         self.each_second
             .iter_mut()
@@ -263,6 +267,7 @@ impl Measured {
         report.put("subscribers", self.subscribers);
         report.figure("lanes", self.lanes.map_or(f64::NAN, |lanes| lanes as f64));
         report.figure("takeovers", self.takeovers.map_or(f64::NAN, f64::from));
+        report.figure("shards_moved", self.shards_moved.map_or(f64::NAN, |shards| shards as f64));
         report.figure("offered_per_s", sales.count() as f64 / seconds);
         report.figure("commits_per_s", commits / seconds);
         for (class, min) in &self.commits_min {

@@ -16,6 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use fencepost_cluster::{Disk, Stats};
+use fencepost_core::Shard;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio::task::JoinHandle;
@@ -257,10 +258,12 @@ impl Load {
         let samples =
             self.writers.samples.iter().map(|samples| std::mem::take(&mut *samples.lock()));
         let volumes: Vec<_> = chain.plan.volumes.iter().cloned().zip(samples).collect();
+        let ends = self.lanes_at_start.as_deref().zip(lanes.as_deref());
         let mut measured = Measured {
             subscribers: chain.plan.subscribers.len(),
             lanes: lanes.as_ref().map(Vec::len),
-            takeovers: self.lanes_at_start.zip(lanes).map(|(start, end)| takeovers(&start, &end)),
+            takeovers: ends.map(|(start, end)| takeovers(start, end)),
+            shards_moved: ends.and_then(|(start, end)| shards_moved(start, end)),
             errors: self.writers.errors.lock().clone(),
             store,
             network: self.traffic,
@@ -300,6 +303,17 @@ fn takeovers(start: &[Lane], end: &[Lane]) -> u32 {
         after.epoch.checked_sub(before.epoch)
     };
     start.iter().filter_map(changes).sum()
+}
+
+/// How many shards have another lane at `end` than at `start`. One that is on its way has none.
+/// `None` if the nodes do not list their shards.
+fn shards_moved(start: &[Lane], end: &[Lane]) -> Option<usize> {
+    let home = |lanes: &[Lane], shard| {
+        lanes.iter().find(|lane| lane.shard_numbers.contains(&shard)).map(|lane| lane.number)
+    };
+    let are_listed = start.iter().chain(end).any(|lane| !lane.shard_numbers.is_empty());
+    are_listed
+        .then(|| Shard::all().filter(|shard| home(start, *shard) != home(end, *shard)).count())
 }
 
 /// A store that does not answer costs the run its counts, and nothing else.
@@ -401,4 +415,25 @@ async fn drain(left: impl Fn() -> u64) -> u64 {
         }
     }
     least
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lane(number: u8, shards: Range<usize>) -> Lane {
+        let shard_numbers = Shard::all().filter(|shard| shards.contains(&shard.index())).collect();
+        Lane { number, epoch: 1, sequencer: String::new(), commits_per_s: 0.0, shard_numbers }
+    }
+
+    #[test]
+    fn a_move_counts_even_if_only_part_of_its_pause_is_timed() {
+        let (whole, paused) = ([lane(0, 0..64)], [lane(0, 0..24)]);
+        let split = [lane(0, 0..24), lane(1, 24..64)];
+        assert_eq!(shards_moved(&split, &split), Some(0));
+        assert_eq!(shards_moved(&whole, &split), Some(40));
+        assert_eq!(shards_moved(&paused, &split), Some(40));
+        assert_eq!(shards_moved(&whole, &paused), Some(40));
+        assert_eq!(shards_moved(&[lane(0, 0..0)], &[lane(0, 0..0)]), None);
+    }
 }

@@ -41,7 +41,7 @@ async fn a_run_reports_every_promised_figure() {
     let figures = clean_run(&format!("{TINY} --nodes 3 --latency 2-5 --network")).await;
     let promised = "offered_per_s commits_per_s commit_p50_ms commit_p99_ms commit_p999_ms \
         hot_commit_p99_ms hot_min_commits_per_s feed_p99_ms store_writes_per_s store_reads_per_s \
-        store_put_p99_ms";
+        store_put_p99_ms shards_moved";
     for key in promised.split_whitespace() {
         assert!(figures[key].is_number(), "{key} in {figures}");
     }

@@ -6,4 +6,5 @@
 mod chain;
 mod failures;
 mod full_links;
+mod growth;
 mod large;
