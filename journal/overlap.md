@@ -47,11 +47,53 @@ Three runs each, alternating, with each build's own generator. The peak had `--w
 | `--throttle 0.1`, p99; takeovers | not run | 93, 96 and 330; none | 100 |
 | pause after a kill, median and worst of 5, one run | 680; 715 | 599; 646 | no worse |
 
-The runs on the S3-like store, and the slow throttled one, ended with three lanes where two would do. A shard that moves pauses for
-several puts, which would explain them: the single lane above had 0.69 of a put's p99. We did not confirm that.
+The runs on the S3-like store, and the slow throttled one, probably [timed a split](#the-slow-runs-timed-a-split).
 
 At the peak, fewer lanes shorten the gap at the same cost in requests. With 12,500 commits a second for each lane and not 8,000, one run gave
 51.6; 82.0; 92.9, and with 10,500 two gave a p99 of 85 and 91. The default stays, since on separate machines a sequencer's link fills first.
+
+## The slow runs timed a split
+
+We suspected moves, or that the room for carrying or the credits took a slow store for strain. It is moves. The runs below are
+`--scale 0.0625`, with `--lane-rate` set so that the planner sees the demand of a larger scale. Each is one run, on a machine whose load
+was 60 to 100, with every answer checked.
+
+| store | plans as at scale | warm-up; timed, in s | last move | lanes | p99, ms | one put's |
+|---|---|---|---|---|---|---|
+| like S3 | 0.25 | 6; 15 | **in the timed part** | 3 | **1,072** | 195 |
+| like S3 | 0.25 | 24; 15 | in the warm-up | 2 | 146.6 | 194 |
+| like S3 | 1 | 24; 25 | in the warm-up | 8 | 148.1 | 197 |
+| 503 on a tenth | 1 | 24; 25 | in the warm-up | 8 | 101.1 | 81 |
+
+In the first row one second had a p99 of 1,298 ms, and no other had over 160. So settled lanes give 0.75 to 0.76 of a put's p99, and 101 ms when
+throttled: at the two aims, and not under them.
+
+**Why the split came so late.** The benchmark spends up to half of its warm-up reading volumes, and ramps up in a third of the rest. At `--scale 0.25
+--warmup 12` on the S3-like store, the full rate came about 4.5 s before the timed part. The planner needs two looks, opening a lane takes
+0.8 s there, and the pause ended 0.6 s before the timed part, with its backlog still to clear. A little later, and it is timed. That also
+explains the third lane: the full rate asks for just over two, so a split during the ramp makes two, and a later one three. The logs of the earlier runs
+were not kept, so for them this is an inference.
+
+**Lanes do not flap.** In 12 simulated runs of a minute on such a store, with ramps of 1 to 20 s, every move came within 4 s of the ramp's end or before it.
+`crates/sim/tests/load/growth.rs` now holds that, and the p99 after it. It passed from the start. It fails if the room takes usual puts for slow ones (209 ms for
+146), or if the planner is made restless.
+
+**The pause is real, and was not shortened.** It is six store round trips in a row, or 0.9 to 1.2 s on the S3-like store. The giver drains,
+flushes and saves its manifest. The receiver reads that manifest, reads the heads, and saves its own. The flush and the heads each wait for the slowest of
+dozens of requests. The backlog then leaves over up to 0.8 s.
+
+| option, none built | by arithmetic |
+|---|---|
+| Read the heads while the receiver saves | Saves one round trip of six. |
+| Flush before closing the shards | Saves bytes and no round trip. The giver's part took 0.49 s at 15,000 commits a second, and 0.43 s at 2,000. |
+| Move a few shards at a time | Each volume pauses as long, and each step costs a flush. |
+| Send the heads from giver to receiver, and drain into the receiver's log | Changes the rules that the `moves` model checks. |
+
+None of the first three brings a 15 s run with a split under the aim, as a pause of even 0.3 s for half of the sales is 1% of them. What we did
+change is the benchmark, which had given no sign of a move: it now reports `shards_moved`.
+
+One more run, at `--scale 0.25` while the generator was starved (68 ms late at p99), had a p99 of 3.9 s with no move in its timed part. A contended volume fell to
+216 commits a second, while ordinary ones had a p99 of 260 ms. That looks like the limit in [turns.md](turns.md#what-is-left), and was not pursued.
 
 ## One hot volume
 
