@@ -142,6 +142,7 @@ carrying past the reach did not show in 2,000. The fault `Scramble` now starts u
 Eight planted faults in the new rules now each show within 111 seeds. A ninth, taking a slot past a gap as proof for the lease, did
 not show in 2,000. It is not in the list of planted faults: a test of the sequencer catches it, and the `freshness` model has the rule.
 The first version of `Scramble` wrote to new volumes that no subscriber waited for, and so failed 26 of 70,000 seeds on a feed that had been told to stop.
+Seed 3466 at 6f792cb proves that: once its subscriber waits for every acknowledged commit, the same run delivers the missing one. Subscribers now do, and `Scramble` makes new volumes again.
 
 ## Upgrading, with real processes
 

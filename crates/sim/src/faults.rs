@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use fencepost_bucket::envelope::Stored;
+use fencepost_core::Lsn;
 use fencepost_log::{Content, Slot};
 use futures::{StreamExt, channel::mpsc};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::world::{Fate, Kind, Request, Weather, dice, ms, spawn, trace};
-use crate::{Clients, Cluster};
+use crate::{Clients, Cluster, sale};
 
 /// The kinds of fault.
 #[derive(Clone, Copy, Debug)]
@@ -238,7 +239,16 @@ impl Saboteur {
         let mut commits = Vec::new();
         for node in node.iter().cycle().take(dice::within(2..14)) {
             let (clients, node) = (self.clients.clone(), node.clone());
-            commits.push(spawn(async move { clients.write_nothing(&node).await }));
+            // No consumer would keep a new volume from retention.
+            let makes_volume = !clients.retains.get() && dice::chance(0.3);
+            commits.push(spawn(async move {
+                if makes_volume {
+                    let volume = format!("new-{}", dice::any()).parse().expect("it is a name");
+                    clients.commit(&node, &sale(&volume, Lsn::EMPTY)).await;
+                } else {
+                    clients.write_nothing(&node).await;
+                }
+            }));
             sleep(ms(15)).await;
         }
         let process = self.cluster.process(victim);

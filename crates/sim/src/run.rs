@@ -237,7 +237,7 @@ impl Run {
             _ => Follower::of_prefix(dice::pick(&["", "a", "b-"]), dice::chance(0.5)),
         };
         let (fickle, sleepy) = (dice::pick(&[0.0, 0.02, 0.2]), dice::pick(&[0.0, 0.0, 0.05]));
-        while !(self.written.is_cancelled() && follower.is_caught_up(clients, volumes)) {
+        while !(self.written.is_cancelled() && follower.is_caught_up(clients, &clients.written())) {
             let healed = self.heal.is_cancelled();
             if !follower.is_connected() {
                 sleep(dice::time(10..1000) * self.slow_down.get().min(10)).await;

@@ -139,16 +139,32 @@ def test_one_transaction_cannot_write_to_a_volume_and_a_file(
         assert one(shop, "SELECT count(*) FROM t") == 200
 
 
-def test_one_transaction_cannot_write_to_two_volumes(connect, cluster, volume, shop, capfd):
-    second = uri(f"{volume}-2", cluster.urls[0])
+@pytest.mark.parametrize("main", ["volume", "memory"])
+def test_one_transaction_cannot_write_to_two_volumes(connect, cluster, volume, shop, capfd, main):
+    first, second = (uri(name, cluster.urls[0]) for name in (volume, f"{volume}-2"))
     shop.execute("VACUUM INTO ?", [second])
-    shop.execute("ATTACH ? AS second", [second])
-    shop.execute("BEGIN")
-    sell(shop)
-    with fails("SQLITE_ERROR"):
-        shop.execute("UPDATE second.stock SET count = 0")
+    with opened(first if main == "volume" else ":memory:") as db:
+        if main == "memory":
+            db.execute("ATTACH ? AS first", [first])
+        db.execute("ATTACH ? AS second", [second])
+        db.execute("BEGIN")
+        sell(db)
+        with fails("SQLITE_ERROR"):
+            db.execute("UPDATE second.stock SET count = 0")
+        db.rollback()
+        assert (tea(db), one(db, "SELECT count FROM second.stock")) == (10, 10)
     assert "cannot lock another database" in capfd.readouterr().err
-    assert tea(connect(name=f"{volume}-2")) == 10
+    assert (tea(shop), tea(connect(name=f"{volume}-2"))) == (10, 10)
+
+
+def test_exclusive_mode_set_before_a_volume_is_attached_is_refused(cluster, volume, shop, capfd):
+    with opened(":memory:") as db:
+        db.execute("PRAGMA locking_mode = EXCLUSIVE")
+        with fails("SQLITE_ERROR"):
+            db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+    assert "exclusive locking" in capfd.readouterr().err
+    sell(shop)
+    assert tea(shop) == 9
 
 
 def test_memory_and_temporary_tables_roll_back_with_a_volume(connect, cluster, volume, shop):

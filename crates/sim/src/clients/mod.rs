@@ -85,6 +85,13 @@ impl Clients {
         self.with(volume, |volume| volume.acknowledged)
     }
 
+    /// The volumes in which a commit has been acknowledged.
+    pub fn written(&self) -> Vec<VolumeName> {
+        let volumes = self.volumes.borrow();
+        let written = volumes.iter().filter(|(_, volume)| volume.acknowledged > Lsn::EMPTY);
+        written.map(|(name, _)| name.clone()).collect()
+    }
+
     /// The virtual time in microseconds, except that no two calls give the same.
     fn tick(&self) -> u64 {
         self.ticks.set((self.ticks.get() + 1).max(now().as_micros() as u64));

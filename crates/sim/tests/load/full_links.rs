@@ -58,7 +58,7 @@ fn half_the_bytes_by_delay() {
     squeeze(SMALL, Limit { bytes: 0.5, packets: 1e3, buffer: BY_DELAY }, 1.0, 0.8);
 }
 
-/// The link stands idle at times, while connections wait to retransmit.
+/// This misses the aim of 0.8: the link stands idle at times, while connections wait to retransmit.
 #[test]
 fn half_the_bytes_by_loss() {
     squeeze(SMALL, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.65);
@@ -91,7 +91,7 @@ const CROWD: Shape = Shape {
 #[test]
 #[ignore = "it takes minutes"]
 fn half_the_bytes_by_loss_on_400_nodes() {
-    squeeze(CROWD, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.65);
+    squeeze(CROWD, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.8);
 }
 
 #[test]
@@ -125,11 +125,13 @@ fn an_edge_with_a_thin_link_slows_nobody_else_and_keeps_its_own_shops() {
         let own = ordinary(&squeezed, true);
         let saved = own.saved() as f64 / own.0.len() as f64;
         println!(
-            "ordinary shops on the thin edge: {saved:.3} saved, p50 {:?}",
-            own.percentile(0.5)
+            "ordinary shops on the thin edge: {saved:.3} saved, p50 {:?}, p90 {:?}",
+            own.percentile(0.5),
+            own.percentile(0.9)
         );
         assert_usual(&chain.all(&after), &chain.all(&usual), "2 s after");
         assert_usual(&ordinary(&squeezed, false), &ordinary(&usual, false), "on other nodes");
         assert!(saved > 0.95, "the hot shops' commits crowded its own out");
+        assert!(own.percentile(0.9) < ms(3000));
     });
 }

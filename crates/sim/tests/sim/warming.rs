@@ -104,24 +104,44 @@ fn a_frozen_writer_delays_a_cold_node_only_briefly() {
     });
 }
 
+/// The pages of one volume fill 93% of the room for images, which is too little to shed any.
+const NEARLY_FULL: usize = (PAGES.end - PAGES.start) as usize * IMAGE_BYTES * 6 / 5 * 100 / 93;
+
+/// Fills memory with a volume that then goes idle. Gives the name of a cold one of 20 pages.
+async fn fill_memory(clients: &Clients) -> VolumeName {
+    clients.cluster.start_all().await;
+    let next = "next".parse::<VolumeName>().unwrap();
+    let filling = whole_pages(clients, PAGES);
+    let smaller = Proposal { volume: next.clone(), ..whole_pages(clients, 0..20) };
+    for proposal in [filling, smaller] {
+        clients.commit(&clients.cluster.node(0), &proposal).await.unwrap().unwrap();
+    }
+    read(clients, 0, &shop(), PAGES).await;
+    sleep(ms(10_000)).await;
+    next
+}
+
+#[test]
+fn a_volume_that_is_used_warms_onto_the_disk_while_idle_ones_fill_memory() {
+    let setup = || Setup::nodes(1).configured(|_, config| config.cache_bytes = NEARLY_FULL);
+    script(setup, async |clients| {
+        let next = fill_memory(&clients).await;
+        read(&clients, 0, &next, 0..1).await;
+        sleep(ms(1500)).await;
+        let hits = trace::counted("disk: hit");
+        read(&clients, 0, &next, 1..20).await;
+        assert_eq!(trace::counted("disk: hit") - hits, 19);
+    });
+}
+
 #[test]
 fn idle_volumes_make_room_for_warming_one_that_is_used() {
-    // The pages of one volume fill 93% of the room for images, which is too little to shed any.
-    let cache_bytes = PAGES.len() * IMAGE_BYTES * 6 / 5 * 100 / 93;
     let setup = || {
         Setup::nodes(1)
-            .configured(move |_, config| (config.cache_bytes, config.disk) = (cache_bytes, None))
+            .configured(|_, config| (config.cache_bytes, config.disk) = (NEARLY_FULL, None))
     };
     script(setup, async |clients| {
-        clients.cluster.start_all().await;
-        let (node, next) = (clients.cluster.node(0), "next".parse::<VolumeName>().unwrap());
-        let filling = whole_pages(&clients, PAGES);
-        let smaller = Proposal { volume: next.clone(), ..whole_pages(&clients, 0..20) };
-        for proposal in [filling, smaller] {
-            clients.commit(&node, &proposal).await.unwrap().unwrap();
-        }
-        read(&clients, 0, &shop(), PAGES).await;
-        sleep(ms(10_000)).await;
+        let (next, node) = (fill_memory(&clients).await, clients.cluster.node(0));
         let cached_pages = || node.engine.status().page_cache_bytes / IMAGE_BYTES;
         read(&clients, 0, &next, 0..1).await;
         assert_eq!(cached_pages(), PAGES.len() + 1);
@@ -167,8 +187,7 @@ fn clients_that_read_a_cold_volume_together_share_each_chunk() {
             };
             join_all([1, 128, 256].repeat(5).into_iter().map(scan)).await;
             assert_eq!(trace::counted("fetched a chunk"), 25);
-            // The store repeats a request that is late.
-            assert!(reads.keys().len() < 2 * 25, "{}", reads.keys().len());
+            assert!(reads.keys().len() <= 26, "{}", reads.keys().len());
         },
     );
 }

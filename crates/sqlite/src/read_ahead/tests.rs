@@ -1,16 +1,20 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 
 const PAGES: u32 = 40_000;
+/// 32 MiB, which is a fifth of those.
+const CACHE_PAGES: usize = 8192;
 
 /// A file whose pages arrive as soon as they are asked for.
 #[derive(Default)]
 struct Counted {
     file: Page,
-    fetched: BTreeSet<PageNo>,
+    cached: BTreeSet<PageNo>,
+    oldest_first: VecDeque<PageNo>,
+    fetched: usize,
     requests: usize,
 }
 
@@ -20,7 +24,7 @@ impl Source for Counted {
     }
 
     fn cached(&self, page: PageNo) -> Option<Page> {
-        let start = *self.fetched.get(&page)? as usize * PAGE_BYTES;
+        let start = *self.cached.get(&page)? as usize * PAGE_BYTES;
         Some(self.file.slice(start..start + PAGE_BYTES))
     }
 
@@ -31,9 +35,12 @@ impl Source for Counted {
 
     fn read_ahead(&mut self, pages: &[PageNo]) {
         assert!(pages.iter().all(|page| *page < self.head().page_count));
-        let before = self.fetched.len();
-        self.fetched.extend(pages);
-        self.requests += usize::from(self.fetched.len() > before);
+        let missing = Vec::from_iter(pages.iter().filter(|page| self.cached.insert(**page)));
+        self.fetched += missing.len();
+        self.requests += usize::from(!missing.is_empty());
+        self.oldest_first.extend(missing);
+        let excess = self.oldest_first.len().saturating_sub(CACHE_PAGES);
+        self.oldest_first.drain(..excess).for_each(|page| _ = self.cached.remove(&page));
     }
 }
 
@@ -52,7 +59,7 @@ fn cost(file: &Page, reads: impl IntoIterator<Item = PageNo>) -> (usize, usize) 
             content.unwrap_or_else(|| runtime.block_on(ahead.fetch(&mut source, page)).unwrap());
         ahead.note(page, &content);
     }
-    (source.requests, source.fetched.len())
+    (source.requests, source.fetched)
 }
 
 fn blank() -> Page {
@@ -70,13 +77,15 @@ fn scans_of_the_file_in_any_direction_take_few_requests() {
         cost(file, rows_last_to_first),
         cost(file, two_in_step),
     ];
-    assert!(costs.iter().all(|(requests, _)| *requests < 400), "{costs:?}");
+    for (requests, fetched) in costs {
+        assert!(requests < 400 && fetched < PAGES as usize * 11 / 10, "{costs:?}");
+    }
 }
 
 #[test]
 fn random_reads_fetch_little_else() {
     let mut rng = StdRng::seed_from_u64(1);
-    let (requests, fetched) = cost(&blank(), (0..5000).map(|_| rng.random_range(0..PAGES)));
+    let (requests, fetched) = cost(&blank(), (0..50_000).map(|_| rng.random_range(0..PAGES)));
     assert!(fetched < requests * 11 / 10, "{fetched} pages in {requests} requests");
 }
 
