@@ -18,6 +18,8 @@ struct Held {
     pages: PageSet,
     lapse: Duration,
     lapses_at: Duration,
+    /// The tip at its grant, which is the base of all its commits.
+    base: Lsn,
     /// The commits that the node sent in this turn, in order, up to the first that was refused.
     chain: Vec<Lsn>,
 }
@@ -47,7 +49,7 @@ impl Turns {
 
     /// Takes the first waiter whose pages are neither held nor wanted by one ahead of it, so that
     /// small requests cannot keep passing a large one. A node then holds its turn.
-    pub fn pop_ready(&mut self, now: Duration) -> Option<Waiter> {
+    pub fn pop_ready(&mut self, now: Duration, tip: Lsn) -> Option<Waiter> {
         let is_ready = |(index, (pages, waiter)): (usize, &(PageSet, Waiter))| {
             let ahead = self.queue.range(..index).map(|(pages, _)| pages);
             let mut rivals = self.held.iter().map(|held| &held.pages).chain(ahead);
@@ -64,6 +66,7 @@ impl Turns {
                 pages,
                 lapse,
                 lapses_at,
+                base: tip,
                 chain: Vec::new(),
             });
         }
@@ -82,6 +85,11 @@ impl Turns {
     /// The commits accepted in a turn, while it lives.
     pub fn chain(&self, turn: u64) -> Option<&[Lsn]> {
         self.held.iter().find(|held| held.id == turn).map(|held| &held.chain[..])
+    }
+
+    /// The earliest base of the turns that are held.
+    pub fn oldest_base(&self) -> Option<Lsn> {
+        self.held.iter().map(|held| held.base).min()
     }
 
     /// Records that the commit sent in `place` of a turn was accepted at `lsn`.

@@ -6,6 +6,8 @@ use crate::{LinkId, loans::Loans, turns::Turns};
 
 /// Enough to name one when another has failed and a third asks.
 const WRITERS_KEPT: usize = 3;
+/// Compacted commits kept for a turn. That covers a turn on the whole volume, which has only its own.
+const KEPT_FOR_TURNS_MAX: u64 = 64;
 
 #[derive(Default)]
 pub(crate) struct Volume {
@@ -43,6 +45,16 @@ impl Volume {
 
     pub fn tip(&self) -> Head {
         self.recent.end()
+    }
+
+    /// The last commit that memory can do without. A commit in a turn must be judged at once: if it
+    /// waited for a scan of segments, its turn could end first, and with it the commit's base.
+    pub fn forgettable(&self) -> Lsn {
+        let is_near = |base: &Lsn| self.compacted.since(*base) <= KEPT_FOR_TURNS_MAX;
+        self.turns
+            .oldest_base()
+            .filter(is_near)
+            .map_or(self.compacted, |base| base.min(self.compacted))
     }
 
     pub fn head(&self) -> Head {

@@ -172,7 +172,7 @@ impl Sequencer {
     pub(super) fn serve_queue(&mut self, name: &VolumeName) {
         while let Some(shard) = self.shards.get_mut(&name.shard())
             && let Some(volume) = shard.volumes.get_mut(name)
-            && let Some(waiter) = volume.turns.pop_ready(self.now)
+            && let Some(waiter) = volume.turns.pop_ready(self.now, volume.recent.end().lsn)
         {
             match waiter {
                 Waiter::Commit(parked) => self.submit(Submission { yields: false, ..parked }),

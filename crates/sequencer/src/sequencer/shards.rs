@@ -97,7 +97,7 @@ impl Sequencer {
         let mut runs = |carried: &mut Carried| {
             let mut runs = Vec::new();
             for (name, volume) in &mut carried.volumes {
-                volume.recent.move_through(volume.compacted, &mut forgotten);
+                volume.recent.move_through(volume.forgettable(), &mut forgotten);
                 volume.cut_bytes += mem::take(&mut volume.uncut_bytes);
                 if volume.compacted < volume.durable {
                     let commits = volume.recent.between(volume.compacted, volume.durable).cloned();

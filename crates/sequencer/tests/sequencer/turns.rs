@@ -64,3 +64,18 @@ fn a_final_conflict_holds_for_a_copy_that_arrives_after_its_base() {
     rig.store();
     assert_eq!(rig.answers([resent, first, overtaken]), ["conflict", "saved 2", "Stale"]);
 }
+
+#[test]
+fn the_last_commit_of_a_long_turn_is_saved_after_its_base_was_compacted() {
+    let mut rig = Rig::new();
+    rig.turn(7, &[0]);
+    let first = rig.attempt(sale("a", in_turn(1, 7, 0), 0), Some(0));
+    rig.store();
+    drop(rig.sequencer.cut());
+    rig.sequencer.compacted(shop().shard(), Default::default(), &[(shop(), Lsn(2))]);
+    drop(rig.sequencer.cut());
+    let last = rig.attempt(sale("b", in_turn(1, 7, 1), 0), Some(1));
+    rig.request(Request::Release(shop(), 7));
+    rig.store();
+    assert_eq!(rig.answers([first, last]), ["saved 2", "saved 3"]);
+}
