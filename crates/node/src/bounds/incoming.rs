@@ -50,6 +50,7 @@ impl Intake {
     /// What came, and its hold, which no longer waits.
     pub fn finish(self) -> (Vec<u8>, Hold) {
         self.hold.work();
+        self.client.read_buffer.spare();
         (self.bytes, self.hold)
     }
 }
@@ -89,6 +90,12 @@ impl ReadBuffer {
             reading.hold.work();
             reading.hold.wait();
         }
+    }
+
+    /// The client has sent a whole body. Its buffer stays large while the node works on that and
+    /// later requests, which is no reason to close it before the clients that stall.
+    fn spare(&self) {
+        self.0.lock().as_ref().inspect(|reading| reading.hold.spare());
     }
 
     /// The connection does not speak HTTP/1 any more.

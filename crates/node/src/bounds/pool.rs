@@ -16,6 +16,8 @@ use tokio_util::sync::CancellationToken;
 /// A wait starts afresh once the client has moved this much, or all that is held for it. A trickle
 /// of bytes therefore counts as one long wait.
 const PROGRESS_BYTES: usize = 1 << 20;
+/// What a commit of a few pages holds while it arrives.
+const ORDINARY_BYTES: usize = 64 << 10;
 /// After a search that found too little to evict, requests are refused for this long without one.
 const SEARCH_GAP: Duration = Duration::from_millis(50);
 /// An eviction frees one part in this many of the limit more than it must, so searches are rare.
@@ -49,6 +51,8 @@ struct State {
     /// `None` while it is the node that has work to do.
     waits_since: Option<Instant>,
     moved_bytes: usize,
+    /// See [`Hold::spare`].
+    is_spared: bool,
     /// What the pool has written off, as the connection is being closed.
     evicted_bytes: usize,
 }
@@ -117,8 +121,14 @@ impl Pool {
             Some((now - state.waits_since.filter(|_| state.bytes > 0)?, share))
         });
         let mut slow: Vec<_> = waits.filter(|(waited, _)| *waited >= patience).collect();
-        // The shares of connections that are closing anyway go first.
-        slow.sort_by_cached_key(|(waited, share)| (share.evicted.is_cancelled(), *waited));
+        // The shares of connections that are closing anyway go first. An ordinary request goes last:
+        // in a flood it can be the oldest only because the node has not got round to it.
+        slow.sort_by_cached_key(|(waited, share)| {
+            let state = share.state.lock();
+            let is_ordinary =
+                state.is_spared || (*waited < self.patience && state.bytes <= ORDINARY_BYTES);
+            (share.evicted.is_cancelled(), !is_ordinary, *waited)
+        });
         let target_bytes = target_bytes.saturating_sub(self.limit_bytes / SLACK_SHARE);
         let mut slowest = None;
         while self.used_bytes.load(Relaxed) > target_bytes
@@ -187,6 +197,11 @@ impl Hold {
         self.share.state.lock().waits_since = None;
     }
 
+    /// From now on it is among the last to be evicted, whatever its size.
+    pub fn spare(&self) {
+        self.share.state.lock().is_spared = true;
+    }
+
     /// The client has sent or read this much.
     pub fn moved(&self, bytes: usize) {
         let mut state = self.share.state.lock();
@@ -246,6 +261,20 @@ mod tests {
         trickling.0.set(20 * MIB);
         drop((moving, trickling, working));
         assert_eq!(pool.used_bytes.load(Relaxed), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_ordinary_request_outlasts_a_flood_that_came_after_it() {
+        let pool = Pool::new(32 * MIB, SECOND);
+        let (_hold, ordinary) = waiting(&pool, 16 << 10);
+        let (buffer, spared) = waiting(&pool, MIB);
+        buffer.spare();
+        advance(SECOND / 2).await;
+        let flood: Vec<_> = (0..100).map(|_| waiting(&pool, MIB)).collect();
+        assert!(!spared.is_cancelled());
+        assert!(
+            !ordinary.is_cancelled() && flood.iter().any(|(_, evicted)| evicted.is_cancelled())
+        );
     }
 
     #[tokio::test(start_paused = true)]
