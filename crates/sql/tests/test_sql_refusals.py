@@ -116,7 +116,7 @@ def test_a_token_limits_sql_as_it_does_pages(start_cluster, volume):
     )
     assert with_token.execute(TEA).fetchall() == [(10,)]
     refused(Stream(cluster.urls[0], "another", writes.strip()), TEA, "covers only")
-    refused(Stream(cluster.urls[0], volume), TEA, "unauthenticated")
+    refused(Stream(cluster.urls[0], volume), TEA, "UNAUTHENTICATED")
 
 
 def test_memory_is_bounded(till):
