@@ -25,6 +25,8 @@ const FLUSH_SLOTS: u64 = 600;
 /// they would fill the node's link for a moment, and commits would wait behind them.
 const SHARDS_AT_ONCE: usize = 16;
 const SHARDS_AT_ONCE_CONGESTED: usize = 3;
+/// With this much to compact, as in a bulk load, it puts them all: commits will be refused until it ends.
+const BACKLOG_BYTES: usize = 96 << 20;
 /// The sequencer keeps what a flush wrote until the next one, unless it is more than this.
 const KEPT_BYTES_MAX: usize = 2 * FLUSH_BYTES;
 /// Shards are flushed together, so their merges fall due together. They start at random within this
@@ -144,8 +146,7 @@ impl Keeper {
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
             self.forget_adopted_gifts().await;
-            let at_once =
-                if self.lane.is_congested() { SHARDS_AT_ONCE_CONGESTED } else { SHARDS_AT_ONCE };
+            let at_once = self.shards_at_once();
             let flushed = self.flush(at_once).await;
             self.save(flushed.reached).await?;
             // No later flush would do better. A takeover puts the commit in quarantine.
@@ -242,6 +243,14 @@ impl Keeper {
         }
         self.damaged.values_mut().for_each(Vec::clear);
         Ok(())
+    }
+
+    fn shards_at_once(&self) -> usize {
+        match self.lane.with(|core| core.sequencer.uncompacted_bytes()) {
+            BACKLOG_BYTES.. => Shard::COUNT,
+            _ if self.lane.is_congested() => SHARDS_AT_ONCE_CONGESTED,
+            _ => SHARDS_AT_ONCE,
+        }
     }
 
     /// The first slot of this sequencer's own that lies above the floor.
