@@ -76,3 +76,9 @@ The hot path did not measurably change. `cargo bench -p fencepost-node` on a qui
   feed later are not counted.
 - An open attempt is counted, but does not expire, and the commits that its turn pins are not counted.
 - Idle connections are bounded only by the limit on open files. The queues of links between nodes are bounded by time, not bytes.
+
+## An honest writer lost its connection in a flood
+
+The flood of slow bodies closed a bystander's connection in about two runs of five. The first guess was its small request, which can be the oldest share when the
+node is behind. Sparing those alone changed nothing. Its connection had once sent a large body, so its read buffer counted as a large share that waited for the client, all the
+while the node worked on its commit. A connection that has sent a whole body is now among the last to go. Twelve runs of twelve then passed.

@@ -93,3 +93,20 @@ it was not built out. Smaller steps were left too: all timeouts and clock reads 
 At 300 commits a second nearly every node has a waiter, and each hand-over of the turn goes through the sequencer. At a round trip of 10 ms
 one round therefore takes 400 ms, whatever the CPU does. A p99 of 300 ms needs the turn to pass from node to node directly. That was not tried.
 On 41 nodes of one thread the p99 was 482 ms, and 525 ms with 0.1, in one run each.
+
+## Ticks are off by default
+
+Commit p99 is what the product is judged by, and ticks add to it. At `--scale 1` on a quiet machine (16d40f4, one run) they gave a p50 of 61 ms, a p99 of 103 and 209 µs a commit.
+57a2245, which had no ticks, gave 52 and 82-85 ms, and a run of 16d40f4 without them took 257 µs. On a machine whose host withheld CPU time, a run with
+ticks refused 35,000 sales in its ramp, while the nodes used 12 cores of 32.
+
+Without ticks the peak is still more fragile than 0.1's when CPUs are short. Three clusters ran at once on one machine, each at `--scale 0.27`, once:
+
+| | ordinary p99 | contended p50; p99 | p99 of all |
+|---|---|---|---|
+| 0.1 | 123 | 149; 523 | 240 |
+| 71a1e17, built without link-time optimisation | 117 | 320; 973 | 502 |
+| the same, never rationing | 116 | 246; 891 | 454 |
+
+The first guess was that credits take a busy processor for a full link. The last row says that this is not the main cause. A contended page's hand-over
+has become slower, and which change did that was not found.

@@ -121,3 +121,8 @@ two of three, so that proves little. The other seed shows about 200 ms.
   there was no failing case to judge a new one by.
 - Relayed reads still stop at 64 nodes, and neither they nor copies between siblings count against a window.
 - Each commit still leaves the sequencer once for each follower.
+
+## A paced flush slowed bulk loads
+
+Putting 16 shards at a time, or 3 on a full link, made each flush of 200 MB take 2.5 s. Commits were refused meanwhile, so a load of 7 GB ran at 80 MB/s. That was too
+little for the planner to add lanes, and it took 82-88 s. A flush with 96 MiB behind it now puts all shards at once (71a1e17), and the same load took 16 s.

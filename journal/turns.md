@@ -44,3 +44,8 @@ then recovered from its cold start at 15,000 a second, and kept 12,000 to 19,000
 
 One page is still serial at the round trip between client and node, plus one to the sequencer for each change of node.
 With clients 3 ms from their nodes, that is below 300 a second. Tills are expected to be next to their node.
+
+## A long turn outlived its base
+
+With 14 writers that each hold a turn for 3 s, one got a conflict in 4 runs of 9. Its node's turn had lasted 15 s, so the base of its chain had been compacted and forgotten.
+The last commit then waited for a scan of segments, the turn was released meanwhile, and its chain was gone. The sequencer now keeps a held turn's base in memory. Twelve runs of twelve passed.
