@@ -76,8 +76,17 @@ def weight(table: str, row: Iterable[Any]) -> int:
 
 
 def open_shops(user: User) -> None:
+    """The benchmark loads its volumes meanwhile, so the lane may be full."""
+    deadline = time.monotonic() + RECOVERY_S
     for shop in user.wire.target.shops:
-        Http(user.wire, shop, user.rng).run(["BEGIN IMMEDIATE", *SCHEMA, "COMMIT"], True)
+        while True:
+            try:
+                Http(user.wire, shop, user.rng).run(["BEGIN IMMEDIATE", *SCHEMA, "COMMIT"], True)
+                break
+            except Failure as failure:
+                if failure.code != "OVERLOADED" or time.monotonic() > deadline:
+                    raise
+                time.sleep(1)
 
 
 def head_of(user: User, shop: str) -> int:
