@@ -1,0 +1,39 @@
+# Measuring this release against 0.1
+
+[Performance](../docs/performance.md) has the current figures. This entry has the runs behind them, and those that failed. All were on
+otherwise idle VMs of 32 cores. *Withheld* is the CPU time that the host kept from the VM during a run. No finished run had a wrong answer.
+
+## The peak
+
+`fencepost bench --scale 1 --warmup 24 --seconds 15`, each build with its own generator. All held 60,000 a second with no failed commit, and a put's p99 was 81 ms.
+
+| build | withheld, s | p50; p99; p99.9, ms | commits a write | nodes' CPU a commit, µs |
+|---|---|---|---|---|
+| 0.1, `3bf53a5` | 113 | 73; 101; 136 | 75 | 260 |
+| the same | 155 | 78; 125; 366 | 64 | 249 |
+| the same | 204 | 84; 441; 1,054 | 67 | 255 |
+| `16d40f4`, ticks of 1 ms | 17 | 61; 103; 159 | 64 | 209 |
+| `16d40f4`, no ticks | 169 | 60; 610; 3,027 | 64 | 257 |
+
+The rows of 0.1 are from another VM, and the withheld time differs tenfold, so no two builds here are a fair pair. Without ticks, the contended pages
+cleared a backlog from the warm-up for nine timed seconds. The other volumes' p99 was 97 ms, against 95 with ticks. `57a2245`, from before ticks, had
+82-85 ms ([overlap](overlap.md#against-01)).
+
+## Loading had become slow
+
+Six runs of `1c640f7` were stopped at a limit of 110 s, where a whole run of 0.1 took 70 s. At `16d40f4`, loading the volumes alone took 82 s.
+The benchmark does not report that phase as a figure. `71a1e17` flushes all shards at once when a backlog is about to refuse commits.
+Loading `--scale 0.25` then took 8 s, where it had taken 24 s on a busier machine.
+
+## Three runs that shared a machine
+
+To save time, three runs at `71a1e17` were pinned to cores of their own. They still shared memory and the disk, and 15 s were withheld.
+All three missed. These runs cannot tell the sharing from a fault in the product.
+
+| run | cores | refused | p50; ordinary p99; hot p99, ms | generator late at p99 |
+|---|---|---|---|---|
+| `--scenario stores --seconds 60` | 16 | 0 | 66; 1,255; 15,467 | under 5 ms |
+| `--scale 0.05 --pages 4096 --warmup 40 --seconds 20`, 5 GiB of memory and 880 MiB of disk | 8 | 1,650 | 62; 191; infinite | 19 ms |
+| the same traffic with `--scenario restart --trials 1`, 880 MiB and 5 GiB | 8 | 4,289 | 71; 864; infinite | 113 ms |
+
+Nearly all refusals were `overloaded`: 10,808 and 17,001 with the warm-up. In the last run 49 shards moved while it was timed.
