@@ -61,3 +61,11 @@ None of these lost, repeated or reordered a commit. Each test failed before its 
 | An export at a time before the first commit replaced the backup with 0 bytes, and exited 0. So would one at an LSN or a time at which the volume was deleted. | Both are valid states with no pages. | Both are refused, in Python too. `files::an_export_replaces_its_file_whole_or_not_at_all` |
 | A truncated SQLite file imported. | The header's count of pages was not read. | It is, where the header's two change counters vouch for it. `files::an_sqlite_file_that_lacks_pages_or_commits_is_refused` |
 | A database in WAL mode from a pipe lost the commits in its `-wal` file. | A pipe has no folder to look in. | It is refused, though it may be whole: a warning would go unread in a nightly job. The same test. |
+
+## In the outside check itself
+
+| what it reported | cause | fix |
+|---|---|---|
+| A resent deletion got "this id and other content". | It was first sent as a body with a note and no id. The check resent it, with the node's id, by `DELETE`, which has no note. The node was right. | The resend repeats the body. |
+| Seed 9301 ended before any fault. | Its set-up got a documented 429 while the benchmark loaded its volumes. | The set-up waits and tries again. The seed then passed, without meeting a 429. |
+| Seed 9103 ended when a worker exited. | A command that no node has ever answered exits at once, and all nodes had just been killed. | Such a command is started again. |

@@ -121,7 +121,8 @@ class Wire:
         body = {name: value for name, value in plan.items() if name not in UNSENT}
         if "lsn" in plan:
             return self.call(kind, node, f"{path}/restore", "POST", body, volume=volume, plan=plan)
-        if plan.get("delete") and "id" in plan:
+        # A commit that was first sent without an id has a note, which only a body can repeat.
+        if plan.get("delete") and plan.get("id") == plan["key"]:
             path += f"?base={plan['base']}&id={plan['id']}"
             return self.call(kind, node, path, "DELETE", None, volume=volume, plan=plan)
         body["note"] = plan["key"]
