@@ -126,3 +126,8 @@ two of three, so that proves little. The other seed shows about 200 ms.
 
 Putting 16 shards at a time, or 3 on a full link, made each flush of 200 MB take 2.5 s. Commits were refused meanwhile, so a load of 7 GB ran at 80 MB/s. That was too
 little for the planner to add lanes, and it took 82-88 s. A flush with 96 MiB behind it now puts all shards at once (71a1e17), and the same load took 16 s.
+
+## A timer that spun
+
+One seed in 100,000 never ended (62474 at 96011c1). A new sequencer may not speak until the old lease is out, so replies that were due stayed due, and its timer woke at once,
+for ever on virtual time. On a real clock it would have spun until the lease was out. The timer now rests 1 ms while the sequencer is silent. The simulator's check for busy loops did not see it.

@@ -11,6 +11,8 @@ use crate::transport::FromLane;
 
 /// How long the timer sleeps when nothing is due.
 const TIMER_IDLE: Duration = Duration::from_millis(100);
+/// Replies stay due for as long as the sequencer may not speak, and the timer must not spin on them.
+const TIMER_SILENT_MIN: Duration = Duration::from_millis(1);
 
 impl Running {
     /// Changes the lane's state, then starts the I/O and sends the replies that follow from it.
@@ -34,7 +36,8 @@ impl Running {
                 core.timer_at = core.sequencer.due_at();
                 let speaks_at = Some(self.speaks_at).filter(|at| core.now < *at);
                 let next = core.timer_at.into_iter().chain(speaks_at).min();
-                next.map_or(TIMER_IDLE, |at| at.saturating_sub(core.now))
+                let wait = next.map_or(TIMER_IDLE, |at| at.saturating_sub(core.now));
+                if speaks_at.is_some() { wait.max(TIMER_SILENT_MIN) } else { wait }
             };
             drop(timeout(wait, self.timer.notified()).await);
         }
