@@ -130,4 +130,5 @@ little for the planner to add lanes, and it took 82-88 s. A flush with 96 MiB be
 ## A timer that spun
 
 One seed in 100,000 never ended (62474 at 96011c1). A new sequencer may not speak until the old lease is out, so replies that were due stayed due, and its timer woke at once,
-for ever on virtual time. On a real clock it would have spun until the lease was out. The timer now rests 1 ms while the sequencer is silent. The simulator's check for busy loops did not see it.
+for ever on virtual time. On a real clock it would have spun until the lease was out. The simulator's check for busy loops did not see it.
+A rest of 1 ms hid it, but the cause was that the driver knew of the silence and `Sequencer::due_at` did not. Now the sequencer holds its own replies back, and names the end of the silence as their time.

@@ -11,8 +11,6 @@ use crate::transport::FromLane;
 
 /// How long the timer sleeps when nothing is due.
 const TIMER_IDLE: Duration = Duration::from_millis(100);
-/// Replies stay due for as long as the sequencer may not speak, and the timer must not spin on them.
-const TIMER_SILENT_MIN: Duration = Duration::from_millis(1);
 
 impl Running {
     /// Changes the lane's state, then starts the I/O and sends the replies that follow from it.
@@ -27,17 +25,14 @@ impl Running {
         outcome
     }
 
-    /// Looks at the sequencer whenever a put or a probe falls due, and when it may first speak.
+    /// Looks at the sequencer whenever a put, a probe or a reply falls due.
     pub(super) async fn keep_time(self: Arc<Self>) {
         loop {
             let wait = {
                 let core = &mut *self.core.lock();
                 self.step(core, |_| ());
                 core.timer_at = core.sequencer.due_at();
-                let speaks_at = Some(self.speaks_at).filter(|at| core.now < *at);
-                let next = core.timer_at.into_iter().chain(speaks_at).min();
-                let wait = next.map_or(TIMER_IDLE, |at| at.saturating_sub(core.now));
-                if speaks_at.is_some() { wait.max(TIMER_SILENT_MIN) } else { wait }
+                core.timer_at.map_or(TIMER_IDLE, |at| at.saturating_sub(core.now))
             };
             drop(timeout(wait, self.timer.notified()).await);
         }
@@ -47,10 +42,8 @@ impl Running {
         core.now = self.env.host.uptime();
         core.sequencer.set_time(core.now, self.env.host.now());
         let outcome = change(core);
-        if core.now >= self.speaks_at {
-            for (link, reply) in core.sequencer.poll_replies() {
-                core.roster.send(link, FromLane::Reply(reply));
-            }
+        for (link, reply) in core.sequencer.poll_replies() {
+            core.roster.send(link, FromLane::Reply(reply));
         }
         if let Some(put) = core.sequencer.poll_put() {
             self.spawn(self.clone().put(put));

@@ -49,9 +49,10 @@ impl Running {
     pub fn start(
         env: Arc<Env>,
         manifest: &Manifest,
-        sequencer: Sequencer,
+        mut sequencer: Sequencer,
         speaks_at: Duration,
     ) -> (Arc<Self>, UnboundedReceiver<Order>) {
+        sequencer.keep_silent_until(speaks_at);
         env.twins.begins(manifest.lane, manifest.epoch.number);
         let (orders, order_queue) = unbounded_channel();
         let this = Arc::new(Self {

@@ -80,8 +80,21 @@ impl Sequencer {
         }
     }
 
-    /// What to send to nodes, in order. None may be sent until earlier sequencers' leases are out.
+    /// When [`Sequencer::poll_replies`] may next have something. A reply that is held back is not
+    /// due: the caller's timer would spin on it.
+    pub(super) fn replies_due_at(&self) -> Option<Duration> {
+        if self.now < self.speaks_at {
+            return Some(self.speaks_at);
+        }
+        let packet_due_at = self.packets_due.first().map(|(due_at, _)| *due_at);
+        self.credits.due_at().into_iter().chain(packet_due_at).min()
+    }
+
+    /// What to send to nodes, in order. Nothing until earlier sequencers' leases are out.
     pub fn poll_replies(&mut self) -> impl Iterator<Item = (LinkId, Reply)> {
+        if self.now < self.speaks_at {
+            return self.replies.drain(..0);
+        }
         while let Some(Start { asker, .. }) = self.credits.poll(self.now) {
             self.answer(asker, Ok(Answer::Credit));
         }

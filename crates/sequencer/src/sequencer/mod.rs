@@ -67,6 +67,8 @@ enum Refusal {
 pub struct Sequencer {
     now: Duration,
     time_of_day: Timestamp,
+    /// Until then an earlier sequencer may hold a lease, and nothing is answered.
+    speaks_at: Duration,
     pipeline: Pipeline,
     shards: BTreeMap<Shard, Carried>,
     addresses: BTreeMap<LinkId, String>,
@@ -89,6 +91,11 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
+    /// Holds back all replies until `at`, when the leases of earlier sequencers are out.
+    pub fn keep_silent_until(&mut self, at: Duration) {
+        self.speaks_at = at;
+    }
+
     /// Sets the clocks. Call it after a request has arrived and before handling it: the freshness
     /// of an answer is judged by this time.
     pub fn set_time(&mut self, now: Duration, time_of_day: Timestamp) {
@@ -160,8 +167,7 @@ impl Sequencer {
 
     /// When there will be a put or a probe to start, or replies to send, if nothing else happens.
     pub fn due_at(&self) -> Option<Duration> {
-        let packet_due_at = self.packets_due.first().map(|(due_at, _)| *due_at);
-        [self.pipeline.due_at(), self.credits.due_at(), packet_due_at].into_iter().flatten().min()
+        self.pipeline.due_at().into_iter().chain(self.replies_due_at()).min()
     }
 
     /// The slot is in the bucket with our bytes.

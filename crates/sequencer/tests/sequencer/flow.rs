@@ -143,3 +143,22 @@ fn a_quiet_volume_goes_before_the_backlog_of_a_busy_one() {
     rig.request(Request::Repay(busy[0]));
     assert_eq!(dealt(&mut rig, [small, busy[3]]), ["Credit", "waits"]);
 }
+
+#[test]
+fn a_sequencer_that_may_not_speak_yet_lets_its_timer_sleep_and_then_answers_on_time() {
+    let mut rig = Rig::new();
+    let speaks_at = rig.now + Duration::from_millis(300);
+    rig.sequencer.keep_silent_until(speaks_at);
+    let asked = [Question::Credit(shop(), None), Question::Tenure(shop().shard())];
+    let asked = asked.map(|question| rig.ask(question));
+    // The driver's timer: it does all that is due, and sleeps until more is.
+    while rig.now < speaks_at {
+        assert_eq!(rig.answers(asked), ["waits", "waits"]);
+        rig.sequencer.poll_probe();
+        let due_at = rig.sequencer.due_at().expect("replies are waiting");
+        assert!(rig.now < due_at, "the timer would spin");
+        rig.pass(due_at - rig.now);
+    }
+    assert_eq!(rig.now, speaks_at);
+    assert_eq!(rig.answers(asked), ["Credit".into(), format!("Tenure({TENURE:?})")]);
+}

@@ -13,7 +13,7 @@ pub const LAPSE: Duration = Duration::from_millis(500);
 
 pub struct Rig {
     pub sequencer: Sequencer,
-    now: Duration,
+    pub now: Duration,
     asked: u64,
     answers: BTreeMap<u64, Result<Answer>>,
 }
