@@ -13,7 +13,7 @@
 //! |---|---|
 //! | `runner`, `desk` | A request's way through its turn, its run and its commit. |
 //! | `volumes`, `streams` | What is kept between requests. |
-//! | `pipeline` | The meaning of Hrana's requests. |
+//! | `pipeline`, `words` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
 
@@ -35,4 +35,4 @@ pub use failure::Failure;
 pub use libsql_hrana::proto as hrana;
 pub use runner::{Reply, Request, Runner};
 pub use streams::{Baton, Settings};
-pub use words::{is_complete, may_write};
+pub use words::{is_complete, will_write};

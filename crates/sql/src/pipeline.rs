@@ -10,7 +10,7 @@ use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult,
 use crate::limits::{ANSWER_BYTES_MAX, STORED_BYTES_MAX};
 use crate::session::Session;
 use crate::sqlite::{Statement, memory::Charge, out_of_memory};
-use crate::streams::Stream;
+use crate::streams::{Expired, Stream};
 use crate::words::begins_read_only;
 
 /// What a result, a value, a column or a stored text counts as, beside its own bytes.
@@ -31,7 +31,7 @@ impl Pipeline<'_> {
         let connection = &mut self.session.connection;
         connection.foreign_keys(Some(self.stream.settings.foreign_keys));
         connection.set_last_insert_rowid(self.stream.settings.last_insert_rowid);
-        if std::mem::take(&mut self.stream.awaits_rollback) {
+        if self.stream.expired.is_some() {
             connection.begin()?;
         }
         let result = |request| {
@@ -42,6 +42,7 @@ impl Pipeline<'_> {
             })
         };
         let results = requests.iter().map(result).collect();
+        self.stream.expired = None;
         self.stream.settings.foreign_keys = self.session.connection.foreign_keys(None);
         self.stream.settings.last_insert_rowid = self.session.connection.last_insert_rowid();
         results
@@ -194,6 +195,12 @@ impl Pipeline<'_> {
             self.session.is_read_only = begins_read_only(&sql);
         }
         self.session.connection.keep(sql, statement);
+        // This was the ROLLBACK. It has ended the transaction, but must not make its results final.
+        if self.stream.expired == Some(Expired::OnUnsavedState) {
+            let message = "the transaction is rolled back, but it had expired, and commits that it \
+                           saw have not been saved; disregard its results and errors, and run it again";
+            return Err(Stop::statement("STREAM_EXPIRED", message));
+        }
         Ok(result)
     }
 

@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use crate::Failure;
 use crate::desk::Late;
 use crate::hrana::{StreamRequest, StreamResult};
 use crate::limits::ANSWER_TIME_MAX;
@@ -18,13 +19,12 @@ use crate::source::{Remote, Source};
 use crate::sqlite::memory::{self, Charge};
 use crate::streams::{Baton, Stream, Streams};
 use crate::volumes::{Volume, Volumes};
-use crate::{Failure, may_write};
 
-/// Threads that run SQL. Many may be waiting for pages or turns.
+/// Threads that run writers' SQL, and those for readers'. Many may be waiting for pages or turns.
 const THREADS_MAX: usize = 512;
-/// Readers take at most this many of them, so that writers always find one.
+/// Readers that run at once.
 const READERS_MAX: usize = 64;
-/// SQL gives way to the node's own threads, which must answer pings on time.
+/// Readers give way to the node's own threads, and to writers, for whom other writers wait.
 const NICENESS: i32 = 5;
 
 /// One pipeline.
@@ -33,6 +33,8 @@ pub struct Request {
     pub volume: VolumeName,
     /// Whether its token may commit there. It must be allowed to read.
     pub may_write: Result<(), Error>,
+    /// Whether it may commit, and [`will_write`](crate::will_write).
+    pub will_write: bool,
     /// The id of its commit, if it makes one.
     pub id: CommitId,
     /// Its stream.
@@ -64,12 +66,15 @@ impl Reply {
 /// A node's SQL.
 pub struct Runner {
     service: Arc<dyn Service>,
-    /// Only its pool of blocking threads is used.
-    threads: Option<Runtime>,
+    writer_threads: Threads,
+    reader_threads: Threads,
     readers: Arc<Semaphore>,
     volumes: Volumes,
     streams: Streams,
 }
+
+/// A runtime of which only the pool of blocking threads is used.
+struct Threads(Option<Runtime>);
 
 /// One run of a request's SQL.
 struct Attempt {
@@ -100,15 +105,10 @@ impl Runner {
     /// Must be called on the runtime of `service`, and before the process first uses SQLite.
     pub fn new(service: Arc<dyn Service>) -> Self {
         crate::sqlite::initialize();
-        let threads = Builder::new_current_thread()
-            .max_blocking_threads(THREADS_MAX)
-            .thread_name("sql")
-            .thread_stack_size(memory::STACK_BYTES)
-            .on_thread_start(give_way)
-            .build();
         Self {
             service,
-            threads: Some(threads.expect("a runtime without drivers needs nothing of the system")),
+            writer_threads: Threads::new("sql-writer", || {}),
+            reader_threads: Threads::new("sql-reader", give_way),
             readers: Semaphore::new(READERS_MAX).into(),
             volumes: Volumes::start(),
             streams: Streams::default(),
@@ -128,17 +128,27 @@ impl Runner {
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
     pub async fn run(&self, request: Request, began: Instant) -> Result<Reply, Failure> {
         let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
-        let (stream, open) = self.streams.resume(&request)?;
+        let remote = self.remote(&request);
+        let resumed = timeout_at(deadline, self.streams.resume(&request, &remote));
+        let (stream, open) = resumed.await.map_err(|_| late())??;
+        let mut writes = request.will_write;
         if open.is_some() {
             // Its client has seen some results already, and must decide afresh if it is lost.
-            return self.attempt(&request, stream, open, deadline).await;
+            return self.attempt(&request, stream, open, writes, deadline).await;
         }
         loop {
-            match self.attempt(&request, stream.clone(), None, deadline).await {
-                Err(failure) if failure.error.is_conflict() && Instant::now() < deadline => {}
+            match self.attempt(&request, stream.clone(), None, writes, deadline).await {
+                Err(failure) if failure.error.is_conflict() && Instant::now() < deadline => {
+                    // Only writers conflict.
+                    writes = true;
+                }
                 outcome => return outcome,
             }
         }
+    }
+
+    fn remote(&self, request: &Request) -> Remote {
+        Remote { service: self.service.clone(), volume: request.volume.clone() }
     }
 
     async fn attempt(
@@ -146,11 +156,12 @@ impl Runner {
         request: &Arc<Request>,
         stream: Stream,
         open: Option<Session>,
+        writes: bool,
         deadline: Instant,
     ) -> Result<Reply, Failure> {
         let attempt = Attempt {
             request: request.clone(),
-            remote: Remote { service: self.service.clone(), volume: request.volume.clone() },
+            remote: self.remote(request),
             runtime: Handle::current(),
             volume: self.volumes.get(&request.volume),
             streams: self.streams.clone(),
@@ -160,13 +171,13 @@ impl Runner {
         };
         let has_source =
             attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
-        let writes = !has_source && request.may_write.is_ok() && may_write(&request.requests);
-        let Ran { stream, open, texts, results, charge, commits, mut durable } = match writes {
-            true => self.in_new_turn(attempt).await?,
-            false => timeout_at(deadline, self.apart(attempt, has_source))
-                .await
-                .map_err(|_| late())??,
-        };
+        let Ran { stream, open, texts, results, charge, commits, mut durable } =
+            match writes && !has_source {
+                true => self.in_new_turn(attempt).await?,
+                false => timeout_at(deadline, self.apart(attempt, has_source))
+                    .await
+                    .map_err(|_| late())??,
+            };
         drop(timeout_at(deadline, &mut durable).await);
         let lsn = match Pin::new(&mut durable).take_output() {
             Some(lsn) => lsn?,
@@ -180,7 +191,7 @@ impl Runner {
     /// Runs a writer at its volume's desk.
     async fn in_new_turn(&self, attempt: Attempt) -> Result<Ran, Failure> {
         let (volume, request) = (attempt.volume.clone(), attempt.request.clone());
-        let run = volume.desk.run(self.threads(), attempt.deadline, async move {
+        let run = volume.desk.run(self.writer_threads.handle(), attempt.deadline, async move {
             let turn = attempt.remote.turn().await?;
             let mut ran = attempt.run(Some(turn))?;
             // This sends the commit and seats the next writer. The request's own task waits.
@@ -196,18 +207,17 @@ impl Runner {
     /// Runs a reader, or the next part of an open transaction, on a thread of its own.
     async fn apart(&self, mut attempt: Attempt, has_source: bool) -> Result<Ran, Failure> {
         let mut permits = Vec::new();
-        if attempt.open.as_mut().and_then(Session::turn_ends_at).is_none() {
+        let is_in_turn = attempt.open.as_mut().and_then(Session::turn_ends_at).is_some();
+        if !is_in_turn {
             for readers in [&attempt.volume.readers, &self.readers] {
                 permits.push(readers.clone().acquire_owned().await);
             }
         }
         let snapshot = if has_source { None } else { Some(attempt.remote.snapshot().await?) };
-        let run = self.threads().spawn_blocking(move || (attempt.run(snapshot), permits).0);
+        let writes = is_in_turn || attempt.request.will_write;
+        let threads = if writes { &self.writer_threads } else { &self.reader_threads };
+        let run = threads.handle().spawn_blocking(move || (attempt.run(snapshot), permits).0);
         run.await.map_err(|why| Error::Unavailable(why.to_string()))?
-    }
-
-    fn threads(&self) -> &Handle {
-        self.threads.as_ref().expect("it is taken only when dropped").handle()
     }
 }
 
@@ -219,7 +229,7 @@ impl Attempt {
         let session = open.or_else(|| volume.take_session(in_turn));
         let (mut bytes, mut charge) = (session.as_ref().map_or(0, |s| s.bytes), Charge::default());
         let (mut session, results, ending) = memory::metered(&mut bytes, || {
-            let mut session = session.map_or_else(|| Session::open(remote, runtime), Ok)?;
+            let mut session = session.map_or_else(|| Session::open(remote.clone(), runtime), Ok)?;
             session.start(source, deadline)?;
             let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
             let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };
@@ -244,22 +254,39 @@ impl Attempt {
             results,
             charge,
             commits,
-            durable: maybe_done(settle(ending).boxed()),
+            durable: maybe_done(settle(ending, remote).boxed()),
         })
     }
 }
 
-impl Drop for Runner {
+impl Threads {
+    fn new(name: &str, on_start: fn()) -> Self {
+        let threads = Builder::new_current_thread()
+            .max_blocking_threads(THREADS_MAX)
+            .thread_name(name)
+            .thread_stack_size(memory::STACK_BYTES)
+            .on_thread_start(on_start)
+            .build();
+        Self(Some(threads.expect("a runtime without drivers needs nothing of the system")))
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("it is taken only when dropped").handle()
+    }
+}
+
+impl Drop for Threads {
     fn drop(&mut self) {
-        self.threads.take().into_iter().for_each(Runtime::shutdown_background);
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
 /// Waits until all that a request saw and wrote is durable. Its turn ends as the question is sent.
-async fn settle(ending: Ending) -> Result<Option<Lsn>, Error> {
+async fn settle(ending: Ending, remote: Remote) -> Result<Option<Lsn>, Error> {
     let outcome = match ending {
         Ending::Read(head) => return Ok(Some(head.lsn)),
         Ending::Nothing => return Ok(None),
+        Ending::Await(state) => return remote.await_head(state).await.map(|()| None),
         Ending::Confirm(turn) => turn.transaction.confirm(PageSet::all(), None).await?,
         Ending::Commit(turn, proposal) => turn.transaction.commit(*proposal, None).await?,
     };

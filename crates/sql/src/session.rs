@@ -1,7 +1,11 @@
 //! One connection, and the rule for which state each of its statements sees.
 //!
-//! A request starts on a snapshot or in a turn, by a guess. The first statement that writes moves
-//! it into a turn. If its transaction has read by then, that turn must bring the very same state.
+//! A request that is known to write starts in a turn, and any other on a snapshot. The first
+//! statement that writes moves it into a turn. If its transaction has read by then, that turn must
+//! bring the very same state.
+//!
+//! A turn's state may never be saved. So only a transaction that writes, and is still open, may show
+//! it to a client. Every other result waits until that state is durable.
 
 use fencepost_core::{Changes, CommitId, Error, Head, Proposal, Resize};
 use tokio::runtime::Handle;
@@ -24,14 +28,20 @@ pub struct Session {
     is_inherited: bool,
     /// Whether the open transaction began with `BEGIN READONLY`.
     pub is_read_only: bool,
+    /// Whether the request that is running has come to a statement yet.
+    has_begun: bool,
+    /// Whether it has results from a turn that came before its open transaction, and so are final.
+    has_final_results: bool,
 }
 
 /// What is left to do before a request's results may be sent.
 pub enum Ending {
     /// It read this durable state.
     Read(Head),
-    /// It read no state, or its transaction is still open in a turn.
+    /// It read no state, or all its results are of a transaction that writes and is still open.
     Nothing,
+    /// It keeps its turn for an open transaction, but has earlier results from this state.
+    Await(Head),
     /// It wrote nothing, but what it read may not be durable yet.
     Confirm(Turn),
     Commit(Turn, Box<Proposal>),
@@ -48,6 +58,8 @@ impl Session {
             deadline,
             is_inherited: false,
             is_read_only: false,
+            has_begun: false,
+            has_final_results: false,
         })
     }
 
@@ -56,9 +68,16 @@ impl Session {
         self.connection.disk().source.as_ref()?.turn.as_ref().map(|turn| turn.ends_at)
     }
 
+    /// The state under its open transaction, if that was not durable when the transaction began.
+    pub fn provisional_state(&mut self) -> Option<Head> {
+        let Source { head, turn } = self.connection.disk().source.as_ref()?;
+        turn.as_ref()?.is_provisional.then_some(*head)
+    }
+
     /// Starts a request. A `source` is given unless the open transaction has one.
     pub fn start(&mut self, source: Option<Source>, deadline: Instant) -> Result<(), Failure> {
         (self.deadline, self.is_inherited) = (deadline.min(Instant::now() + RUN_TIME_MAX), true);
+        (self.has_begun, self.has_final_results) = (false, false);
         let turn_ends_at = self.turn_ends_at();
         self.keep_within(turn_ends_at);
         source.map_or(Ok(()), |source| self.show(source))
@@ -80,7 +99,10 @@ impl Session {
         if Instant::now() >= self.deadline {
             return Err(Failure::too_slow());
         }
-        self.is_read_only &= !self.connection.is_autocommit();
+        let is_autocommit = self.connection.is_autocommit();
+        self.is_read_only &= !is_autocommit;
+        self.has_final_results |= self.has_begun && is_autocommit && self.turn_ends_at().is_some();
+        self.has_begun = true;
         if self.is_inherited && !self.connection.is_locked() && self.turn_ends_at().is_none() {
             let snapshot = self.connection.disk().wait(Remote::snapshot)?;
             self.show(snapshot)?;
@@ -118,7 +140,7 @@ impl Session {
         if self.connection.is_autocommit() {
             self.connection.tidy()?;
         }
-        let is_locked = self.connection.is_locked();
+        let (is_locked, is_writing) = (self.connection.is_locked(), self.connection.is_writing());
         let disk = self.connection.disk();
         let changed = disk.take_changes()?;
         let Some(Source { mut head, turn }) = disk.source.take() else {
@@ -126,7 +148,11 @@ impl Session {
         };
         let (ending, turn) = match (turn, changed) {
             (None, _) => (Ending::Read(head), None),
-            (Some(turn), None) if is_locked => (Ending::Nothing, Some(turn)),
+            (Some(turn), None) if is_writing => {
+                let ending =
+                    if self.has_final_results { Ending::Await(head) } else { Ending::Nothing };
+                (ending, Some(turn))
+            }
             (Some(turn), None) => (Ending::Confirm(turn), None),
             (Some(turn), Some(Changed { writes, page_count })) => {
                 let is_resized = page_count != head.page_count;

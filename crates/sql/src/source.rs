@@ -1,12 +1,15 @@
 //! The state of a volume that a connection reads.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Have, Head, Page, PageNo, Result, VolumeName};
 use fencepost_service::{At, Service, Transaction};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::limits::RUN_TIME_MAX;
+
+/// How often a request that keeps its turn looks whether the state under it has been saved.
+const LOOK_GAP: Duration = Duration::from_millis(10);
 
 /// A volume, and the node that serves it.
 #[derive(Clone)]
@@ -25,6 +28,8 @@ pub struct Source {
 pub struct Turn {
     pub transaction: Box<dyn Transaction>,
     pub ends_at: Instant,
+    /// Whether its state has commits that are still on their way to the store.
+    pub is_provisional: bool,
 }
 
 impl Remote {
@@ -41,10 +46,28 @@ impl Remote {
         let transaction = self.service.begin(&self.volume, Some(RUN_TIME_MAX), &[]).await?;
         let since = transaction.commits_since(Have::default());
         let head = since.commits.last().map_or(since.from, |commit| commit.head);
-        Ok(Source {
-            head,
-            turn: Some(Turn { transaction, ends_at: Instant::now() + RUN_TIME_MAX }),
-        })
+        let (ends_at, is_provisional) = (Instant::now() + RUN_TIME_MAX, since.durable < head.lsn);
+        Ok(Source { head, turn: Some(Turn { transaction, ends_at, is_provisional }) })
+    }
+
+    /// Waits until the state of a turn that is still held has become the volume's head.
+    pub async fn await_head(&self, state: Head) -> Result<()> {
+        loop {
+            match self.snapshot().await?.head {
+                head if head.lsn < state.lsn => sleep(LOOK_GAP).await,
+                head if are_same(&head, &state) => return Ok(()),
+                head => return Err(Error::Conflict { head: head.lsn }),
+            }
+        }
+    }
+
+    /// Whether a state that was provisional has been saved by now.
+    pub async fn has_saved(&self, state: Head) -> Result<bool> {
+        match self.service.head(&self.volume, At::Lsn(state.lsn)).await {
+            Ok(head) => Ok(head.is_same(&state)),
+            Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => Err(error),
+            Err(_) => Ok(false),
+        }
     }
 
     pub async fn read(&self, source: &Source, pages: &[PageNo]) -> Result<Vec<Page>> {

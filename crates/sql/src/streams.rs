@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Error, VolumeName};
+use fencepost_core::{Error, Head, VolumeName};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::limits::{IDLE_TIME_MAX, STREAMS_MAX};
 use crate::session::Session;
+use crate::source::Remote;
 use crate::sqlite::{memory::Charge, out_of_memory};
 use crate::words::only_roll_back;
 use crate::{Failure, Request};
@@ -23,8 +24,15 @@ use crate::{Failure, Request};
 pub enum Baton {
     /// All that there is to the stream. Any node can go on with it.
     Free(Settings),
-    /// The random number under which this node holds it. Each is good for one request.
-    Held(u128),
+    /// This node holds it. The rest of the baton lets any node roll it back if it expires.
+    Held {
+        /// The random number under which it is held. Each is good for one request.
+        number: u128,
+        /// Its settings.
+        settings: Settings,
+        /// The state that its open transaction has shown, if that may not be saved.
+        provisional: Option<Head>,
+    },
 }
 
 impl Default for Baton {
@@ -51,14 +59,21 @@ pub struct Stream {
     pub texts: FxHashMap<i32, Arc<str>>,
     pub text_bytes: usize,
     pub is_closed: bool,
-    /// Whether it stands in for one that has expired, whose client has yet to roll back.
-    pub awaits_rollback: bool,
+    /// Set if it stands in for one that has expired, whose client has yet to roll back.
+    pub expired: Option<Expired>,
+}
+
+/// What became of the state that an expired transaction has shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Expired {
+    OnSavedState,
+    OnUnsavedState,
 }
 
 impl Stream {
     fn new(settings: Settings) -> Self {
         let texts = FxHashMap::default();
-        Self { settings, texts, text_bytes: 0, is_closed: false, awaits_rollback: false }
+        Self { settings, texts, text_bytes: 0, is_closed: false, expired: None }
     }
 }
 
@@ -77,10 +92,14 @@ pub struct Streams(Arc<Mutex<FxHashMap<u128, Held>>>);
 impl Streams {
     /// A stream that has expired can still be rolled back. libSQL's Python client keeps its baton
     /// after an error, and has no other way to go on.
-    pub fn resume(&self, request: &Request) -> Result<(Stream, Option<Session>), Failure> {
-        let number = match request.baton {
+    pub async fn resume(
+        &self,
+        request: &Request,
+        remote: &Remote,
+    ) -> Result<(Stream, Option<Session>), Failure> {
+        let (number, settings, provisional) = match request.baton {
             Baton::Free(settings) => return Ok((Stream::new(settings), None)),
-            Baton::Held(number) => number,
+            Baton::Held { number, settings, provisional } => (number, settings, provisional),
         };
         let mut held = self.0.lock().remove(&number);
         let turn_ends_at = held.as_mut().and_then(|held| held.session.as_mut()?.turn_ends_at());
@@ -88,7 +107,11 @@ impl Streams {
         match held.filter(|held| held.volume == request.volume && is_in_time) {
             Some(held) => Ok((held.stream, held.session)),
             None if only_roll_back(&request.requests) => {
-                Ok((Stream { awaits_rollback: true, ..Stream::new(Settings::AT_FIRST) }, None))
+                let expired = match provisional {
+                    Some(state) if !remote.has_saved(state).await? => Expired::OnUnsavedState,
+                    _ => Expired::OnSavedState,
+                };
+                Ok((Stream { expired: Some(expired), ..Stream::new(settings) }, None))
             }
             None => Err(Failure::expired()),
         }
@@ -120,6 +143,8 @@ impl Streams {
         }
         let turn_ends_at = session.as_mut().and_then(Session::turn_ends_at);
         let expires_at = turn_ends_at.unwrap_or_else(|| Instant::now() + IDLE_TIME_MAX);
+        let provisional = session.as_mut().and_then(Session::provisional_state);
+        let settings = stream.settings;
         let (number, all, mut locked) = (rand::random(), self.0.clone(), self.0.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep_until(expires_at).await;
@@ -129,6 +154,6 @@ impl Streams {
             number,
             Held { volume: volume.clone(), stream, session, _texts: texts, _expiry },
         );
-        Some(Baton::Held(number))
+        Some(Baton::Held { number, settings, provisional })
     }
 }

@@ -1,48 +1,33 @@
 //! What can be told from SQL's text without a database.
 
+use rustc_hash::FxHashMap;
+
 use crate::hrana::{Stmt, StreamRequest};
 pub use crate::sqlite::is_complete;
+use crate::sqlite::text_writes;
 
-/// Nearly every statement that writes has one of these.
-const WRITING: [&str; 13] = [
-    "INSERT",
-    "UPDATE",
-    "DELETE",
-    "REPLACE",
-    "IMMEDIATE",
-    "EXCLUSIVE",
-    "CREATE",
-    "DROP",
-    "ALTER",
-    "VACUUM",
-    "ANALYZE",
-    "REINDEX",
-    "OPTIMIZE",
-];
-
-/// A guess at whether requests will write, so that they can start in a turn. A wrong one costs
-/// time alone: SQLite says of each statement whether it writes.
-pub fn may_write(requests: &[StreamRequest]) -> bool {
-    let writes = |sql: &Option<String>| sql.as_deref().is_some_and(text_may_write);
-    requests.iter().any(|request| match request {
-        StreamRequest::Execute(execute) => writes(&execute.stmt.sql),
-        StreamRequest::Batch(batch) => batch.batch.steps.iter().any(|step| writes(&step.stmt.sql)),
-        StreamRequest::Sequence(sequence) => writes(&sequence.sql),
-        StreamRequest::StoreSql(store) => text_may_write(&store.sql),
-        _ => false,
+/// Whether SQLite says in advance that the requests write, so that they can start in a turn. Those
+/// that write all the same start on a snapshot, and move into a turn when they get there.
+pub fn will_write(requests: &[StreamRequest]) -> bool {
+    let mut stored = FxHashMap::default();
+    requests.iter().any(|request| {
+        let writes = |sql: &Option<String>, id: Option<i32>| match sql {
+            Some(sql) => text_writes(sql),
+            None => id.and_then(|id| stored.get(&id)) == Some(&true),
+        };
+        match request {
+            StreamRequest::Execute(execute) => writes(&execute.stmt.sql, execute.stmt.sql_id),
+            StreamRequest::Batch(batch) => {
+                batch.batch.steps.iter().any(|step| writes(&step.stmt.sql, step.stmt.sql_id))
+            }
+            StreamRequest::Sequence(sequence) => writes(&sequence.sql, sequence.sql_id),
+            StreamRequest::StoreSql(store) => {
+                stored.insert(store.sql_id, text_writes(&store.sql));
+                false
+            }
+            _ => false,
+        }
     })
-}
-
-fn text_may_write(sql: &str) -> bool {
-    // Every other piece is inside quotes, and REPLACE is also a function.
-    let words = sql.split('\'').step_by(2).flat_map(|piece| piece.split_inclusive(is_gap));
-    words.filter(|word| !word.ends_with('(')).any(|word| {
-        WRITING.iter().any(|writing| word.trim_end_matches(is_gap).eq_ignore_ascii_case(writing))
-    })
-}
-
-fn is_gap(letter: char) -> bool {
-    !letter.is_alphanumeric() && letter != '_'
 }
 
 /// Whether all that the requests run is one ROLLBACK, if even that.
@@ -74,20 +59,4 @@ fn spells(sql: &str, spelling: &[&str]) -> bool {
     let mut words = sql.trim_end().trim_end_matches(';').split_whitespace();
     let matches = |other: &&str| words.next().is_some_and(|word| word.eq_ignore_ascii_case(other));
     spelling.iter().all(matches) && words.next().is_none()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_statements_that_write_start_in_a_turn() {
-        for sql in ["begin immediate", "WITH t AS (SELECT 1)\r\nInsert INTO u SELECT 1", "VACUUM;"]
-        {
-            assert!(text_may_write(sql), "{sql}");
-        }
-        for sql in ["BEGIN", "SELECT replace(a, 'x', 'it''s an update'), last_update FROM t"] {
-            assert!(!text_may_write(sql), "{sql}");
-        }
-    }
 }

@@ -4,6 +4,8 @@ import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import TimeoutError as FutureTimeout
+from contextlib import nullcontext, suppress
 from http.client import HTTPException
 from itertools import count
 
@@ -90,3 +92,72 @@ def test_every_answer_holds_when_a_busy_volume_loses_its_sequencer(start_cluster
     assert verdict == [("ok",)] and survivor.lsn == 1 + len(rows)
     assert saved.items() <= dict(rows).items() and seen.items() <= dict(rows).items()
     assert not refused & dict(rows).keys()
+
+
+RICE = "INSERT INTO stock VALUES ('rice', 1)"
+ITEMS = "SELECT item AS exclusive FROM stock ORDER BY rowid"
+
+
+@pytest.fixture
+def unsaved_rice(start_cluster, stream):
+    """A cluster and its sequencer's index. A sale of rice waits there, as its put fails."""
+    cluster = start_cluster(nodes=2)
+    stream(on=cluster).script(SHOP)
+    home = cluster.nodes.index(sequencer(cluster))
+    cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(stream(home, cluster).run, RICE)
+        # Closing the stream would wait for the rice, but a failed request drops its turn at once.
+        for _ in range(100):
+            look = stream(home, cluster)
+            items = look.run("BEGIN IMMEDIATE", ITEMS)[1]
+            with pytest.raises(SqlError, match="infinite"):
+                look.run("SELECT 9e999")
+            if ("rice",) in items:
+                break
+        assert ("rice",) in items
+        yield cluster, home
+        cluster.nodes[home].kill()
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_an_expired_rollback_succeeds_only_if_all_that_was_seen_is_saved(
+    unsaved_rice, stream, is_saved
+):
+    cluster, home = unsaved_rice
+    till = stream(home, cluster)
+    with pytest.raises(SqlError, match="SQLITE_CONSTRAINT"):
+        till.run("BEGIN", RICE)
+    if is_saved:
+        cluster.set_store_faults()
+        while stream(home, cluster).one("SELECT count(*) FROM stock") < 2:
+            time.sleep(0.05)
+    cluster.nodes[home].kill()
+    cluster.set_store_faults()
+    till.node = cluster.urls[1 - home]
+    with nullcontext() if is_saved else pytest.raises(SqlError, match="disregard its results"):
+        till.run("ROLLBACK")
+    assert till.baton and (("rice",) in till.run(ITEMS)[0]) == is_saved
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["BEGIN IMMEDIATE", ITEMS, "COMMIT", "BEGIN IMMEDIATE"],
+        [ITEMS, "BEGIN IMMEDIATE"],
+        ["BEGIN", ITEMS, "DELETE FROM shelves"],
+    ],
+)
+def test_only_an_open_writer_is_shown_an_unsaved_commit(unsaved_rice, stream, statements):
+    cluster, home = unsaved_rice
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(stream(home, cluster).run, *statements)
+        # Whatever comes in this time must be a refusal of the whole request.
+        with suppress(FutureTimeout):
+            assert answer.exception(timeout=1).status != 200
+        cluster.nodes[home].kill()
+
+
+def test_a_reader_sees_no_unsaved_commit_whatever_its_words(unsaved_rice, stream):
+    cluster, home = unsaved_rice
+    assert stream(home, cluster).run("BEGIN READONLY", ITEMS)[1] == [("tea",)]

@@ -3,7 +3,7 @@
 import json
 import random
 import sqlite3
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
 import pytest
@@ -144,3 +144,32 @@ def test_random_sql_gives_the_answers_of_a_local_database(stream, seed):
         till.node = stream(draws.randrange(3)).node
         assert till.run(*request) == [local.execute(sql).fetchall() for sql in request]
     assert stream(1).one("PRAGMA integrity_check") == "ok"
+
+
+def test_a_reader_holds_no_turn_whatever_its_words(till, stream):
+    till.run("BEGIN", 'SELECT count AS "update" FROM stock /* create report */')
+    assert till.lsn == 1
+    stream(1).run(SELL)
+    # Had it held the turn, the sale would have waited until this transaction expired.
+    assert till.run(TEA, "COMMIT") == [[(10,)], []]
+
+
+def test_final_results_do_not_cost_the_next_transaction_its_turn(till, stream):
+    till.run(TEA, "BEGIN IMMEDIATE")
+    with ThreadPoolExecutor(1) as pool:
+        rival = pool.submit(stream(1).one, f"{SELL} RETURNING count")
+        assert not wait([rival], timeout=0.3).done
+        assert till.run(f"{SELL} RETURNING count", "COMMIT") == [[(9,)], []]
+        assert rival.result() == 8
+
+
+def test_writers_that_are_not_known_in_advance_all_count(till, stream):
+    # SQLite is asked in advance only about the start of a text.
+    hidden = f"/* {'x' * 20_000} */ {SELL} RETURNING count"
+
+    def sell(node):
+        return [stream(node % 3).run("BEGIN", TEA, hidden, "COMMIT")[2][0][0] for _ in range(10)]
+
+    with ThreadPoolExecutor(6) as pool:
+        seen = sorted(count for counts in pool.map(sell, range(6)) for count in counts)
+    assert seen == list(range(-50, 10))

@@ -5,6 +5,7 @@
 
 mod connection;
 mod guard;
+mod intent;
 pub mod memory;
 mod searches;
 mod statement;
@@ -15,6 +16,7 @@ use std::ffi::{CStr, CString, c_char};
 use std::sync::Once;
 
 pub use connection::{Connection, out_of_memory};
+pub use intent::text_writes;
 use libsqlite3_sys as sys;
 pub use statement::Statement;
 

@@ -18,7 +18,7 @@ use fencepost_service::Service;
 use fencepost_sql::hrana::{
     CursorReqBody, PipelineReqBody, PipelineRespBody, StreamResponse, StreamResult,
 };
-use fencepost_sql::{Baton, Failure, Reply, Request, Runner, limits::BODY_BYTES_MAX, may_write};
+use fencepost_sql::{Baton, Failure, Reply, Request, Runner, limits::BODY_BYTES_MAX, will_write};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -142,11 +142,7 @@ impl Sql {
     async fn route(self: &Arc<Self>, call: Call) -> Result<Answered, Failure> {
         let began = Instant::now();
         let decoded = self.decode(&call).await?;
-        let is_bound_home = || {
-            call.may_write.is_ok()
-                && self.runner.is_busy(&call.volume)
-                && may_write(&decoded.request.requests)
-        };
+        let is_bound_home = || decoded.request.will_write && self.runner.is_busy(&call.volume);
         let home = || is_bound_home().then(|| self.service.sequencer(&call.volume)).flatten();
         let place = decoded.holder.clone().or_else(home).filter(|place| *place != self.address);
         if let Some(place) = place
@@ -169,8 +165,9 @@ impl Sql {
             };
             let (baton, holder) =
                 baton.map(|text| baton::open(&sql.keys, &text)).transpose()?.unwrap_or_default();
+            let will_write = may_write.is_ok() && will_write(&requests);
             Ok::<_, Error>(Decoded {
-                request: Request { volume, may_write, id, baton, requests },
+                request: Request { volume, may_write, will_write, id, baton, requests },
                 holder,
                 _ticket,
             })
@@ -185,7 +182,8 @@ impl Sql {
         began: Instant,
     ) -> Result<Answered, Failure> {
         let reply = self.runner.run(decoded.request, began).await?;
-        let holder = matches!(reply.baton, Some(Baton::Held(_))).then_some(self.address.as_str());
+        let holder =
+            matches!(reply.baton, Some(Baton::Held { .. })).then_some(self.address.as_str());
         let baton = reply.baton.map(|baton| baton::seal(&self.keys, baton, holder));
         Ok(off_thread_if(reply.bytes() > SMALL_BYTES_MAX, move || encode(endpoint, baton, reply))
             .await)

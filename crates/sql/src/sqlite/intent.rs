@@ -1,0 +1,139 @@
+//! Asks SQLite whether SQL will write, before there is a connection to its volume.
+//!
+//! The question goes to an empty database whose authorizer has every query skipped. So a statement
+//! that only reads compiles whatever tables it names, and one that writes either says so or fails
+//! to find what it would change. Nothing is ever run there.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::{null, null_mut};
+
+use libsqlite3_sys as sys;
+
+use super::text;
+
+/// Only this much of a text is looked at, as SQLite's parser cannot be interrupted.
+const TEXT_BYTES_MAX: usize = 16 << 10;
+/// It changes no other answer, but makes a syntax error of a client's own `EXPLAIN`.
+const PREFIX: &str = "EXPLAIN ";
+
+struct Empty(*mut sys::sqlite3);
+
+thread_local! {
+    static EMPTY: Empty = Empty::open();
+}
+
+/// Whether a statement of the text is known to write. Pragmas and very long statements are not.
+pub fn text_writes(sql: &str) -> bool {
+    let mut rest = &sql.as_bytes()[..sql.len().min(TEXT_BYTES_MAX)];
+    while !rest.trim_ascii().is_empty() {
+        match EMPTY.with(|empty| empty.judge(rest)) {
+            Verdict::Reads { bytes } => rest = &rest[bytes..],
+            Verdict::Writes => return true,
+            Verdict::Unknown => break,
+        }
+    }
+    false
+}
+
+enum Verdict {
+    /// The next statement starts after `bytes`.
+    Reads {
+        bytes: usize,
+    },
+    Writes,
+    Unknown,
+}
+
+impl Empty {
+    fn open() -> Self {
+        super::initialize();
+        let (mut db, flags) = (null_mut(), sys::SQLITE_OPEN_READWRITE | sys::SQLITE_OPEN_NOMUTEX);
+        // If it fails, so does every later call on it, and each verdict is unknown.
+        unsafe {
+            sys::sqlite3_open_v2(c":memory:".as_ptr(), &mut db, flags, null());
+            sys::sqlite3_set_authorizer(db, Some(authorize), null_mut());
+        }
+        Self(db)
+    }
+
+    /// Judges the first statement.
+    fn judge(&self, sql: &[u8]) -> Verdict {
+        let sql = [PREFIX.as_bytes(), sql, b"\0"].concat();
+        let (mut statement, mut tail, start) = (null_mut(), null(), sql.as_ptr().cast());
+        unsafe {
+            let code = sys::sqlite3_prepare_v2(self.0, start, -1, &mut statement, &mut tail);
+            let is_read_only = sys::sqlite3_stmt_readonly(statement) != 0;
+            let lacks_target = code == sys::SQLITE_ERROR
+                && text(sys::sqlite3_errmsg(self.0)).is_some_and(|why| why.starts_with("no such"));
+            sys::sqlite3_finalize(statement);
+            match code {
+                sys::SQLITE_OK if is_read_only => {
+                    Verdict::Reads { bytes: tail.addr() - start.addr() - PREFIX.len() }
+                }
+                sys::SQLITE_OK | sys::SQLITE_AUTH => Verdict::Writes,
+                _ if lacks_target => Verdict::Writes,
+                _ => Verdict::Unknown,
+            }
+        }
+    }
+}
+
+impl Drop for Empty {
+    fn drop(&mut self) {
+        unsafe { sys::sqlite3_close(self.0) };
+    }
+}
+
+extern "C" fn authorize(
+    _: *mut c_void,
+    action: c_int,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+) -> c_int {
+    match action {
+        sys::SQLITE_TRANSACTION | sys::SQLITE_SAVEPOINT => sys::SQLITE_OK,
+        // A pragma would do its work while it is compiled.
+        sys::SQLITE_SELECT | sys::SQLITE_PRAGMA | sys::SQLITE_ATTACH | sys::SQLITE_DETACH => {
+            sys::SQLITE_IGNORE
+        }
+        _ => sys::SQLITE_DENY,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sqlite_tells_writers_from_readers_whatever_their_words() {
+        for sql in [
+            "begin immediate",
+            "WITH t AS (SELECT 1)\r\nInsert INTO u SELECT 1",
+            "INSERT INTO t VALUES (1, ?), (2, ?), (3, 4)",
+            "/* select */ UPDATE t SET a = (SELECT max(b) FROM u)",
+            "\u{feff}BEGIN; SELECT * FROM t; PRAGMA foreign_keys = OFF; DELETE FROM t",
+            "CREATE TABLE t AS SELECT * FROM u",
+            "CREATE INDEX i ON t(a)",
+            "DROP TABLE IF EXISTS t",
+            "ALTER TABLE t ADD b",
+            "VACUUM;",
+        ] {
+            assert!(text_writes(sql), "{sql}");
+        }
+        for sql in [
+            "BEGIN; SAVEPOINT s; ROLLBACK TO s; COMMIT; -- delete",
+            "BEGIN READONLY",
+            "SELECT \"update\", [delete], exclusive, replace(a, 'x', 'y') FROM t /* create */",
+            "WITH n(i) AS (VALUES (1), (2)) SELECT * FROM n, t UNION SELECT * FROM u",
+            "EXPLAIN QUERY PLAN UPDATE t SET a = 1",
+            "PRAGMA table_info(t)",
+            "SELECT 1\0; DELETE FROM t",
+            "UPDAT t",
+            "",
+        ] {
+            assert!(!text_writes(sql), "{sql}");
+        }
+    }
+}
