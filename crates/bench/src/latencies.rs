@@ -8,7 +8,8 @@ use crate::clock::Micros;
 /// The wait for an answer that never came.
 pub const NEVER: Micros = Micros::MAX;
 
-/// Exact to three digits, and rounded up.
+/// Exact to three digits, and rounded up. It is saved as the gaps between the waits that it holds,
+/// each with a count, as those compress well.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<(Micros, u64)>", into = "Vec<(Micros, u64)>")]
 pub struct Latencies {
@@ -73,7 +74,11 @@ impl FromIterator<Micros> for Latencies {
 impl From<Vec<(Micros, u64)>> for Latencies {
     fn from(counts: Vec<(Micros, u64)>) -> Self {
         let mut latencies = Self::default();
-        counts.into_iter().for_each(|(wait, count)| latencies.add_many(wait, count));
+        let mut wait: Micros = 0;
+        for (gap, count) in counts {
+            wait = wait.saturating_add(gap);
+            latencies.add_many(wait, count);
+        }
         latencies
     }
 }
@@ -81,7 +86,10 @@ impl From<Vec<(Micros, u64)>> for Latencies {
 impl From<Latencies> for Vec<(Micros, u64)> {
     fn from(latencies: Latencies) -> Self {
         let steps = latencies.ended.iter_recorded();
-        let ended = steps.map(|step| (step.value_iterated_to(), step.count_at_value()));
+        let ended = steps.scan(0, |last, step| {
+            let wait = step.value_iterated_to();
+            Some((wait - std::mem::replace(last, wait), step.count_at_value()))
+        });
         ended.chain([(NEVER, latencies.never)]).collect()
     }
 }

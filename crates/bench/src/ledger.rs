@@ -5,6 +5,7 @@ use std::io::Write as _;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -34,11 +35,13 @@ pub struct Ledger {
     record: Mutex<Record>,
     /// When each LSN was acknowledged, from 1. The last entry is for the highest so far.
     acknowledged: Mutex<Vec<Micros>>,
+    lacks_receipts: AtomicBool,
 }
 
 impl Ledger {
     pub fn new(name: VolumeName) -> Arc<Self> {
-        Arc::new(Self { name, record: Mutex::default(), acknowledged: Mutex::default() })
+        let (record, acknowledged, lacks_receipts) = Default::default();
+        Arc::new(Self { name, record, acknowledged, lacks_receipts })
     }
 
     pub fn record(&self) -> MutexGuard<'_, Record> {
@@ -59,6 +62,18 @@ impl Ledger {
         let now = clock::now();
         lsn.inspect(|lsn| self.acknowledge(*lsn, now));
         self.record().unseen(sent..now, lsn);
+    }
+
+    /// Notes a sale that another part ran, or did not, and never reported on. The audit then lets
+    /// one commit pass that it knows nothing about.
+    pub fn lose_receipt(&self, sent: Micros) {
+        self.answered_unseen(sent, None);
+        self.lacks_receipts.store(true, Relaxed);
+    }
+
+    /// Whether the record has every answer that the volume's clients got.
+    pub fn is_complete(&self) -> bool {
+        !self.lacks_receipts.load(Relaxed)
     }
 
     fn acknowledge(&self, lsn: Lsn, now: Micros) {

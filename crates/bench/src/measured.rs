@@ -1,19 +1,20 @@
 //! A run's histograms and counts, in a form that the parts of one run can be added up in.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, path::Path};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use fencepost_cluster::{Delay, Latency, Stats};
 use fencepost_core::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::checks::Checks;
-use crate::clock::{self, Micros, SECOND};
+use crate::clock::{self, Micros};
 use crate::latencies::Latencies;
 use crate::load::Sample;
 use crate::network::Traffic;
 use crate::rig::Rig;
+use crate::seconds::{Group, Seconds};
 use crate::traffic::{Heat, Part, Volume};
 use crate::usage::Used;
 use crate::{Options, Report, options};
@@ -28,8 +29,11 @@ const BUSY_SHARE_MAX: f64 = 0.85;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Measured {
     pub setting: Setting,
-    pub part: usize,
+    /// The parts that this is the sum of.
+    pub parts: BTreeSet<usize>,
     pub volumes: usize,
+    /// Those of parts that were to be merged, and left no file.
+    pub missing_volumes: usize,
     pub subscribers: usize,
     pub lanes: Option<usize>,
     /// In the timed part.
@@ -38,10 +42,7 @@ pub struct Measured {
     pub shards_moved: Option<usize>,
     /// Of the sales that were due in the timed part, by kind, and of other calls.
     pub waits: BTreeMap<String, Latencies>,
-    /// Of the sales that were due in each second.
-    pub each_second: Vec<Latencies>,
-    /// Acknowledgements that came in each second.
-    pub each_second_commits: Vec<u64>,
+    pub each_second: Seconds,
     /// The volume with the highest p99: of all, and of the hot ones.
     pub worst: BTreeMap<String, (String, Latencies)>,
     /// Acknowledgements that came in the timed part, whenever their sales were due.
@@ -55,12 +56,16 @@ pub struct Measured {
     pub commits_min: BTreeMap<String, u64>,
     /// Why sales failed, the warm-up's included.
     pub errors: BTreeMap<String, u64>,
+    /// The same for those that were due in the timed part.
+    pub timed_errors: BTreeMap<String, u64>,
     pub store: Option<StoreUse>,
     pub network: Option<Traffic>,
     pub used: BTreeMap<String, Used>,
     pub threads: usize,
     pub cores: usize,
     pub checks: Checks,
+    /// How long the audit took, in the slowest part.
+    pub audit_s: f64,
 }
 
 /// What all parts of a run have in common.
@@ -71,6 +76,7 @@ pub struct Setting {
     timed: Micros,
     nodes: usize,
     parts: usize,
+    volumes: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,17 +109,18 @@ impl Measured {
         let Part { index: part, count: parts } = rig.options.part();
         let (seed, scale, length) = (rig.seed, rig.options.scale(), timed.end - timed.start);
         let loaded_bytes: u64 = volumes.iter().map(|(volume, _)| volume.bytes()).sum();
+        let (nodes, all) = (rig.urls.len(), rig.options.census().volumes());
         let mut measured = Self {
-            setting: Setting { seed, scale, timed: length, nodes: rig.urls.len(), parts },
-            part,
+            setting: Setting { seed, scale, timed: length, nodes, parts, volumes: all },
+            parts: [part].into(),
             volumes: volumes.len(),
+            missing_volumes: 0,
             subscribers: 0,
             lanes: None,
             takeovers: None,
             shards_moved: None,
             waits: BTreeMap::new(),
-            each_second: vec![Latencies::default(); length.div_ceil(SECOND) as usize],
-            each_second_commits: vec![0; length.div_ceil(SECOND) as usize],
+            each_second: Seconds::new(length),
             worst: BTreeMap::new(),
             commits: 0,
             attempts: 0,
@@ -121,15 +128,19 @@ impl Measured {
             loaded_bytes_min: loaded_bytes / rig.options.content().ratio_max(),
             commits_min: BTreeMap::new(),
             errors: BTreeMap::new(),
+            timed_errors: BTreeMap::new(),
             store: None,
             network: None,
             used: BTreeMap::new(),
             threads: rig.threads(),
             cores: options::cores(),
             checks: Checks::default(),
+            audit_s: 0.0,
         };
-        volumes.iter().for_each(|(volume, samples)| measured.add_volume(timed, volume, samples));
-        let failing = &rig.options.running.failing;
+        let failing = BTreeSet::from_iter(rig.options.running.failing.iter().copied());
+        for (volume, samples) in volumes {
+            measured.add_volume(timed, volume, samples, &failing);
+        }
         if !failing.is_empty() {
             let samples = volumes.iter().flat_map(|(_, samples)| samples);
             for sample in samples.filter(|sample| timed.contains(&sample.due)) {
@@ -140,10 +151,21 @@ impl Measured {
         measured
     }
 
-    fn add_volume(&mut self, timed: &Range<Micros>, volume: &Volume, samples: &[Sample]) {
+    fn add_volume(
+        &mut self,
+        timed: &Range<Micros>,
+        volume: &Volume,
+        samples: &[Sample],
+        failing: &BTreeSet<u16>,
+    ) {
+        let group = |sample: &Sample| match volume.heat {
+            _ if failing.contains(&sample.node) => Group::Failing,
+            Heat::Contended => Group::Contended,
+            Heat::Ordinary | Heat::Hot => Group::Uncontended,
+        };
         let due = || samples.iter().filter(|sample| timed.contains(&sample.due));
         for sample in due() {
-            self.each_second[((sample.due - timed.start) / SECOND) as usize].add(sample.wait);
+            self.each_second.add_wait(group(sample), sample.due - timed.start, sample.wait);
         }
         let lateness = self.waits("generator_lateness");
         due().for_each(|sample| lateness.add(sample.lateness.into()));
@@ -165,8 +187,7 @@ impl Measured {
         let before = self.commits;
         for sample in samples.iter().filter(in_time) {
             self.commits += 1;
-            self.each_second_commits
-                [((sample.due + sample.wait - timed.start) / SECOND) as usize] += 1;
+            self.each_second.add_commit(group(sample), sample.due + sample.wait - timed.start);
             self.attempts += u64::from(sample.attempts);
         }
         let saved =
@@ -196,22 +217,33 @@ impl Measured {
         }
     }
 
-    /// Adds up all the parts of one run.
-    pub fn merge(mut parts: Vec<Self>) -> Result<Self> {
-        parts.sort_by_key(|part| part.part);
-        let numbers: Vec<_> = parts.iter().map(|part| part.part).collect();
-        let mut parts = parts.into_iter();
-        let mut whole = parts.next().ok_or_else(|| anyhow::anyhow!("there is no file to merge"))?;
-        let count = whole.setting.parts;
-        ensure!(
-            numbers.iter().copied().eq(0..count),
-            "the run has {count} parts, and the files hold {numbers:?}"
-        );
+    /// With `--save`, writes the file.
+    pub fn save(&self, options: &Options) -> Result<()> {
+        let Some(file) = &options.running.save else { return Ok(()) };
+        std::fs::write(file, serde_json::to_vec(self)?)
+            .with_context(|| format!("cannot write {}", file.display()))
+    }
+
+    /// Gives `None` for the empty file of a part that died before its sales had ended.
+    pub fn read(file: &Path) -> Result<Option<Self>> {
+        let name = file.display();
+        let bytes = std::fs::read(file).with_context(|| format!("cannot read {name}"))?;
+        let read = (!bytes.is_empty()).then(|| serde_json::from_slice(&bytes)).transpose();
+        read.with_context(|| format!("{name} is not a file that this release's --save wrote"))
+    }
+
+    /// Adds up the parts of one run. The volumes of those that are missing count as unchecked.
+    pub fn merge(mut parts: impl Iterator<Item = Result<Self>>) -> Result<Self> {
+        let mut whole = parts.next().context("no part saved anything")??;
         for part in parts {
+            let part = part?;
             let (ours, theirs) = (&whole.setting, &part.setting);
             ensure!(ours == theirs, "the files are of different runs: {ours:?} and {theirs:?}");
+            ensure!(whole.parts.is_disjoint(&part.parts), "two files hold part {:?}", part.parts);
             whole.absorb(part);
         }
+        whole.missing_volumes = whole.setting.volumes.saturating_sub(whole.volumes);
+        whole.checks.unchecked += whole.missing_volumes;
         Ok(whole)
     }
 
@@ -222,20 +254,16 @@ impl Measured {
         self.takeovers = self.takeovers.max(part.takeovers);
         self.shards_moved = self.shards_moved.max(part.shards_moved);
         part.waits.iter().for_each(|(kind, waits)| self.waits(kind).absorb(waits));
-        self.each_second
-            .iter_mut()
-            .zip(&part.each_second)
-            .for_each(|(ours, theirs)| ours.absorb(theirs));
-        let commits = self.each_second_commits.iter_mut().zip(&part.each_second_commits);
-        commits.for_each(|(ours, theirs)| *ours += theirs);
+        self.each_second.absorb(&part.each_second);
         part.worst.iter().for_each(|(list, (volume, waits))| self.rank(list, volume, waits));
         self.commits += part.commits;
         self.attempts += part.attempts;
         self.pages_written += part.pages_written;
         self.loaded_bytes_min += part.loaded_bytes_min;
         part.commits_min.iter().for_each(|(class, commits)| self.note_commits(class, *commits));
-        for (code, count) in part.errors {
-            *self.errors.entry(code).or_default() += count;
+        let errors = [(&mut self.errors, part.errors), (&mut self.timed_errors, part.timed_errors)];
+        for (ours, theirs) in errors {
+            theirs.into_iter().for_each(|(code, count)| *ours.entry(code).or_default() += count);
         }
         // Each part that watched the store counted all of it.
         self.store = self.store.take().or(part.store);
@@ -251,8 +279,10 @@ impl Measured {
         }
         self.threads += part.threads;
         self.cores += part.cores;
-        self.checks.verdict.absorb(format!("part {}", part.part), part.checks.verdict);
+        self.checks.verdict.absorb(format!("part {:?}", part.parts), part.checks.verdict);
         self.checks.unchecked += part.checks.unchecked;
+        self.audit_s = self.audit_s.max(part.audit_s);
+        self.parts.extend(part.parts);
     }
 
     pub fn report(&self, report: &mut Report) {
@@ -264,6 +294,7 @@ impl Measured {
         report.figure("seconds", seconds);
         report.put("nodes", nodes);
         report.put("volumes", self.volumes);
+        self.report_missing(report);
         report.put("subscribers", self.subscribers);
         report.figure("lanes", self.lanes.map_or(f64::NAN, |lanes| lanes as f64));
         report.figure("takeovers", self.takeovers.map_or(f64::NAN, f64::from));
@@ -279,6 +310,9 @@ impl Measured {
             }
         }
         self.errors.iter().for_each(|(code, count)| report.put(format!("errors_{code}"), *count));
+        for (code, count) in &self.timed_errors {
+            report.put(format!("failed_with_{code}"), *count);
+        }
         report.figure("attempts_per_commit", self.attempts as f64 / commits);
         self.waits.iter().for_each(|(kind, waits)| report.percentiles(kind, waits));
         if let Some(healthy) = self.waits.get("healthy_commit") {
@@ -289,10 +323,7 @@ impl Measured {
             report.put(format!("{list}_sales"), waits.count());
             report.percentiles(list, waits);
         }
-        let p99s = self.each_second.iter().map(|second| second.ms(0.99));
-        report.figure("worst_second_p99_ms", p99s.clone().fold(f64::NAN, f64::max));
-        report.series("each_second_p99_ms", p99s);
-        report.series("each_second_commits", self.each_second_commits.iter().map(|n| *n as f64));
+        self.each_second.report(report);
         report.figure(
             "feed_events_per_s",
             self.waits.get("feed").map_or(0, Latencies::count) as f64 / seconds,
@@ -313,7 +344,18 @@ impl Measured {
             report.mib("one_node_peak_rss_mib", nodes.peak_process_rss_bytes);
         }
         report.put("limits", self.limits(seconds));
+        report.figure("audit_s", self.audit_s);
         report.checks(self.checks.clone());
+    }
+
+    fn report_missing(&self, report: &mut Report) {
+        if self.missing_volumes > 0 {
+            let count = self.setting.parts;
+            let missing: Vec<_> = (0..count).filter(|part| !self.parts.contains(part)).collect();
+            report.put("missing_parts", missing.len());
+            report.missing =
+                Some(format!("the run has {count} parts, and {missing:?} are missing"));
+        }
     }
 
     fn report_store(&self, commits_per_s: f64, report: &mut Report) {

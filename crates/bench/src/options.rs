@@ -39,6 +39,12 @@ pub struct Options {
     /// real stores, 20]
     #[arg(long, env = "FENCEPOST_BENCH_WARMUP", value_parser = between(0.0, WARMUP_S_MAX))]
     pub warmup: Option<f64>,
+    /// In place of the warm-up, this many seconds without a sale. The timed part then has the --ramp.
+    #[arg(long, env = "FENCEPOST_BENCH_IDLE", value_name = "SECONDS", conflicts_with = "warmup", value_parser = between(0.1, 86_400.0))]
+    pub idle: Option<f64>,
+    /// After --idle, the seconds in which sales rise evenly from none to the full rate.
+    #[arg(long, env = "FENCEPOST_BENCH_RAMP", value_name = "SECONDS", default_value_t = 20.0, requires = "idle", value_parser = between(0.0, 86_400.0))]
+    pub ramp: f64,
     /// Decides the traffic and the volumes' names. [default: new for each run]
     #[arg(long, env = "FENCEPOST_BENCH_SEED")]
     pub seed: Option<u64>,
@@ -183,12 +189,31 @@ pub(crate) struct RunningCluster {
     /// An address for each part, if part I runs on the machine of node I. Sales then run there.
     #[arg(long, env = "FENCEPOST_BENCH_BESIDE", value_name = "HOST:PORT", num_args = 1.., value_delimiter = ',', requires = "part", conflicts_with = "http")]
     pub beside: Vec<String>,
-    /// When the warm-up begins, in seconds since 1970. Leave time for loading the volumes.
-    #[arg(long, env = "FENCEPOST_BENCH_START_AT", value_parser = between(0.0, 1e10))]
-    pub start_at: Option<f64>,
+    /// When the warm-up begins, in seconds since 1970. Leave time for loading the volumes. With
+    /// "-", it prints "loaded" once it is ready, and reads that time from standard input.
+    #[arg(long, env = "FENCEPOST_BENCH_START_AT", value_parser = StartAt::parse)]
+    pub start_at: Option<StartAt>,
     /// Writes the histograms and counts to this file, for `fencepost bench merge`.
     #[arg(long, env = "FENCEPOST_BENCH_SAVE", value_name = "FILE")]
     pub save: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum StartAt {
+    /// In seconds since 1970.
+    Time(f64),
+    /// Such a time comes on standard input.
+    Input,
+}
+
+impl StartAt {
+    fn parse(text: &str) -> Result<Self, String> {
+        if text.trim() == "-" { Ok(Self::Input) } else { Self::time(text).map(Self::Time) }
+    }
+
+    pub fn time(text: &str) -> Result<f64, String> {
+        between(0.0, 1e10)(text)
+    }
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -288,9 +313,14 @@ pub(crate) struct Knobs {
 }
 
 impl Options {
-    pub(crate) fn warmup_s(&self) -> f64 {
+    /// The length of the warm-up, or of the idle time that takes its place.
+    pub(crate) fn untimed_s(&self) -> f64 {
         let for_pages = (3.0 + 120.0 * self.scale()).min(WARMUP_S_MAX);
-        self.warmup.unwrap_or(if self.has_stores() { STORES_WARMUP_S } else { for_pages })
+        self.idle.or(self.warmup).unwrap_or(if self.has_stores() {
+            STORES_WARMUP_S
+        } else {
+            for_pages
+        })
     }
 
     /// Whether the volumes are SQLite databases, and the sales SQL.

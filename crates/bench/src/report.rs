@@ -16,6 +16,8 @@ pub struct Report {
     figures: Vec<(String, Value)>,
     series: Vec<(String, Value)>,
     checks: Checks,
+    /// Says which parts of the run left no file.
+    pub(crate) missing: Option<String>,
 }
 
 impl Report {
@@ -23,7 +25,8 @@ impl Report {
     pub fn ensure_clean(&self) -> anyhow::Result<()> {
         let Checks { verdict, unchecked } = &self.checks;
         ensure!(verdict.is_clean(), "wrong answers: {verdict}");
-        ensure!(*unchecked == 0, "{unchecked} volumes could not be checked");
+        let why = self.missing.as_ref().map_or(String::new(), |missing| format!(": {missing}"));
+        ensure!(*unchecked == 0, "{unchecked} volumes could not be checked{why}");
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod extras;
 mod neighbours;
+mod start;
 mod subscribers;
 mod threads;
 mod till;
@@ -12,9 +13,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use fencepost_cluster::{Disk, Stats};
 use fencepost_core::Shard;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -22,15 +23,17 @@ use rand::{SeedableRng, rngs::SmallRng};
 use tokio::task::JoinHandle;
 use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
 
+use crate::checks::Checks;
 use crate::clock::{self, Micros};
-use crate::ledger::{Ledger, STALL_MAX, has_stalled};
+use crate::ledger::{Ledger, has_stalled};
 use crate::measured::{Measured, StoreUse};
 use crate::network::Traffic;
 use crate::rig::{Lane, Rig};
 use crate::stores::Stores;
 use crate::traffic::{Arrivals, Census, Heat, Pace, Placement, Plan, Volume};
 use extras::Extras;
-use neighbours::Counter;
+use neighbours::{Counter, receipt_time_max};
+use start::wait_for_start;
 use subscribers::Subscribers;
 use threads::Threads;
 use timeline::Timeline;
@@ -136,7 +139,7 @@ impl Load {
         let (threads, _threads) = Threads::start(rig.threads())?;
         let counter = Counter::open(rig, &threads).await?;
         let chain = preload(rig, &shape, threads).await?;
-        let warmup_s = rig.options.warmup_s();
+        let warmup_s = rig.options.untimed_s();
         if warmup_s == 0.0 && rig.cluster().is_some() {
             rig.cluster_mut().restart_all(Disk::Empty).await?;
         }
@@ -146,20 +149,26 @@ impl Load {
         let unconnected = drain(|| subscribers.unconnected()).await;
         ensure!(unconnected == 0, "{unconnected} subscribers cannot connect");
 
-        let start = wait_for_start(rig).await? + clock::micros(warmup_s);
+        let start = wait_for_start(&rig.options).await? + clock::micros(warmup_s);
         chain.timed_start.store(start, Relaxed);
         let warming = clock::until(start.saturating_sub(clock::micros(warmup_s / 2.0)));
         match &chain.stores {
+            _ if rig.options.idle.is_some() => {}
             Some(_) if warming.is_zero() => {}
             Some(stores) => stores.connect(warming),
             // Volumes that are not reached in half of the warm-up are warmed by their sales.
             None => drop(tokio::time::timeout(warming, warm(&chain, &writers)).await),
         }
         let left_s = clock::until(start).as_secs_f64();
+        let ramp = if rig.options.idle.is_some() {
+            0.0..rig.options.ramp
+        } else {
+            -left_s..-left_s * 2.0 / 3.0
+        };
         let options = &rig.options.traffic;
         let pace = Pace {
             rate: options.rate,
-            ramp: -left_s..-left_s * 2.0 / 3.0,
+            ramp,
             surge: shape.surge,
             burst: options.burst,
             hot_turn_s: options.move_hot,
@@ -187,7 +196,7 @@ impl Load {
         load.timeline.meter.reset(rig.cluster());
         load.store_at_start = store_now(rig).await;
         load.timeline.take_traffic().await;
-        load.lanes_at_start = rig.lanes().await.ok();
+        load.lanes_at_start = lanes_now(rig).await;
         Ok(load)
     }
 
@@ -232,7 +241,7 @@ impl Load {
         self.timeline.meter.sample(rig.cluster());
         let store = self.store_at_start.take().zip(store_now(rig).await);
         self.traffic = self.timeline.take_traffic().await;
-        let lanes = rig.lanes().await.ok();
+        let lanes = lanes_now(rig).await;
         let store = store.map(|(start, end)| StoreUse::between(&start, &end, &rig.options));
         self.ended = Some((store, lanes));
         (&mut self.pacer.1).await?;
@@ -240,10 +249,6 @@ impl Load {
         ensure!(unanswered == 0, "{unanswered} sales got no answer, not even an error");
         self.extras.finish().await;
         self.writers.neighbours.hang_up();
-        if let Some(counter) = self.counter.take() {
-            // A part that has died may never hang up.
-            drop(tokio::time::timeout(STALL_MAX, counter.close()).await);
-        }
         Ok(())
     }
 
@@ -251,9 +256,6 @@ impl Load {
     pub async fn finish(mut self, rig: &Rig) -> Result<Run> {
         self.stop_writers(rig).await?;
         let (store, lanes) = self.ended.unwrap_or_default();
-        drain(|| self.subscribers.owed(Micros::MAX)).await;
-        let (feed, verdict) = self.subscribers.finish().await;
-
         let (chain, timed) = (&self.chain, self.chain.timed());
         let samples =
             self.writers.samples.iter().map(|samples| std::mem::take(&mut *samples.lock()));
@@ -265,6 +267,7 @@ impl Load {
             takeovers: ends.map(|(start, end)| takeovers(start, end)),
             shards_moved: ends.and_then(|(start, end)| shards_moved(start, end)),
             errors: self.writers.errors.lock().clone(),
+            timed_errors: self.writers.timed_errors.lock().clone(),
             store,
             network: self.traffic,
             used: self.timeline.meter.groups,
@@ -274,8 +277,14 @@ impl Load {
         let others =
             [("head_read", heads), ("cached_read", cached_pages), ("bulk_load", bulk_loads)];
         measured.waits.extend(others.map(|(name, waits)| (name.into(), waits.lock().clone())));
+        // A part that is ended from here on still leaves its figures.
+        measured.checks.unchecked = volumes.len();
+        measured.save(&rig.options)?;
+
+        drain(|| self.subscribers.owed(Micros::MAX)).await;
+        let (feed, verdict) = self.subscribers.finish().await;
         measured.waits.insert("feed".into(), feed);
-        measured.checks.verdict = verdict;
+        measured.checks = Checks { verdict, unchecked: 0 };
         let (began, bulk) = (clock::now(), bulk_ledgers.lock().clone());
         measured.checks.audit(rig, bulk, LARGE_VOLUMES_AT_ONCE).await?;
         if let Some(stores) = &chain.stores {
@@ -286,11 +295,14 @@ impl Load {
                 measured.checks.audit(rig, ledgers, at_once).await?;
             }
         }
-        eprintln!(
-            "checked in {:.1} s: {}",
-            clock::seconds(clock::now() - began),
-            measured.checks.verdict
-        );
+        measured.audit_s = clock::seconds(clock::now() - began);
+        eprintln!("checked in {:.1} s: {}", measured.audit_s, measured.checks.verdict);
+        measured.save(&rig.options)?;
+        if let Some(counter) = self.counter {
+            // A part that has died may never hang up.
+            let last_receipt = timed.end + receipt_time_max(rig).as_micros() as Micros;
+            drop(tokio::time::timeout(clock::until(last_receipt), counter.close()).await);
+        }
         Ok(Run { measured, timed, volumes })
     }
 }
@@ -314,6 +326,12 @@ fn shards_moved(start: &[Lane], end: &[Lane]) -> Option<usize> {
     let are_listed = start.iter().chain(end).any(|lane| !lane.shard_numbers.is_empty());
     are_listed
         .then(|| Shard::all().filter(|shard| home(start, *shard) != home(end, *shard)).count())
+}
+
+/// Where each node has a part, the first asks for all, so that hundreds do not ask one node at once.
+async fn lanes_now(rig: &Rig) -> Option<Vec<Lane>> {
+    let asks = rig.options.running.beside.is_empty() || rig.options.part().index == 0;
+    if asks { rig.lanes().await.ok() } else { None }
 }
 
 /// A store that does not answer costs the run its counts, and nothing else.
@@ -369,23 +387,6 @@ async fn fill(rig: &Rig, plan: &Plan, ledgers: &[Arc<Ledger>]) -> Result<()> {
             .await?;
     }
     Ok(())
-}
-
-/// Gives the time at which the warm-up begins. A part that is late has a shorter one.
-async fn wait_for_start(rig: &Rig) -> Result<Micros> {
-    let Some(start_at) = rig.options.running.start_at else { return Ok(clock::now()) };
-    let unix_s =
-        SystemTime::UNIX_EPOCH.elapsed().context("the clock is before 1970")?.as_secs_f64();
-    let ahead_s = start_at - unix_s;
-    let start = clock::micros(clock::seconds(clock::now()) + ahead_s);
-    ensure!(
-        start > 0 && ahead_s + rig.options.warmup_s() > 0.0,
-        "loading ended {:.0} s after --start-at, too late for the timed part; give a later time",
-        -ahead_s
-    );
-    eprintln!("the warm-up begins in {ahead_s:.1} s");
-    tokio::time::sleep(clock::until(start)).await;
-    Ok(start)
 }
 
 /// Reads one page of each volume at each of its writers' nodes.

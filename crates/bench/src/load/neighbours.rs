@@ -4,7 +4,7 @@
 //! receipt back. So a volume still has one record, and one clock.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, net::IpAddr, sync::Arc};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -21,9 +21,16 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::till::{self, Receipt};
 use super::{Chain, threads::Threads};
-use crate::ledger::persist;
+use crate::ledger::{STALL_MAX, persist};
 use crate::rig::Rig;
 use crate::traffic::{Content, Sale, volume_prefix};
+
+/// How long a receipt may take before it counts as lost, as a part that loses power never hangs up.
+/// A sale's reads and its commit may each use up the patience, and the run must not seem stalled.
+pub fn receipt_time_max(rig: &Rig) -> Duration {
+    let slack = Duration::from_secs(5);
+    (2 * rig.access.timeout + slack).min(STALL_MAX - slack)
+}
 
 /// A sale, with its number on the connection.
 #[derive(Serialize, Deserialize)]
@@ -52,7 +59,7 @@ impl Counter {
         let door = tokio::spawn(async move {
             for (thread, client) in clients.into_iter().cycle() {
                 let (socket, from) = listener.accept().await?;
-                if parts.contains(&from.ip()) {
+                if parts.contains(&from.ip()) || from.ip().is_loopback() {
                     tracker.spawn_on(serve(socket.into_std()?, client, seed, content), &thread);
                 }
             }
@@ -95,6 +102,7 @@ pub struct Neighbours(BTreeMap<usize, Neighbour>);
 pub struct Neighbour {
     orders: mpsc::UnboundedSender<Order>,
     waiting: Arc<Mutex<Waiting>>,
+    receipt_time_max: Duration,
 }
 
 #[derive(Default)]
@@ -110,14 +118,16 @@ impl Neighbours {
         let others = writers.copied().filter(|node| *node != rig.options.part().index);
         let meetings = BTreeSet::from_iter(others).into_iter().filter_map(|node| {
             let address = rig.options.running.beside.get(node)?.clone();
-            let meeting = chain.threads.of_writers(node).spawn(Neighbour::meet(address));
+            let meeting = Neighbour::meet(address, receipt_time_max(rig));
+            let meeting = chain.threads.of_writers(node).spawn(meeting);
             Some(meeting.map(move |met| anyhow::Ok((node, met??))))
         });
         Ok(Self(try_join_all(meetings).await?.into_iter().collect()))
     }
 
+    /// Gives `None` if the node has no part, or no more.
     pub fn beside(&self, node: usize) -> Option<&Neighbour> {
-        self.0.get(&node)
+        self.0.get(&node).filter(|neighbour| !neighbour.orders.is_closed())
     }
 
     pub fn hang_up(&self) {
@@ -126,7 +136,7 @@ impl Neighbours {
 }
 
 impl Neighbour {
-    async fn meet(address: String) -> Result<Self> {
+    async fn meet(address: String, receipt_time_max: Duration) -> Result<Self> {
         let absent = |why| Error::Unavailable(format!("no part answers at {address}: {why}"));
         let socket =
             persist(|| TcpStream::connect(&address).map(|met| met.map_err(absent))).await?;
@@ -141,20 +151,24 @@ impl Neighbour {
             }
             shared.lock().sales.clear();
         });
-        Ok(Self { orders, waiting })
+        Ok(Self { orders, waiting, receipt_time_max })
     }
 
-    /// Has the neighbour run a sale.
-    pub async fn sell(&self, volume: &VolumeName, sale: Sale) -> Receipt {
+    /// Has the neighbour run a sale. Gives `None` if the receipt is lost.
+    pub async fn sell(&self, volume: &VolumeName, sale: Sale) -> Option<Receipt> {
         let (sender, receipt) = oneshot::channel();
-        {
+        let number = {
             let Waiting { last_number, sales } = &mut *self.waiting.lock();
             *last_number += 1;
-            let sent = self.orders.unbounded_send(Order(*last_number, volume.clone(), sale));
-            sales.extend(sent.ok().map(|()| (*last_number, sender)));
-        }
-        let gone = || Err(Error::Unavailable("the part beside the node is gone".into()));
-        receipt.await.unwrap_or_else(|_| Receipt { attempts: Vec::new(), result: gone() })
+            self.orders.unbounded_send(Order(*last_number, volume.clone(), sale)).ok()?;
+            sales.insert(*last_number, sender);
+            *last_number
+        };
+        let Ok(receipt) = tokio::time::timeout(self.receipt_time_max, receipt).await else {
+            self.waiting.lock().sales.remove(&number);
+            return None;
+        };
+        receipt.ok()
     }
 }
 

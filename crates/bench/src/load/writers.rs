@@ -61,6 +61,8 @@ pub struct Writers {
     /// Since the timeline last took them.
     pub recent: Mutex<Latencies>,
     pub errors: Mutex<BTreeMap<String, u64>>,
+    /// The same for the sales that were due in the timed part.
+    pub timed_errors: Mutex<BTreeMap<String, u64>>,
     pub unanswered: AtomicU64,
 }
 
@@ -76,6 +78,7 @@ impl Writers {
             samples: chain.ledgers.iter().map(|_| Mutex::default()).collect(),
             recent: Mutex::default(),
             errors: Mutex::default(),
+            timed_errors: Mutex::default(),
             unanswered: AtomicU64::new(0),
             chain,
         }))
@@ -150,6 +153,9 @@ impl Writers {
         let wait = if result.is_ok() { clock::now() - due } else { NEVER };
         if let Err(code) = result {
             *self.errors.lock().entry(code.into()).or_default() += 1;
+            if self.chain.timed().contains(&due) {
+                *self.timed_errors.lock().entry(code.into()).or_default() += 1;
+            }
         }
         self.recent.lock().add(wait);
         self.samples[arrival.volume].lock().push(Sample {
@@ -171,20 +177,30 @@ impl Writers {
         let result = match &self.http {
             None => self.transact(ledger, &sale, arrival.node).await,
             Some((http, routes)) => {
-                Box::pin(self.post(http, &routes[arrival.node], ledger, &sale)).await
+                let posted = Box::pin(self.post(http, &routes[arrival.node], ledger, &sale));
+                posted.await.map_err(|error| error.code())
             }
         };
-        (result.map_err(|error| error.code()), sale.pages_written() as u8)
+        (result, sale.pages_written() as u8)
     }
 
     /// Runs a sale through the client library, and gives the number of its attempts.
-    async fn transact(&self, ledger: &Ledger, sale: &Sale, node: usize) -> Result<u32> {
+    async fn transact(
+        &self,
+        ledger: &Ledger,
+        sale: &Sale,
+        node: usize,
+    ) -> Result<u32, &'static str> {
         let began = clock::now();
         let receipt = match self.neighbours.beside(node) {
             Some(neighbour) => neighbour.sell(&ledger.name, sale.clone()).await,
-            None => till::sell(&self.clients[node], &ledger.name, sale, self.content).await,
+            None => Some(till::sell(&self.clients[node], &ledger.name, sale, self.content).await),
         };
-        receipt.file(ledger, began)
+        let Some(receipt) = receipt else {
+            ledger.lose_receipt(began);
+            return Err("receipt_lost");
+        };
+        receipt.file(ledger, began).map_err(|error| error.code())
     }
 
     /// Runs a sale over HTTP, after a conflict in a turn. It moves to the next node whenever one fails.

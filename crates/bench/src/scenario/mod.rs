@@ -37,15 +37,13 @@ pub async fn run(options: &Options) -> Result<Report> {
         ensure!(!pages_only, "--http and --beside are not for real stores");
     }
     ensure!(options.has_stores() || !options.stores.flat_out, "--flat-out is for real stores");
-    let mut save = None;
     if let Some(path) = &options.running.save {
         let mergeable = [Scenario::Steady, Scenario::Stores, Scenario::Overload, Scenario::Stalled];
         ensure!(
             mergeable.contains(&options.scenario),
             "--save is for steady, stores, overload and stalled"
         );
-        let file = std::fs::File::create(path);
-        save = Some(file.with_context(|| format!("cannot write {}", path.display()))?);
+        std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
     }
     let run = match options.scenario {
         Scenario::Steady => steady(options, false).await?,
@@ -65,9 +63,6 @@ pub async fn run(options: &Options) -> Result<Report> {
         Scenario::History => return history::run(options, &mut report).await.map(|()| report),
         Scenario::Transfer => return transfer::run(options, &mut report).await.map(|()| report),
     };
-    if let Some(mut file) = save {
-        std::io::Write::write_all(&mut file, &serde_json::to_vec(&run.measured)?)?;
-    }
     run.measured.report(&mut report);
     Ok(report)
 }
@@ -123,6 +118,12 @@ fn recovery_s(seconds: &[Latencies], usual_ms_max: f64) -> f64 {
 impl Run {
     fn samples(&self) -> impl Iterator<Item = &Sample> {
         self.volumes.iter().flat_map(|(_, samples)| samples)
+    }
+
+    /// The waits in each second of the timed part, from the one that holds `time`.
+    fn seconds_from(&self, time: Micros) -> Vec<Latencies> {
+        let first = time - (time - self.timed.start) % SECOND;
+        waits_by_second(self.samples(), &(first..self.timed.end))
     }
 
     /// The waits of the sales that were due in a span of time.

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::clock::{self, SECOND};
+use crate::clock;
 use crate::load::{Load, Run, Sample, Shape};
 use crate::rig::Rig;
 use crate::{Options, Report};
@@ -27,7 +27,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     report.put("surge_failed", during.never());
     report.percentiles("surge_commit", &during);
 
-    let after = &run.measured.each_second[(2 * third / SECOND) as usize..];
-    report.figure("recovery_s", super::recovery_s(after, RECOVERED_FACTOR * usual.ms(0.99)));
+    let after = run.seconds_from(surge.end);
+    report.figure("recovery_s", super::recovery_s(&after, RECOVERED_FACTOR * usual.ms(0.99)));
     Ok(run)
 }

@@ -29,7 +29,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     report.put("tills", volumes().map(|volume| volume.writers.len()).sum::<usize>());
     report.mib("stores_mib", sizes().sum());
     report.mib("largest_store_mib", sizes().max().unwrap_or(0));
-    if options.warmup_s() == 0.0 {
+    if options.untimed_s() == 0.0 {
         let since_start = |time| match time {
             NEVER => f64::INFINITY,
             time => clock::seconds(time - run.timed.start),

@@ -39,7 +39,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     report.put("thin_failed", during.never());
     report.percentiles("thin_commit", &during);
 
-    let after = &run.measured.each_second[((limited.end - run.timed.start) / SECOND) as usize..];
-    report.figure("recovery_s", super::recovery_s(after, RECOVERED_FACTOR * usual.ms(0.99)));
+    let after = run.seconds_from(limited.end);
+    report.figure("recovery_s", super::recovery_s(&after, RECOVERED_FACTOR * usual.ms(0.99)));
     Ok(run)
 }

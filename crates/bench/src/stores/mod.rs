@@ -112,8 +112,8 @@ impl Stores {
     pub async fn audit(&self, rig: &Rig, checks: &mut Checks) -> Result<()> {
         let clients = rig.clients()?;
         let audits = self.all.iter().enumerate().map(|(number, store)| {
-            let (store, pair) = (store.clone(), Checks::pair(&clients, number));
-            spawned(async move { (store.audit(&pair).await, store.ledger.name.clone()) })
+            let (store, pair) = (store.clone(), Checks::pair(rig, &clients, number));
+            spawned(async move { (store.audit(&pair).await, store.ledger.clone()) })
         });
         checks.gather(stream::iter(audits).buffer_unordered(cores()), self.all.len()).await
     }

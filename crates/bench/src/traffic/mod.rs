@@ -55,6 +55,11 @@ impl Census {
             pages: PAGES_USUAL,
         }
     }
+
+    /// How many volumes there are in all.
+    pub fn volumes(&self) -> usize {
+        self.hot * self.hot_sets + self.others
+    }
 }
 
 /// Which nodes, by number, have clients.
