@@ -40,9 +40,12 @@ pub enum Condition {
 /// Why one request failed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum BucketError {
-    /// 412 or 409: this request stored nothing. After a 409 the key may still be free.
+    /// 412: this request stored nothing.
     #[error("the condition did not hold")]
     Condition,
+    /// 409: this request stored nothing, but its condition may still hold.
+    #[error("another conditional put of the key was under way")]
+    Contended,
     /// The keys, the permissions or the bucket's name are wrong. Trying again will not help.
     #[error("{0}")]
     Denied(String),

@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backlog;
 mod bucket;
 mod connections;
 mod dns;
@@ -13,19 +14,23 @@ mod host;
 mod identity;
 mod lateness;
 mod memory;
+mod role;
 mod s3;
 mod s3_error;
+mod s3_options;
 mod spread;
 mod store;
 mod throttle;
+mod trial;
 mod virtual_host;
 
 pub use bucket::{Bucket, BucketError, Condition, Listed, Object, Version};
 pub use connections::{CONNECTIONS_MAX, Urgency};
 pub use host::{Host, SystemHost, Task};
-pub use identity::{Identity, check_format, prove_conditions};
+pub use identity::{Identity, check_format};
 pub use memory::MemoryBucket;
-pub use s3::S3Options;
+pub use s3_options::S3Options;
 pub use spread::S3Bucket;
 pub use store::{Race, RequestCounts, RequestKind, Store};
+pub use trial::prove_conditions;
 pub use virtual_host::VirtualHost;

@@ -5,70 +5,24 @@ use std::ops::Range;
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
-use object_store::{
-    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
-    path::Path,
-};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{aws::AmazonS3, path::Path};
 use url::Url;
 
-use crate::dns::CachingConnector;
-use crate::s3_error::{Failure, classify};
-use crate::{BucketError, Condition, Listed, Object, S3Bucket, Version};
-
-/// Where a bucket is, and how to sign in.
-#[derive(Clone, Default)]
-pub struct S3Options {
-    /// `s3://BUCKET/PREFIX`.
-    pub url: String,
-    /// The server. Without it, Amazon's. Several, with commas between them, share the keys by hash.
-    pub endpoint: Option<String>,
-    /// The region to sign for.
-    pub region: Option<String>,
-    /// The access key's id and its secret.
-    pub keys: Option<(String, String)>,
-    /// Whether, without keys, to ask the cloud's metadata service for a role's credentials.
-    pub role_credentials: bool,
-}
-
-impl S3Options {
-    /// Takes all but the URL from the usual `AWS_` variables.
-    pub fn from_env(url: &str, role_credentials: bool) -> Self {
-        let var =
-            |name| Some(std::env::var(name).ok()?.trim().to_owned()).filter(|v| !v.is_empty());
-        Self {
-            url: url.into(),
-            endpoint: var("AWS_ENDPOINT_URL_S3").or_else(|| var("AWS_ENDPOINT_URL")),
-            region: var("AWS_REGION"),
-            keys: var("AWS_ACCESS_KEY_ID").zip(var("AWS_SECRET_ACCESS_KEY")),
-            role_credentials,
-        }
-    }
-}
+use crate::s3_error::Failure;
+use crate::{BucketError, Condition, Listed, Object, S3Bucket, S3Options, Version};
 
 impl S3Bucket {
     /// Checks the options. It sends no request.
     pub fn new(options: &S3Options) -> Result<Self> {
-        let servers = match &options.endpoint {
-            None => vec![Server::new(options, None)?],
-            Some(list) => {
-                let server = |endpoint| Server::new(options, Some(parse_endpoint(endpoint)?));
-                list.split(',').map(server).collect::<Result<_>>()?
+        let servers = match &options.endpoints()?[..] {
+            [] => vec![Server::new(options, None)?],
+            list => {
+                list.iter().map(|url| Server::new(options, Some(url))).collect::<Result<_>>()?
             }
         };
         Ok(Self { servers })
     }
-}
-
-fn parse_endpoint(text: &str) -> Result<Url> {
-    let plain =
-        |url: &Url| matches!(url.scheme(), "http" | "https") && !url.authority().contains('@');
-    // The text is not shown, as it may hold a password.
-    Url::parse(text).ok().filter(plain).ok_or_else(|| {
-        Error::Invalid(
-            "AWS_ENDPOINT_URL must be http://HOST:PORT or https://HOST, with no user name".into(),
-        )
-    })
 }
 
 fn split_url(url: &str) -> Result<(&str, String)> {
@@ -94,46 +48,21 @@ pub(crate) struct Server {
     client: AmazonS3,
     /// Empty, or ends in a slash.
     prefix: String,
+    has_role: bool,
 }
 
 impl Server {
-    fn new(options: &S3Options, endpoint: Option<Url>) -> Result<Self> {
+    fn new(options: &S3Options, endpoint: Option<&Url>) -> Result<Self> {
         let (bucket, prefix) = split_url(&options.url)?;
-        let mut builder = AmazonS3Builder::from_env()
-            .with_bucket_name(bucket)
-            // The library would repeat a conditional put unseen. `Store` owns that policy.
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_allow_http(true)
-            .with_http_connector(CachingConnector)
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "60s")
-            // Give idle connections up before a server or a router drops them unannounced.
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout), "15s")
-            // The store refuses a body that was damaged on the way. The signature covers this
-            // header, so the far slower SHA-256 of the body is not needed.
-            .with_checksum_algorithm(Checksum::CRC64NVME)
-            .with_unsigned_payload(true);
-        if let Some(endpoint) = endpoint {
-            let endpoint = endpoint.as_str().trim_end_matches('/');
-            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
-        }
-        if let Some(region) = &options.region {
-            builder = builder.with_region(region);
-        }
-        match &options.keys {
-            Some((id, secret)) => {
-                builder = builder.with_access_key_id(id).with_secret_access_key(secret)
-            }
-            None if options.role_credentials => {}
-            None => {
-                return Err(Error::Invalid(
-                    "no keys for the object store: set AWS_ACCESS_KEY_ID and \
-                     AWS_SECRET_ACCESS_KEY, or pass --role-credentials to use this machine's role"
-                        .into(),
-                ));
-            }
-        }
-        let client = builder.build().map_err(|error| Error::Invalid(error.to_string()))?;
-        Ok(Self { client, prefix })
+        Ok(Self {
+            client: options.client(bucket, endpoint)?,
+            prefix,
+            has_role: options.keys.is_none(),
+        })
+    }
+
+    fn classify(&self, failure: impl Into<Failure>) -> BucketError {
+        failure.into().classify(self.has_role)
     }
 
     /// `Path::from` would escape characters such as `~`, and so use another prefix than was given.
@@ -154,12 +83,14 @@ impl Server {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let (tag, bytes) = match self.client.get_opts(&path, options).await.map_err(Failure::from) {
             Ok(found) if wants_nothing => (found.meta.e_tag, Bytes::new()),
-            Ok(found) => (found.meta.e_tag.clone(), found.bytes().await.map_err(classify)?),
+            Ok(found) => {
+                (found.meta.e_tag.clone(), found.bytes().await.map_err(|e| self.classify(e))?)
+            }
             Err(failure) if failure.is_missing_key() => return Ok(None),
             Err(failure) if failure.is_past_the_end() => {
-                (self.client.head(&path).await.map_err(classify)?.e_tag, Bytes::new())
+                (self.client.head(&path).await.map_err(|e| self.classify(e))?.e_tag, Bytes::new())
             }
-            Err(failure) => return Err(failure.into()),
+            Err(failure) => return Err(self.classify(failure)),
         };
         Ok(Some(Object { bytes, version: version(tag)? }))
     }
@@ -180,7 +111,8 @@ impl Server {
         match put.map_err(Failure::from) {
             Ok(stored) => version(stored.e_tag),
             Err(failure) if failure.is_unmet_condition() => Err(BucketError::Condition),
-            Err(failure) => Err(failure.into()),
+            Err(Failure::Reply { status: 409, .. }) => Err(BucketError::Contended),
+            Err(failure) => Err(self.classify(failure)),
         }
     }
 
@@ -194,12 +126,12 @@ impl Server {
                 version: meta.e_tag,
             }))
         });
-        entries.try_collect().await.map_err(classify)
+        entries.try_collect().await.map_err(|e| self.classify(e))
     }
 
     pub async fn delete(&self, keys: Vec<&String>) -> Result<(), BucketError> {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
         let deleted = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-        deleted.try_for_each(|_| async { Ok(()) }).await.map_err(classify)
+        deleted.try_for_each(|_| async { Ok(()) }).await.map_err(|e| self.classify(e))
     }
 }

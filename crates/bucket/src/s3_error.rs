@@ -55,38 +55,53 @@ impl Failure {
 
     /// S3 answers If-Match on a missing key with 404.
     pub fn is_unmet_condition(&self) -> bool {
-        matches!(self, Self::Reply { status: 304 | 409 | 412, .. }) || self.is_missing_key()
+        matches!(self, Self::Reply { status: 304 | 412, .. }) || self.is_missing_key()
     }
-}
 
-impl From<Failure> for BucketError {
-    fn from(failure: Failure) -> Self {
-        let (status, code, message) = match failure {
-            Failure::Reply { status, code, message } => (status, code, message),
-            Failure::Other(cause) => return Self::Failed(cause),
+    /// `has_role` says that the request was signed with a role's credentials, not with keys.
+    pub fn classify(self, has_role: bool) -> BucketError {
+        let (status, code, message) = match self {
+            Self::Reply { status, code, message } => (status, code, message),
+            // A bulk delete answers 200, with an error for each key. The library gives only text.
+            Self::Other(cause) if cause.contains("(code: AccessDenied)") => {
+                return BucketError::Denied(format!("{cause}; allow s3:DeleteObject"));
+            }
+            Self::Other(cause) => return BucketError::Failed(cause),
         };
         let answer = format!("it answered {status} {code} {message}").trim_end().to_owned();
         let advice = match (status, code.as_str()) {
             (_, "NoSuchBucket" | "InvalidBucketName") => "create the bucket, or correct --store",
             (_, "RequestTimeTooSkewed") => "set this machine's clock",
             (_, "AuthorizationHeaderMalformed") | (301 | 307, _) => "check AWS_REGION",
+            (_, "ExpiredToken") if has_role => return BucketError::Failed(answer),
+            (_, "ExpiredToken" | "InvalidToken") if !has_role => {
+                "AWS_SESSION_TOKEN is wrong or has expired; use lasting keys, or none and \
+                 --role-credentials"
+            }
+            (401 | 403, _) if has_role => {
+                "check that this machine's role may get, put, delete and list objects"
+            }
             (401 | 403, _) => {
                 "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they may get, put, \
                  delete and list objects"
             }
             (404 | 405, _) => "check that AWS_ENDPOINT_URL is an S3 server",
-            (501, _) => "use a store with conditional puts, such as S3 or MinIO",
+            (400, "InvalidArgument" | "InvalidRequest")
+                if message.to_lowercase().contains("checksum") =>
+            {
+                "if the store lacks the checksum CRC-64/NVME, set AWS_CHECKSUM_ALGORITHM=sha256"
+            }
+            (501, _) => {
+                "if the store lacks the checksum CRC-64/NVME, set AWS_CHECKSUM_ALGORITHM=sha256; if \
+                 it lacks conditional puts, use one such as S3 or MinIO"
+            }
             // A 503 without an S3 error code is from a proxy that cannot reach the store.
-            (503, code) if !code.is_empty() => return Self::Throttled(answer),
-            (429, _) => return Self::Throttled(answer),
-            _ => return Self::Failed(answer),
+            (503, code) if !code.is_empty() => return BucketError::Throttled(answer),
+            (429, _) => return BucketError::Throttled(answer),
+            _ => return BucketError::Failed(answer),
         };
-        Self::Denied(format!("{answer}; {advice}"))
+        BucketError::Denied(format!("{answer}; {advice}"))
     }
-}
-
-pub(crate) fn classify(error: object_store::Error) -> BucketError {
-    Failure::from(error).into()
 }
 
 #[cfg(test)]
@@ -97,9 +112,33 @@ mod tests {
     fn only_the_stores_own_refusal_counts_as_throttling() {
         let is_throttled = |(status, code): (u16, &str)| {
             let reply = Failure::Reply { status, code: code.into(), message: String::new() };
-            matches!(reply.into(), BucketError::Throttled(_))
+            matches!(reply.classify(false), BucketError::Throttled(_))
         };
         let replies = [(503, "SlowDown"), (429, ""), (503, ""), (500, "InternalError")];
         assert_eq!(replies.map(is_throttled), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_refusal_names_the_setting_to_change() {
+        for (status, code, message, has_role, advice) in [
+            (403, "AccessDenied", "", false, "AWS_SECRET_ACCESS_KEY"),
+            (403, "AccessDenied", "", true, "this machine's role"),
+            (400, "ExpiredToken", "", false, "AWS_SESSION_TOKEN"),
+            (
+                400,
+                "InvalidArgument",
+                "No x-amz-checksum-crc64nvme",
+                false,
+                "AWS_CHECKSUM_ALGORITHM",
+            ),
+            (501, "NotImplemented", "", false, "AWS_CHECKSUM_ALGORITHM"),
+        ] {
+            let reply = Failure::Reply { status, code: code.into(), message: message.into() };
+            let error = reply.classify(has_role);
+            assert!(
+                matches!(&error, BucketError::Denied(why) if why.contains(advice)),
+                "{error:?}"
+            );
+        }
     }
 }

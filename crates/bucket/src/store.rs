@@ -9,11 +9,11 @@ use fencepost_core::{Error, Result};
 use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::{Connections, Permit, Urgency};
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Version};
-use crate::{envelope::Stored, lateness::Lateness, throttle::Throttle};
+use crate::{backlog::Backlog, envelope::Stored, lateness::Lateness, throttle::Throttle};
 
 /// A call fails after this long, plus the time that its bytes need.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -26,6 +26,8 @@ const LATE_AFTER_MAX: Duration = Duration::from_secs(1);
 const FULL_LINK_BYTES_PER_S: f64 = 1e6;
 /// S3's limit for one bulk delete.
 const DELETE_KEYS_MAX: usize = 1000;
+/// After a delete has failed, the keys that wait are tried again this often.
+const DELETE_RETRY_GAP: Duration = Duration::from_secs(30);
 /// A listing has many pages, so it gets the time of a request of this size.
 const LISTING_BYTES: usize = 1 << 30;
 
@@ -47,12 +49,18 @@ pub struct RequestCounts {
     pub writes: u64,
     /// Those of either kind that repeated a late or failed request.
     pub repeats: u64,
+    /// The repeats that followed a "slow down".
+    pub repeats_throttled: u64,
+    /// The repeats that followed another failure. The remaining ones were for lateness.
+    pub repeats_failed: u64,
     /// Those of either kind that the store answered with "slow down".
     pub throttled: u64,
     /// The puts among the writes.
     pub puts: u64,
     /// Those of the puts that were decided, for or against.
     pub puts_answered: u64,
+    /// Bulk deletes that failed for all their repeats.
+    pub deletes_failed: u64,
 }
 
 /// The kinds of request, each with its own usual time.
@@ -80,6 +88,14 @@ impl Call {
     }
 }
 
+/// Why a request is sent again.
+#[derive(Clone, Copy)]
+enum Repeat {
+    Late,
+    Failed,
+    Throttled,
+}
+
 #[derive(Default)]
 struct KindStats {
     sent: AtomicU64,
@@ -93,7 +109,10 @@ type Observer = Box<dyn Fn(RequestKind, Duration) + Send + Sync>;
 struct Shared {
     /// In the order of [`RequestKind`].
     kinds: [KindStats; 3],
-    repeats: AtomicU64,
+    /// In the order of [`Repeat`].
+    repeats: [AtomicU64; 3],
+    deletes_failed: AtomicU64,
+    undeleted: Mutex<Backlog>,
     throttled: AtomicU64,
     throttle: Mutex<Throttle>,
     connections: Connections,
@@ -150,14 +169,23 @@ impl Store {
     /// Requests sent so far.
     pub fn counts(&self) -> RequestCounts {
         let Shared { kinds: [gets, puts, others], repeats, throttled, .. } = &*self.shared;
+        let [late, repeats_failed, repeats_throttled] = repeats.each_ref().map(|n| n.load(Relaxed));
         RequestCounts {
             reads: gets.sent.load(Relaxed),
             writes: puts.sent.load(Relaxed) + others.sent.load(Relaxed),
-            repeats: repeats.load(Relaxed),
+            repeats: late + repeats_failed + repeats_throttled,
+            repeats_throttled,
+            repeats_failed,
+            deletes_failed: self.shared.deletes_failed.load(Relaxed),
             throttled: throttled.load(Relaxed),
             puts: puts.sent.load(Relaxed),
             puts_answered: puts.answered.load(Relaxed),
         }
+    }
+
+    /// The objects that wait for another try of their delete.
+    pub fn undeleted(&self) -> usize {
+        self.shared.undeleted.lock().len()
     }
 
     /// The time within which nearly all small requests of a kind finish.
@@ -209,7 +237,7 @@ impl Store {
     pub async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Race> {
         let attempt = || async {
             match self.bucket.put(key, bytes.clone(), condition.clone()).await {
-                Err(BucketError::Condition) => {}
+                Err(BucketError::Condition | BucketError::Contended) => {}
                 other => return other.map(Race::Won),
             }
             self.shared.of(RequestKind::Get).sent.fetch_add(1, Relaxed);
@@ -219,7 +247,7 @@ impl Store {
                     Ok(Race::Lost(found))
                 }
                 // A 409 that stored nothing: the race is still open.
-                _ => Err(BucketError::Condition),
+                _ => Err(BucketError::Contended),
             }
         };
         self.insist(self.call(RequestKind::Put, Urgency::Commit, bytes.len()), attempt).await
@@ -234,12 +262,44 @@ impl Store {
     }
 
     /// Deletes objects. A delete may take effect much later, so their keys must not be used again.
+    ///
+    /// If the call fails, that is logged, and the store goes on trying in the background.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
-        for batch in keys.chunks(DELETE_KEYS_MAX) {
-            let call = self.call(RequestKind::Other, Urgency::Background, batch.len() << 16);
-            self.insist(call, || self.bucket.delete(batch)).await?;
+        for (number, batch) in keys.chunks(DELETE_KEYS_MAX).enumerate() {
+            if let Err(error) = self.delete_batch(batch).await {
+                if self.shared.undeleted.lock().add(&keys[number * DELETE_KEYS_MAX..]) {
+                    let store = Self { is_wanted: None, ..self.clone() };
+                    self.host.detach(store.retry_deletes(error.clone()));
+                }
+                return Err(error);
+            }
         }
         Ok(())
+    }
+
+    async fn delete_batch(&self, batch: &[String]) -> Result<()> {
+        let call = self.call(RequestKind::Other, Urgency::Background, batch.len() << 16);
+        let deleted = self.insist(call, || self.bucket.delete(batch)).await;
+        self.shared.deletes_failed.fetch_add(deleted.is_err().into(), Relaxed);
+        deleted.map(|()| self.shared.undeleted.lock().remove(batch))
+    }
+
+    /// Works the backlog off. Only one runs at a time, so the log gets one line for each pause.
+    async fn retry_deletes(self, mut error: Error) {
+        loop {
+            tracing::warn!(
+                objects = self.undeleted(),
+                "a delete failed, and will be tried again: {error}"
+            );
+            sleep(DELETE_RETRY_GAP).await;
+            error = loop {
+                let batch = self.shared.undeleted.lock().next_batch(DELETE_KEYS_MAX);
+                let Some(batch) = batch else { return };
+                if let Err(error) = self.delete_batch(&batch).await {
+                    break error;
+                }
+            };
+        }
     }
 
     /// A request that moves `size_bytes`, at this handle's urgency if that is the lower.
@@ -269,6 +329,7 @@ impl Store {
         let (mut is_early, mut again_at) = (true, began + late_after);
         let (mut backoff, mut was_throttled) = (BACKOFF, false);
         let mut cause = String::from("no answer");
+        let mut repeat = Repeat::Late;
         loop {
             let answer = tokio::select! {
                 biased;
@@ -295,6 +356,7 @@ impl Store {
                     again_at = Instant::now() + backoff + self.host.jitter(backoff);
                     backoff = BACKOFF_MAX.min(backoff * 2);
                     was_throttled |= is_throttled;
+                    repeat = if is_throttled { Repeat::Throttled } else { Repeat::Failed };
                     continue;
                 }
                 None if Instant::now() >= give_up_at => return Err(unavailable(&cause)),
@@ -325,7 +387,7 @@ impl Store {
                 own.set(attempt(None).fuse());
                 overdue_after *= if hedges.is_empty() { 2 } else { 1 };
             }
-            repeats.fetch_add(1, Relaxed);
+            repeats[std::mem::replace(&mut repeat, Repeat::Late) as usize].fetch_add(1, Relaxed);
             // A third late request is rarely chance: do not pile onto a struggling store.
             is_early = hedges.len() < 2;
             again_at = Instant::now() + if is_early { late_after } else { overdue_after };

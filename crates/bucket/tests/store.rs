@@ -54,7 +54,7 @@ impl Bucket for Scripted {
             Some(Fate::LandsAndFails) => (put.await, failure).1,
             Some(Fate::Hangs) => pending().await,
             Some(Fate::LandsAndHangs) => (put.await, pending().await).1,
-            Some(Fate::Contended) => Err(BucketError::Condition),
+            Some(Fate::Contended) => Err(BucketError::Contended),
             Some(Fate::Denied) => Err(BucketError::Denied("403".into())),
             Some(Fate::Throttled) => Err(BucketError::Throttled("503".into())),
             Some(Fate::Slow) => (sleep(Duration::from_millis(600)).await, put.await).1,
@@ -121,6 +121,15 @@ async fn one_late_request_is_repeated_and_a_crowd_of_them_is_not() {
     let races = join_all(keys.iter().map(|key| crowd.create(key, "ours".into()))).await;
     assert!(races.iter().all(|race| matches!(race, Ok(Race::Won(_)))));
     assert!(crowd.counts().repeats <= 100, "{:?}", crowd.counts());
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_are_counted_by_their_cause() {
+    use Fate::*;
+    let (store, _) = store(&[Throttled, Throttled, Fails, Hangs]);
+    store.create("key", "ours".into()).await.unwrap();
+    let counts = store.counts();
+    assert_eq!((counts.repeats, counts.repeats_throttled, counts.repeats_failed), (4, 2, 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -100,7 +100,7 @@ impl Store {
             endpoint: Some(self.endpoint()),
             region: Some(REGION.into()),
             keys: Some(self.keys(name)),
-            role_credentials: false,
+            ..S3Options::default()
         }
     }
 

@@ -16,6 +16,8 @@ use super::{Retention, Running};
 
 /// No tenure before this one has written anything.
 const FIRST_TENURE: Tenure = Tenure { moves: 0, epoch: 1 };
+/// A sweep lists a whole shard, and nothing waits for it.
+const SWEEP_RETRY_GAP: Duration = Duration::from_secs(60);
 
 /// A shard that the lane carries.
 pub struct Holding {
@@ -63,7 +65,8 @@ impl Chores {
         self.reports.recv().await
     }
 
-    /// Deletes objects a little later. What it misses is found by a later epoch or tenure.
+    /// Deletes objects a little later. The store repeats a delete that fails, and what a crash
+    /// leaves is found by a later epoch or tenure.
     pub fn delete(&self, keys: Vec<String>) {
         let env = self.lane.env.clone();
         self.lane.env.host.detach(async move {
@@ -116,7 +119,13 @@ impl Chores {
             self.lane.spawn(async move {
                 let delay = env.config.tuning.collect_delay;
                 sleep(delay + env.host.jitter(delay)).await;
-                drop(env.history.sweep(shard, tenure, &history, &[]).await);
+                while let Err(error) = env.history.sweep(shard, tenure, &history, &[]).await {
+                    tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");
+                    if !error.is_transient() {
+                        break;
+                    }
+                    sleep(SWEEP_RETRY_GAP + env.host.jitter(SWEEP_RETRY_GAP)).await;
+                }
             });
         }
     }

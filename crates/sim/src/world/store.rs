@@ -239,7 +239,7 @@ async fn travel<T>(
         _ => {}
     }
     let result = match fate {
-        Some(Fate::Contended) if kind == Kind::Put => Err(BucketError::Condition),
+        Some(Fate::Contended) if kind == Kind::Put => Err(BucketError::Contended),
         Some(Fate::Refused | Fate::Contended | Fate::Ghost(_)) => failed(),
         Some(Fate::Throttled) => Err(BucketError::Throttled("503 SlowDown".into())),
         Some(Fate::Lost) => return,

@@ -13,7 +13,7 @@ use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::access::{Gate, Keys, is_guarded};
 use fencepost_node::{Parts, PeerNetwork, Server, Ticks};
-use futures::future::try_join3;
+use futures::future::try_join;
 use tracing_subscriber::EnvFilter;
 
 pub use options::Args;
@@ -97,18 +97,20 @@ fn config(args: &Args, address: &str, identity: &Identity) -> Config {
     }
 }
 
-/// Waits for the store, however long it is away, and refuses one that is unfit or too new. Also
-/// tells whether it has issued a token.
+/// Waits for the store, however long it is away. It gives up on one that is unfit or too new, or
+/// that refuses this node's keys. Also tells whether the store has issued a token.
 async fn join(store: &Store) -> anyhow::Result<(Identity, bool)> {
     let (manifest, mut wait) = (Manifest::key(Lane::FIRST), RETRY_WAIT);
     loop {
-        let settle =
-            try_join3(prove_conditions(store), Identity::establish(store), is_guarded(store));
-        let (format, settled) = tokio::join!(check_format(store, &manifest), settle);
-        match format.and(settled) {
-            Ok(((), identity, has_tokens)) => return Ok((identity, has_tokens)),
-            Err(Error::Unavailable(cause)) => tracing::warn!("waiting for the store: {cause}"),
-            Err(error) => return Err(error.into()),
+        let settle = try_join(Identity::establish(store), is_guarded(store));
+        let (format, trial, settled) =
+            tokio::join!(check_format(store, &manifest), prove_conditions(store), settle);
+        let errors = [format.as_ref().err(), trial.as_ref().err(), settled.as_ref().err()];
+        // An error that waiting cannot cure counts before one that it can.
+        match errors.into_iter().flatten().min_by_key(|error| error.is_transient()) {
+            None => return Ok(settled?),
+            Some(Error::Unavailable(cause)) => tracing::warn!("waiting for the store: {cause}"),
+            Some(error) => return Err(error.clone().into()),
         }
         tokio::time::sleep(wait + store.host().jitter(wait)).await;
         wait = RETRY_WAIT_MAX.min(wait * 2);

@@ -1,0 +1,219 @@
+//! From the `AWS_` variables to a configured S3 client.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use fencepost_core::{Error, Result};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::{ClientConfigKey, RetryConfig};
+use url::{Host, Url};
+
+use crate::{dns::CachingConnector, role::Role};
+
+/// Where a bucket is, and how to sign in.
+#[derive(Clone, Default)]
+pub struct S3Options {
+    /// `s3://BUCKET/PREFIX`.
+    pub url: String,
+    /// The server. Without it, Amazon's. Several, with commas between them, share the keys by hash.
+    pub endpoint: Option<String>,
+    /// The region to sign for.
+    pub region: Option<String>,
+    /// The access key's id and its secret.
+    pub keys: Option<(String, String)>,
+    /// Whether, without keys, to ask the cloud's metadata service for a role's credentials.
+    pub role_credentials: bool,
+    /// Further settings, by the names of their `AWS_` variables. Unknown names are ignored.
+    pub settings: BTreeMap<String, String>,
+}
+
+impl S3Options {
+    /// Takes all but the URL from the usual `AWS_` variables.
+    pub fn from_env(url: &str, role_credentials: bool) -> Self {
+        let variables = std::env::vars_os()
+            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+        Self::from_variables(url, role_credentials, variables)
+    }
+
+    /// A blank variable counts as one that is not set.
+    fn from_variables(
+        url: &str,
+        role_credentials: bool,
+        variables: impl Iterator<Item = (String, String)>,
+    ) -> Self {
+        let settings: BTreeMap<_, _> = variables
+            .map(|(name, value)| (name, value.trim().to_owned()))
+            .filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty())
+            .collect();
+        let get = |name: &str| settings.get(name).cloned();
+        Self {
+            url: url.into(),
+            endpoint: ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]
+                .into_iter()
+                .find_map(get),
+            region: get("AWS_REGION"),
+            keys: get("AWS_ACCESS_KEY_ID").zip(get("AWS_SECRET_ACCESS_KEY")),
+            role_credentials,
+            settings,
+        }
+    }
+
+    /// What works for now, but should not be left so on a node.
+    pub fn warnings(&self) -> Vec<&'static str> {
+        let is_exposed = |url: &Url| {
+            url.scheme() == "http"
+                && !match url.host() {
+                    Some(Host::Ipv4(ip)) => ip.is_loopback(),
+                    Some(Host::Ipv6(ip)) => ip.is_loopback(),
+                    name => name == Some(Host::Domain("localhost")),
+                }
+        };
+        let mut warnings = Vec::new();
+        if self.endpoints().unwrap_or_default().iter().any(is_exposed) {
+            warnings.push(
+                "AWS_ENDPOINT_URL is http://, so all data and the cluster's secret cross the \
+                 network in clear, and whoever sees the secret can issue tokens; use https://",
+            );
+        }
+        if self.keys.is_some() && self.settings.contains_key("AWS_SESSION_TOKEN") {
+            warnings.push(
+                "AWS_SESSION_TOKEN is set, and a node cannot renew temporary keys: it will fail \
+                 when they expire; use lasting keys, or none and --role-credentials",
+            );
+        }
+        warnings
+    }
+
+    /// Empty for Amazon's.
+    pub(crate) fn endpoints(&self) -> Result<Vec<Url>> {
+        self.endpoint.iter().flat_map(|list| list.split(',')).map(parse_endpoint).collect()
+    }
+
+    /// It sends no request.
+    pub(crate) fn client(&self, bucket: &str, endpoint: Option<&Url>) -> Result<AmazonS3> {
+        let build = |builder: AmazonS3Builder| {
+            builder
+                .build()
+                .map_err(|error| Error::Invalid(format!("an AWS_ variable is wrong: {error}")))
+        };
+        let builder = self.builder(endpoint)?.with_bucket_name(bucket);
+        let client = build(builder.clone())?;
+        if self.keys.is_some() {
+            return Ok(client);
+        }
+        // Building a client is the library's only way to choose among the sources of a role.
+        build(builder.with_credentials(Arc::new(Role::new(client.credentials().clone()))))
+    }
+
+    fn builder(&self, endpoint: Option<&Url>) -> Result<AmazonS3Builder> {
+        // The store refuses a body that was damaged on the way. The signature covers this header,
+        // so the far slower SHA-256 of the body is needed only by a store that lacks the CRC.
+        let mut builder = AmazonS3Builder::new().with_checksum_algorithm(Checksum::CRC64NVME);
+        for (name, value) in &self.settings {
+            match name.to_ascii_lowercase().parse() {
+                Ok(AmazonS3ConfigKey::Checksum) if value.parse::<Checksum>().is_err() => {
+                    let advice = format!("{name} must be crc64nvme or sha256; got {value:?}");
+                    return Err(Error::Invalid(advice));
+                }
+                Ok(key) => builder = builder.with_config(key, value),
+                Err(_) => {}
+            }
+        }
+        if let Some(endpoint) = endpoint {
+            let endpoint = endpoint.as_str().trim_end_matches('/');
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+        }
+        if let Some(region) = &self.region {
+            builder = builder.with_region(region);
+        }
+        match &self.keys {
+            Some((id, secret)) => {
+                builder = builder.with_access_key_id(id).with_secret_access_key(secret)
+            }
+            None if self.role_credentials => {}
+            None => {
+                return Err(Error::Invalid(
+                    "no keys for the object store: set AWS_ACCESS_KEY_ID and \
+                     AWS_SECRET_ACCESS_KEY, or pass --role-credentials to use this machine's role"
+                        .into(),
+                ));
+            }
+        }
+        Ok(builder
+            // The library would repeat a conditional put unseen. `Store` owns that policy.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_allow_http(true)
+            .with_http_connector(CachingConnector)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "60s")
+            // Give idle connections up before a server or a router drops them unannounced.
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout), "15s")
+            .with_unsigned_payload(true))
+    }
+}
+
+fn parse_endpoint(text: &str) -> Result<Url> {
+    let plain =
+        |url: &Url| matches!(url.scheme(), "http" | "https") && !url.authority().contains('@');
+    // The text is not shown, as it may hold a password.
+    Url::parse(text).ok().filter(plain).ok_or_else(|| {
+        Error::Invalid(
+            "AWS_ENDPOINT_URL must be http://HOST:PORT or https://HOST, with no user name".into(),
+        )
+    })
+}
+
+/// These look at the configuration, and send no request.
+#[cfg(test)]
+mod tests {
+    use AmazonS3ConfigKey as Key;
+
+    use super::*;
+
+    fn options(file: &str) -> S3Options {
+        let lines = file.split('\n').filter_map(|line| line.split_once('='));
+        let variables = lines.map(|(name, value)| (name.into(), value.into()));
+        S3Options::from_variables("s3://b/p", true, variables)
+    }
+
+    fn setting(file: &str, key: Key) -> Option<String> {
+        options(file).builder(None).unwrap().get_config_value(&key)
+    }
+
+    #[test]
+    fn blank_keys_leave_the_role_in_charge() {
+        let blank = "AWS_ACCESS_KEY_ID=\nAWS_SECRET_ACCESS_KEY= \r\nAWS_SESSION_TOKEN=\r\n";
+        for file in [blank, include_str!("../../../packaging/node.env")] {
+            for key in [Key::AccessKeyId, Key::SecretAccessKey, Key::Token] {
+                assert_eq!(setting(file, key), None, "{key:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_setting_keeps_a_carriage_return() {
+        let file = "AWS_SESSION_TOKEN=t\r\nAWS_DEFAULT_REGION=r\r\nAWS_ROLE_ARN=a\r\n";
+        for (key, value) in [(Key::Token, "t"), (Key::Region, "r"), (Key::RoleArn, "a")] {
+            assert_eq!(setting(file, key).as_deref(), Some(value));
+        }
+    }
+
+    #[test]
+    fn the_checksum_can_be_chosen() {
+        let chosen = |file| setting(file, Key::Checksum).unwrap().to_lowercase();
+        assert_eq!([chosen(""), chosen("AWS_CHECKSUM_ALGORITHM=SHA256")], ["crc64nvme", "sha256"]);
+        let error = options("AWS_CHECKSUM_ALGORITHM=md5").builder(None).err().unwrap();
+        assert!(error.to_string().contains("crc64nvme or sha256"), "{error}");
+    }
+
+    #[test]
+    fn clear_text_beyond_loopback_and_temporary_keys_are_warned_of() {
+        for (file, count) in [
+            ("", 0),
+            ("AWS_ENDPOINT_URL=http://127.0.0.1:1,http://LOCALHOST:2,http://[::1]:3", 0),
+            ("AWS_ENDPOINT_URL=https://store.invalid", 0),
+            ("AWS_ENDPOINT_URL=http://127.0.0.1:1,http://store.invalid", 1),
+            ("AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=b\nAWS_SESSION_TOKEN=c", 1),
+        ] {
+            assert_eq!(options(file).warnings().len(), count, "{file}");
+        }
+    }
+}

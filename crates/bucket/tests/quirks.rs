@@ -1,0 +1,143 @@
+//! The start-up trial and deletes, against stores that differ from S3, on virtual time.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use fencepost_bucket::{
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Store, SystemHost, Version,
+    prove_conditions,
+};
+use fencepost_core::Error;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+#[derive(Clone, Copy)]
+enum Quirk {
+    /// Throttles every put within a second of the last that it stored.
+    OneWriteASecond,
+    /// The same, and then pays no heed to the condition.
+    OneBlindWriteASecond,
+    RefusesIfMatch,
+    ContendsIfMatch,
+    DeniesPuts,
+    /// Fails a bulk delete that has a key with this prefix.
+    DeniesDeletes(&'static str),
+    None,
+}
+
+struct Quirky {
+    objects: MemoryBucket,
+    quirk: Mutex<Quirk>,
+    writable_at: Mutex<Instant>,
+}
+
+#[async_trait]
+impl Bucket for Quirky {
+    async fn get(
+        &self,
+        key: &str,
+        part: Option<Range<u64>>,
+    ) -> Result<Option<Object>, BucketError> {
+        self.objects.get(key, part).await
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes, when: Condition) -> Result<Version, BucketError> {
+        let quirk = *self.quirk.lock();
+        let when = match (quirk, when) {
+            (Quirk::OneWriteASecond | Quirk::OneBlindWriteASecond, _)
+                if Instant::now() < *self.writable_at.lock() =>
+            {
+                return Err(BucketError::Throttled("429".into()));
+            }
+            (Quirk::OneBlindWriteASecond, _) => {
+                let found = self.objects.get(key, None).await?;
+                found.map_or(Condition::Absent, |object| Condition::Is(object.version))
+            }
+            (Quirk::RefusesIfMatch, Condition::Is(_)) => return Err(BucketError::Condition),
+            (Quirk::ContendsIfMatch, Condition::Is(_)) => return Err(BucketError::Contended),
+            (Quirk::DeniesPuts, _) => return Err(BucketError::Denied("403".into())),
+            (_, when) => when,
+        };
+        let version = self.objects.put(key, bytes, when).await?;
+        *self.writable_at.lock() = Instant::now() + Duration::from_secs(1);
+        Ok(version)
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
+        self.objects.list(folder).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        let quirk = *self.quirk.lock();
+        match quirk {
+            Quirk::DeniesDeletes(prefix) if keys.iter().any(|key| key.starts_with(prefix)) => {
+                Err(BucketError::Denied("403".into()))
+            }
+            _ => self.objects.delete(keys).await,
+        }
+    }
+}
+
+fn store(quirk: Quirk) -> (Store, Arc<Quirky>) {
+    let (objects, writable_at) = (MemoryBucket::default(), Mutex::new(Instant::now()));
+    let bucket = Arc::new(Quirky { objects, quirk: Mutex::new(quirk), writable_at });
+    (Store::new(bucket.clone(), SystemHost::shared()), bucket)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_takes_one_write_a_second_to_a_key_passes_the_trial() {
+    prove_conditions(&store(Quirk::OneWriteASecond).0).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_waiting_cannot_cure_ends_the_trial_with_its_cause() {
+    for (quirk, cause) in [
+        (Quirk::OneBlindWriteASecond, "racing conditional puts"),
+        (Quirk::RefusesIfMatch, "refuses If-Match"),
+        (Quirk::DeniesPuts, "403"),
+    ] {
+        let verdict = prove_conditions(&store(quirk).0).await;
+        assert!(matches!(&verdict, Err(Error::Invalid(why)) if why.contains(cause)), "{verdict:?}");
+    }
+    let contended = prove_conditions(&store(Quirk::ContendsIfMatch).0).await;
+    assert!(contended.unwrap_err().is_transient());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_trial_tries_a_delete() {
+    let (store, _) = store(Quirk::DeniesDeletes(""));
+    prove_conditions(&store).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!((store.counts().deletes_failed, store.undeleted()), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_deletes_are_tried_again_and_one_bad_key_holds_up_few_others() {
+    let (store, bucket) = store(Quirk::DeniesDeletes(""));
+    let keys = Vec::from_iter((0..3500).map(|number| format!("old/{number:04}")));
+    for key in &keys {
+        store.create(key, "x".into()).await.unwrap();
+    }
+    let left_after_a_while = async || {
+        sleep(Duration::from_secs(300)).await;
+        let left = store.list("old/").await.unwrap().len();
+        assert_eq!(store.undeleted(), left);
+        left
+    };
+    store.delete(&keys).await.unwrap_err();
+    assert_eq!(left_after_a_while().await, 3500);
+    assert!((2..=11).contains(&store.counts().deletes_failed), "{:?}", store.counts());
+
+    *bucket.quirk.lock() = Quirk::DeniesDeletes("old/0000");
+    assert!((1..=1000).contains(&left_after_a_while().await));
+    *bucket.quirk.lock() = Quirk::None;
+    assert_eq!(left_after_a_while().await, 0);
+
+    // The task has ended, and a later failure starts another.
+    *bucket.quirk.lock() = Quirk::DeniesDeletes("");
+    store.create(&keys[0], "x".into()).await.unwrap();
+    store.delete(&keys[..1]).await.unwrap_err();
+    *bucket.quirk.lock() = Quirk::None;
+    assert_eq!(left_after_a_while().await, 0);
+}
