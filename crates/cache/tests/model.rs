@@ -142,7 +142,7 @@ impl World {
             reads: None,
             changes,
             resize,
-            note: String::new(),
+            attributes: Default::default(),
         };
         let commit = Arc::new(proposal.clone().into_commit(&head, Timestamp(0)));
         pages[commit.head.page_count.min(PAGES) as usize..].fill(zero_page());

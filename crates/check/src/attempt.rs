@@ -88,7 +88,7 @@ impl Attempt {
         });
         Self {
             name: Name::id(proposal.id.as_str()),
-            effect: Effect::Writes(writes_hash(changes.content(), &proposal.note)),
+            effect: Effect::Writes(writes_hash(changes.content(), proposal.attributes.note())),
             resize: proposal.resize,
             condition,
             seen: Pages::default(),

@@ -23,7 +23,7 @@ impl<'a> Event<'a> {
     /// A commit with inline writes. For uploaded ones, fetch them and set `writes`.
     pub fn of(commit: &'a Commit) -> Self {
         let writes = commit.changes.inline();
-        Self { head: commit.head, id: commit.id.as_str(), note: &commit.note, writes }
+        Self { head: commit.head, id: commit.id.as_str(), note: commit.attributes.note(), writes }
     }
 
     /// A hash of all but the writes.

@@ -19,7 +19,7 @@
 //!     reads: None,
 //!     changes: Changes::Inline(vec![Write::whole(0, zero_page())]),
 //!     resize: Resize::Fit,
-//!     note: String::new(),
+//!     attributes: Default::default(),
 //! };
 //! let mut record = Record::default();
 //! record.commit(10..25, Attempt::of(&proposal), Answer::of(&Ok(Lsn(1))));

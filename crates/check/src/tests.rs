@@ -21,7 +21,7 @@ fn proposal(id: &str, base: u64, reads: &[PageNo], writes: &[(PageNo, u8)]) -> P
         reads: Some(reads.iter().copied().collect()),
         changes: Changes::Inline(writes.collect()),
         resize: Resize::Fit,
-        note: format!("note {id}"),
+        attributes: fencepost_core::Attributes::with_note(format!("note {id}")),
     }
 }
 
@@ -272,7 +272,16 @@ fn a_feed_is_the_history_in_order() {
             (vec![two.clone()], &[Rule::Feed]),
             (vec![one.clone()], &[Rule::Feed]),
             (vec![one.clone(), one.clone(), two.clone()], &[Rule::Feed]),
-            (vec![one.clone(), Commit { note: "other".into(), ..two.clone() }], &[Rule::Feed]),
+            (
+                vec![
+                    one.clone(),
+                    Commit {
+                        attributes: fencepost_core::Attributes::with_note("other"),
+                        ..two.clone()
+                    },
+                ],
+                &[Rule::Feed],
+            ),
             (
                 vec![one.clone(), Commit { changes: wrong_page.clone(), ..two.clone() }],
                 &[Rule::Feed],

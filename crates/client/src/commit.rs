@@ -1,10 +1,10 @@
 //! A commit as an application puts it together.
 
-use fencepost_core::{Changes, Checksum, Proposal, Resize};
+use fencepost_core::{Attributes, Changes, Checksum, Proposal, Resize};
 use fencepost_proto::CommitRequest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Base, Bytes, CommitId, ErrorKind, Lsn, Result, VolumeName};
+use crate::{Base, Bytes, CommitId, ErrorKind, Lsn, Origin, Result, VolumeName};
 use crate::{PAGE_BYTES, PageNo, PageSet, Write};
 
 /// A commit to send with [`Client::commit`](crate::Client::commit).
@@ -20,6 +20,8 @@ pub struct Commit {
     pub(crate) writes: Vec<Write>,
     pub(crate) resize: Resize,
     pub(crate) note: String,
+    #[serde(default)]
+    origin: Option<Origin>,
     /// The first mistake in building it, which is reported when it is sent.
     misfit: Option<ErrorKind>,
 }
@@ -39,6 +41,7 @@ impl Commit {
             writes: Default::default(),
             resize: Resize::Fit,
             note: String::new(),
+            origin: None,
             misfit: None,
         }
     }
@@ -87,6 +90,11 @@ impl Commit {
         Self { note: note.into(), ..self }
     }
 
+    /// Says that the commit is no ordinary transaction. Feeds of rows report that.
+    pub fn origin(self, origin: Origin) -> Self {
+        Self { origin: Some(origin), ..self }
+    }
+
     /// The commit's id.
     pub fn id(&self) -> &CommitId {
         &self.id
@@ -98,10 +106,11 @@ impl Commit {
     }
 
     pub(crate) fn proposal(&self) -> Result<Proposal> {
-        let Self { volume, id, base, reads, writes, resize, note, misfit } = self.clone();
+        let Self { volume, id, base, reads, writes, resize, note, origin, misfit } = self.clone();
         misfit.map_or(Ok(()), Err)?;
         let changes = Changes::Inline(writes);
-        Ok(Proposal { volume, id, base, reads, changes, resize, note }.checked()?)
+        let attributes = Attributes::with_note(note).and_origin(origin);
+        Ok(Proposal { volume, id, base, reads, changes, resize, attributes }.checked()?)
     }
 }
 

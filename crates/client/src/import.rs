@@ -5,7 +5,9 @@ use fencepost_proto as proto;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::settle::{PART_BYTES, Unsaved, send_streamed};
-use crate::{Client, Commit, ErrorKind, Head, Lsn, PAGE_BYTES, PageNo, Result, route::Tries};
+use crate::{
+    Client, Commit, ErrorKind, Head, Lsn, Origin, PAGE_BYTES, PageNo, Result, route::Tries,
+};
 
 impl Client {
     /// Makes the first `page_count` pages of `from` the volume's whole content, in one commit and
@@ -22,7 +24,8 @@ impl Client {
         let before = self.latest(volume).await?;
         let commit = Commit::new(volume, before.lsn)?
             .page_count(page_count)
-            .note(crate::Origin::IMPORT_NOTE);
+            .note(Origin::IMPORT_NOTE)
+            .origin(Origin::Import);
         let parts = futures::stream::try_unfold((from, 0), async |(mut from, first)| {
             let end = page_count.min(first + (PART_BYTES / PAGE_BYTES) as u32);
             if first == end {

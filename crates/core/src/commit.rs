@@ -6,7 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Checksum, CommitId, Lsn, PageNo, PageSet, Tenure, Timestamp, VolumeName, Write};
+use crate::rows::Origin;
+use crate::{
+    Attributes, Checksum, CommitId, Lsn, PageNo, PageSet, Tenure, Timestamp, VolumeName, Write,
+};
 
 /// A volume as of one LSN. The default is the empty state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +18,7 @@ pub struct Head {
     pub lsn: Lsn,
     /// The volume's size.
     pub page_count: u32,
-    /// A chain over the size and writes of every commit so far. Ids, notes and times are left out.
+    /// A chain over the size and writes of every commit so far. Ids, attributes and times are left out.
     pub checksum: Checksum,
     /// When the commit was sequenced. It never goes backwards in a volume.
     pub time: Timestamp,
@@ -180,8 +183,8 @@ pub struct Commit {
     /// [`Proposal::digest`](crate::Proposal::digest), which tells a retry from a reused id.
     #[serde(with = "fixed_width")]
     pub digest: u64,
-    /// The writer's note, or empty.
-    pub note: String,
+    /// Its note, its origin and the like.
+    pub attributes: Attributes,
     /// What it wrote.
     pub changes: Changes,
 }
@@ -229,9 +232,30 @@ impl Commit {
         pages.meets(self.cut()) || self.changes.overlaps(pages)
     }
 
+    /// The origin that its note stood for in formats 1 and 2, which recorded none.
+    pub fn origin_by_note(&self) -> Option<Origin> {
+        let note = self.attributes.note();
+        match note.strip_prefix(Origin::RESTORE_NOTE) {
+            Some(lsn) => lsn.parse::<u64>().is_ok().then_some(Origin::Restore),
+            None => (note == Origin::IMPORT_NOTE).then_some(Origin::Import),
+        }
+    }
+
+    /// Whether it has the shape of an import, which is all that tells one with a note of its own in
+    /// formats 1 and 2. A small first commit looks the same whoever made it.
+    pub fn replaces_every_page(&self) -> bool {
+        let kept = self.page_count_before.min(self.head.page_count) as usize;
+        match &self.changes {
+            Changes::Inline(writes) => {
+                (1..=writes.len()).contains(&kept) && writes.iter().all(Write::is_whole)
+            }
+            Changes::Bulk(bulk) => bulk.pages.len() >= kept.max(1),
+        }
+    }
+
     /// Roughly the memory that this commit takes.
     pub fn weight_bytes(&self) -> usize {
-        size_of::<Self>() + 64 + self.note.len() + self.changes.weight_bytes()
+        size_of::<Self>() + 64 + self.attributes.as_bytes().len() + self.changes.weight_bytes()
     }
 }
 

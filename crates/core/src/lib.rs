@@ -4,6 +4,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod attributes;
 mod commit;
 mod cursor;
 mod error;
@@ -18,6 +19,7 @@ mod share;
 mod stretch;
 mod update;
 
+pub use attributes::Attributes;
 pub use commit::{Bulk, Changes, Commit, ContentHasher, Head, VolumeCommit, VolumeCommits};
 pub use cursor::Cursor;
 pub use error::{Error, Result};

@@ -5,8 +5,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::{NOTE_BYTES_MAX, PAGE_BYTES, PAGES_MAX};
 use crate::{
-    Changes, Checksum, Commit, CommitId, Error, Head, Lsn, PageSet, Result, Tenure, Timestamp,
-    VolumeName, Write,
+    Attributes, Changes, Checksum, Commit, CommitId, Error, Head, Lsn, PageSet, Result, Tenure,
+    Timestamp, VolumeName, Write,
 };
 
 /// The state that a transaction saw.
@@ -72,8 +72,8 @@ pub struct Proposal {
     pub changes: Changes,
     /// Anything but [`Resize::Fit`] demands that the base is the head.
     pub resize: Resize,
-    /// Travels to subscribers. May be empty.
-    pub note: String,
+    /// Its note, its origin and the like.
+    pub attributes: Attributes,
 }
 
 impl Proposal {
@@ -87,7 +87,7 @@ impl Proposal {
 
     /// Refuses a proposal that has not passed [`Proposal::checked`].
     pub fn check(&self) -> Result<()> {
-        if self.note.len() > NOTE_BYTES_MAX {
+        if self.attributes.note().len() > NOTE_BYTES_MAX {
             return Err(Error::TooLarge(format!("a note is at most {NOTE_BYTES_MAX} bytes")));
         }
         check_writes(self.changes.inline())?;
@@ -126,7 +126,7 @@ impl Proposal {
             || self.reads.as_ref().is_some_and(|reads| reads.meets(later.grown()))
     }
 
-    /// A hash of all that the writer asked for, apart from the id.
+    /// A hash of what the writer asked for. Of the attributes it has only the note, as in every format.
     pub fn digest(&self) -> u64 {
         let (kind, size) = match self.resize {
             Resize::Fit => (0, 0),
@@ -134,21 +134,22 @@ impl Proposal {
             Resize::Delete => (2, 0),
         };
         let runs = self.reads.as_ref().map_or(&[][..], PageSet::runs);
-        let mut bytes = Vec::with_capacity(40 + size_of_val(runs) + self.note.len());
+        let note = self.attributes.note();
+        let mut bytes = Vec::with_capacity(40 + size_of_val(runs) + note.len());
         bytes.extend(self.changes.content().0);
         bytes.extend(self.base.lsn.0.to_le_bytes());
         bytes.extend([kind, self.reads.is_some().into()]);
         let bounds = runs.iter().flat_map(|run| [run.start, run.end]);
         let numbers = [size, runs.len() as u32].into_iter().chain(bounds);
         bytes.extend(numbers.flat_map(u32::to_le_bytes));
-        bytes.extend(self.note.as_bytes());
+        bytes.extend(note.as_bytes());
         xxh3_64(&bytes)
     }
 
     /// The commit that this proposal becomes when it is accepted on top of `before`.
     pub fn into_commit(self, before: &Head, now: Timestamp) -> Commit {
         let page_count = self.page_count_after(before.page_count);
-        Commit {
+        let mut commit = Commit {
             head: before.next(
                 self.changes.content(),
                 page_count,
@@ -158,9 +159,14 @@ impl Proposal {
             page_count_before: before.page_count,
             digest: self.digest(),
             id: self.id,
-            note: self.note,
+            attributes: self.attributes,
             changes: self.changes,
+        };
+        // Without a record it would pass for an import or a restore of an earlier format.
+        if commit.origin_by_note().is_some() || commit.replaces_every_page() {
+            commit.attributes = commit.attributes.or_ordinary();
         }
+        commit
     }
 
     fn page_count_after(&self, before: u32) -> u32 {

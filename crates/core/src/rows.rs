@@ -70,14 +70,16 @@ pub struct SchemaChange {
     pub after: Option<String>,
 }
 
-/// What made a commit that replaced the database as a whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+/// What made a commit whose rows are not those of an ordinary transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Origin {
     /// A file was loaded.
     Import,
     /// A past state was made the head.
     Restore,
+    /// Tables were altered or dropped, or their rows were moved.
+    Migration,
 }
 
 /// The rows of one commit, or the next of them if there are many.
@@ -96,6 +98,26 @@ impl Origin {
     pub const IMPORT_NOTE: &str = "import";
     /// The note of a restore is this, and then the LSN.
     pub const RESTORE_NOTE: &str = "restore of LSN ";
+
+    /// Its name in the public interface, and in the stored format.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Import => "import",
+            Self::Restore => "restore",
+            Self::Migration => "migration",
+        }
+    }
+}
+
+impl std::str::FromStr for Origin {
+    type Err = crate::Error;
+
+    fn from_str(name: &str) -> crate::Result<Self> {
+        let mut all = [Self::Import, Self::Restore, Self::Migration].into_iter();
+        all.find(|origin| origin.as_str().eq_ignore_ascii_case(name)).ok_or_else(|| {
+            crate::Error::Invalid("an origin is `import`, `restore` or `migration`".into())
+        })
+    }
 }
 
 /// SQLite has no NaN.

@@ -28,7 +28,7 @@ fn proposal(reads: Option<&BTreeSet<PageNo>>, writes: Vec<Write>, resize: Resize
         reads: reads.map(|reads| reads.iter().copied().collect()),
         changes: Changes::Inline(writes),
         resize,
-        note: String::new(),
+        attributes: Default::default(),
     }
 }
 

@@ -56,7 +56,7 @@ impl Rig {
             reads: None,
             changes,
             resize: Resize::Fit,
-            note: String::new(),
+            attributes: Default::default(),
         };
         self.commits.push(Arc::new(proposal.into_commit(&before, Timestamp(1))));
     }

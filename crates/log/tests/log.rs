@@ -26,7 +26,7 @@ fn batch(number: u64) -> Vec<VolumeCommit> {
         reads: None,
         changes: Changes::Inline(vec![Write { page: 3, offset: 9, data: "sold".into() }]),
         resize: Resize::Fit,
-        note: "till 4".into(),
+        attributes: fencepost_core::Attributes::with_note("till 4"),
     };
     let (volume, before) = (proposal.volume.clone(), Head { lsn: Lsn(number), ..Head::default() });
     vec![(volume, Arc::new(proposal.into_commit(&before, Timestamp(1))))]

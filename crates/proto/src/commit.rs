@@ -1,10 +1,10 @@
 //! Commits on the wire.
 
 use fencepost_core as core;
+use fencepost_core::{Attributes, Result, Tenure};
 use fencepost_core::{Base, Changes, CommitId, Error, Lsn, PAGE_BYTES, PageSet, Proposal, Resize};
-use fencepost_core::{Result, Tenure};
 
-use crate::{CommitRequest, Reads, Tip, Write};
+use crate::{CommitRequest, Origin, Reads, Tip, Write};
 
 /// The base that an `Attempt` or a `CommitRequest` names.
 pub fn base(lsn: u64, tip: Option<Tip>, checksum: &[u8]) -> Result<Base> {
@@ -87,7 +87,8 @@ impl From<Proposal> for CommitRequest {
                 Resize::To(page_count) => Some(page_count),
                 Resize::Fit | Resize::Delete => None,
             },
-            note: proposal.note,
+            note: proposal.attributes.note().into(),
+            origin: Origin::from(proposal.attributes.origin()).into(),
             delete: proposal.resize == Resize::Delete,
         }
     }
@@ -106,6 +107,8 @@ impl CommitRequest {
                 ));
             }
         };
+        let origin = Origin::try_from(self.origin)
+            .map_err(|_| Error::Invalid(format!("there is no origin {}", self.origin)))?;
         let mut writes = writes(self.writes)?;
         for write in &mut writes {
             // A node keeps commits for long, and a write would pin a whole receive buffer.
@@ -118,7 +121,7 @@ impl CommitRequest {
             reads: self.reads.map(Into::into),
             changes: Changes::Inline(writes),
             resize,
-            note: self.note,
+            attributes: Attributes::with_note(self.note).and_origin(origin.into()),
         })
     }
 }
@@ -140,7 +143,7 @@ mod tests {
                 core::Write { page: 2, offset: 0, data: "ab".into() },
             ]),
             resize: Resize::To(5),
-            note: "note".into(),
+            attributes: Attributes::with_note("note").and_origin(Some(core::rows::Origin::Import)),
         };
         let request = CommitRequest::from(proposal.clone());
         assert_eq!(request.into_proposal(|| unreachable!()), Ok(proposal));

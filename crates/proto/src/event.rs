@@ -63,7 +63,7 @@ impl Event {
             volume: volume.as_str().into(),
             state: Some(commit.head.into()),
             id: commit.id.as_str().into(),
-            note: commit.note.clone(),
+            note: commit.attributes.note().into(),
             ..Self::default()
         }
     }

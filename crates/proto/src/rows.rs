@@ -33,13 +33,8 @@ impl From<&core::Rows> for Rows {
         };
         let change =
             |core::SchemaChange { table, before, after }| SchemaChange { table, before, after };
-        let origin = match rows.origin {
-            None => Origin::Transaction,
-            Some(core::Origin::Import) => Origin::Import,
-            Some(core::Origin::Restore) => Origin::Restore,
-        };
         Self {
-            origin: origin.into(),
+            origin: Origin::from(rows.origin).into(),
             schema: rows.schema.iter().cloned().map(change).collect(),
             columns: lists
                 .iter()
@@ -54,11 +49,7 @@ impl TryFrom<Rows> for core::Rows {
     type Error = Error;
 
     fn try_from(rows: Rows) -> Result<Self> {
-        let origin = match rows.origin() {
-            Origin::Transaction => None,
-            Origin::Import => Some(core::Origin::Import),
-            Origin::Restore => Some(core::Origin::Restore),
-        };
+        let origin = rows.origin().into();
         let column = |Column { name, declared_type }| core::Column { name, declared_type };
         let lists: Vec<Arc<[_]>> = rows
             .columns
@@ -84,6 +75,28 @@ impl TryFrom<Rows> for core::Rows {
             |SchemaChange { table, before, after }| core::SchemaChange { table, before, after };
         let schema = rows.schema.into_iter().map(change).collect();
         Ok(Self { origin, schema, rows: rows.rows.into_iter().map(row).collect::<Result<_>>()? })
+    }
+}
+
+impl From<Option<core::Origin>> for Origin {
+    fn from(origin: Option<core::Origin>) -> Self {
+        match origin {
+            None => Self::Transaction,
+            Some(core::Origin::Import) => Self::Import,
+            Some(core::Origin::Restore) => Self::Restore,
+            Some(core::Origin::Migration) => Self::Migration,
+        }
+    }
+}
+
+impl From<Origin> for Option<core::Origin> {
+    fn from(origin: Origin) -> Self {
+        match origin {
+            Origin::Transaction => None,
+            Origin::Import => Some(core::Origin::Import),
+            Origin::Restore => Some(core::Origin::Restore),
+            Origin::Migration => Some(core::Origin::Migration),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use async_stream::try_stream;
 use fencepost_core::rows::{Origin, Rows};
-use fencepost_core::{Commit, Error, Head, PAGE_BYTES, PageSet, Result, Write};
+use fencepost_core::{Commit, Error, Head, PAGE_BYTES, PageSet, Result};
 use fencepost_dbfile::header::{CHANGE_COUNTER, number};
 use futures::Stream;
 
@@ -102,11 +102,11 @@ impl Reader {
             };
             pages.formats[Side::Old as usize] = old.format;
             let new = Schema::read(&mut pages, Side::New, &self.tables, &old).await?;
-            let origin = origin(&mut pages, commit).await?;
-            let (mut part, mut bytes) = (Rows { origin, ..Rows::default() }, 0);
-            if !Arc::ptr_eq(&old, &new) {
-                part.schema = old.changes(&new);
-            }
+            let schema = if Arc::ptr_eq(&old, &new) { Vec::new() } else { old.changes(&new) };
+            // The schema itself shows this, whoever the writer was. A new table rewrites no row.
+            let migrates = !commit.head.deleted && schema.iter().any(|table| table.before.is_some());
+            let origin = origin(&mut pages, commit).await?.or(migrates.then_some(Origin::Migration));
+            let (mut part, mut bytes) = (Rows { origin, schema, rows: Vec::new() }, 0);
             let marks = Marks::find(&mut pages, &old, &mut self.hints).await?;
             let diffs = Vec::from_iter(old.pairs(&new).flat_map(|tables| passes(tables, &marks)));
             for mut diff in diffs {
@@ -134,22 +134,16 @@ async fn old_schema(pages: &mut Pages<'_>, tables: &Tables) -> Result<Arc<Schema
     }
 }
 
+/// What the commit records. Those of formats 1 and 2 record nothing, and are told as they were then.
 async fn origin(pages: &mut Pages<'_>, commit: &Commit) -> Result<Option<Origin>> {
-    let restored = commit.note.strip_prefix(Origin::RESTORE_NOTE);
-    if restored.is_some_and(|lsn| lsn.parse::<u64>().is_ok()) {
-        return Ok(Some(Origin::Restore));
+    if commit.attributes.has_origin() {
+        return Ok(commit.attributes.origin());
     }
-    if commit.note == Origin::IMPORT_NOTE {
-        return Ok(Some(Origin::Import));
+    let by_note = commit.origin_by_note();
+    if by_note.is_some() || !commit.replaces_every_page() {
+        return Ok(by_note);
     }
-    // An import with a note of its own replaces every page whole. A small first commit looks the
-    // same whoever made it. A transaction, such as `VACUUM`, adds one to the header's count of changes.
-    let kept = commit.page_count_before.min(commit.head.page_count) as usize;
-    let is_whole = commit.changes.inline().iter().all(Write::is_whole);
-    let is_telling = kept > 0 || commit.changes.bulk().is_some();
-    if !is_whole || !is_telling || pages.written.len() < kept.max(1) {
-        return Ok(None);
-    }
+    // A transaction, such as `VACUUM`, adds one to the header's count of changes.
     let before = match commit.page_count_before {
         0 => 0,
         _ => number(&pages.get(Side::Old, 0).await?, CHANGE_COUNTER),

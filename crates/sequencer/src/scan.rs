@@ -160,5 +160,5 @@ fn is_indexed(proposal: &Proposal, footprint: &PageSet) -> bool {
 fn scanned_bytes(commit: &Commit) -> usize {
     let inline = commit.changes.inline().iter().map(|write| WRITE_BYTES + write.data.len());
     let layout_bytes = commit.changes.bulk().map_or(0, |bulk| bulk.layout.len());
-    COMMIT_BYTES + commit.note.len() + layout_bytes + inline.sum::<usize>()
+    COMMIT_BYTES + commit.attributes.as_bytes().len() + layout_bytes + inline.sum::<usize>()
 }

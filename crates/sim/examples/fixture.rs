@@ -1,7 +1,7 @@
 //! Writes a small bucket with every kind of object, and what a reader must find in it.
 //!
 //! ```text
-//! cargo run -p fencepost-sim --example fixture -- crates/fencepost/tests/fixtures/format-2
+//! cargo run -p fencepost-sim --example fixture -- crates/fencepost/tests/fixtures/format-3
 //! ```
 //!
 //! Run it once for each new format. Page contents are expected from a plain model of the writes.
@@ -11,6 +11,7 @@ use std::{cell::RefCell, collections::BTreeSet, fs, path::Path, rc::Rc, time::Du
 use bytes::Bytes;
 use fencepost_bucket::envelope::{Stored, checksum};
 use fencepost_consumers::{Consumers, set_retention};
+use fencepost_core::rows::Origin;
 use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Resize, VolumeName, Write};
 use fencepost_log::{Content, Manifest, Slot};
 use fencepost_service::{At, Service};
@@ -84,7 +85,12 @@ impl Volume {
 
     async fn commit(&mut self, cluster: &Cluster, (writes, resize): (Vec<Write>, Resize)) {
         let (base, changes) = (Lsn(self.commits.len() as u64), Changes::Inline(writes.clone()));
-        let proposal = Proposal { changes, resize, ..sale(&self.name, base) };
+        let mut proposal = Proposal { changes, resize, ..sale(&self.name, base) };
+        proposal.attributes = match base.0 % 5 {
+            0 => proposal.attributes.and_origin(Some(Origin::Import)),
+            1 => proposal.attributes.and_transaction(&proposal.id),
+            _ => proposal.attributes,
+        };
         let head = loop {
             let node = cluster.any_node().await;
             let saved = async {
@@ -103,7 +109,7 @@ impl Volume {
             "volume": self.name,
             "lsn": base.next(),
             "id": proposal.id.to_string(),
-            "note": proposal.note,
+            "note": proposal.attributes.note(),
             "time": head.time.0,
             "checksum": head.checksum.to_string(),
             "deleted": resize == Resize::Delete,

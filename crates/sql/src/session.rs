@@ -164,7 +164,7 @@ impl Session {
                     reads: None,
                     changes: Changes::Inline(writes),
                     resize: if is_resized { Resize::To(page_count) } else { Resize::Fit },
-                    note: String::new(),
+                    attributes: Default::default(),
                 };
                 head = head.next(proposal.changes.content(), page_count, false, head.time);
                 disk.made(head);

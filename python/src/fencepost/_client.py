@@ -196,6 +196,7 @@ class Client:
         request = pb.CommitRequest(
             volume=volume, id=_commit.new_id(), base=base, page_count=page_count, note=note
         )
+        request.origin = pb.ORIGIN_IMPORT
         request.base_checksum = checksum_of(base)
         return _commit.from_file(request, path).send(self._nodes)
 

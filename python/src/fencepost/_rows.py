@@ -7,8 +7,12 @@ from typing import Literal
 from .v1 import fencepost_pb2 as pb
 
 Value = int | float | str | bytes | None
-Origin = Literal["import", "restore"]
-ORIGINS: dict[int, Origin] = {pb.ORIGIN_IMPORT: "import", pb.ORIGIN_RESTORE: "restore"}
+Origin = Literal["import", "restore", "migration"]
+ORIGINS: dict[int, Origin] = {
+    pb.ORIGIN_IMPORT: "import",
+    pb.ORIGIN_RESTORE: "restore",
+    pb.ORIGIN_MIGRATION: "migration",
+}
 
 
 @dataclass(frozen=True)

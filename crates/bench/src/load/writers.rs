@@ -271,7 +271,7 @@ impl Writers {
             reads: Some(sale.reads().iter().copied().collect()),
             changes: Changes::Inline(sale.writes(&seen, self.content)),
             resize: Resize::Fit,
-            note: String::new(),
+            attributes: Default::default(),
         };
         let attempt = match turn {
             Some(_) => {

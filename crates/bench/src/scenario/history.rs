@@ -113,7 +113,7 @@ async fn commit(ledger: &Ledger, client: &Client, writes: &[Write]) -> Result<Ls
         reads: Some(Default::default()),
         changes: Changes::Inline(writes.to_vec()),
         resize: Resize::Fit,
-        note: String::new(),
+        attributes: Default::default(),
     });
     Ok(ledger.commit(client, &commit, &attempt).await?)
 }

@@ -62,7 +62,15 @@ impl Store {
                 (event.head, CommitId::stand_in(0), Changes::Inline(event.writes));
             let page_count_before = std::mem::replace(&mut page_count, head.page_count);
             commits.push(
-                Commit { head, page_count_before, id, digest: 0, note: event.note, changes }.into(),
+                Commit {
+                    head,
+                    page_count_before,
+                    id,
+                    digest: 0,
+                    attributes: fencepost_core::Attributes::with_note(event.note),
+                    changes,
+                }
+                .into(),
             );
         }
         let source = Remembered { client, volume, reads: Mutex::default() };

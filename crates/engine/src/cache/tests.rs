@@ -132,7 +132,7 @@ impl Volume {
             reads: None,
             changes,
             resize,
-            note: String::new(),
+            attributes: Default::default(),
         };
         let commit = Arc::new(proposal.into_commit(&self.window.end(), Timestamp(0)));
         state[commit.head.page_count as usize..].fill(zero_page());

@@ -398,7 +398,7 @@ mod tests {
             reads: None,
             changes: Changes::Inline(vec![Write::whole(0, vec![filler; PAGE_BYTES].into())]),
             resize: Resize::Fit,
-            note: String::new(),
+            attributes: Default::default(),
         };
         proposal.into_commit(&before, Timestamp(0))
     }

@@ -252,7 +252,7 @@ impl Transaction for Attempt {
             reads: Some(reads.clone()),
             changes: Changes::Inline(Vec::new()),
             resize: Resize::Fit,
-            note: String::new(),
+            attributes: Default::default(),
         }));
         let (edge, seat) = (self.edge.clone(), self.seat.take());
         let ask = async {

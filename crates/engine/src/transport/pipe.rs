@@ -115,7 +115,7 @@ mod tests {
             reads: Some(PageSet::from_iter([1, 2, 7])),
             changes: Changes::Inline(vec![Write { page: 7, offset: 9, data: "sold".into() }]),
             resize: Resize::Fit,
-            note: "till 4".into(),
+            attributes: fencepost_core::Attributes::with_note("till 4"),
         };
         let (volume, commit) =
             (proposal.volume.clone(), proposal.clone().into_commit(&Head::default(), Timestamp(1)));

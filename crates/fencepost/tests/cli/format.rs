@@ -113,6 +113,11 @@ async fn a_bucket_of_format_2_opens_whole_and_takes_commits() {
     opens_whole_and_takes_commits(2).await;
 }
 
+#[tokio::test]
+async fn a_bucket_of_format_3_opens_whole_and_takes_commits() {
+    opens_whole_and_takes_commits(3).await;
+}
+
 async fn opens_whole_and_takes_commits(format: u16) {
     let (mut shell, histories) = (planted(format, |_, _| {}).await, histories(format));
     let report = shell.json(VERIFY).remove(0);

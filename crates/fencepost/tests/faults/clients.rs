@@ -239,7 +239,7 @@ pub fn proposal(volume: &Volume, base: Lsn, writes: Vec<Write>) -> Proposal {
         reads: Some(Default::default()),
         changes: Changes::Inline(writes),
         resize: Resize::Fit,
-        note: String::new(),
+        attributes: Default::default(),
     }
 }
 

@@ -89,7 +89,7 @@ impl Till {
             reads: None,
             changes,
             resize: Resize::Fit,
-            note: String::new(),
+            attributes: Default::default(),
         };
         let commit = proposal.into_commit(&self.head, Timestamp(START + (second * 1e6) as u64));
         self.head = commit.head;

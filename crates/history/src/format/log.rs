@@ -8,7 +8,8 @@ use std::{borrow::Cow, sync::Arc};
 use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{
-    Bulk, Changes, Checksum, Commit, Head, PAGE_BYTES, PageNo, PageSet, Timestamp, Write,
+    Attributes, Bulk, Changes, Checksum, Commit, Head, PAGE_BYTES, PageNo, PageSet, Timestamp,
+    Write,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +78,7 @@ struct Record<'a> {
     /// The volume's size after it.
     page_count: u32,
     deleted: bool,
-    note: &'a str,
+    attributes: Cow<'a, Attributes>,
     body: Body<'a>,
 }
 
@@ -99,7 +100,7 @@ impl LogBlock {
             delay: commit.head.time.0 - std::mem::replace(&mut time, commit.head.time).0,
             page_count: commit.head.page_count,
             deleted: commit.head.deleted,
-            note: &commit.note,
+            attributes: Cow::Borrowed(&commit.attributes),
             body: match (paged, &commit.changes) {
                 (Some(paged), _) => Body::Paged(Cow::Borrowed(paged)),
                 (None, Changes::Bulk(bulk)) => Body::Bulk(Cow::Borrowed(bulk)),
@@ -165,9 +166,10 @@ impl Block for LogBlock {
                     )
                 }
             };
-            let (id, digest, note) =
-                (id.parse().ok()?, u64::from_le_bytes(digest), record.note.into());
-            let commit = Arc::new(Commit { head, page_count_before, id, digest, note, changes });
+            let (id, digest, attributes) =
+                (id.parse().ok()?, u64::from_le_bytes(digest), record.attributes.into_owned());
+            let commit =
+                Arc::new(Commit { head, page_count_before, id, digest, attributes, changes });
             commits.push(Logged { commit, paged });
         }
         (!commits.is_empty()).then_some(Self(commits))

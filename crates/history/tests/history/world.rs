@@ -102,8 +102,19 @@ impl World {
         let before = model.last();
         let id = fencepost_core::CommitId::from_random(self.random.random());
         let note = if self.random.random_bool(0.2) { format!("sale {id}") } else { String::new() };
-        let proposal =
-            Proposal { volume, id, base: before.lsn.into(), reads: None, changes, resize, note };
+        let mut attributes = fencepost_core::Attributes::with_note(note);
+        if id.as_str().ends_with('7') {
+            attributes = attributes.and_transaction(&id);
+        }
+        let proposal = Proposal {
+            volume,
+            id,
+            base: before.lsn.into(),
+            reads: None,
+            changes,
+            resize,
+            attributes,
+        };
         model.push(
             proposal.checked().unwrap().into_commit(&before, self.store.host().now()),
             writes,

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use fencepost_core::rows::Origin;
 use fencepost_core::{
-    CommitId, Error, Head, Lsn, PageSet, Proposal, Resize, Result, VolumeName, Write, zero_page,
+    Attributes, CommitId, Error, Head, Lsn, PageSet, Proposal, Resize, Result, VolumeName, Write,
+    zero_page,
 };
 use fencepost_service::{At, Service};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream::BoxStream};
@@ -65,7 +67,7 @@ impl Caller {
 
 async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
     let Restore { volume, lsn, id, base } = request;
-    let note = format!("{}{lsn}", fencepost_core::rows::Origin::RESTORE_NOTE);
+    let note = format!("{}{lsn}", Origin::RESTORE_NOTE);
     let head = match service.head(&volume, At::Head).await {
         Err(Error::NoSuchVolume { head, .. }) if head != Lsn::EMPTY => head,
         other => other?.lsn,
@@ -78,11 +80,11 @@ async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
     if base < head {
         // A restore can only follow its base directly, so this settles it without an upload.
         return match service.commits(&volume, base, 1).await?.first() {
-            Some(next) if next.id == id && next.note == note => Ok(next.lsn()),
+            Some(next) if next.id == id && next.attributes.note() == note => Ok(next.lsn()),
             Some(next) if next.id == id => {
                 Err(Error::Invalid("that id names another commit".into()))
             }
-            Some(next) if id.is_stand_in() && next.note == note => {
+            Some(next) if id.is_stand_in() && next.attributes.note() == note => {
                 Err(Error::Identical { head, lsn: next.lsn() })
             }
             _ => Err(Error::Conflict { head }),
@@ -94,8 +96,17 @@ async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
     let writes = writes.chain(regrown(service, &volume, from, to));
     let changes = service.upload(&volume, writes.boxed()).await?;
     let resize = Resize::To(to.page_count);
+    let attributes = Attributes::with_note(note).and_origin(Some(Origin::Restore));
     service
-        .commit(Proposal { volume, id, base: base.into(), reads: None, changes, resize, note })
+        .commit(Proposal {
+            volume,
+            id,
+            base: base.into(),
+            reads: None,
+            changes,
+            resize,
+            attributes,
+        })
         .await
 }
 

@@ -266,5 +266,5 @@ fn weigh(step: &Step) -> usize {
     let Step::Part(part) = step else { return 64 };
     let bytes: usize = part.writes().iter().map(|write| 16 + write.data.len()).sum();
     let rows = part.rows.as_ref().map_or(0, |rows| rows.bytes);
-    128 + rows + part.commit.note.len() + 16 * part.numbers().len() + bytes
+    128 + rows + part.commit.attributes.note().len() + 16 * part.numbers().len() + bytes
 }

@@ -267,7 +267,7 @@ impl Caller {
             reads: None,
             changes: Changes::Inline(Vec::new()),
             resize: Resize::Delete,
-            note: String::new(),
+            attributes: Default::default(),
         };
         let delete = async {
             match base {

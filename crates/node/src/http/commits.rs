@@ -36,6 +36,7 @@ struct CommitBody {
     writes: Option<Vec<WriteBody>>,
     page_count: Option<u64>,
     note: Option<String>,
+    origin: Option<String>,
     delete: Option<bool>,
 }
 
@@ -96,6 +97,7 @@ pub async fn commit(
         writes: body.writes.into_iter().flatten().map(write).collect(),
         page_count: body.page_count.map(page),
         note: body.note.unwrap_or_default(),
+        origin: proto::Origin::from(body.origin.map(|name| name.parse()).transpose()?).into(),
         delete: body.delete.unwrap_or_default(),
     };
     let proposal = request.into_proposal(new_id)?;

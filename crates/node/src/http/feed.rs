@@ -36,7 +36,7 @@ pub struct Summary<'a> {
 
 impl<'a> Summary<'a> {
     pub fn new(volume: &'a VolumeName, commit: &'a Commit) -> Self {
-        let Commit { head, id, note, .. } = commit;
+        let (Commit { head, id, .. }, note) = (commit, commit.attributes.note());
         let (time, checksum) = (head.time.to_string(), head.checksum.to_string());
         let (lsn, page_count, deleted) = (head.lsn, head.page_count, head.deleted);
         Self { volume, lsn, id, note, time, page_count, checksum, deleted }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use fencepost_core::rows::{Op, Origin, Row};
-use fencepost_core::{Commit, Error};
+use fencepost_core::{Attributes, Commit, Error, Head, Proposal, Resize};
 use fencepost_rows::{Reader, Tables};
 
 use crate::rig::{Rig, text};
@@ -122,11 +122,68 @@ fn a_row_past_the_limit_names_its_table_which_can_be_left_out() {
     assert_eq!(parts.unwrap()[0].rows.len(), 1);
 }
 
+/// The same writes as a sequencer saves them, with what their writer said.
+fn saved(commit: &Commit, before: &Head, attributes: Attributes) -> Commit {
+    let proposal = Proposal {
+        volume: "shop".parse().unwrap(),
+        id: commit.id.clone(),
+        base: (*before).into(),
+        reads: None,
+        changes: commit.changes.clone(),
+        resize: Resize::To(commit.head.page_count),
+        attributes,
+    };
+    proposal.into_commit(before, before.time)
+}
+
 #[test]
-fn imports_and_restores_are_marked() {
+fn a_commit_has_the_origin_that_its_writer_gave_whatever_its_note_and_shape() {
+    let mut rig = Rig::new("");
+    let made = rig.commit("CREATE TABLE t(x)");
+    rig.check(&made);
+    let mut before = made.head;
+    for origin in [None, Some(Origin::Import), Some(Origin::Restore), Some(Origin::Migration)] {
+        for note in ["", "import", "restore of LSN 1"] {
+            for is_uploaded in [false, true] {
+                rig.db.execute_batch("INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)").unwrap();
+                let commit = rig.volume.commit(&rig.bytes(), is_uploaded);
+                let commit =
+                    saved(&commit, &before, Attributes::with_note(note).and_origin(origin));
+                assert_eq!(rig.check(&commit)[0].origin, origin, "{note:?} {is_uploaded}");
+                before = commit.head;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_commit_that_alters_or_drops_a_table_is_a_migration() {
+    let mut rig = Rig::new("");
+    for (sql, migrates) in [
+        ("CREATE TABLE t(id INTEGER PRIMARY KEY, x); INSERT INTO t VALUES (1, 1)", false),
+        ("CREATE INDEX by_x ON t(x); CREATE TABLE other(y); INSERT INTO t VALUES (2, 2)", false),
+        ("VACUUM", false),
+        ("ALTER TABLE t RENAME COLUMN id TO number", true),
+        ("ALTER TABLE t ADD COLUMN y DEFAULT 7", true),
+        ("ALTER TABLE t RENAME TO u", true),
+        (
+            "CREATE TABLE v(x); INSERT INTO v SELECT x FROM u; DROP TABLE u; ALTER TABLE v RENAME TO u",
+            true,
+        ),
+        ("DELETE FROM u WHERE x = 1", false),
+        ("DROP TABLE u", true),
+    ] {
+        let commit = rig.commit(sql);
+        assert_eq!(rig.check(&commit)[0].origin, migrates.then_some(Origin::Migration), "{sql}");
+    }
+}
+
+#[test]
+fn imports_and_restores_of_earlier_formats_are_marked() {
     let mut rig = Rig::new("");
     let mut origin = |sql, note: &str| {
-        let commit = Commit { note: note.into(), ..Commit::clone(&rig.commit(sql)) };
+        let commit =
+            Commit { attributes: Attributes::with_note(note), ..Commit::clone(&rig.commit(sql)) };
         rig.check(&commit)[0].origin
     };
     assert_eq!(origin("CREATE TABLE t(x)", ""), None);

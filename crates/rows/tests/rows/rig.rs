@@ -53,8 +53,8 @@ impl Volume {
         let page_count_before = self.head.page_count;
         self.head = self.head.next(changes.content(), state.len() as u32, false, self.head.time);
         self.states.push(state);
-        let (id, note) = (CommitId::stand_in(0), String::new());
-        Arc::new(Commit { head: self.head, page_count_before, id, digest: 0, note, changes })
+        let (id, attributes) = (CommitId::stand_in(0), Default::default());
+        Arc::new(Commit { head: self.head, page_count_before, id, digest: 0, attributes, changes })
     }
 
     pub fn parts(&self, reader: &mut Reader, commit: &Commit) -> Result<Vec<Rows>> {

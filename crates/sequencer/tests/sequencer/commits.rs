@@ -106,7 +106,7 @@ fn a_commit_without_an_id_is_told_of_its_like_and_never_that_it_was_saved() {
     let sent = [
         unnamed(1, 0),
         unnamed(2, 0),
-        Proposal { note: "other".into(), ..unnamed(3, 0) },
+        Proposal { attributes: fencepost_core::Attributes::with_note("other"), ..unnamed(3, 0) },
         sale("named", Lsn(1), 0),
     ];
     let sent = sent.map(|proposal| rig.commit(proposal));

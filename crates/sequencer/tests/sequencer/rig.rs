@@ -31,7 +31,7 @@ pub fn sale(id: &str, base: impl Into<Base>, page: PageNo) -> Proposal {
         reads: Some([page].into_iter().collect()),
         changes: Changes::Inline(vec![Write { page, offset: 0, data: vec![1].into() }]),
         resize: Resize::Fit,
-        note: String::new(),
+        attributes: Default::default(),
     }
 }
 

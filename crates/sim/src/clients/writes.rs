@@ -32,7 +32,11 @@ fn proposal(volume: &VolumeName, base: Base, writes: Vec<Write>) -> Proposal {
         reads: Some(some_pages().into_iter().collect()),
         changes: Changes::Inline(writes),
         resize: Resize::Fit,
-        note: if dice::chance(0.2) { format!("note {}", dice::any()) } else { String::new() },
+        attributes: fencepost_core::Attributes::with_note(if dice::chance(0.2) {
+            format!("note {}", dice::any())
+        } else {
+            String::new()
+        }),
     }
 }
 

@@ -17,12 +17,14 @@ class Origin(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ORIGIN_TRANSACTION: _ClassVar[Origin]
     ORIGIN_IMPORT: _ClassVar[Origin]
     ORIGIN_RESTORE: _ClassVar[Origin]
+    ORIGIN_MIGRATION: _ClassVar[Origin]
 DETAIL_NUMBERS: Detail
 DETAIL_CHANGES: Detail
 DETAIL_PAGES: Detail
 ORIGIN_TRANSACTION: Origin
 ORIGIN_IMPORT: Origin
 ORIGIN_RESTORE: Origin
+ORIGIN_MIGRATION: Origin
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -209,7 +211,7 @@ class Tip(_message.Message):
     def __init__(self, moves: _Optional[int] = ..., epoch: _Optional[int] = ..., turn: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("volume", "id", "base", "tip", "reads", "writes", "page_count", "note", "delete", "base_checksum")
+    __slots__ = ("volume", "id", "base", "tip", "reads", "writes", "page_count", "note", "delete", "base_checksum", "origin")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     BASE_FIELD_NUMBER: _ClassVar[int]
@@ -220,6 +222,7 @@ class CommitRequest(_message.Message):
     NOTE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     BASE_CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
     volume: str
     id: str
     base: int
@@ -230,7 +233,8 @@ class CommitRequest(_message.Message):
     note: str
     delete: bool
     base_checksum: bytes
-    def __init__(self, volume: _Optional[str] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., reads: _Optional[_Union[Reads, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., page_count: _Optional[int] = ..., note: _Optional[str] = ..., delete: bool = ..., base_checksum: _Optional[bytes] = ...) -> None: ...
+    origin: Origin
+    def __init__(self, volume: _Optional[str] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., reads: _Optional[_Union[Reads, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., page_count: _Optional[int] = ..., note: _Optional[str] = ..., delete: bool = ..., base_checksum: _Optional[bytes] = ..., origin: _Optional[_Union[Origin, str]] = ...) -> None: ...
 
 class CommitPart(_message.Message):
     __slots__ = ("commit", "writes", "end")

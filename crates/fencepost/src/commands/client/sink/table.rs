@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, fs::File, rc::Rc, sync::Arc};
 
 use anyhow::Result;
-use fencepost::{Column, Event, Origin, Record, Row, Value};
+use fencepost::{Column, Event, Record, Row, Value};
 use parquet::basic::{Compression, ConvertedType, Repetition, Type as Physical};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::file::properties::WriterProperties;
@@ -26,10 +26,8 @@ const FIELDS: [Field; 6] = [
     ("lsn", Kind::Integer, |change| Value::Integer(change.commit.head.lsn.0 as i64)),
     ("time", Kind::Time, |change| Value::Integer(change.commit.head.time.0 as i64)),
     ("note", Kind::Text, |change| Value::Text(change.commit.note.clone())),
-    ("origin", Kind::Text, |change| match change.commit.rows.origin {
-        Some(Origin::Import) => Value::Text("import".into()),
-        Some(Origin::Restore) => Value::Text("restore".into()),
-        None => Value::Null,
+    ("origin", Kind::Text, |change| {
+        change.commit.rows.origin.map_or(Value::Null, |origin| Value::Text(origin.as_str().into()))
     }),
     ("op", Kind::Text, |change| Value::Text(change.row.op().as_str().into())),
 ];
