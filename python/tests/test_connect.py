@@ -70,6 +70,50 @@ def test_reads_are_fresh_and_a_write_after_a_stale_one_is_refused(connect, write
         assert stock(other) == 99
 
 
+@pytest.mark.parametrize("begin", [None, "BEGIN", "begin immediate", "SAVEPOINT sale"])
+@pytest.mark.parametrize("reads_inside", [False, True])
+def test_a_read_before_a_transaction_counts_however_that_begins(connect, begin, reads_inside):
+    def write(db, count):
+        if begin:
+            db.execute(begin)
+        with db:
+            if reads_inside:
+                db.execute("SELECT * FROM sqlite_schema").fetchall()
+            db.execute("UPDATE stock SET count = ?", [count])
+
+    with connect() as db, connect(1) as other:
+        write(db, stock(db) - 1)
+        count = stock(db)
+        sell_in_a_block(other)
+        with pytest.raises(sqlite3.OperationalError, match="changed since"):
+            write(db, count - 1)
+        assert not db.in_transaction
+        write(db, stock(db) - 1)
+        assert stock(other) == 97
+
+
+def read_in_a_block(db):
+    with db:
+        stock(db)
+
+
+def read_between_statements(db):
+    for statement in ["BEGIN", "SELECT * FROM stock", "COMMIT"]:
+        db.execute(statement).fetchall()
+
+
+@pytest.mark.parametrize(
+    "end", [read_in_a_block, read_between_statements, lambda db: db.rollback()]
+)
+def test_the_end_of_a_transaction_forgets_earlier_reads(connect, end):
+    with connect() as db, connect(1) as other:
+        stock(db)
+        sell_in_a_block(other)
+        end(db)
+        sell_in_a_block(db)
+        assert stock(other) == 98
+
+
 def test_a_block_that_raises_saves_nothing_and_the_past_is_readable(connect):
     with connect() as db:
         with pytest.raises(ZeroDivisionError), db:

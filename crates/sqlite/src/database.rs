@@ -394,10 +394,16 @@ impl Database {
             _ if page >= page_count => return Ok(None),
             _ if page == 0 => return Ok(self.state().first.clone()),
             Phase::Reading => self.durable.read(&mut self.remote, &mut self.ahead, page)?,
-            Phase::Turn(turn) => {
-                let read = turn.read(&mut self.ahead, page);
-                read.map_err(|fault| self.fail(fault))?
-            }
+            Phase::Turn(turn) => match turn.read(&mut self.ahead, page) {
+                Ok(data) => data,
+                // A reader needs no turn, and any node has a durable state.
+                Err(_) if self.claim.is_none() && !turn.is_provisional => {
+                    self.durable = Durable::new(turn.state.clone(), None);
+                    self.phase = Phase::Reading;
+                    return self.stored_page(page);
+                }
+                Err(fault) => return Err(self.fail(fault)),
+            },
         };
         Ok(Some(data))
     }
@@ -415,7 +421,8 @@ impl File for Database {
         let mut done = 0;
         while done < buffer.len() {
             let position = offset + done as u64;
-            let Some(page) = self.page(page_number(position))? else { break };
+            let page = self.page(page_number(position));
+            let Some(page) = page.inspect_err(|_| self.connection.stop_check())? else { break };
             let rest = &page[(position % PAGE) as usize..];
             let length = rest.len().min(buffer.len() - done);
             buffer[done..][..length].copy_from_slice(&rest[..length]);

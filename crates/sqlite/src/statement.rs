@@ -5,6 +5,8 @@ pub enum Kind {
     /// A `CREATE` or `DROP` with `IF [NOT] EXISTS`. It mostly finds nothing to do.
     IfNeeded,
     Vacuum,
+    /// `PRAGMA integrity_check` or `quick_check`.
+    Check,
     /// An open blob, which is a statement without any text.
     Blob,
     Other,
@@ -15,6 +17,12 @@ pub fn kind(sql: &str) -> Kind {
     let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
     match words.next() {
         Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
+        Some(verb) if is(verb, "pragma") => {
+            // A schema's name, in any kind of quotes, may come first.
+            let sql = sql.to_ascii_lowercase();
+            let is_check = sql.contains("integrity_check") || sql.contains("quick_check");
+            if is_check { Kind::Check } else { Kind::Other }
+        }
         // As late as in CREATE UNIQUE INDEX IF.
         Some(verb) if is(verb, "create") || is(verb, "drop") => {
             if words.take(3).any(|word| is(word, "if")) { Kind::IfNeeded } else { Kind::Other }
@@ -54,6 +62,8 @@ mod tests {
             ("CREATE TABLE if_needed(x) -- IF NOT EXISTS", Kind::Other),
             ("/* CREATE TABLE IF */ INSERT INTO t VALUES('é')", Kind::Other),
             ("\nVacuum;", Kind::Vacuum),
+            ("pragma 'main'.Quick_Check(5)", Kind::Check),
+            ("SELECT quick_check FROM t", Kind::Other),
             ("/* é", Kind::Other),
         ];
         for (sql, expected) in cases {

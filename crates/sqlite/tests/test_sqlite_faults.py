@@ -10,7 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from volumes import assert_sound, fails, one, sell, tea, uri
+from volumes import assert_sound, fails, fill, one, sell, tea, uri
 
 TILLS = 40
 SCHEMA = """
@@ -186,6 +186,45 @@ def test_a_tip_that_is_lost_is_reported_and_leaves_no_trace(start_cluster, conne
     with pytest.raises(sqlite3.Error, match="no such table"):
         one(second, "SELECT x FROM lost")
     assert one(second, "SELECT x FROM real") == "real"
+
+
+def test_a_reader_with_a_spare_turn_goes_on_through_another_node(own_cluster, own_shop, connect):
+    own_shop.execute("CREATE TABLE receipts(x)")
+    fill(own_shop, "receipts", 3000)
+    reader = connect(None, on=own_cluster)
+    reader.execute("BEGIN")
+    tea(reader)
+    sell(own_shop)
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        sell(reader)
+    reader.rollback()
+    reader.execute("BEGIN")
+    assert tea(reader) == 9
+    own_cluster.nodes[0].kill()
+    assert_sound(reader)
+    sell(own_shop)
+    assert (tea(reader), one(reader, "SELECT count(*) FROM receipts")) == (9, 3000)
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        sell(reader)
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+@pytest.mark.parametrize("check", ["PRAGMA quick_check", "SELECT * FROM pragma_integrity_check"])
+def test_a_check_that_cannot_fetch_a_page_gives_no_verdict(start_cluster, connect, begin, check):
+    cluster = start_cluster(nodes=1, latency="0")
+    writer = connect(on=cluster)
+    writer.execute("CREATE TABLE receipts(x)")
+    fill(writer, "receipts", 3000)
+    db = connect(on=cluster, timeout=1)
+    db.execute(begin)
+    one(db, "SELECT count(*) FROM sqlite_schema")
+    cluster.nodes[0].kill()
+    with fails("SQLITE_INTERRUPT"):
+        db.execute(check).fetchone()
+    db.rollback()
+    assert one(db, "SELECT fencepost_error()")
+    cluster.nodes[0].start()
+    assert_sound(db)
 
 
 def test_a_frozen_writer_loses_its_turn(own_cluster, own_shop, extension, volume):

@@ -7,7 +7,7 @@ import sqlite3
 from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
-from typing import Any, cast
+from typing import Any, Literal, cast
 from urllib.parse import quote, urlencode
 
 from ._errors import Invalid
@@ -18,6 +18,7 @@ _QUOTED_OR_COMMENT = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|--[^\n]*|/\*.*?\*/""", re.DOTALL
 )
 _WRITE = re.compile(r"\s*(WITH\b.*\b)?(INSERT|UPDATE|DELETE|REPLACE)\b(?!\s*\()", re.I | re.DOTALL)
+_END = re.compile(r"\s*(COMMIT|END|ROLLBACK)\b(?!.*\bTO\b)", re.I | re.DOTALL)
 _READ = re.compile(r"\s*(SELECT|VALUES|WITH)\b", re.I)
 
 
@@ -70,17 +71,21 @@ class Connection(sqlite3.Connection):
 
     `with connection:` is one transaction from its first line, which waits for its turn to write.
     Elsewhere a read sees the latest commits, and a write begins a transaction for `commit` to end.
-    That write fails if the volume has changed since a read that came after the last transaction.
+    However a transaction begins, its first write fails if the volume has changed since a read that
+    came between it and the last transaction.
     """
 
     # SQLite's `data_version` before the first of those reads.
     _version_read: int | None = None
 
     def __enter__(self) -> "Connection":
-        self._version_read = None
         if not self.in_transaction:
             super().execute("BEGIN IMMEDIATE")
         return self
+
+    def __exit__(self, *exception: Any) -> Literal[False]:
+        self._version_read = None
+        return super().__exit__(*exception)
 
     def cursor(self, factory: Any = _Cursor) -> Any:
         return super().cursor(factory)
@@ -101,16 +106,18 @@ class Connection(sqlite3.Connection):
 
     def _guard(self, sql: str) -> None:
         """Runs before each statement. With `isolation_level = None`, the caller is in charge."""
-        if self.in_transaction or self.isolation_level is None:
-            self._version_read = None
+        if self.isolation_level is None or (self.in_transaction and self._version_read is None):
             return
         words = _QUOTED_OR_COMMENT.sub(" ", sql)
         if _WRITE.match(words):
-            sqlite3.Cursor(self).execute("BEGIN IMMEDIATE")
+            if not self.in_transaction:
+                sqlite3.Cursor(self).execute("BEGIN IMMEDIATE")
             read, self._version_read = self._version_read, None
             if read is not None and read != self._version():
                 self.rollback()
                 raise _stale_read()
+        elif _END.match(words):
+            self._version_read = None
         elif self._version_read is None and _READ.match(words):
             self._version_read = self._version()
 
@@ -122,7 +129,8 @@ class Connection(sqlite3.Connection):
 def _stale_read() -> sqlite3.OperationalError:
     error = sqlite3.OperationalError(
         "database is locked: the volume has changed since this connection read it, and nothing "
-        "was written; put the reads and the writes in one `with connection:` block"
+        "was written; put the reads and the writes in one `with connection:` block, or call "
+        "`rollback()` after reads that the writes do not depend on"
     )
     error.sqlite_errorcode, error.sqlite_errorname = _BUSY_SNAPSHOT, "SQLITE_BUSY_SNAPSHOT"
     return error

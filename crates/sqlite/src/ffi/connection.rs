@@ -66,6 +66,14 @@ impl Connection {
         self.prepare(c" ") == Err(sys::SQLITE_INTERRUPT)
     }
 
+    /// Ends a running `integrity_check` or `quick_check` with `SQLITE_INTERRUPT`. It would take a page
+    /// that could not be fetched for a damaged one, whatever the error, and report that as its result.
+    pub fn stop_check(&self) {
+        if self.is_running(Kind::Check) {
+            unsafe { (api().sqlite3_interrupt)(self.db()) }
+        }
+    }
+
     /// The busy timeout, if the application has set one.
     pub fn busy_timeout(&self) -> Option<Duration> {
         /// The drivers of Python, Rust, Go and Node set this unasked.

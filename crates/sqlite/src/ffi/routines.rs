@@ -61,6 +61,7 @@ routines! {
     36 sqlite3_column_text(*mut sqlite3_stmt, c_int) -> *const u8;
     57 sqlite3_finalize(*mut sqlite3_stmt) -> c_int;
     60 sqlite3_get_autocommit(*mut sqlite3) -> c_int;
+    64 sqlite3_interrupt(*mut sqlite3);
     80 sqlite3_result_error(*mut sqlite3_context, *const c_char, c_int);
     83 sqlite3_result_int64(*mut sqlite3_context, i64);
     84 sqlite3_result_null(*mut sqlite3_context);
