@@ -84,10 +84,16 @@ impl Caller {
     ) -> Result<Vec<Page>> {
         let exists = |page: &PageNo| *page < head.page_count;
         let existing: Vec<_> = pages.iter().copied().filter(exists).collect();
-        let mut found = match existing.is_empty() {
-            true => Vec::new().into_iter(),
-            false => self.service().read(volume, At::Lsn(head.lsn), &existing).await?.1.into_iter(),
+        let (state, found) = match existing.is_empty() {
+            true => (head, Vec::new()),
+            false => self.service().read(volume, At::Lsn(head.lsn), &existing).await?,
         };
+        if !state.is_same(&head) {
+            // The client would cache one history's pages under the other's checksum.
+            let why = "the bucket was put back from a copy during this read; try again";
+            return Err(Error::Unavailable(why.into()));
+        }
+        let mut found = found.into_iter();
         let content = |page| exists(page).then(|| found.next()).flatten();
         Ok(pages
             .iter()

@@ -5,6 +5,7 @@
 //! | `hang` | No call returns. |
 //! | `slow` | A commit waits for [`Scripted::release`]. |
 //! | `expired`, `damaged`, `overloaded` | Every call fails so. |
+//! | `put-back` | Its head has another checksum than the same LSN has when it is read by number. |
 //! | `torn` | Its feed has one commit of 1,000 pages, of which the last cannot be read. |
 //! | `hot`, `quiet` | Transactions finish, and feeds wake, in bursts as with a real engine. Their feeds have 300 and about 10 sales a second. |
 //! | any other | It has 2 GiB of zeros, and its feed has commits of one page without end. |
@@ -136,7 +137,9 @@ impl Service for Scripted {
             return Err(Error::damaged("segment-9", "it is missing"));
         }
         self.pages_given.fetch_add(pages.len(), SeqCst);
-        Ok((self.head(volume, at).await?, vec![zero_page(); pages.len()]))
+        let mut head = self.head(volume, at).await?;
+        head.checksum.0[0] ^= u8::from(volume.as_str() == "put-back" && at != At::Head);
+        Ok((head, vec![zero_page(); pages.len()]))
     }
 
     async fn commits(&self, volume: &VolumeName, _: Lsn, _: usize) -> Result<Vec<Arc<Commit>>> {

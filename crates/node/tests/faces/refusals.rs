@@ -28,6 +28,18 @@ async fn rare_errors_have_their_status_and_fields() {
 }
 
 #[tokio::test]
+async fn a_sync_never_gives_the_pages_of_one_history_with_the_head_of_another() {
+    let node = Node::start("");
+    let sync = async |volume: &str| {
+        let request = proto::SyncRequest { volume: volume.into(), have: None, pages: vec![0] };
+        let reply = node.grpc().await.sync(request).await;
+        reply.map(|reply| reply.into_inner().pages.len()).map_err(|status| status.code())
+    };
+    assert_eq!(sync("v").await, Ok(1));
+    assert_eq!(sync("put-back").await, Err(tonic::Code::Unavailable));
+}
+
+#[tokio::test]
 async fn when_the_engine_hangs_a_commit_is_unknown_and_a_read_unavailable() {
     let node = Node::start("");
     let ask = async |method, path: &str, body: &'static str| {
