@@ -12,6 +12,7 @@
 //! that only moved to another page is no change.
 
 mod diff;
+mod images;
 mod layout;
 mod marks;
 mod overflow;

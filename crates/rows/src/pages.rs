@@ -6,14 +6,14 @@ use async_trait::async_trait;
 use fencepost_core::limits::ROW_BYTES_MAX;
 use fencepost_core::{Commit, Error, Lsn, Page, PageNo, PageSet, Result, Write, zero_page};
 use fencepost_dbfile::btree::{Cell, Node, pointer};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
+use crate::images::Images;
+pub use crate::images::KEPT_PAGES_MAX;
 use crate::record::{Encoding, Fields};
 
 /// Pages in one read of the source.
 pub const READ_PAGES_MAX: usize = 512;
-/// Pages that are kept of each state: 16 MiB.
-pub const KEPT_PAGES_MAX: usize = 4096;
 
 /// Where the pages of one volume come from.
 #[async_trait]
@@ -41,7 +41,7 @@ pub struct Format {
 /// What is known of the pages of one state.
 #[derive(Default)]
 pub struct Cache {
-    pub images: FxHashMap<PageNo, Page>,
+    pub images: Images,
     /// Pages that belong to none of the wanted tables: mostly to indexes. Writes to them need no
     /// look. A page can join a table only by a commit whose walk reads it, which takes it out of here.
     pub outside: FxHashSet<PageNo>,
@@ -53,7 +53,7 @@ pub struct Pages<'a> {
     pub written: PageSet,
     /// It also serves the pages of the new state that the commit left alone.
     pub old: Cache,
-    new: FxHashMap<PageNo, Page>,
+    new: Images,
     /// By [`Side`].
     pub formats: [Format; 2],
     /// Reads of the source so far. The more there have been, the further each one reads ahead.
@@ -134,17 +134,16 @@ impl<'a> Pages<'a> {
                     [write] if write.is_whole() => write.data.clone(),
                     writes => patched(self.old_image(page)?, writes),
                 };
-                make_room(&mut self.new, 1);
                 self.new.insert(page, image);
             }
-            return self.new.get(&page).cloned();
+            return self.new.get(page);
         }
         self.old_image(page)
     }
 
-    fn old_image(&self, page: PageNo) -> Option<Page> {
+    fn old_image(&mut self, page: PageNo) -> Option<Page> {
         let is_past_the_end = page >= self.commit.page_count_before;
-        if is_past_the_end { Some(zero_page()) } else { self.old.images.get(&page).cloned() }
+        if is_past_the_end { Some(zero_page()) } else { self.old.images.get(page) }
     }
 
     fn writes(&self, page: PageNo) -> &'a [Write] {
@@ -211,7 +210,9 @@ impl<'a> Pages<'a> {
         let (usable, end) = (self.format(Side::Old).usable, self.count(Side::New));
         let is_inline = self.commit.changes.bulk().is_none();
         for page in self.written.iter() {
-            let Some(old) = self.old.images.remove(&page) else { continue };
+            // A page that is new is known without a read, and the next commits mostly write it again.
+            let blank = || (page >= self.commit.page_count_before).then(zero_page);
+            let Some(old) = self.old.images.remove(page).or_else(blank) else { continue };
             let is_spare = || {
                 self.old.outside.contains(&page) && Node::parse(page, old.clone(), usable).is_some()
             };
@@ -220,17 +221,16 @@ impl<'a> Pages<'a> {
             }
         }
         if !self.commit.cut().is_empty() {
-            self.old.images.retain(|page, _| *page < end);
+            self.old.images.truncate(end);
         }
-        make_room(&mut self.old.images, self.new.len());
-        self.old.images.extend(self.new);
+        self.old.images.append(self.new);
         self.old
     }
 }
 
 /// Adds those of `pages` that `images` lacks, and says whether there were any.
 pub async fn fill(
-    images: &mut FxHashMap<PageNo, Page>,
+    images: &mut Images,
     source: &dyn Source,
     lsn: Lsn,
     mut pages: Vec<PageNo>,
@@ -238,19 +238,14 @@ pub async fn fill(
     if pages.iter().all(|page| images.contains_key(page)) {
         return Ok(false);
     }
-    make_room(images, pages.len());
+    images.make_room(pages.len());
     pages.retain(|page| !images.contains_key(page));
     let read = source.read(lsn, &pages).await?;
-    // Copies, as a page may be a small part of a buffer, or one that its cache changes in place.
-    images.extend(pages.into_iter().zip(read.iter().map(|image| Page::copy_from_slice(image))));
-    Ok(true)
-}
-
-/// Starts afresh when full. The pages in use come back with a few reads.
-fn make_room(images: &mut FxHashMap<PageNo, Page>, more: usize) {
-    if images.len() + more > KEPT_PAGES_MAX {
-        images.clear();
+    for (page, image) in pages.into_iter().zip(read) {
+        // A copy, as it may be a small part of a buffer, or one that its cache changes in place.
+        images.insert(page, Page::copy_from_slice(&image));
     }
+    Ok(true)
 }
 
 fn patched(old: Page, writes: &[Write]) -> Page {

@@ -21,6 +21,9 @@ pub const IMAGE_BYTES: usize = PAGE_BYTES + 128;
 const PROMOTING_USES: u8 = 2;
 /// The most rounds of the main queue that an image lasts without a use.
 const USES_MAX: u8 = 3;
+/// Work on a state walks the commits since, and the volume's writers wait for it. So a state that is
+/// further behind than this is left to the bucket, unless its undos have been kept for a reader.
+const WALK_COMMITS_MAX: u64 = 1024;
 
 /// Where an image waits for eviction.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,6 +82,12 @@ impl Images {
         Some(self.pages.get(&page)?.content.clone())
     }
 
+    /// Whether the state `at` is near enough to the head for its pages to be rebuilt, or admitted.
+    pub fn reaches(&self, window: &Stretch, at: Lsn) -> bool {
+        let behind = window.end().lsn.since(at);
+        at >= window.start() && behind <= WALK_COMMITS_MAX.max(self.undos.len() as u64)
+    }
+
     pub fn queued(&self, queue: Queue) -> usize {
         self.queues[queue as usize].len()
     }
@@ -133,7 +142,7 @@ impl Images {
             Some(image.content.clone())
         };
         let mut found: Vec<_> = pages.iter().enumerate().map(look_up).collect();
-        if at < window.start() {
+        if !self.reaches(window, at) {
             changed.iter().for_each(|(_, place)| found[*place] = None);
         } else if !changed.is_empty() {
             changed.sort_unstable();

@@ -5,6 +5,10 @@
 //! 3. An older cache that is catching up, as after a restart.
 //! 4. The chunk that warming brings from the bucket, which the miss starts if it is not under way.
 //! 5. The bucket, for just these pages.
+//!
+//! A state far behind the head gets from memory the pages that have not changed since, and the rest
+//! from the bucket. Such a read changes no cache, and holds the volume's lock for no longer than one
+//! at the head.
 
 use std::{sync::Arc, time::Duration};
 
@@ -39,6 +43,10 @@ impl Miss {
     }
 }
 
+fn is_near(replica: &Replica, at: Lsn) -> bool {
+    replica.with_cache(|cache, window| cache.images.reaches(window, at)).unwrap_or(true)
+}
+
 impl Edge {
     /// Pages as of `at`, which must be durable. Those past the end are zeros.
     pub(super) async fn pages(
@@ -47,7 +55,10 @@ impl Edge {
         at: Lsn,
         pages: &[PageNo],
     ) -> Result<Vec<Page>> {
-        let mut found = replica.read(at, pages);
+        let mut found = match is_near(replica, at) {
+            true => replica.read(at, pages),
+            false => replica.peek(at, pages),
+        };
         if found.iter().any(Option::is_none) {
             let end = replica.state_at(at).map_or(PageNo::MAX, |state| state.page_count);
             let past_the_end = pages.iter().zip(&mut found).filter(|(page, _)| **page >= end);
@@ -68,7 +79,7 @@ impl Edge {
         at: Lsn,
         mut miss: Miss,
     ) -> Result<Miss> {
-        let state = replica.state_at(at);
+        let state = replica.state_at(at).filter(|_| is_near(&replica, at));
         let is_scan = miss.pages.len() >= SCAN_PAGES;
         if let Some(state) = state {
             let recovery = self.recover(&replica);

@@ -6,6 +6,7 @@ use fencepost_core::{Error, Lsn, PAGE_BYTES, PageNo, PageSet, Result, VolumeName
 use fencepost_service::{At, Service};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
+use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bounds::Hold;
@@ -19,7 +20,15 @@ const SCAN_AHEAD: usize = 24;
 pub fn detached<T: Send + 'static>(
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> impl Future<Output = Result<T>> {
-    AbortOnDropHandle::new(tokio::spawn(work))
+    detached_on(&Handle::current(), work)
+}
+
+/// The same on the threads of `runtime`.
+pub fn detached_on<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    runtime: &Handle,
+    work: F,
+) -> impl Future<Output = Result<T>> + use<T, F> {
+    AbortOnDropHandle::new(runtime.spawn(work))
         .map(|joined| joined.unwrap_or_else(|cause| Err(Error::Unavailable(cause.to_string()))))
 }
 

@@ -8,6 +8,7 @@ mod disk;
 mod feeds;
 mod inbox;
 mod overlap;
+mod past;
 mod planted;
 mod recovery;
 mod resends;

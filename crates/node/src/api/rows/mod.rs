@@ -1,5 +1,6 @@
 //! Adds to a feed the rows that each of its commits changed.
 
+mod backlog;
 mod shared;
 
 use std::collections::VecDeque;
@@ -14,10 +15,11 @@ use fencepost_core::{Commit, Cursor, Error, Lsn, Page, PageNo, Result, VolumeNam
 use fencepost_rows::{Reader, Source, Tables, check_header};
 use fencepost_service::{At, Feed, FeedItem};
 use futures::stream::{BoxStream, Stream, StreamExt};
-use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use tokio::{runtime::Handle, sync::mpsc};
 
-use super::{Caller, detached, streams::taken_by_client};
+use super::streams::{detached_on, taken_by_client};
+use super::{Caller, detached};
 pub use shared::Decoders;
 
 /// While rows take long to find, a feed shows this often that it is alive.
@@ -54,6 +56,8 @@ struct Database {
     caller: Caller,
     volume: VolumeName,
     tables: Tables,
+    /// The node's own threads.
+    runtime: Handle,
 }
 
 impl RowPart {
@@ -90,6 +94,7 @@ impl Caller {
             caller: self.clone(),
             volume: volume.clone(),
             tables: tables.clone(),
+            runtime: Handle::current(),
         };
         Box::pin(try_stream! {
             // What the feed has ready, each with the task that starts on its rows.
@@ -156,7 +161,8 @@ impl Database {
                         sent += 1;
                     }
                     let (sender, mut parts) = mpsc::channel(1);
-                    let decoding = detached(self.clone().send_large(commit.clone(), sent, sender));
+                    let backlog = &self.caller.node().decoders.backlog;
+                    let decoding = backlog.run(self.clone().send_large(commit.clone(), sent, sender));
                     while let Some(part) = parts.recv().await {
                         yield item(part);
                     }
@@ -196,11 +202,10 @@ impl Database {
 #[async_trait]
 impl Source for Database {
     async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>> {
-        // Pages that are in memory come without a pause, and a long walk would keep its thread.
-        if pages.len() > 16 {
-            tokio::task::yield_now().await;
-        }
-        Ok(self.caller.service().read(&self.volume, At::Lsn(lsn), pages).await?.1)
+        let (caller, volume, pages) = (self.caller.clone(), self.volume.clone(), pages.to_vec());
+        let read = async move { Ok(caller.service().read(&volume, At::Lsn(lsn), &pages).await?.1) };
+        // Waiting for a task also keeps a long walk through pages in memory from holding its thread.
+        detached_on(&self.runtime, read).await
     }
 }
 

@@ -2,10 +2,12 @@
 //!
 //! A decoder is a reader, and the rows of the last commits that it has read. A feed takes its rows
 //! from there, and the first to need the next commits has them decoded. Feeds that are far behind
-//! get a decoder of their own, and leave it once they reach a later one.
+//! get a decoder of their own, and leave it once they reach a later one. They are decoded on the
+//! threads of the [`Backlog`].
 
 use std::sync::{Arc, Weak};
-use std::{collections::VecDeque, pin::pin, time::Duration};
+use std::time::{Duration, SystemTime};
+use std::{collections::VecDeque, pin::pin};
 
 use fencepost_core::{Commit, Head, Lsn, Result, VolumeName};
 use fencepost_rows::{Reader, Tables};
@@ -14,7 +16,7 @@ use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
 use tokio::time::Instant;
 
-use super::{Database, LARGE_COMMIT_BYTES, RowPart};
+use super::{Database, LARGE_COMMIT_BYTES, RowPart, backlog::Backlog};
 use crate::api::detached;
 
 /// All decoders of a node. Past this, those of the quietest volumes are dropped.
@@ -41,7 +43,10 @@ pub enum Parts {
 
 type Key = (VolumeName, Tables);
 
-pub struct Decoders(Mutex<Cache<Key, Group, ByBytes>>);
+pub struct Decoders {
+    groups: Mutex<Cache<Key, Group, ByBytes>>,
+    pub(super) backlog: Backlog,
+}
 
 /// The decoders for one key.
 #[derive(Default)]
@@ -102,14 +107,15 @@ impl Weighter<Key, Group> for ByBytes {
 
 impl Default for Decoders {
     fn default() -> Self {
-        Self(Mutex::new(Cache::with_weighter(DECODERS_BYTES_MAX, ByBytes)))
+        let groups = Mutex::new(Cache::with_weighter(DECODERS_BYTES_MAX, ByBytes));
+        Self { groups, backlog: Backlog::default() }
     }
 }
 
 impl Decoders {
     /// Of the decoders that have this commit or would read it next, the one that is furthest on.
     fn find(&self, key: &Key, commit: &Commit) -> Arc<Decoder> {
-        let cache = &mut *self.0.lock();
+        let cache = &mut *self.groups.lock();
         let mut decoders = cache.get(key).map_or_else(Vec::new, |group| group.decoders.clone());
         let fitting = decoders.iter().filter(|decoder| {
             let recent = decoder.recent.lock();
@@ -129,7 +135,7 @@ impl Decoders {
     }
 
     fn weigh_again(&self, key: Key) {
-        let cache = &mut *self.0.lock();
+        let cache = &mut *self.groups.lock();
         if let Some(decoders) = cache.get(&key).map(|group| group.decoders.clone()) {
             cache.insert(key, Group::weighed(decoders));
         }
@@ -187,7 +193,11 @@ impl Database {
             let mut run = decoder.recent.lock().run(commits);
             if run.is_empty() {
                 // On a task of its own, or a feed that is not read would keep the reader from the rest.
-                run = detached(self.clone().decode_run(decoder, commits.into())).await?;
+                let decode = self.clone().decode_run(decoder, commits.into());
+                run = match is_old(&commits[0]) {
+                    true => decoders.backlog.run(decode).await?,
+                    false => detached(decode).await?,
+                };
             }
             if !run.is_empty() {
                 return Ok(run);
@@ -208,6 +218,7 @@ impl Database {
         }
         let (mut run, mut bytes) = (Vec::new(), 0);
         while run.len() < commits.len() && bytes < RUN_BYTES {
+            tokio::task::consume_budget().await;
             let rest = &commits[run.len()..];
             // A new reader can read ahead only once it has read a commit.
             if run.len() < 2 {
@@ -246,4 +257,10 @@ impl Database {
         }
         Ok(decoded(parts.into(), bytes))
     }
+}
+
+/// Whether a feed that gets this commit now is behind. A wrong clock only picks the other threads.
+fn is_old(commit: &Commit) -> bool {
+    let made = SystemTime::UNIX_EPOCH + Duration::from_micros(commit.head.time.0);
+    made.elapsed().is_ok_and(|age| age > RECENT_AGE_MAX)
 }

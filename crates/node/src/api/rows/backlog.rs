@@ -1,0 +1,53 @@
+//! Threads for decoding that has no end in sight: of feeds that are behind, and of large commits.
+//!
+//! On the node's own threads, every step of a sale would queue behind that work.
+
+use std::sync::OnceLock;
+
+use fencepost_core::Result;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::api::streams::detached_on;
+
+/// The threads start when they are first needed. There are half as many as the node has.
+#[derive(Default)]
+pub struct Backlog(OnceLock<Runtime>);
+
+impl Backlog {
+    /// Like [`detached`](crate::api::detached). The work must leave its I/O to the node's threads.
+    pub fn run<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let runtime = self.0.get_or_init(|| {
+            Builder::new_multi_thread()
+                .worker_threads(Handle::current().metrics().num_workers().div_ceil(2))
+                .thread_name("row-backlog")
+                .enable_time()
+                .build()
+                .expect("a runtime without I/O needs nothing but threads")
+        });
+        detached_on(runtime.handle(), work)
+    }
+}
+
+impl Drop for Backlog {
+    /// A runtime's own drop waits for its threads, which a task may not do.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_keeps_its_thread_holds_up_none_of_the_node() {
+        let (backlog, (sold, sale)) = (Backlog::default(), std::sync::mpsc::channel());
+        let patience = std::time::Duration::from_secs(30);
+        let work = backlog.run(async move { Ok(sale.recv_timeout(patience)) });
+        tokio::spawn(async move { sold.send(()) });
+        assert_eq!(work.await, Ok(Ok(())));
+    }
+}
