@@ -43,6 +43,30 @@ impl Failure {
         Self::new("SQLITE_TOOBIG", Error::TooLarge, format!("{what}; nothing was saved"))
     }
 
+    /// A result is `what`, and can be fetched `as_type`.
+    pub(crate) fn not_json(what: &str, as_type: &str) -> Self {
+        Error::Invalid(format!(
+            "a result is {what}, which JSON cannot carry; nothing was saved, so CAST it AS {as_type}"
+        ))
+        .into()
+    }
+
+    pub(crate) fn setting_lost() -> Self {
+        let message = "foreign keys would be on again for the next statement, as this request closes \
+                       its stream; nothing was saved, so send the whole migration as one script that \
+                       ends with PRAGMA foreign_keys = ON, or use migrate() in JavaScript";
+        Self::new("FOREIGN_KEYS", Error::Invalid, message)
+    }
+
+    pub(crate) fn drop_cascades(table: &str) -> Self {
+        let message = format!(
+            "dropping {table:?} would delete or change rows that refer to it, as foreign keys are \
+             on; nothing was saved. To keep them, send the whole migration as one script, with \
+             PRAGMA foreign_keys = OFF before BEGIN. To let them go, DELETE the table's rows first"
+        );
+        Self::new("FOREIGN_KEYS", Error::Invalid, message)
+    }
+
     pub(crate) fn too_slow() -> Self {
         let message = format!(
             "a request's SQL, and a transaction that writes, may take {} s; nothing was saved, so \

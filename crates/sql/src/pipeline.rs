@@ -1,6 +1,7 @@
 //! The meaning of Hrana's requests, by
 //! <https://github.com/tursodatabase/libsql/blob/main/docs/HRANA_3_SPEC.md>.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use fencepost_core::Error;
@@ -41,11 +42,16 @@ impl Pipeline<'_> {
                 Err(error) => StreamResult::Error { error },
             })
         };
-        let results = requests.iter().map(result).collect();
-        self.stream.expired = None;
+        let results: Vec<_> = requests.iter().map(result).collect::<Result<_, Failure>>()?;
+        let had_expired = self.stream.expired.take().is_some();
         self.stream.settings.foreign_keys = self.session.connection.foreign_keys(None);
         self.stream.settings.last_insert_rowid = self.session.connection.last_insert_rowid();
-        results
+        // libSQL's clients close streams unasked, while their users count on the setting to last.
+        let loses_setting = self.stream.is_closed && !self.stream.settings.foreign_keys;
+        if loses_setting && !had_expired && ran_without_error(&results) {
+            return Err(Failure::setting_lost());
+        }
+        Ok(results)
     }
 
     /// Tells an error that is part of the answer from one that ends the request.
@@ -234,7 +240,11 @@ impl Pipeline<'_> {
 
     fn describe(&mut self, sql: &str) -> Result<hrana::DescribeResult, Stop> {
         self.session.refresh()?;
-        let statement = self.prepare_one(sql)?;
+        // A pragma does its work when it is prepared.
+        let foreign_keys = self.session.connection.foreign_keys(None);
+        let statement = self.prepare_one(sql);
+        self.session.connection.foreign_keys(Some(foreign_keys));
+        let statement = statement?;
         let name = |index| hrana::DescribeParam { name: statement.parameter_name(index) };
         let params: Vec<_> = (0..statement.parameter_count()).map(name).collect();
         self.count(params.len() * ITEM_BYTES + sql.len())?;
@@ -259,20 +269,25 @@ impl Pipeline<'_> {
                 "the statement has {count} parameters, and {given} values"
             )));
         }
-        let named: std::collections::HashMap<_, _> =
+        let named: HashMap<_, _> =
             stmt.named_args.iter().map(|arg| (arg.name.as_str(), &arg.value)).collect();
+        let mut unused: HashSet<_> = named.keys().copied().collect();
         for index in 0..count {
             let name = (!named.is_empty()).then(|| statement.parameter_name(index)).flatten();
             // A name may be given without its first character.
-            let by_name =
-                name.as_deref().and_then(|name| named.get(name).or(named.get(name.get(1..)?)));
+            let spellings = name.iter().flat_map(|name| [name.get(..), name.get(1..)]).flatten();
+            let by_name = spellings.clone().find_map(|name| named.get(name));
+            spellings.for_each(|name| _ = unused.remove(name));
             let Some(value) = by_name.copied().or(stmt.args.get(index)) else {
                 let name = name.unwrap_or_else(|| (index + 1).to_string());
                 return Err(invalid(format!("the parameter {name} has no value")));
             };
             self.session.connection.bind(statement, index, value)?;
         }
-        Ok(())
+        match unused.into_iter().min() {
+            Some(name) => Err(invalid(format!("the statement has no parameter {name}"))),
+            None => Ok(()),
+        }
     }
 
     fn step_through(
@@ -290,6 +305,12 @@ impl Pipeline<'_> {
             }
         }
         let (changes, total) = self.session.connection.changes();
+        // The total also counts what foreign keys have changed.
+        if let Some(table) = &statement.cascades_from
+            && total - total_before > changes
+        {
+            return Err(Failure::drop_cascades(table).into());
+        }
         let has_changed = total != total_before;
         Ok(hrana::StmtResult {
             // Only now, as the first step prepares the statement again if the schema has changed.
@@ -308,19 +329,34 @@ impl Pipeline<'_> {
     }
 
     fn value(&mut self, statement: &mut Statement, column: i32) -> Result<Value, Failure> {
-        let value = statement.value(column).ok_or_else(out_of_memory)?;
+        let value = statement.value(column)?;
         let bytes = match &value {
             Value::Text { value } => json_bytes(value),
             Value::Blob { value } => value.len() * 4 / 3,
-            Value::Float { value } if value.is_infinite() => {
-                let message = "a result is infinite, which JSON cannot carry; nothing was saved, so \
-                               CAST it AS TEXT";
-                return Err(Error::Invalid(message.into()).into());
-            }
             _ => 0,
         };
         self.count(ITEM_BYTES + bytes).map(|()| value)
     }
+}
+
+/// Whether a request has run statements, and its client is to be told of no error.
+fn ran_without_error(results: &[StreamResult]) -> bool {
+    let mut has_run = false;
+    for result in results {
+        let StreamResult::Ok { response } = result else { return false };
+        match response {
+            StreamResponse::Batch(batch)
+                if batch.result.step_errors.iter().any(Option::is_some) =>
+            {
+                return false;
+            }
+            StreamResponse::Batch(_) | StreamResponse::Execute(_) | StreamResponse::Sequence(_) => {
+                has_run = true;
+            }
+            _ => {}
+        }
+    }
+    has_run
 }
 
 /// A control character takes six bytes in JSON.

@@ -30,7 +30,7 @@ test("a batch is saved whole or not at all", async () => {
   const [sale, sold] = await db.batch(["INSERT INTO sales(item) VALUES ('tea')", sell], "write");
   assert.deepEqual([sale.lastInsertRowid, sold.rowsAffected], [1n, 1]);
   const broken = db.batch([sell, "INSERT INTO sales(item) VALUES ('unknown')"], "write");
-  await assert.rejects(broken, { code: "SQLITE_CONSTRAINT" });
+  await assert.rejects(broken, { code: "SQLITE_CONSTRAINT_FOREIGNKEY" });
   await assert.rejects(db.batch([sell], "read"), { code: "SQLITE_READONLY" });
   assert.equal(await tea(other), 99);
 });
@@ -62,6 +62,17 @@ test("sales at once through two nodes all count", async () => {
 test("a migration turns foreign keys off for itself alone", async () => {
   const orphan = "INSERT INTO sales(item) VALUES ('unknown')";
   await db.migrate([orphan]);
-  await assert.rejects(db.execute(orphan), { code: "SQLITE_CONSTRAINT" });
+  await assert.rejects(db.execute(orphan), { code: "SQLITE_CONSTRAINT_FOREIGNKEY" });
   await assert.rejects(db.execute("SELEC 1"), { code: "SQLITE_ERROR", message: /near "SELEC"/ });
+});
+
+test("a setting that would be lost with its stream is refused", async () => {
+  await assert.rejects(db.execute("PRAGMA foreign_keys = OFF"), { code: "FOREIGN_KEYS" });
+  await assert.rejects(db.executeMultiple("PRAGMA foreign_keys = OFF; SELEC"), { code: "SQLITE_ERROR" });
+});
+
+test("doubles come back bit for bit", async () => {
+  const args = Array.from({ length: 1000 }, (_, n) => ((n * 7919) / 100) * 1.2 * 10 ** ((n % 60) - 30));
+  const { rows } = await db.execute({ sql: `VALUES ${args.map(() => "(?)")}`, args });
+  assert.deepEqual(rows.map((row) => row[0]), args);
 });

@@ -1,6 +1,8 @@
 """libSQL's own clients, and the shell."""
 
 import json
+import os
+import pty
 import subprocess
 from pathlib import Path
 
@@ -89,3 +91,27 @@ def test_the_shell_stops_at_an_error_and_leaves_nothing_open(shell, till):
     code, _, error = shell(f"BEGIN; {SELL}")
     assert code == 1 and "rolled back" in error
     assert till.one(TEA) == 10
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+@pytest.mark.parametrize(
+    "start",
+    [
+        f"BEGIN;\n{SELL};\nSELECT 9e999;",
+        f"BEGIN; {SELL}; SELECT 9e999;",
+        f"BEGIN;\n{SELL};\nINSERT OR ROLLBACK INTO stock VALUES ('tea', 1);",
+    ],
+)
+def test_the_prompt_runs_nothing_of_a_transaction_that_has_failed(
+    binary, cluster, volume, till, start, ending
+):
+    keys, terminal = pty.openpty()
+    lines = ["PRAGMA foreign_keys = OFF;", start, f"{SELL};", f"{ending};", "PRAGMA foreign_keys;"]
+    os.write(keys, "\n".join([*lines, ".quit\n"]).encode())
+    command = [binary, "sql", volume, "--node", cluster.urls[0]]
+    done = subprocess.run(command, stdin=terminal, env=cluster.env, capture_output=True, text=True)
+    os.close(keys)
+    os.close(terminal)
+    assert "nothing runs until you type ROLLBACK" in done.stderr
+    assert ("the transaction had failed" in done.stderr) == (ending == "COMMIT")
+    assert (done.stdout.split(), till.one(TEA)) == (["foreign_keys", "0"], 10)

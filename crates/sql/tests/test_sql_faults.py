@@ -9,6 +9,7 @@ from contextlib import nullcontext, suppress
 from http.client import HTTPException
 from itertools import count
 
+import libsql
 import pytest
 from hrana import HTTP, SELL, SHOP, SqlError
 
@@ -138,6 +139,21 @@ def test_an_expired_rollback_succeeds_only_if_all_that_was_seen_is_saved(
     with nullcontext() if is_saved else pytest.raises(SqlError, match="disregard its results"):
         till.run("ROLLBACK")
     assert till.baton and (("rice",) in till.run(ITEMS)[0]) == is_saved
+
+
+def test_the_python_client_goes_on_after_a_rollback_that_fails(unsaved_rice, volume):
+    cluster, home = unsaved_rice
+    db = libsql.connect(f"{cluster.urls[home]}/v1/volumes/{volume}/sql/")
+    with pytest.raises(ValueError, match="SQLITE_CONSTRAINT"):
+        db.execute(RICE)
+    cluster.nodes[home].kill()
+    cluster.set_store_faults()
+    cluster.nodes[home].start()
+    with pytest.raises(ValueError, match="disregard its results"):
+        db.rollback()
+    db.execute(RICE)
+    db.commit()
+    assert db.execute(ITEMS).fetchall() == [("tea",), ("rice",)]
 
 
 @pytest.mark.parametrize(

@@ -31,6 +31,10 @@ def test_bad_sql_and_bad_bodies_are_named(till):
     refused(till, "SELECT ?", "ARGS_INVALID")
     refused(till, f"{SELL}\0 AND 0", "NUL")
     refused(till, "SELECT 9e999", "infinite")
+    refused(till, "SELECT CAST(x'ff' AS TEXT)", "not UTF-8.*CAST it AS BLOB")
+    named = [{"name": name, "value": {"type": "null"}} for name in ("a", ":b", "c")]
+    with pytest.raises(SqlError, match="ARGS_INVALID: the statement has no parameter c"):
+        till.send({"type": "execute", "stmt": {"sql": "SELECT :a, :b", "named_args": named}})
     bodies = {
         b"SELECT 1": "one JSON object",
         b'{"requests": [{"type": "run"}]}': "unknown variant",
@@ -41,6 +45,22 @@ def test_bad_sql_and_bad_bodies_are_named(till):
     for body, message in bodies.items():
         with pytest.raises(SqlError, match=message):
             till.post("v2/pipeline", body)
+
+
+def test_each_kind_of_constraint_has_its_own_code(till):
+    till.script(
+        """CREATE TABLE t(id TEXT PRIMARY KEY, a INT UNIQUE CHECK (a > 0), b TEXT NOT NULL
+            REFERENCES stock) STRICT; INSERT INTO t VALUES ('1', 1, 'tea')"""
+    )
+    for row, kind in {
+        "'1', 2, 'tea'": "PRIMARYKEY",
+        "'2', 1, 'tea'": "UNIQUE",
+        "'2', 0, 'tea'": "CHECK",
+        "'2', 2, NULL": "NOTNULL",
+        "'2', 2, 'jam'": "FOREIGNKEY",
+        "'2', 'two', 'tea'": "DATATYPE",
+    }.items():
+        refused(till, f"INSERT INTO t VALUES ({row})", f"^SQLITE_CONSTRAINT_{kind}: ")
 
 
 def test_a_volume_that_is_no_sound_database_is_named(stream, cluster, volume, tmp_path):

@@ -74,7 +74,9 @@ fn outcome(answer: PipelineRespBody) -> Outcome {
         return Err(Failure { cause: Cause::Unknown, message: "the answer has no batch".into() });
     };
     if let Some(hrana::Error { code, message }) = result.step_errors.into_iter().flatten().next() {
-        let is_corrupt = ["SQLITE_CORRUPT", "SQLITE_NOTADB", "SQLITE_CONSTRAINT"].contains(&&*code);
+        let is_corrupt = ["SQLITE_CORRUPT", "SQLITE_NOTADB", "SQLITE_CONSTRAINT"]
+            .iter()
+            .any(|primary| code.starts_with(primary));
         return Err(Failure {
             cause: if is_corrupt { Cause::Corrupt } else { Cause::Refused },
             message,

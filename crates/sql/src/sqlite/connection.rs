@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::guard::{self, Guard};
-use super::{Statement, memory, searches, text, vfs};
+use super::{Statement, codes, memory, searches, text, vfs};
 use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
@@ -164,12 +164,15 @@ impl Connection {
         }
         let (mut raw, mut tail, start) = (null_mut(), null(), sql.as_ptr().cast());
         let saw_pragma = self.guard.saw_pragma.take();
+        self.guard.drops.take();
         let code = unsafe {
             sys::sqlite3_prepare_v2(self.db, start, sql.len() as c_int, &mut raw, &mut tail)
         };
-        let is_reusable = !self.guard.saw_pragma.get();
-        self.guard.saw_pragma.set(saw_pragma || !is_reusable);
-        let statement = (!raw.is_null()).then(|| Statement { raw, is_reusable });
+        let is_pragma = self.guard.saw_pragma.get();
+        self.guard.saw_pragma.set(saw_pragma || is_pragma);
+        let is_reusable = !is_pragma && !self.guard.drops.has_table();
+        let cascades_from = self.guard.drops.take();
+        let statement = (!raw.is_null()).then(|| Statement { raw, is_reusable, cascades_from });
         self.check(code)?;
         Ok((statement, sql.get(tail.addr().wrapping_sub(start.addr())..).unwrap_or_default()))
     }
@@ -198,6 +201,8 @@ impl Connection {
         self.guard.is_stepping.set(true);
         let code = unsafe { sys::sqlite3_step(statement.raw) };
         self.guard.is_stepping.set(false);
+        // The first step compiles it again if the schema has changed.
+        statement.cascades_from = self.guard.drops.take().or(statement.cascades_from.take());
         if code == sys::SQLITE_ROW {
             return self.check(sys::SQLITE_OK).map(|()| true);
         }
@@ -217,23 +222,19 @@ impl Connection {
         }
         let message = unsafe { text(sys::sqlite3_errmsg(self.db)) }.unwrap_or_default();
         let damaged = "the database is malformed; `fencepost restore` brings back an earlier state";
+        let name = codes::name(unsafe { sys::sqlite3_extended_errcode(self.db) });
         let (code, message) = match (code & 0xff, refusal) {
             _ if self.guard.is_late() => return Err(Failure::too_slow().into()),
             (sys::SQLITE_NOMEM, _) => return Err(out_of_memory().into()),
             (_, Some(refusal)) => ("SQLITE_AUTH", refusal.into()),
-            (sys::SQLITE_CORRUPT, _) => ("SQLITE_CORRUPT", format!("{message}: {damaged}")),
-            (sys::SQLITE_NOTADB, _) => ("SQLITE_NOTADB", format!("{message}: {damaged}")),
+            (sys::SQLITE_CORRUPT | sys::SQLITE_NOTADB, _) => {
+                (name, format!("{message}: {damaged}"))
+            }
             (sys::SQLITE_TOOBIG, _) => {
                 let mib = VALUE_BYTES_MAX >> 20;
-                (
-                    "SQLITE_TOOBIG",
-                    format!("{message}: a statement, value or row is at most {mib} MiB"),
-                )
+                (name, format!("{message}: a statement, value or row is at most {mib} MiB"))
             }
-            (sys::SQLITE_CONSTRAINT, _) => ("SQLITE_CONSTRAINT", message.into()),
-            (sys::SQLITE_MISMATCH, _) => ("SQLITE_MISMATCH", message.into()),
-            (sys::SQLITE_READONLY, _) => ("SQLITE_READONLY", message.into()),
-            _ => ("SQLITE_ERROR", message.into()),
+            _ => (name, message.into()),
         };
         Err(Stop::statement(code, message))
     }

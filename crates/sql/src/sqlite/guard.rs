@@ -9,7 +9,7 @@ use std::ffi::{c_char, c_int, c_void};
 use libsqlite3_sys as sys;
 use tokio::time::Instant;
 
-use super::{searches::Plain, text};
+use super::{drops::Drops, searches::Plain, text};
 
 /// Pragmas whose argument names what to look at, or a number that is kept in the database.
 const HARMLESS: [&str; 14] = [
@@ -54,12 +54,21 @@ pub struct Guard {
     pub saw_pragma: Cell<bool>,
     pub refusal: Cell<Option<&'static str>>,
     pub plain: Plain,
+    pub drops: Drops,
 }
 
 impl Guard {
     pub fn new() -> Self {
-        let (is_off, is_stepping, saw_pragma, refusal, plain) = Default::default();
-        Self { deadline: Instant::now().into(), is_off, is_stepping, saw_pragma, refusal, plain }
+        let (is_off, is_stepping, saw_pragma, refusal, plain, drops) = Default::default();
+        Self {
+            deadline: Instant::now().into(),
+            is_off,
+            is_stepping,
+            saw_pragma,
+            refusal,
+            plain,
+            drops,
+        }
     }
 
     pub fn is_late(&self) -> bool {
@@ -70,6 +79,7 @@ impl Guard {
         let is_among = |names: &[&str], name: Option<&str>| {
             name.is_some_and(|name| names.iter().any(|other| other.eq_ignore_ascii_case(name)))
         };
+        self.drops.note(action, first);
         let refusal = match action {
             // VACUUM attaches a nameless database in memory while it runs.
             sys::SQLITE_ATTACH if self.is_stepping.get() && first == Some("") => None,

@@ -3,7 +3,9 @@
 //! It calls SQLite directly, because `rusqlite` panics when SQLite is out of memory or a name in the
 //! schema is not UTF-8. A client can bring about both, and a panic stops the node.
 
+mod codes;
 mod connection;
+mod drops;
 mod guard;
 mod intent;
 pub mod memory;

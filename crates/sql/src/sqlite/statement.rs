@@ -5,13 +5,16 @@ use std::slice;
 
 use libsqlite3_sys as sys;
 
-use super::text;
+use super::{out_of_memory, text};
+use crate::Failure;
 use crate::hrana::{Col, Value};
 
 /// It must be dropped before its connection.
 pub struct Statement {
     pub(super) raw: *mut sys::sqlite3_stmt,
     pub(super) is_reusable: bool,
+    /// The table that it drops, if foreign keys make that reach other tables.
+    pub cascades_from: Option<String>,
 }
 
 impl Statement {
@@ -75,23 +78,27 @@ impl Statement {
         }
     }
 
-    /// A value of the current row. `None` if SQLite has no memory to convert it.
-    pub fn value(&mut self, column: c_int) -> Option<Value> {
+    /// A value of the current row, unless JSON would change it.
+    pub fn value(&mut self, column: c_int) -> Result<Value, Failure> {
         unsafe {
             let bytes = |start: *const u8| {
                 let length = sys::sqlite3_column_bytes(self.raw, column) as usize;
-                (!start.is_null()).then(|| slice::from_raw_parts(start, length))
+                (!start.is_null())
+                    .then(|| slice::from_raw_parts(start, length))
+                    .ok_or_else(out_of_memory)
             };
-            Some(match sys::sqlite3_column_type(self.raw, column) {
+            Ok(match sys::sqlite3_column_type(self.raw, column) {
                 sys::SQLITE_INTEGER => {
                     Value::Integer { value: sys::sqlite3_column_int64(self.raw, column) }
                 }
-                sys::SQLITE_FLOAT => {
-                    Value::Float { value: sys::sqlite3_column_double(self.raw, column) }
-                }
+                sys::SQLITE_FLOAT => match sys::sqlite3_column_double(self.raw, column) {
+                    value if value.is_finite() => Value::Float { value },
+                    _ => return Err(Failure::not_json("infinite", "TEXT")),
+                },
                 sys::SQLITE_TEXT => {
                     let text = bytes(sys::sqlite3_column_text(self.raw, column))?;
-                    Value::Text { value: String::from_utf8_lossy(text).into() }
+                    let invalid = |_| Failure::not_json("text that is not UTF-8", "BLOB");
+                    Value::Text { value: str::from_utf8(text).map_err(invalid)?.into() }
                 }
                 sys::SQLITE_BLOB if sys::sqlite3_column_bytes(self.raw, column) == 0 => {
                     Value::Blob { value: Default::default() }

@@ -1,10 +1,11 @@
 //! `fencepost sql`.
 
+mod control;
 mod stream;
 
 use std::io::{self, BufRead, BufReader, IsTerminal, Read};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use fencepost::VolumeName;
 use fencepost_sql::hrana::{StmtResult, Value};
 use fencepost_sql::is_complete;
@@ -12,11 +13,13 @@ use serde_json::json;
 
 use super::connect::Connect;
 use super::output::{Output, printable, table};
+use control::Control;
 use stream::Stream;
 
 /// A script is read, and sent, in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
 const HELP: &str = "End each statement with a semicolon. Also: .tables, .schema, .quit";
+const ABORTED: &str = "the transaction has failed, so nothing runs until you type ROLLBACK;";
 const TABLES: &str = "SELECT name FROM sqlite_schema
     WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name";
 const SCHEMA: &str = "SELECT sql || ';' AS [.schema] FROM sqlite_schema WHERE sql NOT NULL";
@@ -39,6 +42,8 @@ struct Shell {
     /// The start of a statement, and whole ones that are not sent yet.
     partial: String,
     whole: Vec<String>,
+    /// Whether the person's transaction is gone. What they type up to its end must not run alone.
+    is_aborted: bool,
 }
 
 pub fn run(Args { volume, sql, connect }: Args) -> anyhow::Result<()> {
@@ -49,6 +54,7 @@ pub fn run(Args { volume, sql, connect }: Args) -> anyhow::Result<()> {
             is_interactive: sql.is_none() && io::stdin().is_terminal(),
             partial: String::new(),
             whole: Vec::new(),
+            is_aborted: false,
         };
         let ran = match &sql {
             Some(sql) => shell.read(sql.as_bytes()).await,
@@ -114,16 +120,51 @@ impl Shell {
     }
 
     async fn send(&mut self) -> anyhow::Result<()> {
-        if self.whole.is_empty() {
+        let mut statements = std::mem::take(&mut self.whole).into_iter();
+        while self.is_aborted
+            && let Some(statement) = statements.next()
+        {
+            let skipped = self.skip(&statement).await;
+            self.report(skipped)?;
+        }
+        let statements = Vec::from_iter(statements);
+        if statements.is_empty() {
             return Ok(());
         }
-        let run = async {
-            let (results, error) = self.stream.batch(std::mem::take(&mut self.whole)).await?;
-            results.iter().try_for_each(|result| print(&mut self.out, result))?;
-            self.out.flush()?;
-            error.map_or(Ok(()), |error| bail!(error.message))
-        };
-        run.await.or_else(|error| {
+        let last_control = statements.iter().rev().find_map(|statement| Control::of(statement));
+        let is_meant_open =
+            last_control.map_or(self.stream.is_in_transaction, |last| last == Control::Begin);
+        let ran = self.execute(statements).await;
+        self.is_aborted = ran.is_err() && is_meant_open && !self.stream.is_in_transaction;
+        self.report(ran)?;
+        if self.is_aborted {
+            self.report(Err(anyhow!(ABORTED)))?;
+        }
+        Ok(())
+    }
+
+    async fn execute(&mut self, statements: Vec<String>) -> anyhow::Result<()> {
+        let (results, error) = self.stream.batch(statements).await?;
+        results.iter().try_for_each(|result| print(&mut self.out, result))?;
+        self.out.flush()?;
+        error.map_or(Ok(()), |error| bail!(error.message))
+    }
+
+    /// Takes a statement of a transaction that is gone.
+    async fn skip(&mut self, statement: &str) -> anyhow::Result<()> {
+        let control = Control::of(statement);
+        self.is_aborted = !matches!(control, Some(Control::Commit | Control::RollBack));
+        ensure!(!self.is_aborted, ABORTED);
+        ensure!(
+            control == Some(Control::RollBack),
+            "the transaction had failed; nothing was saved"
+        );
+        self.stream.recover().await?.map_or(Ok(()), |error| bail!(error.message))
+    }
+
+    /// An error ends a script, and is only shown to a person.
+    fn report(&self, result: anyhow::Result<()>) -> anyhow::Result<()> {
+        result.or_else(|error| {
             if !self.is_interactive {
                 return Err(error);
             }

@@ -19,13 +19,16 @@ pub struct Stream {
     urls: Vec<String>,
     baton: Option<String>,
     pub is_in_transaction: bool,
+    /// Whether the baton is of a transaction in which a whole request has failed.
+    must_roll_back: bool,
 }
 
 impl Stream {
     pub fn new(connect: &Connect, volume: &VolumeName) -> anyhow::Result<Self> {
         let url = |node| format!("{node}/v1/volumes/{volume}/sql/v3/pipeline");
         let urls = connect.urls()?.into_iter().map(url).collect();
-        Ok(Self { http: connect.http(PATIENCE)?, urls, baton: None, is_in_transaction: false })
+        let http = connect.http(PATIENCE)?;
+        Ok(Self { http, urls, baton: None, is_in_transaction: false, must_roll_back: false })
     }
 
     /// Runs statements up to the first that fails. Gives their results, and its error.
@@ -33,6 +36,7 @@ impl Stream {
         &mut self,
         statements: Vec<String>,
     ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
+        self.recover().await?;
         let batch = statements.into_iter().map(|sql| Stmt::new(sql, true)).collect();
         let batch = StreamRequest::Batch(hrana::BatchStreamReq { batch });
         let autocommit = StreamRequest::GetAutocommit(hrana::GetAutocommitStreamReq {});
@@ -52,6 +56,21 @@ impl Stream {
         Ok((result.step_results.into_iter().flatten().collect(), error))
     }
 
+    /// Rolls back a transaction that has failed. The stream keeps its settings. Gives the error that
+    /// says if the transaction's results were void.
+    pub async fn recover(&mut self) -> anyhow::Result<Option<hrana::Error>> {
+        if !self.must_roll_back {
+            return Ok(None);
+        }
+        let stmt = Stmt::new("ROLLBACK", false);
+        let result =
+            self.send(vec![StreamRequest::Execute(hrana::ExecuteStreamReq { stmt })]).await?.pop();
+        Ok(match result {
+            Some(StreamResult::Error { error }) => Some(error),
+            _ => None,
+        })
+    }
+
     /// Rolls back a transaction that is open.
     pub async fn close(&mut self) -> anyhow::Result<()> {
         if self.is_in_transaction {
@@ -60,10 +79,10 @@ impl Stream {
         Ok(())
     }
 
-    /// A failure ends the stream, and the next request starts another.
+    /// A failure ends the open transaction.
     async fn send(&mut self, requests: Vec<StreamRequest>) -> anyhow::Result<Vec<StreamResult>> {
-        let request = PipelineReqBody { baton: self.baton.take(), requests };
-        self.is_in_transaction = false;
+        let request = PipelineReqBody { baton: self.baton.clone(), requests };
+        self.must_roll_back |= std::mem::take(&mut self.is_in_transaction);
         let unknown = |cause| {
             let advice = "the node's answer was lost, so the statements may or may not be saved";
             let message = format!("{advice}: {:#}", anyhow::Error::from(cause));
@@ -84,7 +103,7 @@ impl Stream {
             }
             let answer: PipelineRespBody =
                 serde_json::from_slice(&body).context("that is no node's answer; check --node")?;
-            self.baton = answer.baton;
+            (self.baton, self.must_roll_back) = (answer.baton, false);
             return Ok(answer.results);
         }
         let why = format!("no node can be reached ({}); check --node", failures.join("; "));

@@ -2,8 +2,17 @@
 
 use fencepost_sql::hrana::{
     BatchStreamReq, CursorEntry, CursorReqBody, CursorRespBody, PipelineReqBody, StepBeginEntry,
-    StepEndEntry, StepErrorEntry, StmtResult, StreamRequest, StreamResponse, StreamResult,
+    StepErrorEntry, StmtResult, StreamRequest, StreamResponse, StreamResult,
 };
+use serde::Serialize;
+
+/// `libsql-hrana`'s own entry has the rowid as a number, which JavaScript would round.
+#[derive(Serialize)]
+#[serde(tag = "type", rename = "step_end")]
+struct StepEnd {
+    affected_row_count: u64,
+    last_insert_rowid: Option<String>,
+}
 
 pub fn as_pipeline(CursorReqBody { baton, batch }: CursorReqBody) -> PipelineReqBody {
     PipelineReqBody { baton, requests: vec![StreamRequest::Batch(BatchStreamReq { batch })] }
@@ -11,21 +20,26 @@ pub fn as_pipeline(CursorReqBody { baton, batch }: CursorReqBody) -> PipelineReq
 
 /// The answer to such a pipeline.
 pub fn lines(baton: Option<String>, mut results: Vec<StreamResult>) -> serde_json::Result<Vec<u8>> {
-    let mut lines = serde_json::to_vec(&CursorRespBody { baton, base_url: None })?;
-    lines.push(b'\n');
-    let mut add = |entry| serde_json::to_writer(&mut lines, &entry).map(|()| lines.push(b'\n'));
+    let mut lines = Vec::new();
+    add(&mut lines, CursorRespBody { baton, base_url: None })?;
     let Some(StreamResult::Ok { response: StreamResponse::Batch(batch) }) = results.pop() else {
         unreachable!("a batch on an open stream fails only with its whole request")
     };
     let steps = batch.result.step_results.into_iter().zip(batch.result.step_errors);
     for (step, (result, error)) in (0..).zip(steps) {
         if let Some(StmtResult { cols, rows, affected_row_count, last_insert_rowid, .. }) = result {
-            add(CursorEntry::StepBegin(StepBeginEntry { step, cols }))?;
-            rows.into_iter().try_for_each(|row| add(CursorEntry::Row { row }))?;
-            add(CursorEntry::StepEnd(StepEndEntry { affected_row_count, last_insert_rowid }))?;
+            add(&mut lines, CursorEntry::StepBegin(StepBeginEntry { step, cols }))?;
+            rows.into_iter().try_for_each(|row| add(&mut lines, CursorEntry::Row { row }))?;
+            let last_insert_rowid = last_insert_rowid.map(|rowid| rowid.to_string());
+            add(&mut lines, StepEnd { affected_row_count, last_insert_rowid })?;
         }
-        error
-            .map_or(Ok(()), |error| add(CursorEntry::StepError(StepErrorEntry { step, error })))?;
+        if let Some(error) = error {
+            add(&mut lines, CursorEntry::StepError(StepErrorEntry { step, error }))?;
+        }
     }
     Ok(lines)
+}
+
+fn add(lines: &mut Vec<u8>, line: impl Serialize) -> serde_json::Result<()> {
+    serde_json::to_writer(&mut *lines, &line).map(|()| lines.push(b'\n'))
 }

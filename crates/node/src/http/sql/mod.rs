@@ -2,6 +2,7 @@
 
 mod baton;
 mod cursor;
+mod escapes;
 mod relay;
 
 use std::sync::Arc;
@@ -158,7 +159,8 @@ impl Sql {
         let Call { endpoint, volume, may_write, id, body } = call.clone();
         let decode = move || {
             let _ticket =
-                sql.requests.admit(2 * body.len() + VALUE_BYTES * count_values(&body)?)?;
+                sql.requests.admit(3 * body.len() + VALUE_BYTES * count_values(&body)?)?;
+            let body = escapes::undo_needless(&body);
             let PipelineReqBody { baton, requests } = match endpoint {
                 Endpoint::Pipeline => request::decode(&body)?,
                 Endpoint::Cursor => cursor::as_pipeline(request::decode::<CursorReqBody>(&body)?),

@@ -1,0 +1,78 @@
+"""A migration that keeps its rows on a file keeps them here, or fails before it deletes any."""
+
+import libsql
+import pytest
+from hrana import SqlError
+
+OFF, ON = "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON"
+REBUILD = [
+    "BEGIN",
+    "CREATE TABLE new(id INTEGER PRIMARY KEY, name)",
+    "INSERT INTO new(id) SELECT id FROM items",
+    "DROP TABLE items",
+    "ALTER TABLE new RENAME TO items",
+    "COMMIT",
+]
+SOLD = "SELECT count(item) FROM sales"
+
+
+@pytest.fixture(params=["CASCADE", "SET NULL"])
+def shop(stream, request):
+    return stream().script(
+        f"""CREATE TABLE items(id INTEGER PRIMARY KEY);
+        CREATE TABLE sales(item REFERENCES Items ON DELETE {request.param});
+        INSERT INTO items VALUES (1); INSERT INTO sales VALUES (1)"""
+    )
+
+
+def test_a_client_that_closes_its_streams_must_send_one_script(shop, cluster, volume):
+    db = libsql.connect(f"{cluster.urls[0]}/v1/volumes/{volume}/sql/")
+    with pytest.raises(ValueError, match="FOREIGN_KEYS"):
+        db.execute(OFF)
+    db.execute("CREATE TABLE notes(text)")
+    with pytest.raises(SqlError, match="FOREIGN_KEYS"):
+        script = {"type": "sequence", "sql": f"{OFF}; DROP TABLE notes"}
+        shop.send(script, {"type": "close"})
+    db.executescript(";".join([OFF, *REBUILD, ON]))
+    assert shop.run(SOLD, "SELECT * FROM items, notes", "SELECT name FROM items") == [
+        [(1,)],
+        [],
+        [(None,)],
+    ]
+
+
+@pytest.mark.parametrize("start", [[], ["BEGIN", OFF]])
+def test_a_table_is_not_dropped_with_the_rows_that_refer_to_it(shop, start):
+    for _ in range(2):
+        with pytest.raises(SqlError, match='FOREIGN_KEYS: dropping "items"'):
+            shop.run(*start, *REBUILD[1:])
+    assert shop.one(SOLD) == 1
+    shop.run("DELETE FROM items", "INSERT INTO items VALUES (2)", "DROP TABLE items")
+    assert shop.one(SOLD) == 0
+
+
+def test_a_table_that_only_refers_to_itself_is_dropped(stream):
+    till = stream().script(
+        """CREATE TABLE tree(id INTEGER PRIMARY KEY AUTOINCREMENT,
+            up REFERENCES tree ON DELETE CASCADE);
+        INSERT INTO tree VALUES (1, NULL), (2, 1); ANALYZE; DROP TABLE tree;
+        CREATE VIRTUAL TABLE notes USING fts5(text); INSERT INTO notes VALUES ('a');
+        DROP TABLE notes"""
+    )
+    assert till.one("SELECT count(*) FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*'") == 0
+
+
+def test_a_stream_keeps_its_settings_when_its_transaction_is_lost(shop):
+    shop.run(OFF, "BEGIN IMMEDIATE")
+    baton = shop.baton
+    with pytest.raises(SqlError, match="infinite"):
+        shop.run("SELECT 9e999")
+    shop.baton = baton
+    shop.run("ROLLBACK")
+    shop.run(*REBUILD)
+    assert shop.one(SOLD) == 1
+
+
+def test_a_node_has_the_functions_of_a_usual_build(stream):
+    calls = "floor(1.5), ceil(1.5), mod(5, 2), pow(2, 3), sqrt(4), ln(1), median(3), soundex('a')"
+    assert stream().run(f"SELECT {calls}") == [[(1, 2, 1, 8, 2, 0, 3, "A000")]]
