@@ -67,7 +67,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 ## Testing and measuring
 
 - [Model checking the protocol](model-checking.md)
-- [The simulator](simulator.md)
+- [The simulator](simulator.md), and [the peak in it](simulated-peak.md)
 - [Fault tests on real processes](process-fault-tests.md)
 - [Bugs that the tests found](bugs-found.md)
 - [The stand-in store](stand-in-store.md)

@@ -3,10 +3,20 @@
 //! The first node serves them all. While it is away the others share them, as one alone would have
 //! twice its load, with none of the pages cached.
 
+use std::time::Duration;
+
 use fencepost_core::Shard;
+
+/// How often a client that has left its first node looks whether that one serves again.
+pub const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// How long it waits for the answer.
+pub const PROBE_TIME_MAX: Duration = Duration::from_secs(5);
+/// It gets its volumes back one shard at a time, as it may have to fetch their pages.
+pub const RETURN_GAP: Duration = Duration::from_millis(200);
 
 const _: () = assert!(Shard::COUNT == u64::BITS as usize);
 
+/// Nodes are named by their place in the client's list.
 pub struct Choice {
     /// A bit for each shard that is not with the first node.
     away: u64,
@@ -15,10 +25,12 @@ pub struct Choice {
 }
 
 impl Choice {
+    /// All volumes start with the first of so many nodes.
     pub fn new(nodes: usize) -> Self {
         Self { away: 0, has_failed: vec![false; nodes - 1] }
     }
 
+    /// The node to ask about a shard.
     pub fn node_for(&self, shard: usize) -> usize {
         let spares = self.has_failed.len();
         let mut order = (shard..shard + spares).map(|place| place % spares);
@@ -27,17 +39,25 @@ impl Choice {
         spare.flatten().map_or(0, |spare| 1 + spare)
     }
 
+    /// Whether any shard is not with the first node.
     pub fn is_away(&self) -> bool {
         self.away != 0
     }
 
+    /// Moves on from a node that failed a call about `shard`, and may be committing on others.
+    pub fn blame(&mut self, node: usize, shard: usize, is_committing: bool) {
+        // One slow volume must not send all to nodes where they are cold: under load, those would
+        // then be slow too.
+        if node == 0 && is_committing { self.send_away(shard) } else { self.failed(node) }
+    }
+
     /// The first node has failed for this shard only.
-    pub fn send_away(&mut self, shard: usize) {
+    fn send_away(&mut self, shard: usize) {
         self.away |= u64::from(!self.has_failed.is_empty()) << shard;
     }
 
     /// Once every node has failed, a new round begins.
-    pub fn failed(&mut self, node: usize) {
+    fn failed(&mut self, node: usize) {
         match node.checked_sub(1) {
             None => self.away = u64::MAX,
             Some(spare) => self.has_failed[spare] = self.is_away(),

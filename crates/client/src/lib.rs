@@ -30,6 +30,16 @@ mod urls;
 mod view;
 mod worker;
 
+/// The parts that decide when a call is sent and where, which the simulator shares. They may change
+/// in any release.
+#[doc(hidden)]
+pub mod policy {
+    pub use crate::choice::{Choice, PROBE_EVERY, PROBE_TIME_MAX, RETURN_GAP};
+    pub use crate::retries::{Backoff, Reach, RetryBudget};
+    pub use crate::session::COMMITTING_FOR;
+    pub use crate::starts::{Next, Starts};
+}
+
 pub use attempt::{Attempt, Outcome, Retry};
 pub use bytes::Bytes;
 pub use client::{Client, Options};

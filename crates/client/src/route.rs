@@ -9,22 +9,11 @@ use fencepost_proto::{HeadRequest, call};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::node::{ANSWER_TIME_MAX, Node};
-use crate::{ErrorKind, Result, VolumeName, choice::Choice, error::Fault, retries::RetryBudget};
+use crate::choice::{Choice, PROBE_EVERY, PROBE_TIME_MAX, RETURN_GAP};
+use crate::node::Node;
+use crate::retries::{Backoff, Reach, RetryBudget};
+use crate::{ErrorKind, Result, VolumeName, error::Fault};
 
-/// A transaction that is told `overloaded` this often gives up, which takes about 2 s. If all went
-/// on until their timeouts, their backlog would long outlast its cause.
-const OVERLOADS_MAX: usize = 8;
-/// The pause once every node has failed. It doubles from round to round.
-const PAUSE_MIN: Duration = Duration::from_millis(20);
-const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// Even the last try gets this long, or a commit could end in doubt only for being sent late.
-const ANSWER_TIME_MIN: Duration = Duration::from_secs(1);
-/// How often a client that has left its first node looks whether that one serves again.
-const PROBE_EVERY: Duration = Duration::from_secs(1);
-const PROBE_TIME_MAX: Duration = Duration::from_secs(5);
-/// It gets its volumes back one shard at a time, as it may have to fetch their pages.
-const RETURN_GAP: Duration = Duration::from_millis(200);
 /// About three minutes for a restore or a diff of a whole volume, on top of the timeout.
 const WAITS_FOR_WORK_MAX: u32 = 20;
 
@@ -74,15 +63,9 @@ impl Nodes {
                 return;
             }
         }
-        // One slow volume must not send all to nodes where they are cold: under load, those would
-        // then be slow too.
-        let is_alone = index == 0 && self.get(index).is_committing();
+        let is_committing = self.get(index).is_committing();
         let mut choice = self.choice.lock();
-        if is_alone {
-            choice.send_away(shard)
-        } else {
-            choice.failed(index)
-        }
+        choice.blame(index, shard, is_committing);
         if choice.is_away() {
             self.probing.call_once(|| drop(tokio::spawn(return_to_first(Arc::downgrade(self)))));
         }
@@ -157,12 +140,9 @@ impl Try<'_> {
 
 /// The tries of one call.
 pub struct Tries {
-    deadline: Instant,
+    pub backoff: Backoff,
     /// Of the volume that the call is about.
     shard: usize,
-    failures: usize,
-    /// `None` for a call that is no transaction, and goes on until its deadline.
-    overloads_left: Option<usize>,
     waits_for_work: u32,
     /// Why a node last said that it cannot serve the call.
     cause: Option<String>,
@@ -170,20 +150,11 @@ pub struct Tries {
 
 impl Tries {
     pub fn new(timeout: Duration) -> Self {
-        const FOREVER: Duration = Duration::from_secs(1 << 32);
-        let deadline = Instant::now() + timeout.min(FOREVER);
-        Self {
-            deadline,
-            shard: 0,
-            failures: 0,
-            overloads_left: None,
-            waits_for_work: 0,
-            cause: None,
-        }
+        Self { backoff: Backoff::new(timeout), shard: 0, waits_for_work: 0, cause: None }
     }
 
     pub fn of_transaction(timeout: Duration) -> Self {
-        Self { overloads_left: Some(OVERLOADS_MAX), ..Self::new(timeout) }
+        Self { backoff: Backoff::of_transaction(timeout), ..Self::new(timeout) }
     }
 
     pub fn on(self, volume: &VolumeName) -> Self {
@@ -196,17 +167,11 @@ impl Tries {
     }
 
     pub fn answer_by(&self) -> Instant {
-        let now = Instant::now();
-        self.deadline.clamp(now + ANSWER_TIME_MIN, now + ANSWER_TIME_MAX)
-    }
-
-    /// Leaves out time that the caller spent on its own work.
-    pub fn extend(&mut self, by: Duration) {
-        self.deadline += by;
+        self.backoff.answer_by()
     }
 
     pub fn is_over(&self) -> bool {
-        Instant::now() >= self.deadline
+        self.backoff.is_over()
     }
 
     /// Waits until the next try is due, or returns the error if there is to be none.
@@ -218,7 +183,7 @@ impl Tries {
     ) -> Result<(), ErrorKind> {
         if matches!(fault, Fault::Working(_)) && self.waits_for_work < WAITS_FOR_WORK_MAX {
             self.waits_for_work += 1;
-            self.extend(REQUEST_TIME_MAX);
+            self.backoff.extend(REQUEST_TIME_MAX);
             return Ok(());
         }
         if matches!(fault, Fault::Shed) {
@@ -236,29 +201,9 @@ impl Tries {
 
     /// [`Tries::failed`], where the node has been blamed already.
     pub async fn pause(&mut self, nodes: &Nodes, error: ErrorKind) -> Result<(), ErrorKind> {
-        self.failures += 1;
-        if let (ErrorKind::Overloaded(_), Some(left)) = (&error, &mut self.overloads_left) {
-            *left -= 1;
-            if *left == 0 || !nodes.retries.take() {
-                return Err(error);
-            }
-        }
-        let rounds = match error {
-            ErrorKind::Overloaded(_) => self.failures,
-            _ => self.failures / nodes.all.len(),
-        };
-        // Nodes that have never answered are more likely mistyped than restarting.
-        if !error.is_transient() || (rounds > 0 && !nodes.reached.load(Relaxed)) {
-            return Err(error);
-        }
-        let pause = match rounds {
-            0 => Duration::ZERO,
-            _ => PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8))),
-        };
-        let due = Instant::now() + pause.mul_f64(rand::random_range(0.5..=1.0));
-        if due >= self.deadline {
-            return Err(error);
-        }
+        let has_had_answer = nodes.reached.load(Relaxed);
+        let client = Reach { nodes: nodes.all.len(), has_had_answer, retries: &nodes.retries };
+        let due = self.backoff.next_try_at(&error, client, rand::random()).ok_or(error)?;
         tokio::time::sleep_until(due).await;
         Ok(())
     }

@@ -20,7 +20,7 @@ const BATCH_BYTES_MAX: usize = 1 << 20;
 
 /// Shorter than a node takes to give up on a request, so one that has lost the store is not
 /// vouched for by its last commit.
-const COMMITTING_FOR: Duration = Duration::from_millis(500);
+pub const COMMITTING_FOR: Duration = Duration::from_millis(500);
 
 /// A call with its rough size on the wire.
 type Queued = (Call, usize);

@@ -21,11 +21,15 @@ const WAIT_MAX: Duration = Duration::from_secs(2);
 /// when the load falls.
 const WAIT_OVERLOADED: Duration = Duration::from_millis(250);
 
+/// What becomes of a start that has waited.
 pub enum Next<T> {
+    /// It goes to the node.
     Send(T),
+    /// Its caller is told `overloaded`.
     Refuse(T),
 }
 
+/// The starts of one session.
 pub struct Starts<T> {
     waiting: FxHashMap<VolumeName, VecDeque<(Instant, T)>>,
     /// The volumes that have starts waiting, the next to be served first.

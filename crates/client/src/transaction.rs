@@ -8,11 +8,6 @@ use crate::commit::{check_page, random_id};
 use crate::{Attempt, Bytes, Client, Commit, CommitId, Error, ErrorKind, Lsn, Outcome, Result};
 use crate::{Page, PageNo, Retry, VolumeName, Write, draft::Draft, route::Tries};
 
-/// The shortest turn to ask for. It is given up as soon as the commit is sent.
-const TURN_MIN: Duration = Duration::from_millis(100);
-/// The time of this many runs does not count against the timeout, so a slow closure gets its turns.
-const FREE_RUNS_MAX: u32 = 6;
-
 /// What a transaction returns.
 #[derive(Clone, Debug)]
 pub struct Committed<T> {
@@ -69,12 +64,9 @@ impl Client {
             );
             let started = Instant::now();
             let result = run.clone()(&mut transaction).await;
-            let ran_for = started.elapsed();
-            if transaction.spoiled.is_none() && attempts < FREE_RUNS_MAX {
-                tries.extend(ran_for);
-            }
             attempts += 1;
-            let turn = (!tries.is_over()).then(|| turn_for(ran_for, attempts));
+            let turn =
+                tries.backoff.ran(attempts, started.elapsed(), transaction.spoiled.is_none());
             match transaction.finish(result.is_ok(), turn).await {
                 Ok(Outcome::Done(lsn)) => {
                     return result.map(|value| Committed { value, lsn, attempts });
@@ -87,12 +79,6 @@ impl Client {
             }
         }
     }
-}
-
-/// A turn that outlasts the next run. It doubles with each loss, since a loss within a turn means
-/// that the turn was too short.
-fn turn_for(ran_for: Duration, attempts: u32) -> Duration {
-    (TURN_MIN + 2 * ran_for) * (1 << (attempts - 1).min(6))
 }
 
 impl Transaction {

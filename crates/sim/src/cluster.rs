@@ -121,6 +121,11 @@ impl Cluster {
         lanes.filter_map(|lane| Some((number(&lane)?, lane))).collect()
     }
 
+    /// How many lanes have shards, as far as a node knows.
+    pub fn lanes_known_to(&self, node: usize) -> usize {
+        self.serving(node).map_or(0, |node| node.engine.status().lanes.len())
+    }
+
     /// The store as an operator's tool reaches it, from a machine that no fault singles out.
     pub fn operator(&self) -> Store {
         let process = Process::new(self.setup.nodes);
@@ -133,7 +138,7 @@ impl Cluster {
             return Ok(());
         }
         trace::tell(format_args!("START n{node}"));
-        let process = Process::new(node);
+        let process = Process::on(node, self.process(node).processor);
         self.machines.borrow_mut()[node].process = process.clone();
         self.wires.listen(address(node), &process, None);
         let host: Arc<dyn Host> = Arc::new(process.clone());

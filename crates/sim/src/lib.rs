@@ -1,12 +1,15 @@
 //! Runs real engines on virtual time, under faults, and checks every answer that clients get.
 //!
 //! [`run_seed`] draws a whole run from a number: the cluster, its tuning, the clients and the
-//! faults. [`script`] runs a story written by hand on the same [`Cluster`]. Either replays exactly.
+//! faults. [`script`] runs a story written by hand on the same [`Cluster`]. [`peak`] runs the
+//! benchmark's traffic on machines of a limited capacity. Each replays exactly.
 
 mod clients;
 mod cluster;
 mod faults;
+mod meters;
 mod node;
+pub mod peak;
 mod plan;
 mod run;
 mod sweep;
@@ -14,6 +17,7 @@ pub mod world;
 
 pub use clients::{Clients, Follower, Receipt, Receipts, Shop, Trade, sale};
 pub use cluster::{Cluster, Setup};
+pub use meters::{Meters, Span, seconds};
 pub use node::Node;
 pub use plan::compact_briskly;
 pub use run::{run_seed, script, trial};

@@ -1,4 +1,4 @@
-//! Runs a range of simulator seeds, or tells the story of one.
+//! Runs a range of simulator seeds, tells the story of one, or runs a scenario at the peak.
 
 use std::{num::NonZero, process::ExitCode, time::Instant};
 
@@ -35,6 +35,8 @@ enum Command {
         /// The seed
         seed: u64,
     },
+    /// Run the benchmark's traffic on limited machines. Exits 1 too if it misses a target
+    Peak(fencepost_sim::peak::Options),
 }
 
 fn main() -> ExitCode {
@@ -47,6 +49,12 @@ fn main() -> ExitCode {
             let trace = fencepost_sim::run_seed(seed, true);
             println!("{}seed {seed}: {} violations", trace.story, trace.violations.len());
             trace.violations.is_empty()
+        }
+        Command::Peak(options) => {
+            let began = Instant::now();
+            let report = options.run();
+            println!("{report}\nIt took {:.0} s.", began.elapsed().as_secs_f64());
+            report.violations.is_empty() && report.misses().is_empty()
         }
     };
     if clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }

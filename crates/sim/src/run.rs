@@ -58,7 +58,11 @@ fn audited(
     assert!(trace.violations.is_empty(), "{}seed {seed}: {:#?}", trace.story, trace.violations);
 }
 
-fn simulate(seed: u64, tells_story: bool, run: impl Future<Output = ()> + 'static) -> Trace {
+pub(crate) fn simulate(
+    seed: u64,
+    tells_story: bool,
+    run: impl Future<Output = ()> + 'static,
+) -> Trace {
     trace::record(tells_story, || {
         let bounded = async { timeout(RUN_TIME_MAX, run).await.expect("the run ends") };
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| block_on(seed, bounded))) {

@@ -4,8 +4,9 @@ use fencepost_check::Verdict;
 use fencepost_consumers::Consumers;
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_service::Service;
+use futures::future::join_all;
 
-use super::{Clients, Whole};
+use super::{Clients, Volume, Whole};
 use crate::Node;
 use crate::world::{dice, trace};
 
@@ -56,15 +57,23 @@ impl Clients {
 
     /// Checks every recorded answer. No other call may be running.
     pub async fn audit(&self) {
+        self.audit_in_groups(1).await;
+    }
+
+    /// [`Clients::audit`], reading the histories of so many volumes at once.
+    pub async fn audit_in_groups(&self, volumes: usize) {
         let names: Vec<_> = self.volumes.borrow().keys().cloned().collect();
         let mut verdict = Verdict::default();
-        for name in names {
-            if self.archive(&self.cluster.any_node().await, &name).await.is_none() {
-                return trace::violation(format_args!("the history of {name} cannot be read"));
+        for group in names.chunks(volumes) {
+            let read = async |name| self.archive(&self.cluster.any_node().await, name).await;
+            for (name, read) in group.iter().zip(join_all(group.iter().map(read)).await) {
+                if read.is_none() {
+                    return trace::violation(format_args!("the history of {name} cannot be read"));
+                }
+                self.with(name, |Volume { record, archive, .. }| {
+                    verdict.absorb(name, record.check(archive.iter().map(Whole::event)));
+                });
             }
-            self.with(&name, |volume| {
-                verdict.absorb(&name, volume.record.check(volume.archive.iter().map(Whole::event)));
-            });
         }
         verdict.examples.iter().for_each(trace::violation);
     }

@@ -1,6 +1,6 @@
 //! Subscribers that follow volumes across connections and nodes.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use fencepost_check::{Detail, Subscription};
 use fencepost_core::{Error, Lsn, VolumeName};
@@ -9,7 +9,7 @@ use futures::StreamExt;
 
 use super::Clients;
 use crate::Node;
-use crate::world::trace;
+use crate::world::{Cost, trace};
 
 struct Connection {
     node: Node,
@@ -96,13 +96,16 @@ impl Follower {
                 self.prefix_from_head = false;
             }
             FeedItem::Commits(name, commits) => {
-                let lsns: Vec<_> = commits.iter().map(|commit| commit.lsn().0).collect();
+                let lsns = fmt::from_fn(|f| {
+                    f.debug_list().entries(commits.iter().map(|commit| commit.lsn().0)).finish()
+                });
                 trace::tell(format_args!("feed from n{} gives {name} {lsns:?}", node.number()));
                 if !self.follows(name) || commits.is_empty() {
                     trace::violation(format_args!("a feed gave {name} {lsns:?} unasked"));
                 }
                 for commit in commits {
                     trace::count("feed: commit");
+                    node.process.processor.spend(Cost::EVENT);
                     let whole = clients.make_whole(&node, name, commit.clone()).await?;
                     let whole = whole.map_err(|error| self.fail(clients, asked, error)).ok()?;
                     let entry = self.subscriptions.entry(name.clone()).or_default();

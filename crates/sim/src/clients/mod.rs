@@ -4,6 +4,8 @@ mod archive;
 mod cache;
 mod feeds;
 mod reads;
+mod session;
+mod till;
 mod trade;
 mod writes;
 
@@ -16,6 +18,7 @@ use fencepost_core::{Commit, Error, Lsn, Proposal, Result, VolumeName, Write};
 use fencepost_service::Service;
 
 pub use feeds::Follower;
+pub use till::Till;
 pub use trade::{Receipt, Receipts, Shop, Trade};
 pub use writes::sale;
 

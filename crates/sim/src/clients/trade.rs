@@ -53,6 +53,13 @@ pub struct Receipt {
     pub was_refused_late: bool,
 }
 
+impl Receipt {
+    /// The time until it was acknowledged, which is endless if it was not.
+    pub fn took(&self) -> Duration {
+        if self.is_saved { self.span.1 - self.span.0 } else { Duration::MAX }
+    }
+}
+
 /// Shops that are open.
 pub struct Trade {
     clients: Rc<Clients>,
@@ -225,8 +232,7 @@ pub struct Receipts(pub Vec<Receipt>);
 impl Receipts {
     /// The time within which this share of them was acknowledged. The others count as endless.
     pub fn percentile(&self, share: f64) -> Duration {
-        let took = |r: &Receipt| if r.is_saved { r.span.1 - r.span.0 } else { Duration::MAX };
-        let mut times: Vec<_> = self.0.iter().map(took).collect();
+        let mut times: Vec<_> = self.0.iter().map(Receipt::took).collect();
         times.sort_unstable();
         times[((times.len() - 1) as f64 * share).ceil() as usize]
     }

@@ -5,17 +5,17 @@
 //! queue, and sends a lost segment again: soon the first time, and then after timeouts that double.
 //! TCP's own acknowledgements are not counted.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::{dice, ms};
 
 /// A jumbo frame, as between the machines of a cloud.
-const PACKET_BYTES: usize = 8934;
+pub(super) const PACKET_BYTES: usize = 8934;
 const HEADER_BYTES: usize = 66;
 /// What joins a queue, or is lost, as a whole.
 const SEGMENT_BYTES: usize = 4 * PACKET_BYTES;
@@ -46,7 +46,7 @@ pub struct Carried {
 }
 
 /// A direction, as seen from the machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs, reason = "the names say it")]
 pub enum Way {
     Out,
@@ -66,16 +66,20 @@ impl Queue {
     fn pass(&mut self, mut passage: Passage, payload_bytes: usize) -> Option<Passage> {
         let packets = payload_bytes.div_ceil(PACKET_BYTES);
         let bytes = payload_bytes + packets * HEADER_BYTES;
-        let at = passage.at;
         if let Some(Capacity { bytes_per_s, packets_per_s, buffer }) = self.capacity {
-            let starts_at = self.empty_at.map_or(at, |empty_at| empty_at.max(at));
-            if starts_at - at > buffer {
+            // It takes its place now. A place that it took for when it has left the sender's queue
+            // would hold up what other senders have for the same receiver.
+            let now = Instant::now();
+            let starts_at = self.empty_at.map_or(now, |empty_at| empty_at.max(now));
+            if starts_at - now > buffer {
                 self.carried.segments_lost += 1;
                 return None;
             }
             let seconds = (bytes as f64 / bytes_per_s).max(packets as f64 / packets_per_s);
-            passage.at = starts_at + Duration::from_secs_f64(seconds);
-            (self.empty_at, passage.lifted) = (Some(passage.at), Some(self.lifted.clone()));
+            let at = *self.empty_at.insert(starts_at + Duration::from_secs_f64(seconds));
+            if at >= passage.at {
+                passage = Passage { at, lifted: Some(self.lifted.clone()) };
+            }
         }
         self.carried.bytes += bytes as u64;
         self.carried.packets += packets as u64;
@@ -86,7 +90,7 @@ impl Queue {
 /// The interfaces of all nodes. They have no limit until they are given one.
 #[derive(Clone, Default)]
 pub struct Interfaces {
-    queues: Arc<Mutex<BTreeMap<(usize, Way), Queue>>>,
+    queues: Arc<Mutex<FxHashMap<(usize, Way), Queue>>>,
 }
 
 impl Interfaces {
@@ -106,7 +110,7 @@ impl Interfaces {
         self.queues.lock().get(&(node, way)).map(|queue| queue.carried).unwrap_or_default()
     }
 
-    /// One direction of a connection. `None` stands for the store, which has no limit.
+    /// One direction of a connection. `None` stands for a store that has no limit.
     pub(super) fn sender(&self, from: Option<usize>, to: Option<usize>) -> Sender {
         let queues = [from.zip(Some(Way::Out)), to.zip(Some(Way::In))];
         Sender { interfaces: self.clone(), queues, in_flight: VecDeque::new(), in_flight_bytes: 0 }

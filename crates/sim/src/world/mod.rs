@@ -7,7 +7,9 @@ mod disk;
 mod interfaces;
 mod network;
 mod process;
+mod processor;
 mod scheduler;
+mod servers;
 mod store;
 pub mod trace;
 
@@ -15,5 +17,7 @@ pub use disk::Disk;
 pub use interfaces::{Capacity, Carried, Interfaces, Way};
 pub use network::Wires;
 pub use process::Process;
+pub use processor::{Cost, Processor};
 pub use scheduler::{block_on, ms, now, spawn};
+pub use servers::Servers;
 pub use store::{Fate, Kind, Request, SimStore, Weather};

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::interfaces::{Interfaces, Passage, Sender};
-use super::{Process, dice, ms, scheduler::detach, trace};
+use super::{Cost, Process, dice, ms, scheduler::detach, trace};
 
 /// A frame's length goes before it.
 const FRAMING_BYTES: usize = 4;
@@ -91,10 +91,11 @@ impl Wires {
     /// One direction of a connection, as a [`Connection`] from the sender to the receiver.
     fn pipe(&self, from: &Process, to: &Process) -> Connection {
         let (sink, mut sent) = mpsc::unbounded::<(Passage, Duration, Bytes)>();
-        let (deliver, stream) = mpsc::unbounded();
+        let (deliver, stream) = mpsc::unbounded::<Bytes>();
         let reset = |node| self.state.lock().resets.entry(node).or_default().clone();
         let resets = [reset(from.node), reset(to.node)];
         let sender = self.interfaces.sender(Some(from.node), Some(to.node));
+        let (sends, receives) = (from.processor.clone(), to.processor.clone());
         let (wires, from, to) = (self.clone(), from.clone(), to.clone());
         detach(async move {
             let carry = async {
@@ -121,7 +122,11 @@ impl Wires {
                 .map_err(|_| io::ErrorKind::BrokenPipe)?;
             Ok((wires, sender, sink))
         };
-        let sink = sink::unfold((self.clone(), sender, sink), send);
+        let sink = sink::unfold((self.clone(), sender, sink), move |state, frame: Bytes| {
+            sends.spend(Cost::message(frame.len()));
+            send(state, frame)
+        });
+        let stream = stream.inspect(move |frame| receives.spend(Cost::message(frame.len())));
         Connection { sink: Box::pin(sink), stream: stream.boxed() }
     }
 }
@@ -135,8 +140,11 @@ impl Reach {
     async fn dial(&self, address: &str, bytes: usize) -> io::Result<(Process, Arc<dyn Peer>)> {
         let listener = || self.wires.state.lock().listeners.get(address).cloned();
         let (here, there) = (self.process.node, listener().ok_or(io::ErrorKind::NotFound)?.0.node);
+        trace::count("network: dial");
+        self.process.processor.spend(Cost::request(bytes));
         self.wires.cross(here, there, HEADERS_BYTES + bytes).await;
         let found = listener().filter(|(process, _)| process.is_alive());
+        found.iter().for_each(|(process, _)| process.processor.spend(Cost::request(bytes)));
         self.wires.cross(there, here, HEADERS_BYTES).await;
         let found = found.and_then(|(process, peer)| Some((process, peer?)));
         found.ok_or(io::ErrorKind::ConnectionRefused.into())
@@ -163,7 +171,9 @@ impl Network for Reach {
         other.spawn(Box::pin(async move { drop(reply.send(peer.answer(question).await)) }));
         let answer = answer.await.map_err(io::Error::other);
         let bytes = answer.as_ref().map_or(0, Bytes::len);
+        other.processor.spend(Cost::message(bytes));
         self.wires.cross(other.node, self.process.node, bytes).await;
+        self.process.processor.spend(Cost::message(bytes));
         answer
     }
 }

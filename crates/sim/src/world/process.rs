@@ -1,6 +1,6 @@
 //! One start of one node, which can be paused and killed.
 
-use std::task::{Poll, Waker};
+use std::task::{Poll, Waker, ready};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
 use fencepost_bucket::Host;
@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::{dice, now, scheduler::detach, trace};
+use super::{Processor, dice, now, scheduler::detach, trace};
 
 /// Where every wall clock would start if none were skewed: early in 2027.
 const CALENDAR_START_US: u64 = 1_800_000_000_000_000;
@@ -29,6 +29,8 @@ struct State {
 pub struct Process {
     /// Which node this is a start of.
     pub node: usize,
+    /// What it runs on.
+    pub processor: Processor,
     machine_uptime: Duration,
     /// No two machines' clocks run at quite the same rate.
     clock_rate: f64,
@@ -39,10 +41,16 @@ pub struct Process {
 impl Process {
     /// A running process with no tasks.
     pub fn new(node: usize) -> Self {
+        Self::on(node, Processor::default())
+    }
+
+    /// The same, on a processor that outlives it.
+    pub fn on(node: usize, processor: Processor) -> Self {
         let machine_uptime = dice::time(0..100_000_000);
         let clock_rate = dice::within(0.98..1.02);
         Self {
             node,
+            processor,
             machine_uptime,
             clock_rate,
             state: Arc::default(),
@@ -50,9 +58,11 @@ impl Process {
         }
     }
 
-    /// Does work inside the process: not while it is paused, and `None` if it is killed first.
+    /// Does work inside the process: not while it is paused or its processor is behind, and `None`
+    /// if it is killed first.
     pub async fn run<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let (mut work, mut killed) = (pin!(work), pin!(self.killed.cancelled()));
+        let mut queued_in = None;
         poll_fn(|context| {
             if killed.as_mut().poll(context).is_ready() {
                 return Poll::Ready(None);
@@ -61,6 +71,7 @@ impl Process {
                 self.state.lock().sleepers.push(context.waker().clone());
                 return Poll::Pending;
             }
+            ready!(self.processor.poll_turn(&mut queued_in, context));
             let outer = trace::NODE.replace(Some(self.node));
             let poll = work.as_mut().poll(context);
             trace::NODE.set(outer);

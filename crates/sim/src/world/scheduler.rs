@@ -5,7 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::task::{Context, Poll, Wake, Waker};
-use std::{collections::BTreeSet, future::poll_fn, sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use futures::future::{FutureExt, LocalBoxFuture, RemoteHandle};
 use parking_lot::Mutex;
@@ -20,7 +20,8 @@ type Task = (LocalBoxFuture<'static, ()>, Waker);
 
 #[derive(Default)]
 struct Ready {
-    tasks: BTreeSet<usize>,
+    /// In order, so that a draw does not depend on the order of waking.
+    tasks: Vec<usize>,
     runtime: Option<Waker>,
 }
 
@@ -29,7 +30,9 @@ struct TaskWaker(usize, Arc<Mutex<Ready>>);
 impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
         let mut ready = self.1.lock();
-        ready.tasks.insert(self.0);
+        if let Err(place) = ready.tasks.binary_search(&self.0) {
+            ready.tasks.insert(place, self.0);
+        }
         if let Some(runtime) = ready.runtime.take() {
             runtime.wake();
         }
@@ -95,8 +98,8 @@ fn draw(ready: &Mutex<Ready>, runtime: &Context<'_>) -> Option<usize> {
         ready.runtime = Some(runtime.waker().clone());
         return None;
     }
-    let task = *ready.tasks.iter().nth(dice::within(0..ready.tasks.len()))?;
-    ready.tasks.take(&task)
+    let place = dice::within(0..ready.tasks.len());
+    Some(ready.tasks.remove(place))
 }
 
 fn run(number: usize) {

@@ -10,10 +10,13 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{Interfaces, Process, dice, disk::flip_a_bit, ms, scheduler::detach, trace};
+use super::{Cost, Interfaces, Process, Servers};
+use super::{dice, disk::flip_a_bit, ms, scheduler::detach, trace};
 
 /// The headers of a signed request.
 const HEADERS_BYTES: usize = 600;
+/// One key of a listing.
+const LISTED_BYTES: usize = 250;
 
 /// The kinds of request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +115,7 @@ struct State {
     weather: Weather,
     rules: Vec<(CancellationToken, Rule)>,
     ignores_conditions: bool,
+    servers: Option<Servers>,
 }
 
 /// The store that all nodes share.
@@ -131,6 +135,11 @@ impl SimStore {
     /// The store as one process reaches it.
     pub fn bucket(&self, process: &Process) -> Arc<dyn Bucket> {
         Arc::new(Reach { store: self.clone(), process: process.clone() })
+    }
+
+    /// Puts the store on machines of a limited capacity. Until then it has no limit.
+    pub fn run_on(&self, servers: Servers) {
+        self.state.lock().servers = Some(servers);
     }
 
     /// Changes the weather.
@@ -198,6 +207,7 @@ impl Reach {
         &self,
         (kind, key, body): (Kind, &str, &[u8]),
         effect: impl Fn(&SimStore) -> (Result<T, BucketError>, &'static str) + 'static,
+        answer_bytes: fn(&T) -> usize,
     ) -> Result<T, BucketError> {
         if !self.process.is_alive() {
             return pending().await;
@@ -206,6 +216,9 @@ impl Reach {
         let (round_trip, fate) = self.store.fate(Request { node, kind, key, body });
         trace::count(if kind == Kind::Get { "store: read" } else { "store: write" });
         trace::tell(format_args!("sends {kind:?} {key} {}B {fate:?}", body.len()));
+        self.process.processor.spend(Cost::request(body.len()));
+        let servers = self.store.state.lock().servers.clone();
+        let exchange = servers.map(|servers| servers.exchange(node, kind, key));
         let (store, key) = (self.store.clone(), key.to_owned());
         let land = move || {
             let (result, word) = effect(&store);
@@ -213,13 +226,19 @@ impl Reach {
             result
         };
         let (reply, answer) = oneshot::channel();
-        let sent =
-            self.store.interfaces.sender(Some(node), None).deliver(HEADERS_BYTES + body.len());
+        let bytes = HEADERS_BYTES + body.len();
+        let sent = match &exchange {
+            Some(exchange) => exchange.request(bytes).left_future(),
+            None => self.store.interfaces.sender(Some(node), None).deliver(bytes).right_future(),
+        };
         detach(sent.then(move |()| travel(kind, round_trip, fate, land, reply)));
-        match answer.await {
-            Ok(result) => result,
-            Err(_) => pending().await,
+        let Ok(result) = answer.await else { return pending().await };
+        let bytes = result.as_ref().map_or(0, answer_bytes);
+        if let Some(exchange) = exchange {
+            exchange.answer(HEADERS_BYTES + bytes).await;
         }
+        self.process.processor.spend(Cost::message(bytes));
+        result
     }
 }
 
@@ -270,7 +289,8 @@ impl Bucket for Reach {
             let word = if found.is_some() { "found" } else { "missing" };
             (Ok(found), word)
         };
-        self.send((Kind::Get, key, &[]), get).await
+        let bytes = |found: &Option<Object>| found.as_ref().map_or(0, |object| object.bytes.len());
+        self.send((Kind::Get, key, &[]), get, bytes).await
     }
 
     async fn put(
@@ -292,7 +312,7 @@ impl Bucket for Reach {
             let word = if result.is_ok() { "stored" } else { "412" };
             (result, word)
         };
-        self.send((Kind::Put, key, &bytes), put).await
+        self.send((Kind::Put, key, &bytes), put, |_| 0).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
@@ -302,7 +322,7 @@ impl Bucket for Reach {
             dice::shuffle(&mut listed);
             (Ok(listed), "listed")
         };
-        self.send((Kind::List, folder, &[]), list).await
+        self.send((Kind::List, folder, &[]), list, |listed| listed.len() * LISTED_BYTES).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
@@ -311,6 +331,6 @@ impl Bucket for Reach {
             at_once(store.objects.delete(&owned));
             (Ok(()), "deleted")
         };
-        self.send((Kind::Delete, &keys.join(" "), &[]), delete).await
+        self.send((Kind::Delete, &keys.join(" "), &[]), delete, |()| 0).await
     }
 }

@@ -23,9 +23,12 @@ pub struct Trace {
     pub violations: Vec<String>,
 }
 
+type Listener = Box<dyn Fn(Level, &str, &str)>;
+
 thread_local! {
     static TRACE: RefCell<Trace> = RefCell::default();
     static TELLS: Cell<bool> = const { Cell::new(false) };
+    static LISTENER: RefCell<Option<Listener>> = const { RefCell::new(None) };
     static OPEN: Cell<bool> = const { Cell::new(false) };
     pub(super) static NODE: Cell<Option<usize>> = const { Cell::new(None) };
 }
@@ -46,16 +49,27 @@ pub fn record(tells_story: bool, run: impl FnOnce()) -> Trace {
 
 pub(super) fn close() {
     TELLS.set(false);
+    LISTENER.set(None);
     OPEN.set(false);
 }
 
 /// Adds a line to the story.
 pub fn tell(what: fmt::Arguments<'_>) {
     if TELLS.get() {
-        let who = NODE.get().map_or("  ".into(), |node| format!("n{node}"));
-        let line = format!("{:8.3} {who} {what}\n", now().as_secs_f64());
-        TRACE.with_borrow_mut(|trace| trace.story.push_str(&line));
+        TRACE.with_borrow_mut(|trace| trace.story.push_str(&line(what)));
     }
+}
+
+/// A line of a story, with its time and node.
+pub fn line(what: fmt::Arguments<'_>) -> String {
+    let who = NODE.get().map_or("  ".into(), |node| format!("n{node}"));
+    format!("{:8.3} {who} {what}\n", now().as_secs_f64())
+}
+
+/// Shows `listener` each line of the engine's log for the rest of this run: its level, its message,
+/// and its fields as ` name=value`.
+pub fn listen(listener: impl Fn(Level, &str, &str) + 'static) {
+    LISTENER.set(Some(Box::new(listener)));
 }
 
 /// Counts one occurrence.
@@ -101,13 +115,18 @@ impl<S: Subscriber> Layer<S> for EngineLog {
         event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
             let _ = match field.name() {
                 "message" => write!(message, "{value:?}"),
-                name if TELLS.get() => write!(fields, " {name}={value:?}"),
+                name if TELLS.get() || LISTENER.with_borrow(Option::is_some) => {
+                    write!(fields, " {name}={value:?}")
+                }
                 _ => Ok(()),
             };
         });
         if counts {
             count(&message);
         }
+        LISTENER.with_borrow(|listener| {
+            listener.iter().for_each(|hear| hear(level, &message, &fields))
+        });
         tell(format_args!("{level} {message}{fields}"));
     }
 }

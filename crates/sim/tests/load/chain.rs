@@ -1,13 +1,12 @@
 //! A cluster with a chain's trade on it, and the figures that the tests look at.
 
-use std::cell::RefCell;
-use std::{ops::Range, rc::Rc, time::Duration};
+use std::{ops::Deref, rc::Rc, time::Duration};
 
-use fencepost_sim::world::{Carried, Way, dice, ms, now, trace};
-use fencepost_sim::{Clients, Cluster, Receipt, Receipts, Setup, Shop, Trade, trial};
+use fencepost_sim::world::{Way, dice, ms};
+use fencepost_sim::{Clients, Cluster, Meters, Receipt, Receipts, Setup, Shop, Trade, trial};
 use tokio::time::sleep;
 
-pub type Span = Range<Duration>;
+pub use fencepost_sim::{Span, seconds};
 
 /// The size of a cluster and of its trade.
 #[derive(Clone, Copy)]
@@ -47,15 +46,15 @@ pub struct Chain {
     pub shape: Shape,
     pub cluster: Rc<Cluster>,
     pub trade: Rc<Trade>,
-    /// One for each second.
-    samples: RefCell<Vec<Sample>>,
+    meters: Meters,
 }
 
-struct Sample {
-    at: Duration,
-    counts: trace::Counts,
-    sent: Vec<Carried>,
-    received: Vec<Carried>,
+impl Deref for Chain {
+    type Target = Meters;
+
+    fn deref(&self) -> &Meters {
+        &self.meters
+    }
 }
 
 impl Shape {
@@ -75,8 +74,7 @@ impl Shape {
                 sleep(ms(1000)).await;
             }
             let trade = Trade::open(&clients, self.shops()).await;
-            let chain = Chain { shape: self, cluster, trade, samples: RefCell::default() };
-            chain.sample();
+            let chain = Chain { shape: self, meters: Meters::new(cluster.clone()), cluster, trade };
             story(&chain).await;
         });
     }
@@ -96,24 +94,13 @@ impl Shape {
 }
 
 impl Chain {
-    /// Lets the trade go on, and gives the span of time that passed.
-    pub async fn pass(&self, seconds: u32) -> Span {
-        let began = now();
-        for _ in 0..seconds {
-            sleep(ms(1000)).await;
-            self.sample();
-        }
-        began..now()
-    }
-
     /// Ends the trade, so that every sale has its receipt, and prints the table.
     pub async fn close(&self) {
         self.trade.close().await;
         println!(
             "second   begun   saved  hot p99  others'   MB/s out  packets  reads  writes  dials  takeovers"
         );
-        for (second, pair) in self.samples.borrow().windows(2).enumerate() {
-            let span = pair[0].at..pair[1].at;
+        for (second, span) in self.each_second().into_iter().enumerate() {
             let p99 = |receipts: Receipts| match receipts.percentile(0.99) {
                 Duration::MAX => "refused".into(),
                 time => time.as_millis().to_string(),
@@ -166,48 +153,6 @@ impl Chain {
         let bytes = self.saved_within(span).map(copies).sum::<usize>() * self.shape.sale_bytes;
         bytes as f64 / seconds(span)
     }
-
-    /// The most bytes, and the most packets, that any node's link carried a second.
-    pub fn busiest(&self, span: &Span, way: Way) -> (f64, f64) {
-        let of = |at| self.at(at, |s| if way == Way::Out { &s.sent } else { &s.received }.clone());
-        let pairs = of(span.start).into_iter().zip(of(span.end));
-        let most = |count: fn(Carried) -> u64| {
-            pairs.clone().map(|(from, to)| count(to) - count(from)).max().unwrap() as f64
-        };
-        (most(|c| c.bytes) / seconds(span), most(|c| c.packets) / seconds(span))
-    }
-
-    /// How often something happened within a span that [`Chain::pass`] gave.
-    pub fn counted(&self, what: &str, span: &Span) -> u64 {
-        let count = |at| self.at(at, |sample| sample.counts.get(what).copied().unwrap_or(0));
-        count(span.end) - count(span.start)
-    }
-
-    /// New connections between nodes, and calls.
-    pub fn dials(&self, span: &Span) -> u64 {
-        self.counted("network: connection", span) + self.counted("network: call", span)
-    }
-
-    fn at<T>(&self, at: Duration, look: impl Fn(&Sample) -> T) -> T {
-        look(self.samples.borrow().iter().rfind(|sample| sample.at <= at).unwrap())
-    }
-
-    fn sample(&self) {
-        let carried = |way| {
-            self.cluster.numbers().map(|node| self.cluster.interfaces.carried(node, way)).collect()
-        };
-        let (sent, received) = (carried(Way::Out), carried(Way::In));
-        self.samples.borrow_mut().push(Sample {
-            at: now(),
-            counts: trace::counts(),
-            sent,
-            received,
-        });
-    }
-}
-
-pub fn seconds(span: &Span) -> f64 {
-    (span.end - span.start).as_secs_f64()
 }
 
 /// Whether the p99 of some sales is at most 1.25 times that of others.

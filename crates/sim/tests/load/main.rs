@@ -8,3 +8,4 @@ mod failures;
 mod full_links;
 mod growth;
 mod large;
+mod peak;

@@ -1,0 +1,172 @@
+//! What happens in each scenario, and when.
+
+use std::{rc::Rc, time::Duration};
+
+use tokio::time::sleep;
+
+use super::layout::Machines;
+use super::{Options, Report, shops::Shops};
+use crate::world::{Capacity, Fate, Request, Servers, Way, dice, ms, trace};
+use crate::{Clients, Cluster, Meters, Span};
+
+const RUSH_S: u32 = 20;
+const FAILURE_S: u32 = 12;
+const FREEZE_S: u32 = 10;
+const CAP_S: u32 = 30;
+/// For how long the p99 is measured once the cluster should have recovered.
+const AFTER_S: u32 = 4;
+
+/// What happens to the trade or to the machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// The peak, with nothing wrong
+    Steady,
+    /// No sales, and then the peak within 20 s
+    Rush,
+    /// A tenth of the hubs and edges reach neither the others nor the store for 12 s
+    CutOff,
+    /// The same ones have no power for 12 s
+    PowerLoss,
+    /// One machine of the store is frozen for 10 s
+    FrozenStore,
+    /// All hubs are capped for 30 s at half of what the busiest sent
+    CappedHubs,
+}
+
+/// The spans of a run that are measured.
+pub struct Phases {
+    /// The peak with nothing wrong.
+    pub usual: Span,
+    /// The rush, or the fault.
+    pub during: Option<Span>,
+    /// From when a cluster should be over its fault.
+    pub after: Option<Span>,
+    /// The nodes that failed. The sales that began there are left out from then on.
+    pub failed: Vec<usize>,
+}
+
+struct Stage<'a> {
+    cluster: &'a Rc<Cluster>,
+    machines: Machines,
+    servers: Servers,
+    meters: Meters,
+}
+
+pub async fn play(options: &Options, clients: &Rc<Clients>) -> Report {
+    let (cluster, machines) = (&clients.cluster, Machines::of(options));
+    let servers = machines.limit(cluster, !options.quiet_hosts);
+    cluster.start_all().await;
+    while cluster.lanes_known_to(0) < options.min_lanes.unwrap_or(1) {
+        sleep(ms(1000)).await;
+    }
+    let shops = Shops::make(clients, &machines, options.seed).await;
+    let stage = Stage { cluster, machines, servers, meters: Meters::new(cluster.clone()) };
+    let phases = match options.scenario {
+        Scenario::Rush => stage.rush(options, &shops).await,
+        _ => stage.peak(options, &shops).await,
+    };
+    shops.close().await;
+    // The audit reads all history back, which thin links could not carry in time.
+    for node in cluster.numbers() {
+        cluster.interfaces.limit(node, Way::Out, None);
+        cluster.interfaces.limit(node, Way::In, None);
+    }
+    Report::new(options, &shops, &stage.meters, &phases)
+}
+
+impl Stage<'_> {
+    /// Lets seconds pass, with a sign of life for each.
+    async fn pass(&self, seconds: u32) -> Span {
+        let mut span = self.meters.pass(0).await;
+        for _ in 0..seconds {
+            let second = self.meters.pass(1).await;
+            let (saved, lanes) =
+                (self.meters.counted("sale: saved", &second), self.meters.lanes(&second));
+            if saved > 0 {
+                eprint!("{}", trace::line(format_args!("{saved} sales saved, on {lanes} lanes")));
+            }
+            span.end = second.end;
+        }
+        span
+    }
+
+    async fn rush(&self, options: &Options, shops: &Rc<Shops>) -> Phases {
+        self.pass(options.warmup.unwrap_or(300)).await;
+        shops.open(Duration::from_secs(RUSH_S.into()));
+        let rush = self.pass(RUSH_S).await;
+        let usual = self.pass(options.seconds.unwrap_or(20)).await;
+        Phases { during: Some(rush.start..usual.end), usual, after: None, failed: Vec::new() }
+    }
+
+    async fn peak(&self, options: &Options, shops: &Rc<Shops>) -> Phases {
+        let warmup = options.warmup.unwrap_or(30);
+        shops.open(ms(1000) * warmup / 3);
+        self.pass(warmup).await;
+        let seconds = if options.scenario == Scenario::Steady { 20 } else { 5 };
+        let usual = self.pass(options.seconds.unwrap_or(seconds)).await;
+        // The last usual sales must not meet the fault.
+        self.pass(1).await;
+        let mut failed = Vec::new();
+        let (during, recovery_s) = match options.scenario {
+            Scenario::Steady | Scenario::Rush => {
+                return Phases { usual, during: None, after: None, failed };
+            }
+            Scenario::CutOff | Scenario::PowerLoss => {
+                failed = self.a_tenth();
+                (self.cut_off(&failed, options.scenario == Scenario::PowerLoss).await, 2)
+            }
+            Scenario::FrozenStore => {
+                let _thaws = self.servers.freeze(0).drop_guard();
+                (self.pass(FREEZE_S).await, 5)
+            }
+            Scenario::CappedHubs => (self.cap_hubs(&usual).await, 5),
+        };
+        self.pass(recovery_s).await;
+        Phases { usual, during: Some(during), after: Some(self.pass(AFTER_S).await), failed }
+    }
+
+    /// A tenth of the hubs, of which one at least runs a lane, and a tenth of the edges.
+    fn a_tenth(&self) -> Vec<usize> {
+        let (hubs, nodes) = (self.machines.hubs.count, self.machines.nodes());
+        let tenth = |numbers: std::ops::Range<usize>| {
+            let mut all = Vec::from_iter(numbers);
+            dice::shuffle(&mut all);
+            all.truncate(all.len().div_ceil(10));
+            all
+        };
+        let (mut failed, lanes) = (tenth(0..hubs), self.cluster.lanes_seen_by(0));
+        if !lanes.is_empty() && !lanes.iter().any(|(node, _)| failed.contains(node)) {
+            failed[0] = dice::pick(&lanes).0;
+        }
+        // The last node tells the meters how many lanes there are.
+        failed.extend(tenth(hubs..nodes - 1));
+        failed
+    }
+
+    /// A machine without power resets no connection, so it is cut off too.
+    async fn cut_off(&self, failed: &[usize], loses_power: bool) -> Span {
+        let (cluster, cut) = (self.cluster, failed.to_vec());
+        let everyone = Vec::from_iter(cluster.numbers());
+        cluster.cut(failed, &everyone);
+        let lose = move |request: Request<'_>| cut.contains(&request.node).then_some(Fate::Lost);
+        let store_cut = cluster.store.intercept(lose);
+        failed.iter().filter(|_| loses_power).for_each(|node| cluster.kill(*node));
+        let during = self.pass(FAILURE_S).await;
+        cluster.mend(failed, &everyone);
+        store_cut.cancel();
+        failed.iter().for_each(|node| cluster.launch(*node));
+        during
+    }
+
+    async fn cap_hubs(&self, usual: &Span) -> Span {
+        let Machines { hubs, hub_link, .. } = self.machines;
+        let limit = |link| {
+            (0..hubs.count)
+                .for_each(|hub| self.cluster.interfaces.limit(hub, Way::Out, Some(link)));
+        };
+        limit(Capacity { bytes_per_s: self.meters.busiest(usual, Way::Out).0 / 2.0, ..hub_link });
+        let during = self.pass(CAP_S).await;
+        limit(hub_link);
+        during
+    }
+}
