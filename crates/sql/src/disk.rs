@@ -28,7 +28,7 @@ const KNOWN_PAGES_MAX: usize = 16_384;
 
 pub struct Disk {
     remote: Remote,
-    runtime: Handle,
+    pub runtime: Handle,
     /// Reads give up then.
     pub deadline: Instant,
     /// `None` while the connection has no transaction and runs no request.

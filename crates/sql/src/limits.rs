@@ -1,5 +1,6 @@
 //! The limits on a client's SQL. A request past one fails as a whole, and saves nothing.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 /// How long a request's SQL may run, and how long a transaction may keep other writers waiting.
@@ -18,11 +19,28 @@ pub const BODY_BYTES_MAX: usize = 16 << 20;
 pub const VALUE_BYTES_MAX: usize = 8 << 20;
 /// A pattern of LIKE or GLOB. A match cannot be interrupted, and costs this times the text's length.
 pub const PATTERN_BYTES_MAX: usize = 500;
-/// The rows of one answer, roughly as JSON.
-pub const ANSWER_BYTES_MAX: usize = 32 << 20;
 /// The pages that one request may change: 64 MiB.
 pub const CHANGED_PAGES_MAX: usize = 16_384;
+
+/// It is the process's, as SQLite's allocator is.
+static NODE_BYTES_MAX: AtomicUsize = AtomicUsize::new(1 << 30);
+
+/// Sets the memory for all connections and answers. The last third is kept for small requests.
+pub fn set_memory(bytes: usize) {
+    NODE_BYTES_MAX.store(bytes / 3 * 2, Relaxed);
+}
+
+/// With this much in all connections and answers, only small requests are served.
+pub(crate) fn node_bytes_max() -> usize {
+    NODE_BYTES_MAX.load(Relaxed)
+}
+
 /// What SQLite may allocate for one connection: cached and changed pages, sorts and temporary tables.
-pub const CONNECTION_BYTES_MAX: usize = 256 << 20;
-/// The same for all connections and answers of a node. Past it, only small requests are served.
-pub const NODE_BYTES_MAX: usize = 1 << 30;
+pub(crate) fn connection_bytes_max() -> usize {
+    (node_bytes_max() / 2).min(256 << 20)
+}
+
+/// The rows of one answer, roughly as JSON.
+pub(crate) fn answer_bytes_max() -> usize {
+    (node_bytes_max() / 8).min(32 << 20)
+}

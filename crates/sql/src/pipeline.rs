@@ -8,9 +8,9 @@ use fencepost_core::Error;
 
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
-use crate::limits::{ANSWER_BYTES_MAX, STORED_BYTES_MAX};
+use crate::limits::{STORED_BYTES_MAX, answer_bytes_max};
 use crate::session::Session;
-use crate::sqlite::{Statement, memory::Charge, out_of_memory};
+use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
 use crate::words::begins_read_only;
 
@@ -24,7 +24,7 @@ pub struct Pipeline<'a> {
     pub stream: &'a mut Stream,
     pub may_write: &'a Result<(), Error>,
     /// The results so far.
-    pub charge: &'a mut Charge,
+    pub charge: &'a mut AnswerCharge,
 }
 
 impl Pipeline<'_> {
@@ -68,8 +68,8 @@ impl Pipeline<'_> {
 
     fn count(&mut self, bytes: usize) -> Result<(), Failure> {
         let has_room = self.charge.add(bytes);
-        if self.charge.bytes() > ANSWER_BYTES_MAX {
-            let mib = ANSWER_BYTES_MAX >> 20;
+        if self.charge.bytes() > answer_bytes_max() {
+            let mib = answer_bytes_max() >> 20;
             return Err(Failure::too_large(format!(
                 "an answer is at most {mib} MiB, so use LIMIT"
             )));
@@ -299,9 +299,12 @@ impl Pipeline<'_> {
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         while self.session.connection.step(statement)? {
             if wants_rows {
-                let columns = 0..statement.column_count();
-                let values = columns.map(|column| self.value(statement, column));
-                rows.push(hrana::Row { values: values.collect::<Result<_, _>>()? });
+                // Collecting would leave room for four values or more, which nothing counts.
+                let mut values = Vec::with_capacity(statement.column_count() as usize);
+                for column in 0..statement.column_count() {
+                    values.push(self.value(statement, column)?);
+                }
+                rows.push(hrana::Row { values });
             }
         }
         let (changes, total) = self.session.connection.changes();

@@ -16,13 +16,14 @@ use crate::limits::ANSWER_TIME_MAX;
 use crate::pipeline::Pipeline;
 use crate::session::{Ending, Session};
 use crate::source::{Remote, Source};
-use crate::sqlite::memory::{self, Charge};
+use crate::sqlite::memory::{self, AnswerCharge, Charge};
 use crate::streams::{Baton, Stream, Streams};
 use crate::volumes::{Volume, Volumes};
 
 /// Threads that run writers' SQL, and those for readers'. Many may be waiting for pages or turns.
 const THREADS_MAX: usize = 512;
-/// Readers that run at once.
+/// Readers that run at once. One that has been answered no longer counts, even if its thread is
+/// still in a step that SQLite cannot interrupt.
 const READERS_MAX: usize = 64;
 /// Readers give way to the node's own threads, and to writers, for whom other writers wait.
 const NICENESS: i32 = 5;
@@ -53,7 +54,7 @@ pub struct Reply {
     pub lsn: Option<Lsn>,
     /// Whether it made the commit at `lsn`.
     pub has_committed: bool,
-    charge: Charge,
+    charge: AnswerCharge,
 }
 
 impl Reply {
@@ -68,7 +69,7 @@ pub struct Runner {
     service: Arc<dyn Service>,
     writer_threads: Threads,
     reader_threads: Threads,
-    readers: Arc<Semaphore>,
+    readers: Semaphore,
     volumes: Volumes,
     streams: Streams,
 }
@@ -95,7 +96,7 @@ struct Ran {
     open: Option<Session>,
     texts: Charge,
     results: Vec<StreamResult>,
-    charge: Charge,
+    charge: AnswerCharge,
     commits: bool,
     /// See [`settle`]. Nothing is sent until it is polled.
     durable: MaybeDone<BoxFuture<'static, Result<Option<Lsn>, Error>>>,
@@ -109,7 +110,7 @@ impl Runner {
             service,
             writer_threads: Threads::new("sql-writer", || {}),
             reader_threads: Threads::new("sql-reader", give_way),
-            readers: Semaphore::new(READERS_MAX).into(),
+            readers: Semaphore::new(READERS_MAX),
             volumes: Volumes::start(),
             streams: Streams::default(),
         }
@@ -206,17 +207,17 @@ impl Runner {
 
     /// Runs a reader, or the next part of an open transaction, on a thread of its own.
     async fn apart(&self, mut attempt: Attempt, has_source: bool) -> Result<Ran, Failure> {
-        let mut permits = Vec::new();
+        // The thread keeps its volume's permit, so that one volume cannot collect threads.
+        let (mut permit, mut _until_answered) = (None, None);
         let is_in_turn = attempt.open.as_mut().and_then(Session::turn_ends_at).is_some();
         if !is_in_turn {
-            for readers in [&attempt.volume.readers, &self.readers] {
-                permits.push(readers.clone().acquire_owned().await);
-            }
+            permit = Some(attempt.volume.readers.clone().acquire_owned().await);
+            _until_answered = Some(self.readers.acquire().await);
         }
         let snapshot = if has_source { None } else { Some(attempt.remote.snapshot().await?) };
         let writes = is_in_turn || attempt.request.will_write;
         let threads = if writes { &self.writer_threads } else { &self.reader_threads };
-        let run = threads.handle().spawn_blocking(move || (attempt.run(snapshot), permits).0);
+        let run = threads.handle().spawn_blocking(move || (attempt.run(snapshot), permit).0);
         run.await.map_err(|why| Error::Unavailable(why.to_string()))?
     }
 }
@@ -227,7 +228,8 @@ impl Attempt {
         let Self { request, remote, runtime, volume, streams, mut stream, open, deadline } = self;
         let in_turn = source.as_ref().is_some_and(|source| source.turn.is_some());
         let session = open.or_else(|| volume.take_session(in_turn));
-        let (mut bytes, mut charge) = (session.as_ref().map_or(0, |s| s.bytes), Charge::default());
+        let (mut bytes, mut charge) =
+            (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
         let (mut session, results, ending) = memory::metered(&mut bytes, || {
             let mut session = session.map_or_else(|| Session::open(remote.clone(), runtime), Ok)?;
             session.start(source, deadline)?;

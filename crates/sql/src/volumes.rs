@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::desk::Desk;
-use crate::limits::NODE_BYTES_MAX;
+use crate::limits::node_bytes_max;
 use crate::session::Session;
 use crate::sqlite::memory;
 
@@ -18,8 +18,6 @@ use crate::sqlite::memory;
 const READERS_MAX: usize = 8;
 /// A volume without requests is forgotten after this, or after twice this.
 const SWEEP_GAP: Duration = Duration::from_secs(15);
-/// Idle connections are kept only while this much of the node's memory for SQL is free.
-const HEADROOM_BYTES: usize = NODE_BYTES_MAX / 2;
 /// A volume is busy while other nodes commit to it this often. Below that, turns seldom queue.
 const BUSY_PER_S: f64 = 25.0;
 /// The rate is measured over at least this long, and is believed for the second.
@@ -80,9 +78,10 @@ impl Volume {
 
     /// It must have no open transaction.
     pub fn keep_session(&self, session: Session, has_written: bool) {
-        // A writer is kept for longer, as every other writer waits while it warms up.
-        let headroom = if has_written { HEADROOM_BYTES / 2 } else { HEADROOM_BYTES };
-        if memory::node_bytes() + headroom > NODE_BYTES_MAX {
+        // Idle connections are kept only while half of the node's memory for SQL is free. A writer
+        // is kept for longer, as every other writer waits while it warms up.
+        let headroom = node_bytes_max() / if has_written { 4 } else { 2 };
+        if memory::node_bytes() + headroom > node_bytes_max() {
             return;
         }
         let mut state = self.state.lock();

@@ -11,11 +11,11 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::guard::{self, Guard};
-use super::{Statement, codes, memory, searches, text, vfs};
+use super::{Statement, codes, memory, searches, text, vfs, watchdog::Watchdog};
 use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
-use crate::limits::{CONNECTION_BYTES_MAX, NODE_BYTES_MAX, PATTERN_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::limits::{VALUE_BYTES_MAX, connection_bytes_max, node_bytes_max};
 
 /// Nothing leaves memory before a commit, and a malformed page is noticed when it is read.
 const SETUP: &CStr = c"PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;
@@ -32,6 +32,7 @@ pub struct Connection {
     handle: *mut sys::sqlite3_file,
     /// Not a box, since SQLite points to it too. It is never cloned.
     guard: Rc<Guard>,
+    watchdog: Watchdog,
     kept: FxHashMap<String, Statement>,
 }
 
@@ -40,9 +41,10 @@ unsafe impl Send for Connection {}
 
 impl Connection {
     pub fn open(disk: Disk) -> Result<Self, Failure> {
+        let watchdog = Watchdog::new(disk.runtime.clone());
         vfs::OPENING.set(Some(disk));
         let (guard, kept) = (Rc::new(Guard::new()), FxHashMap::default());
-        let mut this = Self { db: null_mut(), handle: null_mut(), guard, kept };
+        let mut this = Self { db: null_mut(), handle: null_mut(), guard, watchdog, kept };
         let flags = sys::SQLITE_OPEN_READWRITE | sys::SQLITE_OPEN_NOMUTEX;
         unsafe {
             let code =
@@ -57,11 +59,6 @@ impl Connection {
             this.configure(sys::SQLITE_DBCONFIG_DEFENSIVE, 1);
             sys::sqlite3_limit(db, sys::SQLITE_LIMIT_LENGTH, VALUE_BYTES_MAX as c_int);
             sys::sqlite3_limit(db, sys::SQLITE_LIMIT_SQL_LENGTH, VALUE_BYTES_MAX as c_int);
-            sys::sqlite3_limit(
-                db,
-                sys::SQLITE_LIMIT_LIKE_PATTERN_LENGTH,
-                PATTERN_BYTES_MAX as c_int,
-            );
             let guard = Rc::as_ptr(&this.guard).cast_mut().cast();
             sys::sqlite3_set_authorizer(db, Some(guard::authorize), guard);
             sys::sqlite3_progress_handler(db, INSTRUCTIONS_PER_LOOK, Some(guard::is_late), guard);
@@ -82,6 +79,7 @@ impl Connection {
         self.guard.deadline.set(deadline);
         self.disk().deadline = deadline;
         memory::set_deadline(deadline);
+        unsafe { self.watchdog.watch(self.db, deadline) };
     }
 
     pub fn is_autocommit(&self) -> bool {
@@ -243,6 +241,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.kept.clear();
+        self.watchdog.stop();
         unsafe {
             // Closing rolls back, which must not wait for the node: this may be any thread.
             if !self.handle.is_null() {
@@ -255,11 +254,11 @@ impl Drop for Connection {
 
 /// Tells a full node from a greedy request, whose memory may have been freed already.
 pub fn out_of_memory() -> Failure {
-    if memory::node_bytes() + CONNECTION_BYTES_MAX > NODE_BYTES_MAX {
+    if memory::node_bytes() + connection_bytes_max() > node_bytes_max() {
         let message = "this node's memory for SQL is in use; nothing was saved, so try again later";
         return Failure::new("SQLITE_NOMEM", Error::Overloaded, message);
     }
-    let mib = CONNECTION_BYTES_MAX >> 20;
+    let mib = connection_bytes_max() >> 20;
     let what = format!("the SQL needs more than {mib} MiB of memory, or is nested too deeply");
     Failure { code: "SQLITE_NOMEM".into(), ..Failure::too_large(what) }
 }

@@ -14,7 +14,7 @@ use fencepost_core::PAGE_BYTES;
 use libsqlite3_sys as sys;
 use tokio::time::Instant;
 
-use crate::limits::{CONNECTION_BYTES_MAX, NODE_BYTES_MAX};
+use crate::limits::{connection_bytes_max, node_bytes_max};
 
 /// What a request may still take once the node is past its limit, until it is half as far again.
 const SMALL_REQUEST_BYTES: usize = 4 << 20;
@@ -73,10 +73,6 @@ pub fn node_bytes() -> usize {
 pub struct Charge(usize);
 
 impl Charge {
-    pub fn bytes(&self) -> usize {
-        self.0
-    }
-
     /// Says whether the node has room.
     pub fn add(&mut self, bytes: usize) -> bool {
         self.0 += bytes;
@@ -90,9 +86,31 @@ impl Drop for Charge {
     }
 }
 
+/// The size of an answer so far, and the memory that it takes on its way out.
+#[derive(Default)]
+pub struct AnswerCharge(Charge);
+
+impl AnswerCharge {
+    /// Its rows are held as values, which take up to twice their size as JSON if they are small.
+    /// Beside them the JSON then collects, in a buffer that doubles when it is full.
+    const MEMORY_PER_BYTE: usize = 4;
+
+    /// Roughly as JSON.
+    pub fn bytes(&self) -> usize {
+        self.0.0 / Self::MEMORY_PER_BYTE
+    }
+
+    /// Says whether the node has room.
+    pub fn add(&mut self, bytes: usize) -> bool {
+        self.0.add(bytes * Self::MEMORY_PER_BYTE)
+    }
+}
+
+/// A large request may pass the limit by what it has itself. So when many grow at once, those that
+/// have only begun fail first, and the others finish.
 fn has_room(node_bytes: usize, request_bytes: usize) -> bool {
-    let is_small = request_bytes <= SMALL_REQUEST_BYTES;
-    node_bytes <= NODE_BYTES_MAX + if is_small { NODE_BYTES_MAX / 2 } else { 0 }
+    let (limit, is_small) = (node_bytes_max(), request_bytes <= SMALL_REQUEST_BYTES);
+    node_bytes <= limit + if is_small { limit / 2 } else { request_bytes.min(limit / 4) }
 }
 
 fn stack() -> usize {
@@ -106,7 +124,7 @@ fn take(bytes: usize) -> bool {
         account.allocations = account.allocations.wrapping_add(1);
         let looks =
             account.allocations.is_multiple_of(ALLOCATIONS_PER_LOOK) || bytes > 2 * PAGE_BYTES;
-        if account.bytes > CONNECTION_BYTES_MAX
+        if account.bytes > connection_bytes_max()
             || (looks && account.deadline.is_some_and(|deadline| Instant::now() >= deadline))
             || account.stack_start.abs_diff(stack()) > STACK_DEPTH_MAX
             || !has_room(node_bytes() + bytes, account.bytes.saturating_sub(account.bytes_at_start))

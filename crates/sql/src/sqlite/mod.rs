@@ -12,6 +12,7 @@ pub mod memory;
 mod searches;
 mod statement;
 mod vfs;
+mod watchdog;
 
 use std::borrow::Cow;
 use std::ffi::{CStr, CString, c_char};
