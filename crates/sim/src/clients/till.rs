@@ -142,7 +142,7 @@ impl Till {
             reads: Some(pages.iter().copied().collect()),
             changes: Changes::Inline(writes),
             resize: Resize::Fit,
-            note: String::new(),
+            attributes: Default::default(),
         };
         let (began, read) = (clients.tick(), pages.iter().copied().zip(seen).collect());
         node.process.processor.spend(Cost::CLIENT);
