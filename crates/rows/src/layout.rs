@@ -66,7 +66,8 @@ enum Place {
 impl Layout {
     pub fn parse(name: &str, sql: &str, format: Format) -> Result<Self> {
         let db = Connection::open_in_memory()?;
-        db.collation_needed(|db, name| db.create_collation(name, str::cmp))?;
+        // A default may cast between text and bytes.
+        db.pragma_update(None, "encoding", format.encoding.name())?;
         db.execute_batch(SCAFFOLD)?;
         let plant = |root: u32| {
             db.execute_batch("PRAGMA writable_schema = ON")?;
@@ -189,6 +190,12 @@ fn defaults(
     columns: &[Column],
     index: Option<&String>,
 ) -> Result<Vec<Value>> {
+    // Stand-ins for the writer's own. `collation_needed` would not be called in a UTF-16 database.
+    let mut list = db.prepare("SELECT name FROM pragma_collation_list")?;
+    let collations: Vec<String> = list.query_map([], |row| row.get(0))?.collect::<Result<_>>()?;
+    for name in collations.iter().filter(|name| Collation::named(name).is_none()) {
+        db.create_collation(name.as_str(), str::cmp)?;
+    }
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let names = Vec::from_iter(columns.iter().map(|column| quoted(&column.name))).join(",");
     // The indexes of `UNIQUE` constraints have no tree here.

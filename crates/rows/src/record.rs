@@ -183,6 +183,15 @@ impl Collation {
 }
 
 impl Encoding {
+    /// As `PRAGMA encoding` spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Utf8 => "UTF-8",
+            Self::Utf16Le => "UTF-16le",
+            Self::Utf16Be => "UTF-16be",
+        }
+    }
+
     fn decode(self, text: &[u8]) -> Option<String> {
         match self {
             Self::Utf8 => str::from_utf8(text).ok().map(Into::into),

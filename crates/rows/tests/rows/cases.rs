@@ -199,3 +199,21 @@ fn imports_and_restores_of_earlier_formats_are_marked() {
         assert_eq!(rig.check(&upload)[0].origin, origin);
     }
 }
+
+#[test]
+fn old_rows_get_the_default_of_an_added_column_in_every_encoding() {
+    for encoding in ["UTF-8", "UTF-16le", "UTF-16be"] {
+        for table in ["t(x)", "t(x COLLATE backwards PRIMARY KEY) WITHOUT ROWID"] {
+            let mut rig = Rig::new(&format!("PRAGMA encoding = '{encoding}'"));
+            rig.run(&format!("CREATE TABLE {table}; INSERT INTO t VALUES (1)"));
+            let defaults =
+                ["CAST('aé' AS BLOB)", "CAST(12 AS BLOB)", "CAST(x'4142' AS TEXT)", "'é'"];
+            for (number, default) in defaults.into_iter().enumerate() {
+                assert_eq!(
+                    rig.run(&format!("ALTER TABLE t ADD c{number} DEFAULT ({default})")).len(),
+                    1
+                );
+            }
+        }
+    }
+}
