@@ -163,3 +163,12 @@ def test_a_new_consumer_starts_at_the_head_and_only_once(cluster, client, volume
         client.follow(volume, start_at_head=True)
     with pytest.raises(fencepost.Invalid, match="a worker needs"):
         client.follow({volume: 1}, consumer=volume, worker=True)
+
+
+@pytest.mark.parametrize("option", ["--rows", "--table=sales"])
+def test_the_command_prints_rows_as_a_worker_too(cluster, volume, option):
+    cluster.run("sql", volume, "CREATE TABLE sales AS SELECT 5 AS pence")
+    follow = ["follow", volume, "--worker", option, "--limit", "1", "--consumer"]
+    [row] = json.loads(cluster.run(*follow, volume, "--json"))["rows"]
+    assert row["after"] == {"pence": 5}
+    assert "insert sales rowid=1  pence: 5" in cluster.run(*follow, f"{volume}-text")

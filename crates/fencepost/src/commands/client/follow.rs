@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::builder::FalseyValueParser;
-use fencepost::{Client, Cursor, Detail, Feed, Follow, Lsn, Worker};
+use fencepost::{Client, Cursor, Detail, Event, Feed, Follow, Lsn, Worker};
 use futures::FutureExt;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -62,6 +62,13 @@ enum DetailName {
 }
 
 impl Args {
+    fn print(&self, event: &Event, out: &mut Output) -> std::io::Result<()> {
+        match self.rows || !self.table.is_empty() {
+            true => events::print_with_rows(event, out),
+            false => events::print(event, out),
+        }
+    }
+
     fn request(&self) -> Result<Follow> {
         ensure!(
             self.after.unwrap_or_default().lsn == Lsn::EMPTY
@@ -102,7 +109,7 @@ impl Run for Args {
         if self.worker {
             let mut worker = client.work(self.request()?).await?;
             let printed = tokio::select! {
-                printed = work(&mut worker, self.limit.unwrap_or(u64::MAX), out) => printed,
+                printed = work(&mut worker, &self, out) => printed,
                 () = interruption()? => Ok(()),
             };
             let left = worker.leave().await;
@@ -130,8 +137,6 @@ impl Run for Args {
 
 async fn print(feed: &mut Feed, args: &Args, out: &mut Output) -> Result<()> {
     let (mut left, saves) = (args.limit.unwrap_or(u64::MAX), args.consumer.is_some());
-    let print =
-        if args.rows || !args.table.is_empty() { events::print_with_rows } else { events::print };
     let mut save_at: Option<Instant> = None;
     let mut saving: Option<AbortOnDropHandle<()>> = None;
     while left > 0 {
@@ -158,7 +163,7 @@ async fn print(feed: &mut Feed, args: &Args, out: &mut Output) -> Result<()> {
         };
         match next {
             Ok(Some(event)) => {
-                print(&event, out)?;
+                args.print(&event, out)?;
                 left -= u64::from(!event.more);
                 save_at = save_at.or_else(|| saves.then(|| Instant::now() + SAVE_AFTER));
             }
@@ -170,12 +175,13 @@ async fn print(feed: &mut Feed, args: &Args, out: &mut Output) -> Result<()> {
     Ok(())
 }
 
-async fn work(worker: &mut Worker, mut left: u64, out: &mut Output) -> Result<()> {
+async fn work(worker: &mut Worker, args: &Args, out: &mut Output) -> Result<()> {
+    let mut left = args.limit.unwrap_or(u64::MAX);
     while left > 0 {
         tokio::task::consume_budget().await;
         match worker.next().await {
             Ok(event) => {
-                events::print(&event, out)?;
+                args.print(&event, out)?;
                 out.flush()?;
                 worker.ack(&event);
                 left -= u64::from(!event.more);
@@ -187,6 +193,6 @@ async fn work(worker: &mut Worker, mut left: u64, out: &mut Output) -> Result<()
     Ok(())
 }
 
-pub fn warn(error: &fencepost::Error) {
+pub fn warn(error: &impl std::fmt::Display) {
     eprintln!("Warning: {}; still trying", printable(&error.to_string()));
 }
