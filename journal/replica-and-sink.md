@@ -44,3 +44,35 @@ A commit larger than memory spills to files that wait for its end. Half of the t
 Columns are typed, since `sum(after.pence)` is the point. A JSON column would have needed no decision, but every query would cast.
 The table's columns are inside the structs `before` and `after`, so that a column named `op` or `time` cannot collide with ours.
 The `parquet` crate is used without Arrow: its column writer needs about 30 lines more, and spares seven crates.
+
+## The sink: one type for each column
+
+At first each file chose its types from its own values. Readers showed what that costs. pyarrow could not read a `DECIMAL` column with 2.00
+in one file and 2.50 in the next, since SQLite stores the first as an integer. One `''` in an integer column made DuckDB's `sum` fail for the folder.
+One text in a `BLOB` column turned that file's blobs into JSON, which DuckDB then gave as the blobs' bytes. The tests had read only with DuckDB, in UTC.
+
+| option | verdict |
+|---|---|
+| By declared type alone | `DATETIME` holds text for Django and integers for Prisma, and many columns declare nothing. |
+| Widen when a value needs it | One stray `''` still turns a column of pence into text. |
+| A struct with a member for each of SQLite's types | Exact, but every query pays for a rare case. |
+| Stop at a value that does not fit | One till's stray value would stop the files of every shop. |
+| **Fix the type at first sight, keep it in the checkpoint, and put misfits in a JSON column** | Chosen. No value is lost. |
+
+The price is that 2.5 in an `INTEGER` column is null there, and a plain `sum` misses it: no Parquet type holds both all integers and all doubles.
+A declaration does widen a column, because after a migration from `INTEGER` to `REAL` every value would be a misfit.
+Widening to `BLOB` was tried and dropped: DuckDB merged it with neither numbers nor text beyond ASCII, and pyarrow not with numbers. A key can be a misfit too, so `key_json` identifies the row.
+
+## The sink: a bucket as the target
+
+Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Put files in place, then the checkpoint | Queries would see rows that a crash repeats. |
+| Checkpoint the range first, and derive the same files again after a crash | One upload. But the bytes would depend on the release and the options, and retention could drop the commits. |
+| Multipart uploads that are completed after the checkpoint | One upload. But abandoned parts cost money unseen, and the stand-in and `Store` would both need the calls. |
+| **Put in `.pending`, replace the checkpoint conditionally, then copy** | The folder's steps, with the calls that a node uses. A file crosses the link three times. |
+
+A lease in place of the folder's lock would make each restart wait, and would not stop a paused sink. So a start claims the checkpoint with a new epoch.
+Pending files carry the epoch in their names. Without it, a dead sink's late put could take the number of a new file, and a slow start's cleanup could delete its successor's files.

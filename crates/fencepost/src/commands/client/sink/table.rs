@@ -1,190 +1,147 @@
 //! One table's changed rows as a Parquet file.
 //!
 //! It has the columns of the commit, and the groups `key`, `before` and `after` with the table's own.
-//! SQLite lets any column hold any type and Parquet does not. So a column gets its declared type if
-//! that holds all its values in this file exactly, and otherwise the first type that does.
+//! A value that its column's type does not hold is also in `rescued_before` or `rescued_after`.
 
-use std::{collections::BTreeMap, fs::File, rc::Rc, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use anyhow::Result;
-use fencepost::{Column, Event, Record, Row, Value};
-use parquet::basic::{Compression, ConvertedType, Repetition, Type as Physical};
+use fencepost::{Event, Record, Row, Value};
+use parquet::basic::{Compression, LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
 use parquet::schema::types::Type;
+use serde::Serialize;
+
+use super::columns::{Columns, Kind, Typed, learn};
 
 /// A row, with the commit that changed it.
 pub struct Change {
     pub commit: Rc<Event>,
+    /// How many rows of that commit came before it.
+    pub seq: u64,
     pub row: Row,
 }
 
-type Field = (&'static str, Kind, fn(&Change) -> Value);
-const FIELDS: [Field; 6] = [
-    ("volume", Kind::Text, |change| Value::Text(change.commit.volume.to_string())),
-    ("lsn", Kind::Integer, |change| Value::Integer(change.commit.head.lsn.0 as i64)),
-    ("time", Kind::Time, |change| Value::Integer(change.commit.head.time.0 as i64)),
-    ("note", Kind::Text, |change| Value::Text(change.commit.note.clone())),
-    ("origin", Kind::Text, |change| {
-        change.commit.rows.origin.map_or(Value::Null, |origin| Value::Text(origin.as_str().into()))
+/// A column that every table has.
+type Field = (&'static str, Kind, fn(&Change, &Columns) -> Value);
+const TIME: &str = "time";
+const FIELDS: [Field; 10] = [
+    ("volume", Kind::Text, |it, _| Value::Text(it.commit.volume.to_string())),
+    ("lsn", Kind::Integer, |it, _| Value::Integer(it.commit.head.lsn.0 as i64)),
+    (TIME, Kind::Integer, |it, _| Value::Integer(it.commit.head.time.0 as i64)),
+    ("note", Kind::Text, |it, _| Value::Text(it.commit.note.clone())),
+    ("origin", Kind::Text, |it, _| {
+        it.commit.rows.origin.map_or(Value::Null, |origin| Value::Text(origin.as_str().into()))
     }),
-    ("op", Kind::Text, |change| Value::Text(change.row.op().as_str().into())),
+    ("op", Kind::Text, |it, _| Value::Text(it.row.op().as_str().into())),
+    ("seq", Kind::Integer, |it, _| Value::Integer(it.seq as i64)),
+    ("key_json", Kind::Text, |it, _| json(&it.row.key)),
+    ("rescued_before", Kind::Text, |it, columns| rescued(it.row.before.as_ref(), columns)),
+    ("rescued_after", Kind::Text, |it, columns| rescued(it.row.after.as_ref(), columns)),
 ];
+/// Where the groups stand among those, for queries that take columns by position.
+const GROUPS_AT: usize = 6;
 
 /// A column of the file.
 struct Leaf<'a> {
     kind: Kind,
     /// Those that are not null.
-    values: Vec<&'a Value>,
+    values: Vec<Cow<'a, Value>>,
     /// For each row, how many of the optional levels down to its value are present.
     levels: Vec<i16>,
 }
 
-#[derive(Clone, Copy)]
-enum Kind {
-    Integer,
-    Real,
-    Blob,
-    Text,
-    /// Microseconds since 1970.
-    Time,
-}
-
-pub fn write(file: &File, changes: &[Change]) -> Result<()> {
-    let (mut fields, mut leaves) = (Vec::new(), Vec::new());
-    let of_commits = FIELDS.map(|(.., value)| Vec::from_iter(changes.iter().map(value)));
-    for ((name, kind, _), values) in FIELDS.into_iter().zip(&of_commits) {
-        fields.push(kind.field(name)?);
-        leaves.push(Leaf::new(kind, values.iter().map(Some), 0));
-    }
+/// Gives the file, and adds to `columns` what these rows show.
+pub fn encode(changes: &[Change], columns: &mut Columns) -> Result<Vec<u8>> {
     let rows = || changes.iter().map(|change| &change.row);
     let keys = Vec::from_iter(rows().map(|row| Some(&row.key)));
     let before = Vec::from_iter(rows().map(|row| row.before.as_ref()));
     let after = Vec::from_iter(rows().map(|row| row.after.as_ref()));
-    let (key_columns, row_columns) = (columns(keys.iter()), columns(after.iter().chain(&before)));
-    for (name, records, columns) in [
-        ("key", &keys, &key_columns),
-        ("before", &before, &row_columns),
-        ("after", &after, &row_columns),
-    ] {
-        let mut members = Vec::new();
-        for &(column, kind) in columns {
-            members.push(kind.field(&column.name)?);
-            leaves.push(Leaf::new(
-                kind,
-                records
-                    .iter()
-                    .copied()
-                    .map(|record| record.map(|it| it.get(&column.name).unwrap_or(&Value::Null))),
-                1,
-            ));
-        }
-        let group = Type::group_type_builder(name).with_repetition(Repetition::OPTIONAL);
-        fields.push(Arc::new(group.with_fields(members).build()?));
+    learn(&mut columns.key, keys.iter().flatten().copied());
+    learn(&mut columns.row, after.iter().chain(&before).flatten().copied());
+
+    let mut fields = Vec::new();
+    for (name, kind, value) in FIELDS {
+        let cells = changes.iter().map(|change| Some(Cow::Owned(value(change, columns))));
+        let meaning = match name {
+            TIME => Some(LogicalType::timestamp(true, TimeUnit::MICROS)),
+            _ => meaning(kind),
+        };
+        fields.push((field(name, kind, meaning)?, vec![Leaf::new(kind, cells, 0)]));
     }
+    let groups = [
+        group("key", &columns.key, &keys)?,
+        group("before", &columns.row, &before)?,
+        group("after", &columns.row, &after)?,
+    ];
+    fields.splice(GROUPS_AT..GROUPS_AT, groups);
+    let (fields, leaves): (_, Vec<_>) = fields.into_iter().unzip();
 
     let schema = Type::group_type_builder("rows").with_fields(fields).build()?;
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-    let mut writer = SerializedFileWriter::new(file, schema.into(), properties.build().into())?;
-    let mut group = writer.next_row_group()?;
-    for leaf in leaves {
-        let mut column = group.next_column()?.expect("the schema has a column for each leaf");
+    let mut writer =
+        SerializedFileWriter::new(Vec::new(), schema.into(), properties.build().into())?;
+    let mut row_group = writer.next_row_group()?;
+    for leaf in leaves.into_iter().flatten() {
+        let mut column = row_group.next_column()?.expect("the schema has a column for each leaf");
         leaf.write(&mut column)?;
         column.close()?;
     }
-    group.close()?;
-    writer.close()?;
-    Ok(())
+    row_group.close()?;
+    Ok(writer.into_inner()?)
 }
 
-/// The columns of all these records, in the order in which they first appear.
-fn columns<'a>(
-    records: impl Iterator<Item = &'a Option<&'a Record>> + Clone,
-) -> Vec<(&'a Column, Kind)> {
-    let (records, mut found) = (records.flatten(), BTreeMap::new());
-    let mut last: &[Column] = &[];
-    for record in records.clone() {
-        if !std::ptr::eq(last, &*record.columns) {
-            last = &record.columns;
-            for column in last {
-                let place = found.len();
-                found.entry(column.name.to_ascii_lowercase()).or_insert((place, column));
-            }
-        }
+fn group<'a>(
+    name: &str,
+    columns: &[Typed],
+    records: &[Option<&'a Record>],
+) -> Result<(Arc<Type>, Vec<Leaf<'a>>)> {
+    let (mut members, mut leaves) = (Vec::new(), Vec::new());
+    for Typed { name, kind } in columns {
+        let cell = |record: &'a Record| kind.cast(record.get(name).unwrap_or(&Value::Null));
+        members.push(field(name, *kind, meaning(*kind))?);
+        leaves.push(Leaf::new(*kind, records.iter().map(|record| record.map(cell)), 1));
     }
-    let ordered: BTreeMap<_, _> = found.into_values().collect();
-    let with_kind = |column: &'a Column| {
-        let values = Vec::from_iter(records.clone().filter_map(|record| record.get(&column.name)));
-        let mut kinds =
-            Kind::declared(column).into_iter().chain([Kind::Integer, Kind::Real, Kind::Blob]);
-        let fitting = kinds.find(|kind| values.iter().all(|value| kind.holds(value)));
-        (column, fitting.unwrap_or(Kind::Text))
+    let group = Type::group_type_builder(name).with_repetition(Repetition::OPTIONAL);
+    Ok((Arc::new(group.with_fields(members).build()?), leaves))
+}
+
+/// The values that their columns do not hold, as the feed's JSON. Null if there is none.
+fn rescued(record: Option<&Record>, columns: &Columns) -> Value {
+    let misfits = BTreeMap::from_iter(columns.row.iter().filter_map(|Typed { name, kind }| {
+        Some((name, record?.get(name).filter(|value| !kind.holds(value))?))
+    }));
+    if misfits.is_empty() { Value::Null } else { json(&misfits) }
+}
+
+fn json(values: &impl Serialize) -> Value {
+    Value::Text(serde_json::to_string(values).expect("every value has a form in JSON"))
+}
+
+fn meaning(kind: Kind) -> Option<LogicalType> {
+    (kind == Kind::Text).then_some(LogicalType::String)
+}
+
+fn field(name: &str, kind: Kind, meaning: Option<LogicalType>) -> Result<Arc<Type>> {
+    let physical = match kind {
+        Kind::Integer => Physical::INT64,
+        Kind::Real => Physical::DOUBLE,
+        Kind::Text | Kind::Blob => Physical::BYTE_ARRAY,
     };
-    ordered.into_values().map(with_kind).collect()
-}
-
-impl Kind {
-    /// By SQLite's rules of affinity. `None` where values of several types are usual.
-    fn declared(column: &Column) -> Option<Self> {
-        let hints = [
-            ("INT", Self::Integer),
-            ("CHAR", Self::Text),
-            ("CLOB", Self::Text),
-            ("TEXT", Self::Text),
-            ("BLOB", Self::Blob),
-            ("REAL", Self::Real),
-            ("FLOA", Self::Real),
-            ("DOUB", Self::Real),
-        ];
-        let declared = column.declared_type.to_ascii_uppercase();
-        hints.into_iter().find(|(hint, _)| declared.contains(hint)).map(|(_, kind)| kind)
-    }
-
-    /// Text holds everything.
-    fn holds(self, value: &Value) -> bool {
-        match (self, value) {
-            (Self::Real, Value::Integer(integer)) => {
-                integer.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS
-            }
-            (Self::Integer, Value::Integer(_)) | (Self::Real, Value::Real(_)) => true,
-            (Self::Blob, Value::Blob(_) | Value::InvalidText(_)) => true,
-            (Self::Text, _) | (_, Value::Null) => true,
-            _ => false,
-        }
-    }
-
-    fn field(self, name: &str) -> Result<Arc<Type>> {
-        let (physical, meaning) = match self {
-            Self::Integer => (Physical::INT64, ConvertedType::NONE),
-            Self::Time => (Physical::INT64, ConvertedType::TIMESTAMP_MICROS),
-            Self::Real => (Physical::DOUBLE, ConvertedType::NONE),
-            Self::Blob => (Physical::BYTE_ARRAY, ConvertedType::NONE),
-            Self::Text => (Physical::BYTE_ARRAY, ConvertedType::UTF8),
-        };
-        let field = Type::primitive_type_builder(name, physical).with_converted_type(meaning);
-        Ok(Arc::new(field.with_repetition(Repetition::OPTIONAL).build()?))
-    }
-
-    /// A value in a column of blobs or of text.
-    fn bytes(self, value: &Value) -> ByteArray {
-        match (self, value) {
-            (Self::Blob, Value::Blob(bytes) | Value::InvalidText(bytes)) => bytes.clone().into(),
-            (_, Value::Text(text)) => text.as_str().into(),
-            // As in the feed.
-            _ => serde_json::to_vec(value).expect("every value has a form in JSON").into(),
-        }
-    }
+    let field = Type::primitive_type_builder(name, physical).with_logical_type(meaning);
+    Ok(Arc::new(field.with_repetition(Repetition::OPTIONAL).build()?))
 }
 
 impl<'a> Leaf<'a> {
     /// A cell is `None` if its group is absent. `depth` counts the groups around the column.
-    fn new(kind: Kind, cells: impl Iterator<Item = Option<&'a Value>>, depth: i16) -> Self {
+    fn new(kind: Kind, cells: impl Iterator<Item = Option<Cow<'a, Value>>>, depth: i16) -> Self {
         let mut values = Vec::new();
-        let level = |cell| match cell {
+        let level = |cell: Option<Cow<'a, Value>>| match cell {
             None => 0,
-            Some(&Value::Null) => depth,
+            Some(value) if *value == Value::Null => depth,
             Some(value) => {
                 values.push(value);
                 depth + 1
@@ -194,26 +151,30 @@ impl<'a> Leaf<'a> {
         Self { kind, values, levels }
     }
 
-    fn write(&self, column: &mut SerializedColumnWriter) -> Result<()> {
-        let integer = |value: &Value| value.as_integer().expect("the kind holds every value");
+    fn write(self, column: &mut SerializedColumnWriter) -> Result<()> {
         match self.kind {
-            Kind::Integer | Kind::Time => self.write_as::<Int64Type>(column, integer),
+            Kind::Integer => self.write_as::<Int64Type>(column, |value| value.as_integer()),
             Kind::Real => self.write_as::<DoubleType>(column, |value| match value {
-                Value::Real(real) => *real,
-                _ => integer(value) as f64,
+                Value::Real(real) => Some(real),
+                _ => None,
             }),
-            Kind::Blob | Kind::Text => {
-                self.write_as::<ByteArrayType>(column, |value| self.kind.bytes(value))
+            Kind::Text | Kind::Blob => {
+                self.write_as::<ByteArrayType>(column, |value| match value {
+                    Value::Text(text) => Some(ByteArray::from(text.into_bytes())),
+                    Value::Blob(bytes) | Value::InvalidText(bytes) => Some(bytes.into()),
+                    _ => None,
+                })
             }
         }
     }
 
     fn write_as<T: DataType>(
-        &self,
+        self,
         column: &mut SerializedColumnWriter,
-        convert: impl Fn(&Value) -> T::T,
+        convert: impl Fn(Value) -> Option<T::T>,
     ) -> Result<()> {
-        let values = Vec::from_iter(self.values.iter().copied().map(convert));
+        let values = self.values.into_iter().map(|value| convert(value.into_owned()));
+        let values = values.collect::<Option<Vec<_>>>().expect("each was cast to the kind");
         column.typed::<T>().write_batch(&values, Some(&self.levels), None)?;
         Ok(())
     }
