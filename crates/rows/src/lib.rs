@@ -11,6 +11,7 @@
 //! So the work follows the size of the commit, not of the database. As rows are matched by key, one
 //! that only moved to another page is no change.
 
+mod bitmap;
 mod diff;
 mod images;
 mod layout;
@@ -20,6 +21,7 @@ mod pages;
 mod reader;
 mod record;
 mod schema;
+mod survey;
 mod walk;
 
 pub use pages::Source;

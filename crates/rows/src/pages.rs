@@ -1,19 +1,20 @@
 //! The pages before and after one commit, and a cache that moves on with each commit.
 
-use std::{borrow::Cow, fmt::Display};
+use std::{borrow::Cow, fmt::Display, sync::Arc};
 
 use async_trait::async_trait;
 use fencepost_core::limits::ROW_BYTES_MAX;
 use fencepost_core::{Commit, Error, Lsn, Page, PageNo, PageSet, Result, Write, zero_page};
 use fencepost_dbfile::btree::{Cell, Node, pointer};
-use rustc_hash::FxHashSet;
 
-use crate::images::Images;
-pub use crate::images::KEPT_PAGES_MAX;
+use crate::bitmap::Bitmap;
+use crate::images::{Images, KEPT_PAGES_MAX};
 use crate::record::{Encoding, Fields};
 
 /// Pages in one read of the source.
 pub const READ_PAGES_MAX: usize = 512;
+/// The same, for a run of commits.
+pub const READ_AHEAD_PAGES_MAX: usize = KEPT_PAGES_MAX / 2;
 
 /// Where the pages of one volume come from.
 #[async_trait]
@@ -44,7 +45,22 @@ pub struct Cache {
     pub images: Images,
     /// Pages that belong to none of the wanted tables: mostly to indexes. Writes to them need no
     /// look. A page can join a table only by a commit whose walk reads it, which takes it out of here.
-    pub outside: FxHashSet<PageNo>,
+    pub outside: Bitmap,
+    /// How many pages have been asked for ahead of their commits.
+    pub pages_read_ahead: usize,
+}
+
+impl Cache {
+    /// The first of the pages below `end` that these commits write, and that would have to be read.
+    pub fn lacking(&self, commits: &[Arc<Commit>], end: PageNo) -> Vec<PageNo> {
+        let written = commits
+            .iter()
+            .flat_map(|commit| commit.changes.inline().chunk_by(|a, b| a.page == b.page));
+        let lacking = written.map(|writes| writes[0].page).filter(|page| {
+            *page < end && !self.outside.contains(page) && !self.images.contains_key(page)
+        });
+        lacking.take(READ_AHEAD_PAGES_MAX).collect::<PageSet>().iter().collect()
+    }
 }
 
 pub struct Pages<'a> {

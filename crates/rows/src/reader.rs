@@ -4,12 +4,13 @@ use std::{mem, sync::Arc};
 
 use async_stream::try_stream;
 use fencepost_core::rows::{Origin, Rows};
-use fencepost_core::{Commit, Error, Head, PAGE_BYTES, PageSet, Result};
+use fencepost_core::{Commit, Error, Head, PAGE_BYTES, Result};
 use fencepost_dbfile::header::{CHANGE_COUNTER, number};
 use futures::Stream;
 
 use crate::marks::{Hints, Marks};
-use crate::pages::{Cache, KEPT_PAGES_MAX, Pages, Side, Source, fill};
+use crate::pages::{Cache, Pages, Side, Source, fill};
+use crate::survey::{SURVEYED_SHARE, survey};
 use crate::{diff::passes, overflow, schema::Schema};
 
 /// A part ends with the row that takes it past this size.
@@ -62,7 +63,7 @@ impl Reader {
     pub fn weight_bytes(&self) -> usize {
         let weigh = |State { cache, schema, .. }: &State| {
             let schema = schema.as_ref().map_or(0, |schema| 8 * schema.bytes);
-            cache.images.len() * PAGE_BYTES + cache.outside.len() * 8 + schema
+            cache.images.len() * PAGE_BYTES + cache.outside.weight_bytes() + schema
         };
         self.hints.weight_bytes() + self.state.as_ref().map_or(0, weigh)
     }
@@ -73,15 +74,18 @@ impl Reader {
         let Some(state) = self.state.as_mut().filter(|state| next.follows(&state.head)) else {
             return Ok(());
         };
-        let Cache { images, outside } = &mut state.cache;
-        let written = commits
-            .iter()
-            .flat_map(|commit| commit.changes.inline().chunk_by(|a, b| a.page == b.page));
-        let lacking = written.map(|writes| writes[0].page).filter(|page| {
-            *page < next.page_count_before && !outside.contains(page) && !images.contains_key(page)
-        });
-        let lacking: PageSet = lacking.take(KEPT_PAGES_MAX / 2).collect();
-        fill(images, source, state.head.lsn, lacking.iter().collect()).await.map(drop)
+        let mut lacking = state.cache.lacking(commits, state.head.page_count);
+        // A survey is due once reading ahead has cost as much. It is made once.
+        let share = state.head.page_count as usize / SURVEYED_SHARE;
+        let was_due = state.cache.pages_read_ahead > share;
+        state.cache.pages_read_ahead += lacking.len();
+        let is_due = !was_due && state.cache.pages_read_ahead > share;
+        if let Some(schema) = state.schema.as_ref().filter(|_| is_due) {
+            let outside = survey(source, state.head, schema).await?;
+            outside.into_iter().for_each(|page| _ = state.cache.outside.insert(page));
+            lacking = state.cache.lacking(commits, state.head.page_count);
+        }
+        fill(&mut state.cache.images, source, state.head.lsn, lacking).await.map(drop)
     }
 
     /// A commit's rows, in parts of bounded size. Each comes with whether it is the last.

@@ -27,6 +27,8 @@ pub struct Table {
 pub struct Schema {
     pub format: Format,
     pub tables: BTreeMap<Arc<str>, Table>,
+    /// The roots of indexes, and of the tables that are not wanted.
+    pub other_roots: Vec<PageNo>,
     /// The pages of the schema table.
     pub pages: FxHashSet<PageNo>,
     /// The first of them, after its header.
@@ -108,6 +110,12 @@ impl Schema {
             fields.take(5).map(|field| Some(field?.value(self.format.encoding))).collect()
         });
         let (name, root, sql) = match values.as_deref() {
+            Some([Value::Text(kind), _, _, Value::Integer(root @ 2..=0xFFFF_FFFF), _])
+                if kind == "index" =>
+            {
+                self.other_roots.push((root - 1) as PageNo);
+                return Ok(());
+            }
             Some([Value::Text(kind), ..]) if ["index", "view", "trigger"].contains(&&**kind) => {
                 return Ok(());
             }
@@ -119,6 +127,7 @@ impl Schema {
             _ => return Err("a row of its schema is garbled".into()),
         };
         if !wanted.contains(name) {
+            self.other_roots.push((root - 1) as PageNo);
             return Ok(());
         }
         let sql = match sql {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fencepost_core::{Commit, Lsn, Page, PageNo, Result};
-use fencepost_rows::{Reader, Source};
+use fencepost_rows::{Reader, Source, Tables};
 use futures::{TryStreamExt, executor::block_on};
 
 use crate::rig::{Rig, Volume};
@@ -40,6 +40,54 @@ fn pages_that_were_made_while_a_reader_followed_are_never_read() {
     assert_eq!(catch_up(&rig.volume, &mut rig.reader, &commits), (300, 0));
 }
 
+/// A shop whose indexes have over 1,000 pages.
+fn shop_with_a_past() -> Rig {
+    let mut rig = Rig::new("");
+    rig.commit(
+        "CREATE TABLE stock(count); INSERT INTO stock VALUES (0);
+         CREATE TABLE lines(sale); CREATE INDEX by_sale ON lines(sale);
+         WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 12000)
+         INSERT INTO lines SELECT printf('%05d%350d', n, 0) FROM r",
+    );
+    rig
+}
+
+fn sales(rig: &mut Rig, count: u32) -> Vec<Arc<Commit>> {
+    let sell = |n| {
+        format!(
+            "UPDATE stock SET count = count - 1;
+             INSERT INTO lines SELECT substr(sale, 1, 5) FROM lines WHERE rowid % 600 = {n} * 20"
+        )
+    };
+    (0..count).map(|n| rig.commit(&sell(n))).collect()
+}
+
+#[test]
+fn a_late_reader_does_not_read_the_leaves_of_indexes() {
+    let mut rig = shop_with_a_past();
+    let (commits, mut reader) =
+        (sales(&mut rig, 30), Reader::new(Tables::named(&["stock".into()])));
+    catch_up(&rig.volume, &mut reader, &commits[..1]);
+    catch_up(&rig.volume, &mut reader, &commits[1..5]);
+    assert_eq!(catch_up(&rig.volume, &mut reader, &commits[5..]), (25, 0));
+}
+
+#[test]
+fn an_index_that_claims_the_pages_of_a_table_hides_no_row() {
+    let mut rig = shop_with_a_past();
+    let change = |n| format!("UPDATE lines SET mark = 1 WHERE rowid % 600 = {n} * 20");
+    rig.commit(
+        "DROP INDEX by_sale; ALTER TABLE lines ADD mark DEFAULT 0; UPDATE lines SET mark = 0;
+         CREATE INDEX counts ON stock(count); PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET rootpage = (SELECT rootpage FROM sqlite_schema WHERE name = 'lines')
+         WHERE name = 'counts'",
+    );
+    let commits = Vec::from_iter((0..4).map(|n| rig.commit(&change(n))));
+    let mut reader = Reader::new(Tables::default());
+    catch_up(&rig.volume, &mut reader, &commits[..1]);
+    assert_eq!(catch_up(&rig.volume, &mut reader, &commits[1..]).0, 60);
+}
+
 #[test]
 fn a_reader_of_more_pages_than_it_keeps_needs_one_read_for_a_run_of_commits() {
     const ROWS: u32 = 4800;
@@ -52,7 +100,8 @@ fn a_reader_of_more_pages_than_it_keeps_needs_one_read_for_a_run_of_commits() {
     // Each row has a leaf to itself, and each commit passes through all inner pages.
     let reward = |n| format!("UPDATE members SET points = 6 WHERE id % 24 = {n}");
     let commits = Vec::from_iter((0..24).map(|n| rig.commit(&reward(n))));
-    catch_up(&rig.volume, &mut rig.reader, &commits[..3]);
+    catch_up(&rig.volume, &mut rig.reader, &commits[..1]);
+    catch_up(&rig.volume, &mut rig.reader, &commits[1..3]);
     for run in commits[3..].chunks(3) {
         assert_eq!(catch_up(&rig.volume, &mut rig.reader, run), (600, 1));
     }
