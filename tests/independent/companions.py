@@ -10,6 +10,7 @@ from .rig import Rig
 from .wire import Target, Wire
 
 WORKERS = 3
+JOINED = "Joined the workers"
 
 
 class Command:
@@ -33,12 +34,17 @@ class Command:
         self._start(*more)
 
     def supervise(self) -> None:
-        """A command may give up only if it has never reached a node, as the manual says."""
         if self.process.poll() is not None:
-            life = self.lives[-1]
-            if self.printed(life) or self.rig.result(life, "log").get("error") != "unavailable":
-                raise RuntimeError(f"{life} ended by itself: see its log in {self.rig.folder}")
-            self._start()
+            raise RuntimeError(f"{self.lives[-1]} ended by itself: see {self.rig.folder}")
+
+    def await_joined(self) -> None:
+        """A worker that no node has ever answered rightly gives up when all of them are dead."""
+        log, deadline = self.rig.folder / f"{self.lives[-1]}.log", time.monotonic() + RECOVERY_S
+        while "--worker" in self._args and JOINED not in log.read_text():
+            self.supervise()
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"{self.lives[-1]} does not join: see {self.rig.folder}")
+            time.sleep(0.05)
 
     def printed(self, life: str) -> list[Entry]:
         *lines, _ = (self.rig.folder / f"{life}.out").read_text().split("\n")
@@ -76,6 +82,7 @@ class Companions:
             if set(heads.items()) <= {(e["volume"], e["lsn"]) for es in self._lives() for e in es}:
                 break
             time.sleep(0.5)
-        for worker in self.workers:
+        for worker in self.workers[1:]:
+            worker.supervise()
             worker.kill()
         wire.journal.add("workers", lives=self._lives())

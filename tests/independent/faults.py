@@ -98,6 +98,9 @@ class Faults:
         self.restart([node, other], "old")
 
     def restart(self, nodes: list[Node], cache: str, how: int = signal.SIGKILL) -> None:
+        if len(nodes) == len(self.rig.nodes):
+            for command in self.commands:
+                command.await_joined()
         for node in nodes:
             node.process.send_signal(how)
         for node in nodes:

@@ -112,9 +112,9 @@ class Rig(ExitStack):
         self.callback(process.kill)
         return process
 
-    def result(self, name: str, stream: str = "out") -> Any:
+    def result(self, name: str) -> Any:
         """The JSON on the last line that a command printed, if there is any."""
-        lines = (self.folder / f"{name}.{stream}").read_text().splitlines()
+        lines = (self.folder / f"{name}.out").read_text().splitlines()
         return json.loads(lines[-1]) if lines and lines[-1].startswith("{") else {}
 
     def set_store_faults(self, *faults: dict[str, object]) -> None:

@@ -108,6 +108,7 @@ impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
         if self.worker {
             let mut worker = client.work(self.request()?).await?;
+            eprintln!("Joined the workers of this consumer.");
             let printed = tokio::select! {
                 printed = work(&mut worker, &self, out) => printed,
                 () = interruption()? => Ok(()),
