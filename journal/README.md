@@ -62,6 +62,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Named consumers in the bucket](consumers.md)
 - [Cursors that name their state](cursors-with-checksums.md)
 - [Rows from pages](rows.md)
+- [A feed of rows that is behind](late-row-feeds.md)
 - [A replica and a sink that survive `kill -9`](replica-and-sink.md)
 
 ## Testing and measuring

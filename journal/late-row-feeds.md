@@ -1,0 +1,54 @@
+# A feed of rows that is behind
+
+A consumer came back 25,000 sales behind while tills sold 200 a second through the same node. The tills' p99 rose from 90 ms to between 0.4 and 17 s,
+and the consumer got under 100 commits a second, so it never caught up.
+
+## Why
+
+These come from reading the code, not from a profile.
+
+- A read of an old state walked every commit since, under the volume's lock, which each sale needs. It did so up to four times: to undo, to undo again, to
+  look on disk, and to admit the page. The undos had long gone, so the first two walks found nothing.
+- The decoder forgot a page that a commit had just made, unless it belonged to a wanted table, and read it back at the next write.
+- It read each leaf of each index once, only to learn that it was an index's. When its 4,096 pages were full, it dropped them all.
+- Decoding ran on the threads that serve sales.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep undos for as long as a feed needs them | No. The walk under the lock is the fault, and memory would grow with the lag. |
+| Store the rows beside each commit | Not built, so not measured. It would not help stored history or the extension's commits, which need derived rows anyway. |
+| Export the whole volume at the cursor, and roll that forward | Not built. It takes up to 2 GiB for each late feed, most of it indexes and old lines. |
+| Roll forward only the pages that the wanted tables need | Chosen. |
+
+## What was built
+
+1. A state more than 1,024 commits behind is treated like one that has left the window: unchanged pages come from memory, the rest from the bucket, and nothing is
+   admitted. This is in the engine, so it covers every reader of the past. A snapshot that is read without a pause keeps its undos as before, up to 32,768.
+2. The decoder keeps the pages that it sees made, and drops those that it has not used for longest.
+3. Commits older than 2 s are decoded on a second set of threads. A limit on tasks would not do, as a decoder would hold its permit while it waits for the bucket.
+4. A *survey* reads the inner pages of all trees, which name every leaf of every index. It is made once reading ahead has cost as many pages as it would. It covers
+   the wanted tables too, and is void if two trees share a page, so that a damaged index cannot hide rows.
+
+## Figures
+
+One node with 2 threads, a store of 20-80 ms, five lines a sale, and a feed of the table `stock`. Debug builds at `opt-level = 1`, single runs, on a shared
+32-core machine with a load of 60 to 90. The feed starts 24,000 sales behind, in a shop that was empty before those sales or had a million lines (98 MiB).
+
+| Build | Shop | Commits a second | Tills' p99 before, and during the catch-up, in ms |
+|---|---|---|---|
+| f0e1e97 | empty, 25,000 behind | 97 | 92, 416 |
+| f0e1e97 | 98 MiB | 73 | 91, 476 |
+| Steps 1 to 3 | empty | 8,700 | 103, 102 |
+| Steps 1 to 3 | 98 MiB | 428 | 96, 93 |
+| And the survey | empty | 19,300 | 92, 92 |
+| And the survey | 98 MiB | 16,800 | 92, 91 |
+
+Steps 1 to 3 were not measured one by one. I had taken them for enough, as a feed from the shop's first commit sees every page made and reads none. Only a
+start in the middle of a larger shop showed the cost of the indexes' leaves.
+
+## What is left
+
+A feed of a large table that is written at random still needs each leaf once, in one read for each run of commits. Those reads do not overlap with decoding,
+and that case was not measured. A late feed still takes the volume's lock to copy commits and unchanged pages, for a time that does not grow with its lag.
