@@ -104,6 +104,15 @@ def test_a_part_that_dies_leaves_volumes_unchecked_and_no_answer_wrong(fleet):
     assert "no results from machines [3]" in fleet.report(code=1)
 
 
+def test_a_run_that_is_stopped_still_shows_its_machines(fleet):
+    fleet.on(MACHINES, f"start short {LAYOUT} {TINY}")
+    time.sleep(3)
+    fleet.on(MACHINES, "stop")
+    text = fleet.report(code=1)
+    assert all(said in text for said in ("hubs, highest", "writes", "stopped before")), text
+    assert not any(is_running(pid) for machine in MACHINES for pid in fleet.pids(machine))
+
+
 def test_one_machines_failure_ends_the_run_on_all(fleet):
     outputs = fleet.on(MACHINES, f"run bad {LAYOUT} --hub-arg=--no-such-option {TINY}", code=1)
     assert all("--no-such-option" in output for output in outputs), outputs

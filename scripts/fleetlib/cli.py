@@ -215,7 +215,9 @@ def restart(args: argparse.Namespace) -> int:
     if "start" not in facts or machine.noted("outcome"):
         raise FleetError("no run is under way on this machine")
     machine.programs.kill([f"node-{node.name}" for node in machine.nodes])
-    urls = machine.start_nodes(facts, args.empty)
+    if args.empty:
+        machine.remove_caches()
+    urls = machine.start_nodes(facts)
     keep_attending(machine)
     deadline = time.monotonic() + RESTART_TIME_MAX_S
     while not machine.serves(urls, facts):
@@ -227,5 +229,6 @@ def restart(args: argparse.Namespace) -> int:
 
 def show(args: argparse.Namespace) -> int:
     found = report.Run.find(args.folder, args.name, args.binary)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     print(found.json() if args.json else found.text(args.every_second))
     return int(not found.is_clean)

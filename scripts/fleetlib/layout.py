@@ -74,10 +74,12 @@ class Layout:
 
     @cached_property
     def nodes(self) -> list[Node]:
-        """In the generator's order. Those with a part come first, and of those the edges, since
-        part 0 also watches the store and the lanes."""
-        machines = sorted(range(self.first_store), key=lambda m: (self.is_spare(m), m < self.hubs))
-        return [node for machine in machines for node in self.nodes_of(machine)]
+        """In the generator's order. Those with a part come first. The first parts have the most to
+        do, so each is on another edge, and the hubs' come last."""
+        nodes = [node for machine in range(self.first_store) for node in self.nodes_of(machine)]
+        return sorted(
+            nodes, key=lambda n: (self.is_spare(n.machine), n.machine < self.hubs, n.slot)
+        )
 
     @cached_property
     def parts(self) -> list[Node]:

@@ -139,8 +139,8 @@ class Machine:
         """Ends this machine's last run, and removes its logs and caches."""
         self.programs.kill([RUNNER])
         self.programs.kill(self.programs.names())
-        for folder in self.folder, self._caches:
-            shutil.rmtree(folder, ignore_errors=True)
+        self.remove_caches()
+        shutil.rmtree(self.folder, ignore_errors=True)
         self.folder.mkdir(parents=True, mode=0o700)
         self.note("run", [self.settings.to_json(), asdict(self.place)])
 
@@ -154,6 +154,9 @@ class Machine:
     @property
     def _caches(self) -> Path:
         return Path(self.place.cache) / "fleet-caches"
+
+    def remove_caches(self) -> None:
+        shutil.rmtree(self._caches, ignore_errors=True)
 
     def _environment(self, facts: Facts) -> dict[str, str]:
         """Without the user's own keys, so that nothing can reach a real account."""
@@ -174,14 +177,12 @@ class Machine:
         self.programs.start("store", command, env=env)
         return {"store": f"http://{address}/_control/stats"}
 
-    def start_nodes(self, facts: Facts, empty: bool = False) -> dict[str, str]:
+    def start_nodes(self, facts: Facts) -> dict[str, str]:
         """Gives a URL for each, as `start_store` does."""
         own = self.settings.hub_args if self.role == "hub" else ["--no-lanes"]
         urls = {}
         for node in self.nodes:
             name, address = f"node-{node.name}", self.layout.node_address(node)
-            if empty:
-                shutil.rmtree(self._caches / name, ignore_errors=True)
             command = [self.place.node_binary, "node", "--listen", address, "--advertise", address]
             command += ["--cache-dir", str(self._caches / name), "--private-network"]
             command += [*own, *self.settings.node_args]

@@ -9,6 +9,7 @@ import tempfile
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 from . import FleetError, timeline
@@ -103,10 +104,16 @@ class Run:
     def is_clean(self) -> bool:
         return not self.trouble
 
-    @property
-    def origin(self) -> int:
-        """When the timed part began."""
-        return int(max(m["start"] or 0 for m in self.machines)) + self.settings.untimed
+    @cached_property
+    def window(self) -> range:
+        """The seconds since 1970 that the report is on: the timed part. A run that has no figures,
+        as it was stopped early, is shown from the start of its warm-up."""
+        start = max(machine["start"] or 0 for machine in self.machines)
+        timed = start + self.settings.untimed
+        if self.figures:
+            return range(timed, timed + self.settings.seconds)
+        times = (round(s["t"]) for machine in self.machines for s in machine["samples"])
+        return range(start, max(times, default=0) if start else 0)
 
     def json(self) -> str:
         return json.dumps(self.figures)
@@ -114,7 +121,9 @@ class Run:
     def text(self, every_second: bool) -> str:
         sections = [self.heading()]
         if self.figures:
-            sections += [self.outcome(), self.latencies(), self.use(), self.seconds(every_second)]
+            sections += [self.outcome(), self.latencies()]
+        if self.window:
+            sections += [self.use(), self.seconds(every_second)]
         sections.append(self.troubles())
         return "\n\n".join(text for section in sections if (text := "\n".join(section)))
 
@@ -130,7 +139,10 @@ class Run:
             f"seed {self.machines[0]['seed']}"
         )
         options = settings.bench_args + settings.node_args + settings.hub_args + settings.store_args
-        yield f"{untimed}, then {settings.seconds} s from {self.origin}; {' '.join(options)}"
+        yield f"{untimed}, then {settings.seconds} s; {' '.join(options)}"
+        if self.window:
+            what = "the timed part" if self.figures else "the warm-up"
+            yield f"second 0 is the start of {what}, at {self.window.start}"
 
     def outcome(self) -> Iterator[str]:
         figure = self.figure
@@ -182,9 +194,8 @@ class Run:
         return table(rows)
 
     def timed(self, machine: Facts, key: str) -> list[Facts]:
-        """A machine's samples of the timed part that have this key."""
-        origin, end = self.origin, self.origin + self.settings.seconds
-        return [s for s in machine["samples"] if key in s and origin < round(s["t"]) <= end]
+        """A machine's samples in the window that have this key."""
+        return [s for s in machine["samples"] if key in s and round(s["t"]) - 1 in self.window]
 
     def mean(self, machine: Facts, key: str) -> float:
         samples = self.timed(machine, key)
@@ -208,14 +219,14 @@ class Run:
                 columns = list(zip(*uses.values(), strict=True))
                 rows.append([f"{role}s, highest", *map(max, columns)])
                 rows.append([f"{role}s, median", *map(statistics.median, columns)])
-        yield "Means over the timed part. CPU is in cores."
+        yield "Means over those seconds. CPU is in cores."
         yield from table(rows)
 
     def seconds(self, every_second: bool) -> Iterator[str]:
         samples = [sample for machine in self.machines for sample in machine["samples"]]
-        columns = timeline.sales_columns(self.figures)
-        columns += timeline.store_columns(samples, self.origin, self.settings.seconds)
-        columns += timeline.lane_columns(samples, self.origin, self.settings.seconds)
+        columns = timeline.sales_columns(self.figures) if self.figures else []
+        columns += timeline.store_columns(samples, self.window.start, len(self.window))
+        columns += timeline.lane_columns(samples, self.window.start, len(self.window))
         yield "Each second. unc: without contended volumes. F: failing nodes' clients, apart."
         yield from table(timeline.rows(columns, every_second))
 

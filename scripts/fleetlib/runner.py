@@ -56,6 +56,7 @@ class Runner:
             time.sleep(max(0, ended + LINGER_S - time.monotonic()))
         finally:
             programs.kill([name for name in programs.names() if name != RUNNER])
+        self.machine.remove_caches()
         self.machine.note("outcome", {"failure": failure})
 
     def set_up(self) -> None:

@@ -90,15 +90,17 @@ def sales_columns(figures: Facts) -> list[Column]:
 def rows(columns: list[Column], every_second: bool) -> Iterator[list[str | float]]:
     """The titles, then a row for each second, or for up to ten usual ones."""
     named = {column.title: column.values for column in columns}
-    usual_ms = USUAL_FACTOR * statistics.median(named["p99"])
+    length = len(columns[0].values)
+    p99s = named.get("p99", [0.0] * length)
+    usual_ms = USUAL_FACTOR * statistics.median(p99s)
     events = [named[title] for title in ("failed", "F-failed", "taken", "moved") if title in named]
 
     def is_usual(second: int) -> bool:
         is_quiet = not any(values[second] for values in events)
-        return is_quiet and named["p99"][second] <= usual_ms and not every_second
+        return is_quiet and p99s[second] <= usual_ms and not every_second
 
     yield ["second", *named]
-    first, length = 0, len(named["p99"])
+    first = 0
     for end in range(1, length + 1):
         if end == length or end % JOINED_MAX == 0 or not (is_usual(first) and is_usual(end)):
             label = str(first) if end == first + 1 else f"{first}-{end - 1}"

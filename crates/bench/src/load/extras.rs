@@ -19,6 +19,8 @@ use crate::traffic::volume_name;
 
 /// Between two sampled reads of each kind. Slightly odd, so as not to keep step with the nodes.
 const PROBE_GAP: Duration = Duration::from_millis(23);
+/// How long it may take to notice that the timed part has been ended early.
+const SLEEP_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Extras {
@@ -39,12 +41,15 @@ impl Extras {
         let extras = Arc::new(Self::default());
         let mut rng = SmallRng::seed_from_u64(rig.seed ^ rig.options.part().index as u64);
         let (this, shared, writers) = (extras.clone(), chain.clone(), writers.clone());
+        let own_node = rig.options.part().index;
         let probe = move |_| {
             let number = rng.random_range(0..shared.ledgers.len());
             let (volume, ledger) = (&shared.plan.volumes[number], shared.ledgers[number].clone());
             let page = rng.random_range(0..volume.pages);
             let probe = |client| this.clone().probe(ledger, client, page);
-            writers.call(volume.writers[0], probe).map(drop)
+            let is_near = |node: &usize| writers.neighbours.beside(*node).is_none();
+            let node = volume.writers.iter().copied().find(is_near).unwrap_or(own_node);
+            writers.call(node, probe).map(drop)
         };
         // A real store reads few of its pages, so these would be most of its misses.
         if chain.stores.is_none() {
@@ -84,7 +89,7 @@ impl Extras {
         self.tasks.spawn(async move {
             let (mut due, mut calls) = (chain.timed().start, 0);
             while due < chain.timed().end {
-                tokio::time::sleep(clock::until(due).min(PROBE_GAP)).await;
+                tokio::time::sleep(clock::until(due).min(SLEEP_MAX)).await;
                 if clock::now() >= due {
                     tasks.spawn(call(calls));
                     (due, calls) = (due + gap.as_micros() as Micros, calls + 1);

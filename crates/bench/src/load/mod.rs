@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use fencepost_client::Client;
 use fencepost_cluster::{Disk, Stats};
 use fencepost_core::Shard;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -157,7 +158,9 @@ impl Load {
             Some(_) if warming.is_zero() => {}
             Some(stores) => stores.connect(warming),
             // Volumes that are not reached in half of the warm-up are warmed by their sales.
-            None => drop(tokio::time::timeout(warming, warm(&chain, &writers)).await),
+            None => {
+                drop(tokio::time::timeout(warming, warm(&chain, &writers, rig.clients()?)).await)
+            }
         }
         let left_s = clock::until(start).as_secs_f64();
         let ramp = if rig.options.idle.is_some() {
@@ -219,7 +222,7 @@ impl Load {
 
     async fn watch_until(&mut self, rig: &Rig, end: Micros) {
         while clock::now() < end {
-            tokio::time::sleep(clock::until(end).min(POLL_GAP)).await;
+            tokio::time::sleep(clock::until(end.min(self.timeline.next_tick()))).await;
             self.timeline.tick(rig, &self.writers).await;
         }
     }
@@ -389,18 +392,19 @@ async fn fill(rig: &Rig, plan: &Plan, ledgers: &[Arc<Ledger>]) -> Result<()> {
     Ok(())
 }
 
-/// Reads one page of each volume at each of its writers' nodes.
-async fn warm(chain: &Chain, writers: &Writers) {
+/// Reads one page of each volume at each of its writers' nodes. Where another part will run the
+/// sales, it uses one of `visitors`, as a connection that stayed open would go on sending pings.
+async fn warm(chain: &Chain, writers: &Writers, visitors: Vec<Client>) {
     let volumes = chain.plan.volumes.iter().zip(&chain.ledgers);
     let visits = volumes.flat_map(|(volume, ledger)| {
         BTreeSet::from_iter(&volume.writers).into_iter().map(move |node| (ledger, *node))
     });
     let visit = |(ledger, node): (&Arc<Ledger>, usize)| {
         let ledger = ledger.clone();
+        let visitor = writers.neighbours.beside(node).map(|_| visitors[node].clone());
         // The record has the answer, and a failure only leaves the volume cold.
-        writers
-            .call(node, async move |client| drop(ledger.read(&client, None, &[0]).await))
-            .map(drop)
+        let read = async move |own| drop(ledger.read(&visitor.unwrap_or(own), None, &[0]).await);
+        writers.call(node, read).map(drop)
     };
     stream::iter(visits).for_each_concurrent(2 * VOLUMES_AT_ONCE, visit).await;
 }

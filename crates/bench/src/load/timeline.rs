@@ -46,6 +46,12 @@ impl Timeline {
         }
     }
 
+    /// When the second after the last line's begins.
+    pub fn next_tick(&self) -> Micros {
+        self.last + SECOND
+            - (self.last as i64 - self.origin as i64).rem_euclid(SECOND as i64) as Micros
+    }
+
     /// Prints the next line, if a second has begun since the last.
     pub async fn tick(&mut self, rig: &Rig, writers: &Writers) {
         let now = clock::now();

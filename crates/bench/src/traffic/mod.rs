@@ -188,7 +188,8 @@ impl Plan {
                 writers: spread(HOT_WRITERS, HOT_WRITERS, placement, &mut rng),
             };
             // Parts take runs of volumes, or with ten parts one would get all the contended ones.
-            let share = number % census.hot * part.count / census.hot;
+            // Of many parts the first get them, so that the last can be spared their subscribers.
+            let share = number % census.hot * part.count.min(census.hot) / census.hot;
             add(share, vec![volume], HOT_SUBSCRIBERS, &mut rng);
         }
         let others = ordinary_volumes(census, placement, seed, &mut rng);

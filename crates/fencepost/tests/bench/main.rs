@@ -56,6 +56,17 @@ async fn http_with_tls_and_tokens_is_checked_too() {
 }
 
 #[tokio::test]
+async fn after_an_idle_time_the_ramp_is_timed() {
+    let tiny = "--scale 0.002 --pages 32 --nodes 1 --latency 0 --json";
+    let figures = clean_run(&format!("{tiny} --seed 5 --idle 1 --ramp 3 --seconds 3")).await;
+    let number = |key: &str| figures[key].as_f64().unwrap();
+    // Half of the full 390 a second, and no commit before the timed part but those that loaded.
+    assert!((170.0..220.0).contains(&number("offered_per_s")), "{figures}");
+    let sales = number("commits_replayed") - number("volumes");
+    assert_eq!(sales, (3.0 * number("offered_per_s")).round(), "{figures}");
+}
+
+#[tokio::test]
 async fn parts_merge_into_one_run() {
     let cluster = Cluster::start(Options::new(BINARY, 2)).await.unwrap();
     let (nodes, store) = (cluster.urls().join(" "), cluster.store().endpoint());
@@ -80,10 +91,13 @@ async fn parts_merge_into_one_run() {
     assert_eq!(offered(&whole), offered(&first) + offered(&second));
     assert!(whole["volumes"] == 29 && whole["store_writes_per_s"] == first["store_writes_per_s"]);
 
-    let half = bench(&format!("merge {}", files[0])).await;
+    let half = bench(&format!("merge {} --json", files[0])).await;
     assert!(
         !half.status.success() && String::from_utf8_lossy(&half.stderr).contains("has 2 parts")
     );
+    assert_eq!(figures(&half)["unchecked_volumes"], second["volumes"]);
+    let twice = bench(&format!("merge {0} {0}", files[0])).await;
+    assert!(String::from_utf8_lossy(&twice.stderr).contains("two files hold part"));
 }
 
 #[tokio::test]
@@ -142,6 +156,9 @@ async fn options_out_of_range_are_refused() {
         "--scale NaN",
         "--seconds -1",
         "--warmup 61",
+        "--idle 5 --warmup 5",
+        "--ramp 5",
+        "--start-at soon",
         "--pages 8",
         "--part 2/2",
         "--stores 0",
