@@ -3,7 +3,7 @@
 ## The problem
 
 Runs on 400 nodes were started step by step, at a guessed clock time, and cost minutes of several hundred cores each.
-They also told little. The audit took up to 90 s, and a part wrote its file only after it, so in one run only 203 of 364 parts reported.
+They also told little. The audit took up to 90 s, and a part wrote its file only after it. In one run only 203 of 364 parts reported.
 A part that died made others report wrong answers, and `merge` refused the rest.
 
 ## Choices
