@@ -161,7 +161,6 @@ fn parse_endpoint(text: &str) -> Result<Url> {
     })
 }
 
-/// These look at the configuration, and send no request.
 #[cfg(test)]
 mod tests {
     use AmazonS3ConfigKey as Key;
@@ -185,6 +184,38 @@ mod tests {
             for key in [Key::AccessKeyId, Key::SecretAccessKey, Key::Token] {
                 assert_eq!(setting(file, key), None, "{key:?}");
             }
+        }
+    }
+
+    /// The only test here that sends requests, and only to its own server.
+    #[tokio::test]
+    async fn a_role_is_fetched_from_the_metadata_service_although_the_keys_are_blank() {
+        use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let file =
+            format!("AWS_METADATA_ENDPOINT={url}\r\nAWS_ENDPOINT_URL={url}\r\nAWS_ACCESS_KEY_ID=");
+        assert_eq!(setting(&file, Key::MetadataEndpoint), Some(url));
+        let keys = r#"{"AccessKeyId": "lent", "SecretAccessKey": "s", "Token": "t",
+                       "Expiration": "2999-01-01T00:00:00Z"}"#;
+        let serve = async {
+            for body in ["session", "role", keys] {
+                let mut socket = listener.accept().await.unwrap().0;
+                let mut head = BufReader::new(&mut socket).lines();
+                while head.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+                let reply = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+                socket.write_all(reply.as_bytes()).await.unwrap();
+            }
+            std::future::pending().await
+        };
+        let client = options(&file).client("b", None).unwrap();
+        assert_eq!(format!("{:?}", client.credentials()), "Role");
+        tokio::select! {
+            credential = client.credentials().get_credential() => {
+                assert_eq!(credential.unwrap().key_id, "lent");
+            }
+            () = serve => {}
         }
     }
 

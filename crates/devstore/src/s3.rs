@@ -86,11 +86,16 @@ fn find(objects: &Objects, bucket: &str, key: &str) -> S3Result<Object> {
     Ok(objects.index.read().objects.get(&key).cloned().ok_or(Refusal::Missing)?)
 }
 
-/// The checksum in the form that its header has.
-fn crc64nvme(body: &[u8]) -> Option<String> {
-    let mut hasher = ChecksumHasher { crc64nvme: Some(Default::default()), ..Default::default() };
+/// Whether a body has the checksums that came with it.
+fn is_intact(body: &[u8], crc64nvme: Option<String>, sha256: Option<String>) -> bool {
+    let mut hasher = ChecksumHasher {
+        crc64nvme: crc64nvme.is_some().then(Default::default),
+        sha256: sha256.is_some().then(Default::default),
+        ..Default::default()
+    };
     hasher.update(body);
-    hasher.finalize().checksum_crc64nvme
+    let found = hasher.finalize();
+    (found.checksum_crc64nvme, found.checksum_sha256) == (crc64nvme, sha256)
 }
 
 fn etag(object: &Object) -> Option<ETag> {
@@ -127,8 +132,8 @@ impl s3s::S3 for Objects {
         let mut body = input.body.map(s3s::Body::from).unwrap_or_default();
         let bytes = body.store_all_limited(BODY_BYTES_MAX as usize).await;
         let bytes = bytes.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
-        if input.checksum_crc64nvme.is_some_and(|sent| Some(sent) != crc64nvme(&bytes)) {
-            return Err(s3_error!(BadDigest, "The body does not match its CRC64NVME."));
+        if !is_intact(&bytes, input.checksum_crc64nvme, input.checksum_sha256) {
+            return Err(s3_error!(BadDigest, "The body does not match its checksum."));
         }
         let object = Object::new(bytes);
         let output = dto::PutObjectOutput { e_tag: etag(&object), ..Default::default() };

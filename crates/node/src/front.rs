@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::http::{HeaderValue, Uri, header};
+use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body, extract::Request};
 use fencepost_bucket::Store;
@@ -44,7 +44,7 @@ pub struct Front {
 
 impl Front {
     pub fn new(parts: Parts, stopping: CancellationToken) -> Self {
-        let observer = Observer::new(parts.service.clone(), parts.store.clone());
+        let observer = Observer::new(parts.service.clone(), parts.store.clone(), parts.tls.clone());
         let node =
             Arc::new(Node::new(parts.service.clone(), observer, parts.gate.clone(), stopping));
         let sql = http::Sql::new(&parts);
@@ -60,8 +60,12 @@ impl Front {
         let Parts { address, keys, gate, .. } = &self.parts;
         trim_final_slash(request.uri_mut());
         let path = request.uri().path();
-        // Load balancers have no token, and this tells them only that the port is a node's.
-        if path == "/healthz" {
+        // Load balancers have no token, so these give no cause: it would name the store.
+        if path == "/readyz" && !self.node.observer.reaches_store().await {
+            let why = "this node cannot read its bucket\n";
+            return Ok((StatusCode::SERVICE_UNAVAILABLE, why).into_response());
+        }
+        if matches!(path, "/healthz" | "/readyz") {
             return Ok("ok\n".into_response());
         }
         if address.starts_with("https://") && !client.encrypted {

@@ -18,9 +18,13 @@ pub struct StoreOptions {
 }
 
 impl StoreOptions {
+    pub fn s3(&self) -> S3Options {
+        S3Options::from_env(&self.store, self.role_credentials)
+    }
+
     /// Checks the options. It sends no request.
     pub fn open(&self) -> anyhow::Result<Store> {
-        let bucket = S3Bucket::new(&S3Options::from_env(&self.store, self.role_credentials))?;
+        let bucket = S3Bucket::new(&self.s3())?;
         Ok(Store::new(Arc::new(bucket), SystemHost::shared()))
     }
 

@@ -26,6 +26,7 @@ mod feeds;
 mod floods;
 mod grpc;
 mod history;
+mod hosts;
 mod manual;
 mod reads;
 mod site;

@@ -42,9 +42,10 @@ async fn start_flipping_proxy(target: String, flips: usize) -> String {
     url
 }
 
-async fn a_flipped_bit_is_never_stored(kind: StoreKind) {
+async fn a_flipped_bit_is_never_stored(kind: StoreKind, checksum: Option<&str>) {
     let (cluster, direct) = start(kind, 1).await;
-    let options = cluster.store().s3_options("flipped");
+    let mut options = cluster.store().s3_options("flipped");
+    options.settings.extend(checksum.map(|name| ("AWS_CHECKSUM_ALGORITHM".into(), name.into())));
     let target = options.endpoint.as_ref().unwrap().replace("http://", "");
     let endpoint = Some(start_flipping_proxy(target, 2).await);
     let flipped = S3Bucket::new(&S3Options { endpoint, ..options }).unwrap();
@@ -65,10 +66,12 @@ async fn a_flipped_bit_is_never_stored(kind: StoreKind) {
 
 #[tokio::test]
 async fn the_stand_in_never_stores_a_flipped_bit() {
-    a_flipped_bit_is_never_stored(StoreKind::Memory).await;
+    a_flipped_bit_is_never_stored(StoreKind::Memory, None).await;
+    a_flipped_bit_is_never_stored(StoreKind::Memory, Some("sha256")).await;
 }
 
 #[tokio::test]
 async fn minio_never_stores_a_flipped_bit() {
-    a_flipped_bit_is_never_stored(StoreKind::Minio).await;
+    a_flipped_bit_is_never_stored(StoreKind::Minio, None).await;
+    a_flipped_bit_is_never_stored(StoreKind::Minio, Some("sha256")).await;
 }

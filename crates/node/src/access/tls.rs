@@ -1,11 +1,13 @@
 //! TLS with no set-up: every node can derive the store's certificate authority, and signs its own
 //! certificate with it.
 
-use std::{fmt::Display, path::Path, sync::Arc};
+use std::path::{Path, PathBuf};
+use std::{fmt::Display, sync::Arc};
 
 use aws_lc_rs::agreement::{ECDH_P256, PrivateKey};
 use aws_lc_rs::encoding::{AsDer, Pkcs8V1Der};
 use fencepost_core::{Error, Result};
+use parking_lot::RwLock;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose,
@@ -63,6 +65,7 @@ impl Authority {
 pub struct Tls {
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) connector: TlsConnector,
+    certificates: Arc<Certificates>,
 }
 
 impl Tls {
@@ -71,13 +74,14 @@ impl Tls {
     pub fn new(keys: &Keys, names: Vec<String>, own: Option<(&Path, &Path)>) -> Result<Self> {
         let authority = Authority::new(keys)?;
         let peers = authority.certify(names)?;
-        let clients = own.map_or_else(|| Ok(peers.clone()), |(chain, key)| load(chain, key))?;
+        let own = own.map(|(chain, key)| Own::new(chain, key)).transpose()?;
+        let certificates = Arc::new(Certificates { peers, own });
         let provider = Arc::new(crypto::aws_lc_rs::default_provider());
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
             .map_err(unusable)?
             .with_no_client_auth()
-            .with_cert_resolver(Arc::new(Certificates { peers, clients }));
+            .with_cert_resolver(certificates.clone());
         server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         let mut roots = RootCertStore::empty();
         roots.add(authority.0.der().clone()).map_err(unusable)?;
@@ -86,7 +90,27 @@ impl Tls {
             .map_err(unusable)?
             .with_root_certificates(roots)
             .with_no_client_auth();
-        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        Ok(Self {
+            acceptor: Arc::new(server).into(),
+            connector: Arc::new(client).into(),
+            certificates,
+        })
+    }
+
+    /// Reads the operator's files again, for new connections. False if there are none. After an
+    /// error the old certificate stays.
+    pub fn reload(&self) -> Result<bool> {
+        let Some(own) = &self.certificates.own else { return Ok(false) };
+        let loaded = load(&own.chain, &own.key)?;
+        *own.current.write() = loaded;
+        Ok(true)
+    }
+
+    /// The earliest expiry in the operator's chain, in seconds since 1970.
+    pub(crate) fn expiry(&self) -> Option<i64> {
+        let current = self.certificates.own.as_ref()?.current.read().clone();
+        let parsed = current.cert.iter().flat_map(|der| x509_parser::parse_x509_certificate(der));
+        parsed.map(|(_, certificate)| certificate.validity().not_after.timestamp()).min()
     }
 
     pub(crate) fn peer_name() -> ServerName<'static> {
@@ -97,13 +121,29 @@ impl Tls {
 #[derive(Debug)]
 struct Certificates {
     peers: Arc<CertifiedKey>,
-    clients: Arc<CertifiedKey>,
+    own: Option<Own>,
+}
+
+/// The operator's certificate, and its files.
+#[derive(Debug)]
+struct Own {
+    chain: PathBuf,
+    key: PathBuf,
+    current: RwLock<Arc<CertifiedKey>>,
+}
+
+impl Own {
+    fn new(chain: &Path, key: &Path) -> Result<Self> {
+        Ok(Self { current: load(chain, key)?.into(), chain: chain.into(), key: key.into() })
+    }
 }
 
 impl ResolvesServerCert for Certificates {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let is_peer = hello.server_name() == Some(PEER_NAME);
-        Some(if is_peer { &self.peers } else { &self.clients }.clone())
+        Some(match &self.own {
+            Some(own) if hello.server_name() != Some(PEER_NAME) => own.current.read().clone(),
+            _ => self.peers.clone(),
+        })
     }
 }
 

@@ -51,6 +51,9 @@ pub struct Meters {
 pub struct Readings {
     pub cluster: Status,
     pub store: RequestCounts,
+    pub undeleted: usize,
+    /// In seconds since 1970.
+    pub certificate_expiry: Option<i64>,
     pub uptime: Duration,
     pub subscribers: usize,
     pub subscriber_lag: Option<Lag>,
@@ -110,6 +113,7 @@ impl Meters {
         }
         sheet.counters("errors", "Errors sent to clients", "code", self.errors());
         sheet.counter("feed_commits", "Commits sent to subscribers", self.feed_commits.get());
+        sheet.add_store(readings);
         sheet.add_node(readings);
         sheet.add_lanes(&readings.cluster);
         sheet.add_lag(readings);
@@ -123,11 +127,23 @@ impl Meters {
 struct Sheet(Registry);
 
 impl Sheet {
-    fn add_node(&mut self, Readings { cluster, store, uptime, .. }: &Readings) {
+    fn add_store(&mut self, Readings { store, undeleted, .. }: &Readings) {
         let requests = [("read", store.reads), ("write", store.writes)];
         self.counters("store_requests", "Requests to the object store", "kind", requests);
-        self.counter("store_repeats", "Requests that repeated a late or failed one", store.repeats);
+        let (failed, throttled) = (store.repeats_failed, store.repeats_throttled);
+        let late = store.repeats - failed - throttled;
+        let repeats = [("late", late), ("failed", failed), ("throttled", throttled)];
+        self.counters("store_repeats", "Requests that repeated another", "cause", repeats);
         self.counter("store_throttled", "Requests that the store throttled", store.throttled);
+        self.counter("store_deletes_failed", "Bulk deletes that failed", store.deletes_failed);
+        self.gauge("store_undeleted_objects", "Objects whose delete is to be repeated", *undeleted);
+    }
+
+    fn add_node(&mut self, Readings { cluster, uptime, certificate_expiry, .. }: &Readings) {
+        if let Some(expiry) = *certificate_expiry {
+            let help = "When --tls-cert expires";
+            self.gauge("certificate_expiry_timestamp_seconds", help, expiry as usize);
+        }
         self.counter("takeovers", "Lanes that this node has taken", cluster.takeovers);
         self.gauge(
             "uptime_seconds",

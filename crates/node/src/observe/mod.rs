@@ -12,7 +12,7 @@ mod timeline;
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_bucket::{Store, Task};
+use fencepost_bucket::{Identity, Store, Task};
 use fencepost_consumers::Consumers;
 use fencepost_core::Result;
 use fencepost_service::Service;
@@ -22,6 +22,7 @@ pub(crate) use metrics::Operation;
 pub use report::{Behind, Lag, Report, Sample};
 pub(crate) use subscribers::Watch;
 
+use crate::access::Tls;
 use metrics::Meters;
 use subscribers::Subscribers;
 use survey::Survey;
@@ -30,6 +31,8 @@ use timeline::Timeline;
 /// How old a measure of lag may be in a report, and in metrics.
 const REPORT_LAG_AGE_MAX: Duration = Duration::from_secs(5);
 const METRICS_LAG_AGE_MAX: Duration = Duration::from_secs(30);
+/// However often readiness is asked for, the bucket is read at most once in this time.
+const PROBE_AGE_MAX: Duration = Duration::from_secs(1);
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 /// The status page's files: path, content type and text.
@@ -43,6 +46,8 @@ pub(crate) const PAGE_FILES: [(&str, &str, &str); 4] = [
 pub(crate) struct Observer {
     service: Arc<dyn Service>,
     store: Store,
+    tls: Tls,
+    probe: Survey<()>,
     started: Instant,
     meters: Arc<Meters>,
     timeline: Arc<Timeline>,
@@ -55,7 +60,7 @@ pub(crate) struct Observer {
 }
 
 impl Observer {
-    pub fn new(service: Arc<dyn Service>, store: Store) -> Self {
+    pub fn new(service: Arc<dyn Service>, store: Store, tls: Tls) -> Self {
         let (meters, subscribers) = (Arc::new(Meters::default()), Subscribers::default());
         let timer = meters.clone();
         store.observe(move |kind, took| timer.record_store_request(kind, took));
@@ -67,7 +72,10 @@ impl Observer {
         let consumers = Consumers::new(store.clone());
         let (heads, listed) = (service.clone(), consumers.clone());
         let consumer_lag = Survey::new(move || lag::of_consumers(heads.clone(), listed.clone()));
+        let probed = store.clone();
         Self {
+            probe: Survey::new(move || probe(probed.clone())),
+            tls,
             _sampler: store.host().start(sampler),
             started: Instant::now(),
             service,
@@ -107,6 +115,12 @@ impl Observer {
         self.subscribers.watch(name, self.meters.clone())
     }
 
+    /// Whether the bucket answers this node. A store that throttles does, and another node would do
+    /// no better.
+    pub async fn reaches_store(&self) -> bool {
+        self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok()
+    }
+
     /// With up to `samples` seconds of the past. It answers whatever has failed.
     pub async fn report(&self, samples: usize) -> Report {
         let (subscribers, consumers) = tokio::join!(
@@ -135,12 +149,19 @@ impl Observer {
         self.meters.encode(&metrics::Readings {
             cluster,
             store: self.store.counts(),
+            undeleted: self.store.undeleted(),
+            certificate_expiry: self.tls.expiry(),
             uptime: self.started.elapsed(),
             subscribers: self.subscribers.count(),
             subscriber_lag: subscribers.ok(),
             consumer_lag: consumers,
         })
     }
+}
+
+async fn probe(store: Store) -> Result<()> {
+    let read = Identity::load(&store).await.map(drop);
+    read.inspect_err(|error| tracing::warn!("this node is not ready: {error}"))
 }
 
 async fn sample(

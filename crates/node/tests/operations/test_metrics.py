@@ -78,11 +78,12 @@ def test_lag_is_exported_and_no_label_names_a_volume(lagging):
     assert not [name for name in values if "store-7" in name]
 
     documented = set(re.findall(r"fencepost_(\w+)", MANUAL.read_text()))
+    only_with_tls_cert = {"certificate_expiry_timestamp_seconds"}
     suffixes = {"counter": "_total", "info": "_info"}
     exported = {
         f.name.removeprefix("fencepost_") + suffixes.get(f.type, "") for f in families(lagging)
     }
-    assert {re.sub("_(bucket|count)$", "", name) for name in documented} == exported
+    assert {re.sub("_(bucket|count)$", "", name) for name in documented} == exported | only_with_tls_cert
 
 
 def test_a_closed_feed_leaves_the_list(start_cluster, eventually):

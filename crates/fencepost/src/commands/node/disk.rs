@@ -40,10 +40,15 @@ pub struct Folder {
 }
 
 impl Folder {
+    /// Makes the folder if need be, and gives its path.
+    pub fn make(cache_dir: &Path) -> io::Result<PathBuf> {
+        let path = cache_dir.join("volumes");
+        DirBuilder::new().recursive(true).mode(0o700).create(&path).map(|()| path)
+    }
+
     /// Makes the folder if need be, and closes it and its files to other users.
     pub fn open(cache_dir: &Path) -> io::Result<Self> {
-        let path = cache_dir.join("volumes");
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        let path = Self::make(cache_dir)?;
         fs::set_permissions(&path, Permissions::from_mode(0o700))?;
         // Release 0.1 kept its cache there, where other users could read it.
         unless_absent(fs::remove_dir_all(cache_dir.join("blocks")))?;

@@ -1,12 +1,14 @@
 //! `fencepost node`.
 
 mod disk;
+mod hangup;
 mod memory;
 mod options;
 
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::{io::IsTerminal, sync::Arc, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use fencepost_bucket::{Identity, Store, check_format, prove_conditions};
 use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
@@ -32,6 +34,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .with_target(false)
         .init();
     fencepost_cluster::raise_open_file_limit();
+    args.store.s3().warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+    check_cache_dir(&args)?;
     let ticks = Arc::new(Ticks::new(Duration::from_micros(args.tick_micros.into())));
     let mut runtime = match args.threads() {
         1 => tokio::runtime::Builder::new_current_thread(),
@@ -46,7 +50,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     result
 }
 
+/// A wrong path would leave the node without a disk cache for good. A full disk may get better, and
+/// must not keep a node from starting.
+fn check_cache_dir(args: &Args) -> anyhow::Result<()> {
+    let is_wanted = args.disk_cache_size.is_none_or(|size| size.as_u64() > 0);
+    match disk::Folder::make(&args.cache_dir) {
+        Err(error) if is_wanted && !matches!(error.kind(), StorageFull | QuotaExceeded) => bail!(
+            "cannot make the cache folder in {}: {error}; correct --cache-dir, or pass \
+             --disk-cache-size 0 to do without",
+            args.cache_dir.display()
+        ),
+        _ => Ok(()),
+    }
+}
+
 async fn serve(args: Args, ticks: Arc<Ticks>) -> anyhow::Result<()> {
+    let hangups = hangup::Hangups::catch()?;
     let mut stop = super::signals::interruption()?;
     memory::stay_within(args.cache_bytes(), args.feed_window.as_u64())?;
     let store = args.store.open()?;
@@ -58,6 +77,7 @@ async fn serve(args: Args, ticks: Arc<Ticks>) -> anyhow::Result<()> {
     };
     let (keys, address) = (Keys::new(&identity), args.address(server.address()));
     let tls = args.tls(&keys)?;
+    tokio::spawn(hangups.reload(tls.clone()));
     let network = Arc::new(PeerNetwork::new(address.clone(), keys.clone(), tls.clone()));
     let engine = Engine::start(config(&args, &address, &identity), store.clone(), network);
     let (service, peer) = (engine.clone(), engine.clone());

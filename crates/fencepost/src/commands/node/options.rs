@@ -75,7 +75,11 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_GUARD", value_parser = BoolishValueParser::new())]
     guard: bool,
 
-    /// A PEM certificate chain to show to clients [default: one from the store's own authority].
+    /// Further names for the node's own certificate, such as a load balancer's.
+    #[arg(long, env = "FENCEPOST_TLS_NAME", value_name = "HOST,...", value_delimiter = ',', value_parser = host_name)]
+    tls_name: Vec<String>,
+
+    /// A PEM certificate chain to show to clients, read again on SIGHUP [default: one from the store's own authority].
     #[arg(long, env = "FENCEPOST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
 
@@ -117,6 +121,7 @@ impl Args {
 
     pub fn tls(&self, keys: &Keys) -> anyhow::Result<Tls> {
         let mut names = Vec::from(["localhost", "127.0.0.1", "::1"].map(String::from));
+        names.extend(self.tls_name.iter().cloned());
         names.extend([host(), self.listen.ip().to_string()]);
         names.extend(
             self.advertise.iter().map(|given| given.host().trim_matches(['[', ']']).into()),
@@ -136,6 +141,13 @@ fn authority(text: &str) -> anyhow::Result<Authority> {
     let authority = uri.authority().context(advice)?;
     ensure!(authority.port().is_some() && !authority.host().is_empty(), advice);
     Ok(authority.clone())
+}
+
+/// Takes a host, with or without a port, or a URL.
+fn host_name(text: &str) -> anyhow::Result<String> {
+    let advice = "give a host, such as pages.example.com";
+    let uri: Uri = text.trim().trim_end_matches('/').parse().context(advice)?;
+    Ok(uri.host().context(advice)?.trim_matches(['[', ']']).into())
 }
 
 fn socket(text: &str) -> anyhow::Result<SocketAddr> {
