@@ -53,7 +53,7 @@ class Client:
         timeout: float = 30.0,
     ) -> None:
         if nodes is None:
-            nodes = os.environ.get("FENCEPOST_NODE") or _DEFAULT_NODE
+            nodes = os.environ.get("FENCEPOST_NODE", "").strip() or _DEFAULT_NODE
         listed = nodes.split(",") if isinstance(nodes, str) else nodes
         urls = [url.strip() for url in listed if url.strip()]
         if not urls:
@@ -61,7 +61,7 @@ class Client:
         token = (token or os.environ.get("FENCEPOST_TOKEN", "")).strip()
         if not (token.isascii() and token.isprintable()):
             raise Invalid("the token has a line break or another stray character in it")
-        ca_file = ca_file or os.environ.get("FENCEPOST_CA_FILE")
+        ca_file = ca_file or os.environ.get("FENCEPOST_CA_FILE", "").strip()
         authorities = Path(ca_file).read_bytes() if ca_file else None
         self._nodes = Nodes([Node(url, token, authorities) for url in urls], timeout)
 

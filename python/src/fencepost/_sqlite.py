@@ -25,7 +25,7 @@ _READ = re.compile(r"\s*(SELECT|VALUES|WITH)\b", re.I)
 def extension_path() -> str:
     """The SQLite extension: FENCEPOST_EXTENSION, the package's own, or a name to search for."""
     packaged = next(Path(__file__).parent.glob(f"{_LIBRARY}.*"), _LIBRARY)
-    return os.environ.get("FENCEPOST_EXTENSION") or str(packaged)
+    return os.environ.get("FENCEPOST_EXTENSION", "").strip() or str(packaged)
 
 
 @functools.cache

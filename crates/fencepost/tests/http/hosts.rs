@@ -3,6 +3,7 @@
 use std::{fs, path::Path, process::Command};
 
 use axum::extract::Request;
+use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use fencepost_cluster::{Fault, FaultKind, Options, Process, StoreKind};
 use reqwest::{Certificate, Client, StatusCode};
@@ -85,16 +86,18 @@ async fn a_cache_folder_that_cannot_be_made_stops_a_node_that_wants_one() {
     logs(&without, "serving").await;
 }
 
+/// From a request's head and body to the status and body of a refusal.
+type Rule = fn(&Parts, &[u8]) -> Option<(u16, String)>;
+
 /// Starts a proxy to the site's store, which itself answers the requests that `rule` picks.
-async fn store_but(site: &Site, rule: fn(&Request) -> Option<(u16, &'static str)>) -> String {
+async fn store_but(site: &Site, rule: Rule) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (http, store) = (site.http.clone(), site.cluster.store().endpoint());
     let answer = async move |request: Request| {
-        let ruled = rule(&request);
         let (head, body) = request.into_parts();
         let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-        if let Some((status, xml)) = ruled {
+        if let Some((status, xml)) = rule(&head, &body) {
             return (StatusCode::from_u16(status).unwrap(), xml).into_response();
         }
         let passed = http.request(head.method, format!("{store}{}", head.uri));
@@ -108,9 +111,9 @@ async fn store_but(site: &Site, rule: fn(&Request) -> Option<(u16, &'static str)
 #[tokio::test]
 async fn a_store_without_the_crc_is_named_and_works_with_sha256() {
     let site = Site::with(Options::new(BINARY, 0)).await;
-    let url = store_but(&site, |request| {
-        let has_crc = request.headers().contains_key("x-amz-checksum-crc64nvme");
-        has_crc.then_some((501, "<Error><Code>NotImplemented</Code></Error>"))
+    let url = store_but(&site, |head, _| {
+        let has_crc = head.headers.contains_key("x-amz-checksum-crc64nvme");
+        has_crc.then_some((501, "<Error><Code>NotImplemented</Code></Error>".into()))
     });
     let endpoint = ("AWS_ENDPOINT_URL", &*url.await);
     exits_naming(&node_with(&site, "crc", &[endpoint], ""), "AWS_CHECKSUM_ALGORITHM=sha256").await;
@@ -121,7 +124,8 @@ async fn a_store_without_the_crc_is_named_and_works_with_sha256() {
 #[tokio::test]
 async fn a_store_that_refuses_its_own_etag_is_named() {
     let site = Site::with(Options::new(BINARY, 0)).await;
-    let url = store_but(&site, |request| request.headers().get("if-match").map(|_| (412, "")));
+    let url =
+        store_but(&site, |head, _| head.headers.get("if-match").map(|_| (412, String::new())));
     let node = node_with(&site, "etag", &[("AWS_ENDPOINT_URL", &url.await)], "");
     exits_naming(&node, "refuses If-Match").await;
 }
@@ -129,10 +133,10 @@ async fn a_store_that_refuses_its_own_etag_is_named() {
 #[tokio::test]
 async fn a_missing_permission_to_delete_is_reported_at_start() {
     let site = Site::with(Options::new(BINARY, 0)).await;
-    let url = store_but(&site, |request| {
-        let refusal = "<DeleteResult><Error><Key>k</Key><Code>AccessDenied</Code>\
-                       <Message>Access Denied</Message></Error></DeleteResult>";
-        (request.method() == "POST").then_some((200, refusal))
+    let url = store_but(&site, |_, body| {
+        let key = str::from_utf8(body).ok()?.split_once("<Key>")?.1.split_once('<')?.0;
+        let error = format!("<Key>{key}</Key><Code>AccessDenied</Code><Message>No</Message>");
+        Some((200, format!("<DeleteResult><Error>{error}</Error></DeleteResult>")))
     });
     let node_env = vec![("AWS_ENDPOINT_URL".into(), url.await)];
     let denied = Site::with(Options { node_env, ..Options::new(BINARY, 1) }).await;

@@ -83,7 +83,8 @@ def test_lag_is_exported_and_no_label_names_a_volume(lagging):
     exported = {
         f.name.removeprefix("fencepost_") + suffixes.get(f.type, "") for f in families(lagging)
     }
-    assert {re.sub("_(bucket|count)$", "", name) for name in documented} == exported | only_with_tls_cert
+    documented = {re.sub("_(bucket|count)$", "", name) for name in documented}
+    assert documented == exported | only_with_tls_cert
 
 
 def test_a_closed_feed_leaves_the_list(start_cluster, eventually):
