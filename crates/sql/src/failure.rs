@@ -1,13 +1,16 @@
 //! How a request or one of its statements fails.
 
-use fencepost_core::{CommitId, Error, Lsn};
+use fencepost_core::{Commit, CommitId, Error, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::hrana;
 use crate::limits::RUN_TIME_MAX;
 
+/// No client sees this code.
+const DECLINED: &str = "DECLINED";
+
 /// The end of a whole request, and of its stream. Nothing of it is saved, unless `error` is
-/// [`Error::OutcomeUnknown`].
+/// [`Error::OutcomeUnknown`]. [`Error::Identical`] says that an earlier sending was saved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Failure {
     /// What kind it is.
@@ -26,6 +29,51 @@ impl Failure {
     /// The request may have committed under this id.
     pub fn unknown(id: CommitId) -> Self {
         Error::OutcomeUnknown { id }.into()
+    }
+
+    /// The commit at `lsn` has the id that the transaction was given.
+    pub(crate) fn already_saved(lsn: Lsn) -> Self {
+        let message = format!(
+            "a transaction with this id was saved at LSN {lsn}, so it was not applied again"
+        );
+        Self { error: Error::Identical { head: lsn, lsn }, code: "ALREADY_SAVED".into(), message }
+    }
+
+    /// The request made this commit, but its results cannot be had. To a client that gave no id,
+    /// every code but `OUTCOME_UNKNOWN` means that nothing was saved.
+    pub(crate) fn results_lost(commit: &Commit) -> Self {
+        let lsn = commit.lsn();
+        if commit.attributes.transaction().is_some() {
+            return Self::already_saved(lsn);
+        }
+        let message = format!(
+            "the transaction was saved at LSN {lsn}, but its results were lost with the node that \
+             ran it; do not run it again"
+        );
+        Self { message, ..Self::unknown(commit.id.clone()) }
+    }
+
+    /// A request that another node passed on was not run, so that node may run it.
+    pub fn declined() -> Self {
+        Self::new(DECLINED, Error::Unavailable, "the request was passed on too late")
+    }
+
+    /// See [`Failure::declined`].
+    pub fn is_declined(&self) -> bool {
+        self.code == DECLINED
+    }
+
+    /// Whether another commit came first, or one that the request saw was lost.
+    pub(crate) fn is_lost(&self) -> bool {
+        matches!(self.error, Error::Conflict { .. })
+    }
+
+    pub(crate) fn misnamed(rule: &str) -> Self {
+        Error::Invalid(format!("fencepost_id() {rule}; nothing was saved")).into()
+    }
+
+    pub(crate) fn named_twice() -> Self {
+        Self::misnamed("takes one id for a transaction, and for all that one request commits")
     }
 
     /// The stream that a baton names is gone.
@@ -89,8 +137,8 @@ impl From<Error> for Failure {
             Error::OutcomeUnknown { id } => (
                 error.code().to_uppercase(),
                 format!(
-                    "the transaction may or may not be saved; look for its rows, or for the id {id} \
-                     in `fencepost log`, before running it again"
+                    "the transaction may or may not be saved; if it has called fencepost_id(), send it \
+                     again, and otherwise look for the id {id} in `fencepost log`"
                 ),
             ),
             _ => (error.code().to_uppercase(), error.to_string()),

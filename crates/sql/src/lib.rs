@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `runner`, `desk` | A request's way through its turn, its run and its commit. |
 //! | `volumes`, `streams` | What is kept between requests. |
+//! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
 //! | `pipeline`, `words` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
@@ -20,8 +21,10 @@
 mod desk;
 mod disk;
 mod failure;
+mod ids;
 pub mod limits;
 mod pipeline;
+mod recovery;
 mod runner;
 mod session;
 mod source;
@@ -33,6 +36,7 @@ mod words;
 
 pub use failure::Failure;
 pub use libsql_hrana::proto as hrana;
+pub use recovery::{Saved, Terms};
 pub use runner::{Reply, Request, Runner};
 pub use streams::{Baton, Settings};
 pub use words::{is_complete, will_write};

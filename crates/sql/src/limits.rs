@@ -11,6 +11,10 @@ pub const ANSWER_TIME_MAX: Duration = Duration::from_millis(8500);
 pub const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
 /// Such streams on one node.
 pub const STREAMS_MAX: usize = 1024;
+/// A transaction's id counts for this long, unless its volume takes [`ID_COMMITS_KEPT`] sooner.
+pub const ID_TIME_KEPT: Duration = Duration::from_secs(600);
+/// It bounds what a node must read before it can tell whether an id is new.
+pub const ID_COMMITS_KEPT: u64 = 100_000;
 /// The texts that one stream may store.
 pub const STORED_BYTES_MAX: usize = 1 << 20;
 /// A request's body.

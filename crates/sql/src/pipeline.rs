@@ -296,6 +296,18 @@ impl Pipeline<'_> {
         wants_rows: bool,
     ) -> Result<hrana::StmtResult, Stop> {
         self.session.admit(statement, self.may_write)?;
+        let result = self.collect(statement, wants_rows);
+        if !matches!(result, Err(Stop::Request(_))) {
+            self.session.track_id(self.may_write)?;
+        }
+        result
+    }
+
+    fn collect(
+        &mut self,
+        statement: &mut Statement,
+        wants_rows: bool,
+    ) -> Result<hrana::StmtResult, Stop> {
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         while self.session.connection.step(statement)? {
             if wants_rows {

@@ -2,7 +2,7 @@
 
 use std::{pin::Pin, sync::Arc};
 
-use fencepost_core::{CommitId, Error, Lsn, PageSet, VolumeName};
+use fencepost_core::{CommitId, Error, Lsn, PageSet, Tenure, VolumeName};
 use fencepost_service::{Outcome, Service};
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -12,8 +12,10 @@ use tokio::time::{Instant, timeout_at};
 use crate::Failure;
 use crate::desk::Late;
 use crate::hrana::{StreamRequest, StreamResult};
+use crate::ids::Ids;
 use crate::limits::ANSWER_TIME_MAX;
 use crate::pipeline::Pipeline;
+use crate::recovery::{Saved, Terms, commit_of, tenure_of};
 use crate::session::{Ending, Session};
 use crate::source::{Remote, Source};
 use crate::sqlite::memory::{self, AnswerCharge, Charge};
@@ -42,6 +44,8 @@ pub struct Request {
     pub baton: Baton,
     /// What to run, in order.
     pub requests: Vec<StreamRequest>,
+    /// Where it may start, if it will write.
+    pub terms: Terms,
 }
 
 /// The answer to a [`Request`].
@@ -52,8 +56,8 @@ pub struct Reply {
     pub results: Vec<StreamResult>,
     /// Its commit, or the durable state that it read. `None` inside a transaction that writes.
     pub lsn: Option<Lsn>,
-    /// Whether it made the commit at `lsn`.
-    pub has_committed: bool,
+    /// The commit that it made.
+    pub saved: Option<Saved>,
     charge: AnswerCharge,
 }
 
@@ -71,6 +75,7 @@ pub struct Runner {
     reader_threads: Threads,
     readers: Semaphore,
     volumes: Volumes,
+    ids: Ids,
     streams: Streams,
 }
 
@@ -97,7 +102,8 @@ struct Ran {
     texts: Charge,
     results: Vec<StreamResult>,
     charge: AnswerCharge,
-    commits: bool,
+    /// The tenure of its turn, if it commits.
+    commits: Option<Tenure>,
     /// See [`settle`]. Nothing is sent until it is polled.
     durable: MaybeDone<BoxFuture<'static, Result<Option<Lsn>, Error>>>,
 }
@@ -112,34 +118,60 @@ impl Runner {
             reader_threads: Threads::new("sql-reader", give_way),
             readers: Semaphore::new(READERS_MAX),
             volumes: Volumes::start(),
+            ids: Ids::start(),
             streams: Streams::default(),
         }
     }
 
-    /// Whether other nodes write the volume so often that all had better send their SQL to one.
-    pub fn is_busy(&self, volume: &VolumeName) -> bool {
-        self.volumes.get(volume).is_busy()
+    /// The commit that was noted last, if other nodes write the volume so often that all had better
+    /// send their SQL to one.
+    pub fn last_saved_if_busy(&self, volume: &VolumeName) -> Option<Saved> {
+        self.volumes.get(volume).last_saved_if_busy()
     }
 
     /// Notes a commit that a client of this node has made, wherever it ran.
-    pub fn note_commit(&self, volume: &VolumeName, lsn: Lsn) {
-        self.volumes.get(volume).note_commit(lsn);
+    pub fn note_commit(&self, volume: &VolumeName, saved: Saved) {
+        self.volumes.get(volume).note_commit(saved);
+    }
+
+    /// The terms on which a request can run here, after another node got it and fell silent. That
+    /// node could run it only [within](Terms::Within) the tenure of `earlier`.
+    pub async fn recover(
+        &self,
+        request: &Request,
+        earlier: Saved,
+        began: Instant,
+    ) -> Result<Terms, Failure> {
+        let remote = self.remote(request);
+        match timeout_at(began + ANSWER_TIME_MAX, commit_of(&remote, &request.id, earlier)).await {
+            Ok(commit) => Ok(commit.map_or(Terms::Any, Terms::Replay)),
+            Err(_) => Err(Failure::unknown(request.id.clone())),
+        }
     }
 
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
     pub async fn run(&self, request: Request, began: Instant) -> Result<Reply, Failure> {
         let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
-        let remote = self.remote(&request);
-        let resumed = timeout_at(deadline, self.streams.resume(&request, &remote));
+        match (self.run_until(&request, deadline).await, &request.terms) {
+            (Ok(Reply { saved: None, .. }) | Err(_), Terms::Replay(commit)) => {
+                Err(Failure::results_lost(commit))
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    async fn run_until(&self, request: &Arc<Request>, deadline: Instant) -> Result<Reply, Failure> {
+        let remote = self.remote(request);
+        let resumed = timeout_at(deadline, self.streams.resume(request, &remote));
         let (stream, open) = resumed.await.map_err(|_| late())??;
         let mut writes = request.will_write;
         if open.is_some() {
             // Its client has seen some results already, and must decide afresh if it is lost.
-            return self.attempt(&request, stream, open, writes, deadline).await;
+            return self.attempt(request, stream, open, writes, deadline).await;
         }
         loop {
-            match self.attempt(&request, stream.clone(), None, writes, deadline).await {
-                Err(failure) if failure.error.is_conflict() && Instant::now() < deadline => {
+            match self.attempt(request, stream.clone(), None, writes, deadline).await {
+                Err(failure) if failure.is_lost() && Instant::now() < deadline => {
                     // Only writers conflict.
                     writes = true;
                 }
@@ -149,7 +181,11 @@ impl Runner {
     }
 
     fn remote(&self, request: &Request) -> Remote {
-        Remote { service: self.service.clone(), volume: request.volume.clone() }
+        Remote {
+            service: self.service.clone(),
+            volume: request.volume.clone(),
+            ids: self.ids.clone(),
+        }
     }
 
     async fn attempt(
@@ -182,18 +218,19 @@ impl Runner {
         drop(timeout_at(deadline, &mut durable).await);
         let lsn = match Pin::new(&mut durable).take_output() {
             Some(lsn) => lsn?,
-            None if commits => return Err(Failure::unknown(request.id.clone())),
+            None if commits.is_some() => return Err(Failure::unknown(request.id.clone())),
             None => return Err(late()),
         };
         let baton = self.streams.suspend(&request.volume, stream, open, texts);
-        Ok(Reply { baton, results, lsn, has_committed: commits, charge })
+        let saved = lsn.zip(commits).map(|(lsn, tenure)| Saved { lsn, tenure });
+        Ok(Reply { baton, results, lsn, saved, charge })
     }
 
     /// Runs a writer at its volume's desk.
     async fn in_new_turn(&self, attempt: Attempt) -> Result<Ran, Failure> {
         let (volume, request) = (attempt.volume.clone(), attempt.request.clone());
         let run = volume.desk.run(self.writer_threads.handle(), attempt.deadline, async move {
-            let turn = attempt.remote.turn().await?;
+            let turn = attempt.request.terms.turn(&attempt.remote).await?;
             let mut ran = attempt.run(Some(turn))?;
             // This sends the commit and seats the next writer. The request's own task waits.
             let _ = futures::poll!(&mut ran.durable);
@@ -248,7 +285,10 @@ impl Attempt {
             volume.keep_session(session, matches!(ending, Ending::Commit(..) | Ending::Confirm(_)));
             None
         };
-        let commits = matches!(ending, Ending::Commit(..));
+        let commits = match &ending {
+            Ending::Commit(turn, _) => Some(tenure_of(&*turn.transaction)),
+            _ => None,
+        };
         Ok(Ran {
             stream,
             open,

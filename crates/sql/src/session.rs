@@ -7,12 +7,13 @@
 //! A turn's state may never be saved. So only a transaction that writes, and is still open, may show
 //! it to a client. Every other result waits until that state is durable.
 
-use fencepost_core::{Changes, CommitId, Error, Head, Proposal, Resize};
+use fencepost_core::{Attributes, Changes, CommitId, Error, Head, PageSet, Proposal, Resize};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use crate::disk::{Changed, Disk};
 use crate::failure::{Failure, Stop};
+use crate::ids::Found;
 use crate::limits::RUN_TIME_MAX;
 use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement};
@@ -32,6 +33,8 @@ pub struct Session {
     has_begun: bool,
     /// Whether it has results from a turn that came before its open transaction, and so are final.
     has_final_results: bool,
+    /// The id of a transaction that the running request has committed.
+    committed_id: Option<CommitId>,
 }
 
 /// What is left to do before a request's results may be sent.
@@ -60,6 +63,7 @@ impl Session {
             is_read_only: false,
             has_begun: false,
             has_final_results: false,
+            committed_id: None,
         })
     }
 
@@ -124,15 +128,60 @@ impl Session {
         if !writes && !self.connection.is_writing() {
             return Ok(());
         }
+        Ok(self.enter_turn(may_write)?)
+    }
+
+    fn enter_turn(&mut self, may_write: &Result<(), Error>) -> Result<(), Failure> {
         may_write.clone()?;
         if self.turn_ends_at().is_none() {
             let turn = self.connection.disk().wait(Remote::turn)?;
             if self.connection.is_locked() && !self.connection.disk().shows(&turn) {
-                return Err(Failure::lost(turn.head.lsn).into());
+                return Err(Failure::lost(turn.head.lsn));
             }
             self.show(turn)?;
         }
         Ok(())
+    }
+
+    /// Must come after each statement has run, also if it failed. It gives the open transaction the
+    /// id that the statement passed to `fencepost_id`, unless one with that id has been saved.
+    pub fn track_id(&mut self, may_write: &Result<(), Error>) -> Result<(), Failure> {
+        let is_autocommit = self.connection.is_autocommit();
+        if is_autocommit && let Some(id) = self.connection.naming().id.take() {
+            self.committed_id = Some(id);
+        }
+        let Some(id) = self.connection.naming().asked.take().transpose()? else { return Ok(()) };
+        if is_autocommit || self.is_read_only {
+            return Err(Failure::misnamed(
+                "needs a transaction that may write, so BEGIN one first",
+            ));
+        }
+        let open_id = self.connection.naming().id.borrow().clone();
+        if self.committed_id.is_some() || open_id.is_some_and(|open_id| open_id != id) {
+            return Err(Failure::named_twice());
+        }
+        self.enter_turn(may_write)?;
+        self.refuse_if_saved(&id)?;
+        // From now on the transaction counts as writing, and so stays on the state just searched.
+        self.connection.naming().id.replace(Some(id));
+        Ok(())
+    }
+
+    fn refuse_if_saved(&mut self, id: &CommitId) -> Result<(), Failure> {
+        let disk = self.connection.disk();
+        let turn = disk.source.as_mut().and_then(|source| source.turn.take());
+        let turn = turn.expect("an id is looked for in a turn");
+        match disk.wait(async |remote| remote.ids.find(remote, &*turn.transaction, id).await)? {
+            None => {
+                disk.source.as_mut().expect("it had the turn").turn = Some(turn);
+                Ok(())
+            }
+            Some(Found::Durable(lsn)) => Err(Failure::already_saved(lsn)),
+            Some(Found::Provisional(lsn)) => {
+                disk.wait(async |_| turn.transaction.confirm(PageSet::all(), None).await)?;
+                Err(Failure::already_saved(lsn))
+            }
+        }
     }
 
     /// Ends a request. All that it has committed becomes one proposal.
@@ -142,10 +191,17 @@ impl Session {
         }
         let (is_locked, is_writing) = (self.connection.is_locked(), self.connection.is_writing());
         let disk = self.connection.disk();
-        let changed = disk.take_changes()?;
+        let (changed, name) = (disk.take_changes()?, self.committed_id.take());
         let Some(Source { mut head, turn }) = disk.source.take() else {
             return Ok(Ending::Nothing);
         };
+        // An id is saved even if its transaction changed nothing, as a resend might.
+        let unchanged = || Changed { writes: Vec::new(), page_count: head.page_count };
+        let changed = changed.or_else(|| name.is_some().then(unchanged));
+        // Its client may have been told that the outcome is unknown, and have looked since.
+        if changed.is_some() && Instant::now() >= self.deadline {
+            return Err(Failure::too_slow());
+        }
         let (ending, turn) = match (turn, changed) {
             (None, _) => (Ending::Read(head), None),
             (Some(turn), None) if is_writing => {
@@ -164,7 +220,9 @@ impl Session {
                     reads: None,
                     changes: Changes::Inline(writes),
                     resize: if is_resized { Resize::To(page_count) } else { Resize::Fit },
-                    attributes: Default::default(),
+                    attributes: name
+                        .iter()
+                        .fold(Attributes::default(), Attributes::and_transaction),
                 };
                 head = head.next(proposal.changes.content(), page_count, false, head.time);
                 disk.made(head);

@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Have, Head, Page, PageNo, Result, VolumeName};
+use fencepost_core::{Commit, Error, Have, Head, Lsn, Page, PageNo, Result, VolumeName};
 use fencepost_service::{At, Service, Transaction};
 use tokio::time::{Instant, sleep};
 
+use crate::ids::Ids;
 use crate::limits::RUN_TIME_MAX;
 
 /// How often a request that keeps its turn looks whether the state under it has been saved.
@@ -16,6 +17,7 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 pub struct Remote {
     pub service: Arc<dyn Service>,
     pub volume: VolumeName,
+    pub ids: Ids,
 }
 
 /// One state. It is durable, unless it was read in a turn.
@@ -32,6 +34,15 @@ pub struct Turn {
     pub is_provisional: bool,
 }
 
+impl Source {
+    pub fn in_turn(transaction: Box<dyn Transaction>) -> Self {
+        let since = transaction.commits_since(Have::default());
+        let head = since.commits.last().map_or(since.from, |commit| commit.head);
+        let (ends_at, is_provisional) = (Instant::now() + RUN_TIME_MAX, since.durable < head.lsn);
+        Self { head, turn: Some(Turn { transaction, ends_at, is_provisional }) }
+    }
+}
+
 impl Remote {
     /// A state with every commit that was acknowledged before the call. A missing volume is empty.
     pub async fn snapshot(&self) -> Result<Source> {
@@ -43,11 +54,19 @@ impl Remote {
     }
 
     pub async fn turn(&self) -> Result<Source> {
-        let transaction = self.service.begin(&self.volume, Some(RUN_TIME_MAX), &[]).await?;
-        let since = transaction.commits_since(Have::default());
-        let head = since.commits.last().map_or(since.from, |commit| commit.head);
-        let (ends_at, is_provisional) = (Instant::now() + RUN_TIME_MAX, since.durable < head.lsn);
-        Ok(Source { head, turn: Some(Turn { transaction, ends_at, is_provisional }) })
+        self.begin().await.map(Source::in_turn)
+    }
+
+    /// Waits for a turn on the whole volume.
+    pub async fn begin(&self) -> Result<Box<dyn Transaction>> {
+        self.service.begin(&self.volume, Some(RUN_TIME_MAX), &[]).await
+    }
+
+    /// The first of the durable commits from after `after` up to `upto`, and at least one.
+    pub async fn commits(&self, after: Lsn, upto: Lsn) -> Result<Vec<Arc<Commit>>> {
+        let commits = self.service.commits(&self.volume, after, upto.since(after) as usize).await?;
+        let diverged = || Error::Diverged { volume: self.volume.clone(), lsn: upto };
+        (!commits.is_empty()).then_some(commits).ok_or_else(diverged)
     }
 
     /// Waits until the state of a turn that is still held has become the volume's head.
@@ -71,13 +90,18 @@ impl Remote {
     }
 
     pub async fn read(&self, source: &Source, pages: &[PageNo]) -> Result<Vec<Page>> {
-        if let Some(turn) = &source.turn {
-            return turn.transaction.read(pages).await;
+        match &source.turn {
+            Some(turn) => turn.transaction.read(pages).await,
+            None => self.read_at(source.head, pages).await,
         }
-        let (volume, lsn) = (&self.volume, source.head.lsn);
+    }
+
+    /// Pages of a durable state.
+    pub async fn read_at(&self, state: Head, pages: &[PageNo]) -> Result<Vec<Page>> {
+        let (volume, lsn) = (&self.volume, state.lsn);
         let (head, pages) = self.service.read(volume, At::Lsn(lsn), pages).await?;
         let diverged = || Error::Diverged { volume: volume.clone(), lsn };
-        head.is_same(&source.head).then_some(pages).ok_or_else(diverged)
+        head.is_same(&state).then_some(pages).ok_or_else(diverged)
     }
 }
 

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::desk::Desk;
 use crate::limits::node_bytes_max;
+use crate::recovery::Saved;
 use crate::session::Session;
 use crate::sqlite::memory;
 
@@ -39,6 +40,7 @@ struct State {
     readers: Vec<Session>,
     is_used: bool,
     pace: Pace,
+    last_saved: Option<Saved>,
 }
 
 impl Volumes {
@@ -92,12 +94,15 @@ impl Volume {
         drop(state);
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.state.lock().pace.is_busy(Instant::now())
+    pub fn last_saved_if_busy(&self) -> Option<Saved> {
+        let state = self.state.lock();
+        state.last_saved.filter(|_| state.pace.is_busy(Instant::now()))
     }
 
-    pub fn note_commit(&self, lsn: Lsn) {
-        self.state.lock().pace.note(lsn, Instant::now());
+    pub fn note_commit(&self, saved: Saved) {
+        let mut state = self.state.lock();
+        state.pace.note(saved.lsn, Instant::now());
+        state.last_saved = Some(saved);
     }
 }
 

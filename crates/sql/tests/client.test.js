@@ -35,6 +35,13 @@ test("a batch is saved whole or not at all", async () => {
   assert.equal(await tea(other), 99);
 });
 
+test("a batch with an id applies once", async () => {
+  const sale = [{ sql: "SELECT fencepost_id(?)", args: ["till-4/17"] }, "INSERT INTO stock VALUES ('once', 1)"];
+  await db.batch(sale);
+  await assert.rejects(other.batch(sale, "write"), { code: "ALREADY_SAVED" });
+  await db.execute("DELETE FROM stock WHERE item = 'once'");
+});
+
 test("a transaction is seen once it commits", async () => {
   for (const [mode, end, left] of [["write", "rollback", 99], ["deferred", "commit", 98]]) {
     const transaction = await db.transaction(mode);

@@ -1,5 +1,7 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
-from hrana import SHOP, Stream
+from hrana import ITEMS, RICE, SHOP, SqlError, Stream, sequencer
 
 
 @pytest.fixture
@@ -12,3 +14,25 @@ def stream(cluster, volume):
 def till(stream):
     """A stream on a volume with one item in stock."""
     return stream().script(SHOP)
+
+
+@pytest.fixture
+def unsaved_rice(start_cluster, stream):
+    """A cluster and its sequencer's index. A sale of rice waits there, as its put fails."""
+    cluster = start_cluster(nodes=2)
+    stream(on=cluster).script(SHOP)
+    home = cluster.nodes.index(sequencer(cluster))
+    cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(stream(home, cluster).run, RICE)
+        # Closing the stream would wait for the rice, but a failed request drops its turn at once.
+        for _ in range(100):
+            look = stream(home, cluster)
+            items = look.run("BEGIN IMMEDIATE", ITEMS)[1]
+            with pytest.raises(SqlError, match="infinite"):
+                look.run("SELECT 9e999")
+            if ("rice",) in items:
+                break
+        assert ("rice",) in items
+        yield cluster, home
+        cluster.nodes[home].kill()

@@ -8,6 +8,8 @@ HTTP = build_opener(ProxyHandler({}))
 SHOP = "CREATE TABLE stock(item PRIMARY KEY, count); INSERT INTO stock VALUES('tea', 10)"
 TEA = "SELECT count FROM stock WHERE item = 'tea'"
 SELL = "UPDATE stock SET count = count - 1 WHERE item = 'tea'"
+RICE = "INSERT INTO stock VALUES ('rice', 1)"
+ITEMS = "SELECT item AS exclusive FROM stock ORDER BY rowid"
 COUNT_TO = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {})"
 
 
@@ -16,7 +18,7 @@ class SqlError(Exception):
 
     def __init__(self, body, status=200):
         super().__init__(f"{body.get('code', body.get('error'))}: {body['message']}")
-        self.code, self.status = body.get("code"), status
+        self.code, self.status, self.body = body.get("code"), status, body
 
 
 class Stream:
@@ -55,6 +57,12 @@ class Stream:
     def one(self, sql):
         [[(value,)]] = self.run(sql)
         return value
+
+
+def sequencer(cluster):
+    with HTTP.open(f"{cluster.urls[0]}/v1/status") as answer:
+        address = json.load(answer)["lanes"][0]["sequencer"]
+    return next(node for node in cluster.nodes if node.url.endswith(address))
 
 
 def plain(value):

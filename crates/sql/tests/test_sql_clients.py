@@ -25,6 +25,24 @@ def test_the_javascript_client(guarded, volume):
     assert done.returncode == 0, (done.stdout + done.stderr).decode()
 
 
+def test_the_python_client_sends_a_transaction_again(cluster, volume):
+    db = libsql.connect(url(cluster.urls[0], volume))
+    db.executescript(SHOP)
+
+    def sell(id):
+        db.execute("BEGIN IMMEDIATE")
+        db.execute("SELECT fencepost_id(?)", (id,))
+        db.execute(SELL)
+        db.commit()
+
+    sell("a")
+    with pytest.raises(ValueError, match="ALREADY_SAVED"):
+        sell("a")
+    db.rollback()
+    sell("b")
+    assert db.execute(TEA).fetchall() == [(8,)]
+
+
 def test_the_python_client(cluster, volume):
     db, other = (libsql.connect(url(node, volume)) for node in cluster.urls[:2])
     db.executescript(SHOP)

@@ -1,6 +1,5 @@
 """The promises, while nodes and the store fail."""
 
-import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,13 +10,7 @@ from itertools import count
 
 import libsql
 import pytest
-from hrana import HTTP, SELL, SHOP, SqlError
-
-
-def sequencer(cluster):
-    with HTTP.open(f"{cluster.urls[0]}/v1/status") as answer:
-        address = json.load(answer)["lanes"][0]["sequencer"]
-    return next(node for node in cluster.nodes if node.url.endswith(address))
+from hrana import ITEMS, RICE, SELL, SHOP, SqlError, sequencer
 
 
 def test_without_the_store_nothing_is_saved_or_shown(own_cluster, stream):
@@ -93,32 +86,6 @@ def test_every_answer_holds_when_a_busy_volume_loses_its_sequencer(start_cluster
     assert verdict == [("ok",)] and survivor.lsn == 1 + len(rows)
     assert saved.items() <= dict(rows).items() and seen.items() <= dict(rows).items()
     assert not refused & dict(rows).keys()
-
-
-RICE = "INSERT INTO stock VALUES ('rice', 1)"
-ITEMS = "SELECT item AS exclusive FROM stock ORDER BY rowid"
-
-
-@pytest.fixture
-def unsaved_rice(start_cluster, stream):
-    """A cluster and its sequencer's index. A sale of rice waits there, as its put fails."""
-    cluster = start_cluster(nodes=2)
-    stream(on=cluster).script(SHOP)
-    home = cluster.nodes.index(sequencer(cluster))
-    cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(stream(home, cluster).run, RICE)
-        # Closing the stream would wait for the rice, but a failed request drops its turn at once.
-        for _ in range(100):
-            look = stream(home, cluster)
-            items = look.run("BEGIN IMMEDIATE", ITEMS)[1]
-            with pytest.raises(SqlError, match="infinite"):
-                look.run("SELECT 9e999")
-            if ("rice",) in items:
-                break
-        assert ("rice",) in items
-        yield cluster, home
-        cluster.nodes[home].kill()
 
 
 @pytest.mark.parametrize("is_saved", [True, False])

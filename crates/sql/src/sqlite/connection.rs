@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::guard::{self, Guard};
+use super::naming::{self, Naming};
 use super::{Statement, codes, memory, searches, text, vfs, watchdog::Watchdog};
 use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
@@ -62,7 +63,11 @@ impl Connection {
             let guard = Rc::as_ptr(&this.guard).cast_mut().cast();
             sys::sqlite3_set_authorizer(db, Some(guard::authorize), guard);
             sys::sqlite3_progress_handler(db, INSTRUCTIONS_PER_LOOK, Some(guard::is_late), guard);
-            if searches::install(db, guard.cast()).any(|code| code != sys::SQLITE_OK) {
+            let naming = naming::install(db, &this.guard.naming);
+            if searches::install(db, guard.cast())
+                .chain([naming])
+                .any(|code| code != sys::SQLITE_OK)
+            {
                 return Err(out_of_memory());
             }
         }
@@ -88,11 +93,23 @@ impl Connection {
 
     /// Whether an open transaction has read or written, and so depends on the disk's state.
     pub fn is_locked(&self) -> bool {
-        unsafe { sys::sqlite3_txn_state(self.db, c"main".as_ptr()) != sys::SQLITE_TXN_NONE }
+        self.transaction_state() != sys::SQLITE_TXN_NONE
     }
 
     pub fn is_writing(&self) -> bool {
-        unsafe { sys::sqlite3_txn_state(self.db, c"main".as_ptr()) == sys::SQLITE_TXN_WRITE }
+        self.transaction_state() == sys::SQLITE_TXN_WRITE
+    }
+
+    /// A transaction that has an id will write at least that.
+    fn transaction_state(&self) -> c_int {
+        if self.guard.naming.id.borrow().is_some() {
+            return sys::SQLITE_TXN_WRITE;
+        }
+        unsafe { sys::sqlite3_txn_state(self.db, c"main".as_ptr()) }
+    }
+
+    pub fn naming(&self) -> &Naming {
+        &self.guard.naming
     }
 
     /// The rows that the last INSERT, UPDATE or DELETE changed, and those that all have.

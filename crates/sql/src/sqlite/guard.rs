@@ -9,7 +9,7 @@ use std::ffi::{c_char, c_int, c_void};
 use libsqlite3_sys as sys;
 use tokio::time::Instant;
 
-use super::{drops::Drops, searches::Plain, text};
+use super::{drops::Drops, naming::Naming, searches::Plain, text};
 
 /// Pragmas whose argument names what to look at, or a number that is kept in the database.
 const HARMLESS: [&str; 14] = [
@@ -55,6 +55,7 @@ pub struct Guard {
     pub refusal: Cell<Option<&'static str>>,
     pub plain: Plain,
     pub drops: Drops,
+    pub naming: Naming,
 }
 
 impl Guard {
@@ -68,6 +69,7 @@ impl Guard {
             refusal,
             plain,
             drops,
+            naming: Naming::default(),
         }
     }
 

@@ -9,6 +9,7 @@ mod drops;
 mod guard;
 mod intent;
 pub mod memory;
+mod naming;
 mod searches;
 mod statement;
 mod vfs;

@@ -19,7 +19,9 @@ use fencepost_service::Service;
 use fencepost_sql::hrana::{
     CursorReqBody, PipelineReqBody, PipelineRespBody, StreamResponse, StreamResult,
 };
-use fencepost_sql::{Baton, Failure, Reply, Request, Runner, limits::BODY_BYTES_MAX, will_write};
+use fencepost_sql::{
+    Baton, Failure, Reply, Request, Runner, Saved, Terms, limits::BODY_BYTES_MAX, will_write,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -68,7 +70,7 @@ struct Call {
 struct Answered {
     body: Bytes,
     lsn: Option<Lsn>,
-    has_committed: bool,
+    saved: Option<Saved>,
 }
 
 /// A call's request, and the node that holds its stream, if one does.
@@ -130,10 +132,10 @@ impl Sql {
         let mut response = (json, answered.body).into_response();
         if let Some(lsn) = answered.lsn {
             response.headers_mut().insert(LSN_HEADER, lsn.0.into());
-            if answered.has_committed {
-                self.runner.note_commit(&volume, lsn);
-                caller.count_commit(began);
-            }
+        }
+        if let Some(saved) = answered.saved {
+            self.runner.note_commit(&volume, saved);
+            caller.count_commit(began);
         }
         Ok(response)
     }
@@ -143,13 +145,18 @@ impl Sql {
     async fn route(self: &Arc<Self>, call: Call) -> Result<Answered, Failure> {
         let began = Instant::now();
         let decoded = self.decode(&call).await?;
-        let is_bound_home = || decoded.request.will_write && self.runner.is_busy(&call.volume);
-        let home = || is_bound_home().then(|| self.service.sequencer(&call.volume)).flatten();
-        let place = decoded.holder.clone().or_else(home).filter(|place| *place != self.address);
-        if let Some(place) = place
-            && let Some(answer) = self.relay(&place, &call, decoded.holder.is_some(), began).await
+        let is_other = |place: &String| *place != self.address;
+        if let Some(holder) = &decoded.holder {
+            if is_other(holder)
+                && let Some(answer) = self.ask_holder(holder, &call, began).await
+            {
+                return answer;
+            }
+        } else if decoded.request.will_write
+            && let Some(earlier) = self.runner.last_saved_if_busy(&call.volume)
+            && let Some(home) = self.service.sequencer(&call.volume).filter(is_other)
         {
-            return answer;
+            return self.run_at_home(&home, &call, decoded, earlier, began).await;
         }
         self.run(call.endpoint, decoded, began).await
     }
@@ -169,7 +176,15 @@ impl Sql {
                 baton.map(|text| baton::open(&sql.keys, &text)).transpose()?.unwrap_or_default();
             let will_write = may_write.is_ok() && will_write(&requests);
             Ok::<_, Error>(Decoded {
-                request: Request { volume, may_write, will_write, id, baton, requests },
+                request: Request {
+                    volume,
+                    may_write,
+                    will_write,
+                    id,
+                    baton,
+                    requests,
+                    terms: Terms::Any,
+                },
                 holder,
                 _ticket,
             })
@@ -224,11 +239,7 @@ fn encode(endpoint: Endpoint, baton: Option<String>, mut reply: Reply) -> Answer
         }
         Endpoint::Cursor => cursor::lines(baton, results),
     };
-    Answered {
-        body: body.expect("results are plain JSON").into(),
-        lsn,
-        has_committed: reply.has_committed,
-    }
+    Answered { body: body.expect("results are plain JSON").into(), lsn, saved: reply.saved }
 }
 
 /// Keeps long work off the threads that serve requests.
@@ -256,7 +267,11 @@ pub fn refuser(path: &str) -> fn(Error) -> Response {
 
 /// An error as on every route, with the `code` that libSQL's clients show.
 fn refuse(Failure { error, code, message }: Failure) -> Response {
-    let mut body = error::body(&error);
+    let mut body = match error {
+        // Some clients show only `error`, and a conflict would be run again.
+        Error::Identical { lsn, .. } => serde_json::json!({"error": "already_saved", "lsn": lsn}),
+        _ => error::body(&error),
+    };
     (body["code"], body["message"]) = (code.into(), message.into());
     let (mut parts, _) = Refusal(error).into_response().into_parts();
     parts.headers.remove(header::CONTENT_LENGTH);

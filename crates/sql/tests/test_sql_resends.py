@@ -1,0 +1,183 @@
+"""A transaction with an id applies once, and nodes settle what a lost sequencer was running."""
+
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import TimeoutError as FutureTimeout
+from contextlib import suppress
+from itertools import count
+
+import pytest
+from hrana import SELL, SHOP, TEA, SqlError, sequencer
+
+
+def sale(id, begin="BEGIN"):
+    return begin, f"SELECT fencepost_id({id!r})", SELL, "COMMIT"
+
+
+def saved_at(till, *statements):
+    """The LSN at which an earlier sending of the statements was saved."""
+    with pytest.raises(SqlError, match="ALREADY_SAVED") as refusal:
+        till.run(*statements)
+    assert (refusal.value.status, refusal.value.body["error"]) == (409, "already_saved")
+    return refusal.value.body["lsn"]
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT sale"])
+def test_a_resend_through_any_node_names_the_first_sending(till, stream, begin):
+    till.run(*sale("é 17", begin))
+    till.run(*sale(17, begin))
+    till.run(SELL)
+    for node in range(3):
+        assert saved_at(stream(node), *sale("é 17", begin)) == 2
+        assert saved_at(stream(node), SELL, *sale("17", begin)) == 3
+    assert till.one(TEA) == 7
+
+
+def test_an_interactive_transaction_has_an_id_too(till, stream):
+    for statement in sale("a"):
+        till.run(statement)
+    other = stream(1)
+    other.run("BEGIN")
+    assert saved_at(other, "SELECT fencepost_id('a')") == 2 and till.one(TEA) == 9
+
+
+def test_a_transaction_keeps_other_writers_out_from_its_id_on(till, stream):
+    till.run("BEGIN", "SELECT fencepost_id('a')")
+    with ThreadPoolExecutor(1) as pool:
+        resend = pool.submit(saved_at, stream(1), *sale("a"))
+        with pytest.raises(FutureTimeout):
+            resend.result(timeout=0.3)
+        till.run(SELL, "COMMIT")
+    assert resend.result() == 2 and till.one(TEA) == 9
+
+
+def test_only_a_commit_uses_an_id_up_but_any_commit_does(till):
+    till.run(*sale("a")[:3], "ROLLBACK")
+    with pytest.raises(SqlError, match="SQLITE_CONSTRAINT"):
+        till.run(*sale("a")[:3], "INSERT OR ROLLBACK INTO stock VALUES ('tea', 1)", SELL)
+    till.send({"type": "sequence", "sql": ";".join(sale("a")[:3])}, {"type": "close"})
+    assert till.one(TEA) == 9
+    till.run("BEGIN", "SELECT fencepost_id('a')", "COMMIT")
+    assert saved_at(till, *sale("a")) == 3 and till.one(TEA) == 9
+
+
+@pytest.mark.parametrize(
+    ("statements", "cause"),
+    [
+        (["SELECT fencepost_id('a')", SELL], "BEGIN one first"),
+        (["BEGIN READONLY", "SELECT fencepost_id('a')", "COMMIT", SELL], "may write"),
+        ([*sale("a"), *sale("b")], "one id"),
+        ([*sale("a"), *sale("a")], "one id"),
+        ([*sale("a")[:2], *sale("b")[1:]], "one id"),
+        (["BEGIN", "SELECT fencepost_id('a'), fencepost_id('b')", SELL, "COMMIT"], "one id"),
+        *(
+            (["BEGIN", f"SELECT fencepost_id({id})", SELL, "COMMIT"], "1 to 64 characters")
+            for id in ["", "''", "NULL", "1.5", "x'41'", "hex(zeroblob(33))", "1, 2"]
+        ),
+    ],
+)
+def test_a_misused_id_ends_the_request(till, statements, cause):
+    with pytest.raises(SqlError, match=cause) as refusal:
+        till.run(*statements)
+    assert refusal.value.status == 400 and till.one(TEA) == 10
+    till.run(*sale("a"))
+
+
+def test_sendings_at_once_apply_once(till, stream):
+    def send(number):
+        sender = stream(number % 3)
+        try:
+            sender.run(*sale(number // 6))
+        except SqlError as error:
+            assert error.code == "ALREADY_SAVED"
+            return False, error.body["lsn"]
+        return True, sender.lsn
+
+    with ThreadPoolExecutor(12) as pool:
+        answers = list(pool.map(send, range(120)))
+    for first in range(0, 120, 6):
+        applied, lsns = zip(*answers[first : first + 6], strict=True)
+        assert sum(applied) == 1 and len(set(lsns)) == 1
+    assert till.one(TEA) == -10
+
+
+def test_an_id_outlasts_a_takeover_a_compaction_and_every_cache(own_cluster, stream):
+    stream(on=own_cluster).script(SHOP).run(*sale("a"))
+    home = own_cluster.nodes.index(sequencer(own_cluster))
+    own_cluster.nodes[home].kill()
+    survivor = stream((home + 1) % 3, own_cluster)
+    assert saved_at(survivor, *sale("a")) == 2
+    survivor.run(*sale("b"))
+    # Until a lane's floor has passed a commit, a node would find it in the log.
+    for _ in range(600):
+        with suppress(AssertionError):  # Compaction can delete what `verify` is about to read.
+            if json.loads(own_cluster.run("verify", "--json"))["slots"] == 0:
+                break
+        time.sleep(0.1)
+    else:
+        pytest.fail("the log is not compacted")
+    for node in own_cluster.nodes:
+        node.kill()
+    own_cluster.nodes[home].start()
+    for id, lsn in [("a", 2), ("b", 3)]:
+        assert saved_at(stream(home, own_cluster), *sale(id)) == lsn
+    assert stream(home, own_cluster).one(TEA) == 8
+
+
+def test_a_resend_applies_if_the_first_sending_is_lost(unsaved_rice, stream):
+    cluster, home = unsaved_rice
+    with ThreadPoolExecutor(2) as pool:
+        # Whichever comes second finds the id in a commit that is not saved, and must not say it is.
+        sent = [pool.submit(stream(home, cluster).run, *sale("a")) for _ in range(2)]
+        for answer in sent:
+            with pytest.raises(FutureTimeout):
+                answer.result(timeout=0.4)
+        cluster.nodes[home].kill()
+    cluster.set_store_faults()
+    survivor = stream(1 - home, cluster)
+    survivor.run(*sale("a"))
+    assert survivor.one(TEA) == 9
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("stamp", ["0", "random()"])
+def test_other_nodes_settle_what_a_lost_sequencer_was_running(start_cluster, stream, fault, stamp):
+    """A sale that is the same at each run gets its results. One that is not has an id."""
+    cluster = start_cluster(latency="40-80")
+    stream(on=cluster).script("CREATE TABLE sales(id INTEGER PRIMARY KEY, receipt, stamp)")
+    victim = sequencer(cluster)
+    others = [index for index, node in enumerate(cluster.nodes) if node is not victim]
+    rows, receipts, stop = {}, count(), threading.Event()
+
+    def sell(node):
+        while not stop.is_set():
+            receipt = next(receipts)
+            name = "SELECT 1" if stamp == "0" else f"SELECT fencepost_id({receipt})"
+            insert = f"INSERT INTO sales VALUES (NULL, {receipt}, {stamp}) RETURNING id"
+            try:
+                [(rows[receipt],)] = stream(node, cluster).run("BEGIN", name, insert, "COMMIT")[2]
+            except SqlError as error:
+                assert (error.code, stamp) == ("ALREADY_SAVED", "random()"), error
+                rows[receipt] = error.body["lsn"] - 1
+
+    def await_sales(more):
+        goal = len(rows) + more
+        while len(rows) < goal and not any(till.done() for till in tills):
+            time.sleep(0.05)
+
+    with ThreadPoolExecutor(16) as pool:
+        tills = [pool.submit(sell, others[number % 2]) for number in range(16)]
+        try:
+            await_sales(200)
+            getattr(victim, fault)()
+            await_sales(100)
+            if fault == "pause":
+                victim.resume()
+                await_sales(100)
+        finally:
+            stop.set()
+    assert [till.result() for till in tills] == [None] * 16
+    [saved] = stream(others[0], cluster).run("SELECT receipt, id FROM sales ORDER BY receipt")
+    assert saved == sorted(rows.items())
