@@ -25,9 +25,46 @@ The costs are estimates from [the profile of a commit](cpu.md), not fitted to ru
 | the client's run of a sale | 110 | the generator took 111 |
 | an HTTP request; a new connection | 80; 150 | guesses |
 
+## Beside real machines
+
+Both ran the engine of f0e1e97. Each simulated figure is one run of seed 0, and no setting was fitted to these results. No answer was wrong.
+
+| run | real | simulated |
+|---|---|---|
+| 400 nodes, default settings | 27,000 a second on 6 lanes. Some hot volumes made none. The busiest sent 92 MB/s. | 25,500 on 6 lanes, after a warm-up of 30 s. Some hot volumes made none. The busiest sent 75 MB/s, and about 90 in its fullest seconds. |
+| 100 nodes, default settings | 5 or 6 lanes. 11-18% of all sales failed, and over half of the hot ones. | 6 lanes, 19% and 71%, after the real warm-up of 60 s. After one of 30 s: 4 lanes, 64% and 97%. |
+| 100 nodes, 16 lanes | 13,800 a second. 37% of hot sales failed. | 13,809, and 28%. |
+| store reads in an overload, on 400 nodes | from 300 to over 10,000 a second | 3,000-8,300 in the seconds after a move, and 28,500 in the worst second |
+| takeovers of full sequencers | up to 17 of one lane in two minutes | two in 50 s |
+| one slow machine of the store | no recovery in 100 s | A full lane stops until the machine thaws, and then recovers. |
+
+So it shows the shortage of lanes well. It is milder on takeovers, and it does not show how a slow machine of the store is kept slow.
+
+It leaves out, or changes:
+
+- TCP's acknowledgements and congestion window. Each frame is a packet, also when a queue would have made TCP join several.
+  The queue's 250 ms are a guess.
+- Loading. Volumes hold zeros, so warming costs little, and a run starts on one lane. Working sets are a quarter of the benchmark's, a node
+  keeps 24 MiB of recent commits, and there is no disk cache. That keeps 400 nodes in one process.
+- A lock or task that can use only one core. On 400 nodes no processor was over 63% busy in any second.
+- The faces' own bounds, and clients' pings. A client notices a dead node at once, and still reaches one that is cut off.
+
+## What it showed
+
+- **Asking for credits fills the way in.** On 100 nodes and one lane, links' delay stood at the 250 ms of the sequencer's queue while it
+  sent a third of what it could. The limit fell to its least, and 600 sales a second were saved. After 6 s the lane took that delay for the
+  links' own, and the limit rose from 1 MB to 139 MB in 4 s. This rests on the limit of 25,000 packets, and on frames not being joined.
+- **The planner can stay at one lane for good.** `tiny` with hubs of 12 MB/s refused 71% of hot sales beside nine idle hubs.
+- **More lanes alone are not enough.** With three times the lanes after any rationing, 100 nodes reached 16 lanes, and 27% of hot sales still failed.
+- **A move waits for compactions through the full link.** It took 8 s on 100 nodes, and 11.6 s on 400.
+- **A frozen machine stops a lane that has just rationed.** Its slots carry nothing then, so one hung put blocks it. No node took the lane until
+  the machine thawed. Always carrying two batches halved the failures, but the lane still stopped: a quarter of the keys were frozen.
+
 ## What went wrong
 
 An interface gave a segment its place in the receiver's queue for the moment when it would leave the sender's. With a limit on every
 interface, one full sender would so have held up all others' packets to that receiver. A segment now joins both queues at once.
 
 The first audit ran while the links were still limited, and could not read history back through hubs of 0.1 MB/s. The limits now end before it.
+
+Store requests were first counted where they were sent. Those of nodes that were cut off never arrive, and made 147 reads a second look like 536.

@@ -59,6 +59,7 @@ impl Servers {
     /// Takes connections for a request. A listing goes to every machine, and a bulk delete to each
     /// that has one of its keys.
     pub(super) fn exchange(self, node: usize, kind: Kind, keys: &str) -> Exchange {
+        trace::count(if kind == Kind::Get { "servers: read" } else { "servers: write" });
         let place = |key| FxBuildHasher.hash_one(key) as usize % self.all.len();
         let mut places: Vec<_> = match kind {
             Kind::List => (0..self.all.len()).collect(),
@@ -116,7 +117,7 @@ impl Exchange {
     }
 
     async fn open(&self, server: &Server) {
-        trace::count("store: connection");
+        trace::count("servers: connection");
         let ways = [(self.node, server.interface), (server.interface, self.node)];
         let packets = ways.repeat(CONNECTION_PACKETS).into_iter();
         join_all(packets.map(|(from, to)| self.carry(from, to, 1))).await;

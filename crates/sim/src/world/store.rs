@@ -217,7 +217,8 @@ impl Reach {
         trace::count(if kind == Kind::Get { "store: read" } else { "store: write" });
         trace::tell(format_args!("sends {kind:?} {key} {}B {fate:?}", body.len()));
         self.process.processor.spend(Cost::request(body.len()));
-        let servers = self.store.state.lock().servers.clone();
+        let arrives = !matches!(fate, Some(Fate::Lost));
+        let servers = self.store.state.lock().servers.clone().filter(|_| arrives);
         let exchange = servers.map(|servers| servers.exchange(node, kind, key));
         let (store, key) = (self.store.clone(), key.to_owned());
         let land = move || {

@@ -50,25 +50,25 @@ fn rush_on_thin_hubs() {
 }
 
 #[test]
-#[ignore = "missed today: too many nodes search the bucket"]
+#[ignore = "missed today: a takeover can take 3 s, while all nodes search the bucket"]
 fn cut_off() {
     holds("cut-off --warmup 9");
 }
 
 #[test]
-#[ignore = "missed today: too many nodes search the bucket"]
+#[ignore = "missed today: a takeover can take 3 s, while all nodes search the bucket"]
 fn power_loss() {
     holds("power-loss --warmup 9");
 }
 
 #[test]
-#[ignore = "missed today: once slots carry no earlier batches, one hung put blocks its lane"]
+#[ignore = "missed at times: once slots carry no earlier batches, one hung put blocks its lane"]
 fn frozen_store() {
     holds("frozen-store --warmup 9");
 }
 
 #[test]
-#[ignore = "missed today: hot volumes get too few credits"]
+#[ignore = "missed at times: hot volumes get too few credits"]
 fn capped_hubs() {
     holds("capped-hubs --warmup 9");
 }
