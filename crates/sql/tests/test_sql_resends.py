@@ -103,6 +103,16 @@ def test_sendings_at_once_apply_once(till, stream):
     assert till.one(TEA) == -10
 
 
+def test_a_write_that_ends_past_its_limit_is_not_saved(till, stream):
+    """SQLite cannot interrupt a LIKE, which is the last slow step before this statement commits."""
+    slow = f"printf('%.500000c', 'a') LIKE '%{'a' * 490}b'"
+    till.run("BEGIN IMMEDIATE")
+    time.sleep(4.9)
+    with pytest.raises(SqlError, match=r"SQLITE_INTERRUPT|STREAM_EXPIRED"):
+        till.run("ROLLBACK", f"INSERT INTO stock VALUES ('late', {slow})")
+    assert stream().one("SELECT count(*) FROM stock") == 1
+
+
 def test_an_id_outlasts_a_takeover_a_compaction_and_every_cache(own_cluster, stream):
     stream(on=own_cluster).script(SHOP).run(*sale("a"))
     home = own_cluster.nodes.index(sequencer(own_cluster))

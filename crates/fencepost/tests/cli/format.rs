@@ -3,7 +3,7 @@
 //! Never write the fixture of a released format again: if a test here fails, users' buckets would
 //! not open.
 
-use std::{fs, path::PathBuf};
+use std::{fmt::Display, fs, path::PathBuf};
 
 use fencepost::{At, Client, Detail, ErrorKind, Event, Follow, Lsn};
 use fencepost_bucket::envelope::{FORMAT_VERSION, checksum};
@@ -19,12 +19,12 @@ const VERIFY: &str = "fencepost verify --store $STORE";
 /// The oldest LSN of the volume `aged`, and the cursor of the consumer `audit` in it.
 const OLDEST: Lsn = Lsn(7);
 
-fn fixture(format: u16) -> PathBuf {
+fn fixture(format: impl Display) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}"))
 }
 
 /// A store that holds a fixture, and no node. `alter` sees each object on its way there.
-async fn planted(format: u16, alter: impl Fn(&str, &mut [u8])) -> Shell {
+async fn planted(format: impl Display, alter: impl Fn(&str, &mut [u8])) -> Shell {
     let shell = Shell::on(Options::new(BINARY, 0)).await;
     let (store, bucket) = (shell.store(), fixture(format).join("bucket"));
     let entries = walkdir::WalkDir::new(&bucket).into_iter().map(Result::unwrap);
@@ -116,6 +116,26 @@ async fn a_bucket_of_format_2_opens_whole_and_takes_commits() {
 #[tokio::test]
 async fn a_bucket_of_format_3_opens_whole_and_takes_commits() {
     opens_whole_and_takes_commits(3).await;
+}
+
+/// The binary of 0.2 wrote this bucket, and printed these events. It has sales, an import, a restore
+/// and an import with a note of its own, once in a segment and once in slots.
+#[tokio::test]
+async fn the_rows_of_format_2_keep_their_origins_beside_new_commits() {
+    let mut shell = planted("2-rows", |_, _| {}).await;
+    shell.ok(VERIFY);
+    start_node(&mut shell).await;
+    let printed = fs::read_to_string(fixture("2-rows").join("events.jsonl")).unwrap();
+    let old: Vec<Value> = printed.lines().map(|line| line.parse().unwrap()).collect();
+    shell.ok("fencepost export shop file && fencepost import shop file");
+    shell.ok("fencepost restore shop --lsn 3");
+    shell.ok("printf 0 > byte && fencepost write shop 0 byte --offset 71 --note import");
+    shell.ok("fencepost sql shop 'ALTER TABLE sales ADD price'");
+    shell.cluster.restart_all(Disk::Empty).await.unwrap();
+    let events = shell.json("fencepost follow shop --rows --after 0 --limit 18");
+    assert_eq!(events[..14], old);
+    let origins = Vec::from_iter(events[14..].iter().map(|event| event["origin"].as_str()));
+    assert_eq!(origins, [Some("import"), Some("restore"), None, Some("migration")]);
 }
 
 async fn opens_whole_and_takes_commits(format: u16) {
