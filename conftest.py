@@ -58,6 +58,11 @@ class Process:
     def resume(self) -> None:
         self._process.send_signal(signal.SIGCONT)
 
+    def peak_bytes(self) -> int:
+        """The most memory that it has had resident."""
+        status = Path(f"/proc/{self._process.pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) << 10
+
     def close(self) -> None:
         self.kill()
         self._reservation.close()

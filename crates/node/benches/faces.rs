@@ -9,7 +9,7 @@ mod engine;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fs, time::Duration};
 
-use fencepost_node::Server;
+use fencepost_node::{Budgets, Server};
 use fencepost_proto::{
     self as proto, answer, call::Kind, fencepost_client::FencepostClient, finish,
 };
@@ -56,7 +56,8 @@ fn main() {
 }
 
 fn serve() -> Server {
-    let server = Server::bind(([127, 0, 0, 1], 0).into(), Default::default()).unwrap();
+    let server =
+        Server::bind(([127, 0, 0, 1], 0).into(), Default::default(), Budgets::MOST).unwrap();
     engine::Scripted::behind(&server, server.address().to_string());
     server
 }

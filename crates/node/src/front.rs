@@ -14,7 +14,8 @@ use tower::ServiceExt;
 
 use crate::access::{Gate, Keys, Tls};
 use crate::api::{Caller, Node};
-use crate::{bounds::Client, grpc, http, observe::Observer, peer};
+use crate::bounds::{Budgets, Client};
+use crate::{grpc, http, observe::Observer, peer};
 
 /// What a [`Server`](crate::Server) needs in order to serve.
 pub struct Parts {
@@ -43,11 +44,16 @@ pub struct Front {
 }
 
 impl Front {
-    pub fn new(parts: Parts, stopping: CancellationToken) -> Self {
+    pub fn new(parts: Parts, budgets: &Budgets, stopping: CancellationToken) -> Self {
         let observer = Observer::new(parts.service.clone(), parts.store.clone(), parts.tls.clone());
-        let node =
-            Arc::new(Node::new(parts.service.clone(), observer, parts.gate.clone(), stopping));
-        let sql = http::Sql::new(&parts);
+        let node = Arc::new(Node::new(
+            parts.service.clone(),
+            observer,
+            parts.gate.clone(),
+            budgets,
+            stopping,
+        ));
+        let sql = http::Sql::new(&parts, budgets);
         Self { parts, node, http: http::router(sql.clone()), sql, grpc: grpc::Service::new() }
     }
 

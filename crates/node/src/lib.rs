@@ -18,6 +18,7 @@ mod peer;
 mod server;
 mod ticks;
 
+pub use bounds::Budgets;
 pub use front::Parts;
 pub use peer::PeerNetwork;
 pub use server::Server;

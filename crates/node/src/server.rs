@@ -14,7 +14,7 @@ use tokio_util::{io::InspectReader, sync::CancellationToken, task::TaskTracker};
 
 use crate::Ticks;
 use crate::api::DEADLINE;
-use crate::bounds::{Client, Outgoing, Pools};
+use crate::bounds::{Budgets, Client, Outgoing, Pools};
 use crate::crew::Crew;
 use crate::front::{self, Front, Parts};
 
@@ -53,7 +53,7 @@ struct Shared {
 
 impl Server {
     /// Starts to accept connections, whose load it tells to `ticks`.
-    pub fn bind(address: SocketAddr, ticks: Arc<Ticks>) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, ticks: Arc<Ticks>, budgets: Budgets) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
@@ -61,7 +61,7 @@ impl Server {
         let address = listener.local_addr()?;
         let shared = Arc::new(Shared {
             front: OnceLock::new(),
-            pools: Pools::default(),
+            pools: Pools::new(budgets),
             ticks,
             stopping: CancellationToken::new(),
             connections: TaskTracker::new(),
@@ -79,7 +79,8 @@ impl Server {
 
     /// Starts to serve.
     pub fn open(&self, parts: Parts) {
-        self.shared.front.get_or_init(|| Front::new(parts, self.shared.stopping.clone()));
+        let Shared { front, pools, stopping, .. } = &*self.shared;
+        front.get_or_init(|| Front::new(parts, &pools.budgets, stopping.clone()));
     }
 
     /// Closes the port, ends streams, and waits for the requests in flight.

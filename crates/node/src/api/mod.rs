@@ -32,7 +32,7 @@ pub use rows::RowPart;
 pub use streams::detached;
 
 use crate::access::{Gate, Grant};
-use crate::bounds::{Budget, Client, SMALL_BYTES_MAX, Ticket, check_name_part};
+use crate::bounds::{Budget, Budgets, Client, SMALL_BYTES_MAX, Ticket, check_name_part};
 use crate::observe::{Observer, Operation};
 
 /// The engine answers sooner than this. The rest of 10 s is for sending the answer.
@@ -41,13 +41,7 @@ pub const DEADLINE: Duration = Duration::from_secs(9);
 const AFTER_SLOW_BODY: Duration = Duration::from_secs(3);
 /// Volumes or commits in one answer. A larger limit is lowered to this.
 const ENTRIES_MAX: usize = 1000;
-/// Requests past this much memory in flight are refused as overloaded.
-const IN_FLIGHT_BYTES_MAX: usize = 512 << 20;
-/// The part of that which large reads and listings may take, so that commits always find room.
-const LARGE_READS_BYTES_MAX: usize = 384 << 20;
-/// The same for what feeds and sessions take for as long as they are open.
-const STREAMS_BYTES_MAX: usize = 2 << 30;
-/// The same for long lists of reads. Each crosses the link to a sequencer, ahead of other commits.
+/// The memory for long lists of reads. Each crosses the link to a sequencer, ahead of other commits.
 const READ_SETS_BYTES_MAX: usize = 8 << 20;
 /// A list of reads with more runs of pages than this is long.
 const SHORT_READ_SET_RUNS: usize = 1024;
@@ -67,7 +61,6 @@ pub struct Node {
     pub observer: Observer,
     budget: Budget,
     large_reads: Budget,
-    streams: Budget,
     read_sets: Budget,
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
@@ -81,19 +74,19 @@ impl Node {
         service: Arc<dyn Service>,
         observer: Observer,
         gate: Arc<Gate>,
+        budgets: &Budgets,
         stopping: CancellationToken,
     ) -> Self {
         Self {
             service,
             consumers: observer.consumers.clone(),
             observer,
-            budget: Budget::new(IN_FLIGHT_BYTES_MAX),
-            large_reads: Budget::new(LARGE_READS_BYTES_MAX),
-            streams: Budget::new(STREAMS_BYTES_MAX),
+            budget: Budget::new(budgets.in_flight),
+            large_reads: Budget::new(budgets.large_reads()),
             read_sets: Budget::new(READ_SETS_BYTES_MAX),
             diffs: Default::default(),
             restores: Default::default(),
-            decoders: Default::default(),
+            decoders: rows::Decoders::new(budgets.decoders),
             gate,
             stopping,
         }
@@ -142,7 +135,7 @@ impl Caller {
 
     /// The same for a feed or a session.
     pub fn admit_stream(&self, bytes: usize) -> Result<Ticket> {
-        self.node().streams.admit(bytes)
+        self.client().stream(bytes)
     }
 
     /// The same for the pages that a transaction has read.

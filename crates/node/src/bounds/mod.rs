@@ -9,12 +9,16 @@
 //!
 //! The node decides how long step 2 lasts, so a full budget simply refuses. The client decides how
 //! long steps 1 and 3 last, so a full pool first takes memory back from the slowest clients.
+//! Feeds and sessions stay open for as long as their clients like, so they have a [budget](standing)
+//! in which the largest client gives way. All of these are [sized](sizes) by the node's memory.
 
 mod budget;
 mod fields;
 mod incoming;
 mod outgoing;
 mod pool;
+mod sizes;
+mod standing;
 
 use std::{future::poll_fn, net::SocketAddr, pin::pin, sync::Arc, task::ready, time::Duration};
 
@@ -29,16 +33,12 @@ pub use incoming::{Intake, SMALL_BYTES_MAX};
 pub use outgoing::Outgoing;
 pub use pool::Hold;
 use pool::Pool;
+pub use sizes::Budgets;
+use standing::{Standing, Tenant};
 
 use crate::Ticks;
 
-/// Small requests that are still arriving, and answers that are yet to leave. Past this, large
-/// reads are refused. At twice this, the slowest clients lose their connections.
-const BUFFERS_BYTES: usize = 256 << 20;
 const BUFFERS_PATIENCE: Duration = Duration::from_secs(1);
-/// Exports, uploads, comparisons and large requests. They can last long, so they must not use up
-/// the room for commits.
-const TRANSFERS_BYTES: usize = 512 << 20;
 const TRANSFERS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A node's memory that waits for clients.
@@ -46,13 +46,18 @@ const TRANSFERS_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Pools {
     buffers: Arc<Pool>,
     transfers: Arc<Pool>,
+    streams: Arc<Standing>,
+    pub budgets: Budgets,
 }
 
-impl Default for Pools {
-    fn default() -> Self {
+impl Pools {
+    pub fn new(budgets: Budgets) -> Self {
         Self {
-            buffers: Pool::new(BUFFERS_BYTES, BUFFERS_PATIENCE),
-            transfers: Pool::new(TRANSFERS_BYTES, TRANSFERS_PATIENCE),
+            // Past its limit, large reads are refused. At twice that, the slowest clients go.
+            buffers: Pool::new(budgets.buffers / 2, BUFFERS_PATIENCE),
+            transfers: Pool::new(budgets.transfers, TRANSFERS_PATIENCE),
+            streams: Standing::new(budgets.streams),
+            budgets,
         }
     }
 }
@@ -62,6 +67,7 @@ pub struct Client {
     pub address: SocketAddr,
     pub encrypted: bool,
     pools: Pools,
+    streams: Arc<Tenant>,
     /// What is told of its transactions.
     pub ticks: Arc<Ticks>,
     pub read_buffer: ReadBuffer,
@@ -73,7 +79,17 @@ impl Client {
     pub fn new(address: SocketAddr, encrypted: bool, pools: Pools, ticks: Arc<Ticks>) -> Arc<Self> {
         let evicted = CancellationToken::new();
         let read_buffer = ReadBuffer::new(pools.buffers.hold(address, &evicted));
-        Arc::new(Self { address, encrypted, pools, ticks, read_buffer, evicted })
+        let streams = Arc::new(pools.streams.tenant(address, &evicted));
+        Arc::new(Self { address, encrypted, pools, streams, ticks, read_buffer, evicted })
+    }
+
+    pub fn budgets(&self) -> &Budgets {
+        &self.pools.budgets
+    }
+
+    /// Admits a feed or a session.
+    pub fn stream(&self, bytes: usize) -> Result<Ticket> {
+        Ticket::new(self.streams.clone(), bytes)
     }
 
     /// Runs this client's connection until it ends or is evicted. It lets evicted ones go first.

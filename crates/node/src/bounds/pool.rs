@@ -13,6 +13,8 @@ use slab::Slab;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::budget::check_fits;
+
 /// A wait starts afresh once the client has moved this much, or all that is held for it. A trickle
 /// of bytes therefore counts as one long wait.
 const PROGRESS_BYTES: usize = 1 << 20;
@@ -156,6 +158,7 @@ impl Hold {
 
     /// Counts memory that is about to be taken, if there is room.
     pub fn try_set(&self, bytes: usize) -> Result<()> {
+        check_fits(bytes, self.pool.limit_bytes)?;
         let held = self.share.state.lock().bytes;
         if bytes > held {
             self.pool.make_room(bytes - held)?;

@@ -1,5 +1,6 @@
 //! The gRPC face.
 
+mod attempts;
 mod calls;
 mod feed;
 mod feeds;

@@ -8,11 +8,11 @@ use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use hyper::rt::Executor;
 use prost::Message;
-use rustc_hash::FxHashMap;
-use tokio::sync::{RwLock, mpsc};
-use tokio::time::Instant;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 
+use super::attempts::{Attempts, Open, SWEEP_GAP, closed};
 use super::messages::{Messages, Taken};
 use super::updates::{Previews, Updates};
 use super::{Replies, calls};
@@ -20,8 +20,6 @@ use crate::api::{Attempt, Caller, Ending, new_id, since};
 use crate::bounds::{Budget, Hold, SMALL_BYTES_MAX, Ticket};
 use crate::{crew::Crew, server::STREAM_WINDOW_BYTES};
 
-/// Memory in calls that run or whose answers are unsent. It leaves room for other sessions.
-const SESSION_BYTES_MAX: usize = 192 << 20;
 /// With this many answers unsent, the client has stopped reading, and so does the session.
 const UNSENT_MAX: usize = 4096;
 /// The count of begun attempts goes with the next answers, unless it has risen by this much.
@@ -29,17 +27,12 @@ const BEGUN_UNTOLD_MAX: u64 = 8;
 /// Starts past this many that wait for their pages do not count as reached. The client then holds
 /// further ones back, so a cold node fetches at its own pace.
 const FETCHING_MAX: usize = 256;
-const ATTEMPTS_MAX: usize = 1 << 15;
-/// What an open attempt counts as among the node's streams.
-const ATTEMPT_BYTES: usize = 1 << 10;
 /// Unsent answers count against the node's buffers in steps of this size, to keep that cheap. The
 /// session itself counts as one step.
 const UNSENT_STEP_BYTES: usize = 64 << 10;
 /// With the largest answer on top, a message stays under gRPC's usual 4 MiB.
 const MESSAGE_BYTES: usize = 1 << 20;
 
-/// Reads share an attempt. Its finish waits for them, and takes it.
-type Open = Arc<RwLock<Option<Attempt>>>;
 type Work = BoxFuture<'static, Result<(answer::Kind, Option<Attempt>)>>;
 
 struct Done {
@@ -50,17 +43,15 @@ struct Done {
 
 struct Session {
     caller: Caller,
+    /// For calls that run or whose answers are unsent.
     budget: Budget,
-    /// `None` while the call that may open the attempt runs, so that it can be abandoned early.
-    attempts: FxHashMap<u64, Option<Open>>,
+    attempts: Attempts,
     running: FuturesUnordered<BoxFuture<'static, Done>>,
     /// Each with its length.
     unsent: VecDeque<(proto::Answer, usize, Option<Ticket>)>,
     unsent_bytes: usize,
     /// Counts `unsent`, and with how many bytes.
     buffered: (Hold, usize),
-    /// Counts the session, and the most attempts that it has had open.
-    standing: (Ticket, usize),
     previews: Previews,
     previewed: mpsc::Receiver<(u64, proto::Update)>,
     begun: u64,
@@ -77,10 +68,9 @@ pub fn start(caller: Caller, calls: Messages, crew: &Crew) -> Result<Replies<pro
         previewed,
         unsent_bytes: 0,
         buffered: (caller.client().buffer(0), 0),
-        standing: (caller.admit_stream(UNSENT_STEP_BYTES)?, 0),
+        attempts: Attempts::new(caller.admit_stream(UNSENT_STEP_BYTES)?),
+        budget: Budget::new(caller.client().budgets().session()),
         caller,
-        budget: Budget::new(SESSION_BYTES_MAX),
-        attempts: FxHashMap::default(),
         running: FuturesUnordered::new(),
         unsent: VecDeque::new(),
         begun: 0,
@@ -102,6 +92,7 @@ impl Session {
     ) {
         let (mut ended, mut gone) = (pin!(self.caller.ended()), pin!(sender.closed()));
         let (mut reading, mut failure) = (true, None);
+        let mut next_sweep = pin!(sleep(SWEEP_GAP));
         while reading || !self.running.is_empty() || !self.unsent.is_empty() {
             tokio::select! {
                 biased;
@@ -110,6 +101,10 @@ impl Session {
                 Some(preview) = self.previewed.recv(), if self.unsent.is_empty() => self.queue_preview(preview),
                 Ok(permit) = sender.reserve(), if self.has_news() => {
                     permit.send(Ok(self.batch()));
+                }
+                () = &mut next_sweep => {
+                    self.attempts.sweep();
+                    next_sweep.set(sleep(SWEEP_GAP));
                 }
                 error = &mut ended, if reading => (reading, failure) = (false, Some(status_of(error))),
                 message = calls.next_calls(), if reading && self.unsent.len() < UNSENT_MAX => {
@@ -123,7 +118,7 @@ impl Session {
             self.count_unsent();
             if !reading {
                 // Nobody can finish these now, and others may be waiting for their turns.
-                self.attempts.clear();
+                self.attempts.abandon_all();
             }
         }
         if let Some(status) = failure {
@@ -154,7 +149,7 @@ impl Session {
         let number = call.number;
         self.begun += u64::from(matches!(call.kind, Some(call::Kind::Begin(_))));
         if let Some(call::Kind::Abandon(attempt)) = call.kind {
-            self.attempts.remove(&attempt);
+            self.attempts.abandon(attempt);
             return;
         }
         let ticket = self.budget.admit(call.encoded_len() + pages_wanted(&call) * PAGE_BYTES);
@@ -188,7 +183,7 @@ impl Session {
                 Ok((answer::Kind::Commit(calls::commit(&caller, request).await?), None))
             }),
             Some(call::Kind::Begin(request)) => {
-                self.expect_attempt(call.number)?;
+                self.attempts.expect(call.number)?;
                 let fetching = Arc::downgrade(&self.fetching);
                 let mut updates = request.have.map(Updates::new).transpose()?;
                 let previews = (request.waiter != 0).then(|| (self.previews.clone(), call.number));
@@ -214,8 +209,7 @@ impl Session {
                 })
             }
             Some(call::Kind::AttemptRead(request)) => {
-                let open =
-                    self.attempts.get(&request.attempt).cloned().flatten().ok_or_else(closed)?;
+                let open = self.attempts.get(request.attempt)?;
                 Box::pin(async move {
                     let attempt = open.read().await;
                     let pages = caller
@@ -225,29 +219,14 @@ impl Session {
                 })
             }
             Some(call::Kind::Finish(request)) => {
-                let open = self.attempts.remove(&request.attempt).flatten().ok_or_else(closed)?;
-                self.expect_attempt(call.number)?;
+                let open = self.attempts.remove(request.attempt)?;
+                self.attempts.expect(call.number)?;
                 Box::pin(finish(caller, open, request))
             }
             Some(call::Kind::Abandon(_)) | None => {
                 return Err(Error::Invalid("this node knows no such kind of call".into()));
             }
         })
-    }
-
-    fn expect_attempt(&mut self, number: u64) -> Result<()> {
-        if self.attempts.len() >= ATTEMPTS_MAX {
-            return Err(Error::Overloaded(format!(
-                "a session has at most {ATTEMPTS_MAX} open attempts; finish or abandon some"
-            )));
-        }
-        let (ticket, counted) = &mut self.standing;
-        if self.attempts.len() == *counted {
-            ticket.grow(ATTEMPT_BYTES)?;
-            *counted += 1;
-        }
-        self.attempts.insert(number, None);
-        Ok(())
     }
 
     fn queue_preview(&mut self, (number, update): (u64, proto::Update)) {
@@ -262,12 +241,7 @@ impl Session {
         let result = result.inspect_err(|error| self.caller.count(error));
         let (kind, attempt) =
             result.unwrap_or_else(|error| (answer::Kind::Failure(error.into()), None));
-        if let Some(slot @ None) = self.attempts.get_mut(&number) {
-            match attempt {
-                Some(attempt) => *slot = Some(Arc::new(RwLock::new(Some(attempt)))),
-                None => drop(self.attempts.remove(&number)),
-            }
-        }
+        self.attempts.record(number, attempt);
         self.queue(number, kind, ticket);
     }
 
@@ -355,8 +329,4 @@ fn pages_wanted(call: &proto::Call) -> usize {
 
 fn turn(milliseconds: u32) -> Option<Duration> {
     (milliseconds > 0).then(|| Duration::from_millis(milliseconds.into()))
-}
-
-fn closed() -> Error {
-    Error::Invalid("no attempt with that number is open in this session".into())
 }

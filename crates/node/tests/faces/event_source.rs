@@ -1,6 +1,6 @@
 //! A client that connects again by itself misses no commit, wherever its connection breaks.
 
-use fencepost_node::Server;
+use fencepost_node::{Budgets, Server};
 
 use crate::Node;
 
@@ -38,7 +38,8 @@ async fn an_id_is_sent_only_after_the_data_of_its_commit() {
 #[tokio::test]
 async fn an_error_that_will_pass_is_an_event_and_any_other_a_status() {
     let node = Node::start("");
-    let starting = Server::bind(([127, 0, 0, 1], 0).into(), Default::default()).unwrap();
+    let starting =
+        Server::bind(([127, 0, 0, 1], 0).into(), Default::default(), Budgets::MOST).unwrap();
     for (address, path, code) in [
         (node.address.clone(), "overloaded/feed", "overloaded"),
         (starting.address().to_string(), "v/feed/", "unavailable"),

@@ -2,6 +2,7 @@
 
 mod engine;
 mod event_source;
+mod leaks;
 mod peers;
 mod pressure;
 mod refusals;
@@ -9,7 +10,7 @@ mod refusals;
 use std::sync::Arc;
 
 use engine::{Scripted, keys};
-use fencepost_node::Server;
+use fencepost_node::{Budgets, Server};
 use fencepost_proto::fencepost_client::FencepostClient;
 use tonic::transport::Channel;
 
@@ -25,7 +26,11 @@ impl Node {
     }
 
     fn advertising(address: Option<std::net::SocketAddr>, scheme: &str) -> Self {
-        let server = Server::bind(([127, 0, 0, 1], 0).into(), Default::default()).unwrap();
+        Self::within(Budgets::MOST, address, scheme)
+    }
+
+    fn within(budgets: Budgets, address: Option<std::net::SocketAddr>, scheme: &str) -> Self {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), Default::default(), budgets).unwrap();
         let address = format!("{scheme}{}", address.unwrap_or(server.address()));
         let engine = Scripted::behind(&server, address.clone());
         Self { server, engine, address }

@@ -67,9 +67,11 @@ fn check_cache_dir(args: &Args) -> anyhow::Result<()> {
 async fn serve(args: Args, ticks: Arc<Ticks>) -> anyhow::Result<()> {
     let hangups = hangup::Hangups::catch()?;
     let mut stop = super::signals::interruption()?;
-    memory::stay_within(args.cache_bytes(), args.feed_window.as_u64())?;
+    let memory = args.memory.plan()?;
+    memory.log();
+    memory.keep()?;
     let store = args.store.open()?;
-    let server = Server::bind(args.listen, ticks)
+    let server = Server::bind(args.listen, ticks, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let (identity, has_tokens) = tokio::select! {
         joined = join(&store) => joined?,
@@ -79,7 +81,7 @@ async fn serve(args: Args, ticks: Arc<Ticks>) -> anyhow::Result<()> {
     let tls = args.tls(&keys)?;
     tokio::spawn(hangups.reload(tls.clone()));
     let network = Arc::new(PeerNetwork::new(address.clone(), keys.clone(), tls.clone()));
-    let engine = Engine::start(config(&args, &address, &identity), store.clone(), network);
+    let engine = Engine::start(config(&args, &memory, &address, &identity), store.clone(), network);
     let (service, peer) = (engine.clone(), engine.clone());
     let gate = Arc::new(Gate::new(store.clone(), has_tokens || args.is_guarded()));
     server.open(Parts { service, peer, store, address, keys, tls, gate });
@@ -92,8 +94,7 @@ async fn serve(args: Args, ticks: Arc<Ticks>) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn config(args: &Args, address: &str, identity: &Identity) -> Config {
-    let cache_bytes = args.cache_bytes();
+fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity) -> Config {
     let opened = disk::Folder::open(&args.cache_dir).and_then(|folder| {
         let bytes = args.disk_cache_size.map_or(folder.default_bytes()?, |size| size.as_u64());
         Ok((Arc::new(folder) as Arc<dyn Disk>, bytes))
@@ -106,8 +107,8 @@ fn config(args: &Args, address: &str, identity: &Identity) -> Config {
     tuning.lane_aim = args.lane_rate.map_or(tuning.lane_aim, |rate| rate.get().into());
     Config {
         tuning,
-        cache_bytes: memory::usable(cache_bytes) as usize,
-        window_bytes: args.feed_window.as_u64() as usize,
+        cache_bytes: memory.usable_cache_bytes() as usize,
+        window_bytes: memory.window_bytes as usize,
         sequences: !args.no_lanes,
         lanes_min: args.min_lanes.into(),
         disk,

@@ -32,17 +32,12 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ADVERTISE", value_name = "HOST:PORT", value_parser = authority)]
     advertise: Option<Authority>,
 
-    /// Memory for cached pages [default: a quarter of RAM, up to 4GiB].
-    #[arg(long, env = "FENCEPOST_CACHE_SIZE", value_name = "SIZE")]
-    cache_size: Option<ByteSize>,
+    #[command(flatten)]
+    pub memory: super::memory::Options,
 
     /// Disk for cached pages, in --cache-dir [default: a quarter of the free space].
     #[arg(long, env = "FENCEPOST_DISK_CACHE_SIZE", value_name = "SIZE")]
     pub disk_cache_size: Option<ByteSize>,
-
-    /// Memory for recent commits. Subscribers that are further behind read from the bucket.
-    #[arg(long, env = "FENCEPOST_FEED_WINDOW", value_name = "SIZE", default_value = "256MiB")]
-    pub feed_window: ByteSize,
 
     /// Be a thin edge node: serve clients, but leave the lanes to other nodes.
     #[arg(long, env = "FENCEPOST_NO_LANES", value_parser = BoolishValueParser::new())]
@@ -94,13 +89,6 @@ impl Args {
         self.threads.map_or(cores.min(THREADS_DEFAULT_MAX), usize::from)
     }
 
-    pub fn cache_bytes(&self) -> u64 {
-        let mut system = sysinfo::System::new();
-        system.refresh_memory();
-        let ram = system.cgroup_limits().map_or(system.total_memory(), |group| group.total_memory);
-        self.cache_size.unwrap_or(ByteSize(ram / 4).min(ByteSize::gib(4))).as_u64()
-    }
-
     pub fn is_guarded(&self) -> bool {
         self.guard || !self.listen.ip().to_canonical().is_loopback()
     }
@@ -131,7 +119,7 @@ impl Args {
 }
 
 fn host() -> String {
-    sysinfo::System::host_name().unwrap_or_else(|| "localhost".into())
+    sysinfo::System::host_name().unwrap_or_else(|_| "localhost".into())
 }
 
 /// Takes `HOST:PORT`, or a URL.

@@ -19,8 +19,6 @@ use tokio::time::Instant;
 use super::{Database, LARGE_COMMIT_BYTES, RowPart, backlog::Backlog};
 use crate::api::detached;
 
-/// All decoders of a node. Past this, those of the quietest volumes are dropped.
-const DECODERS_BYTES_MAX: u64 = 256 << 20;
 /// Decoders for the same tables of one volume. One more replaces the one that was idle longest.
 const DECODERS_MAX: usize = 4;
 /// What a decoder and each of its commits count as beside their pages and rows.
@@ -105,14 +103,13 @@ impl Weighter<Key, Group> for ByBytes {
     }
 }
 
-impl Default for Decoders {
-    fn default() -> Self {
-        let groups = Mutex::new(Cache::with_weighter(DECODERS_BYTES_MAX, ByBytes));
+impl Decoders {
+    /// With `bytes` in all of them, those of the quietest volumes are dropped.
+    pub fn new(bytes: usize) -> Self {
+        let groups = Mutex::new(Cache::with_weighter(bytes as u64, ByBytes));
         Self { groups, backlog: Backlog::default() }
     }
-}
 
-impl Decoders {
     /// Of the decoders that have this commit or would read it next, the one that is furthest on.
     fn find(&self, key: &Key, commit: &Commit) -> Arc<Decoder> {
         let cache = &mut *self.groups.lock();

@@ -29,11 +29,9 @@ use super::request::{self, Params};
 use super::{LSN_HEADER, Refusal, error};
 use crate::access::Keys;
 use crate::api::Caller;
-use crate::bounds::{Budget, SMALL_BYTES_MAX, Ticket};
+use crate::bounds::{Budget, Budgets, SMALL_BYTES_MAX, Ticket};
 use crate::{Parts, PeerNetwork};
 
-/// Memory in decoded requests. Past it, requests are refused as overloaded.
-const REQUESTS_BYTES_MAX: usize = 512 << 20;
 /// What a value, a list or an object may take while it is decoded.
 const VALUE_BYTES: usize = 128;
 /// Those in one request: a batch of some 20,000 statements.
@@ -100,11 +98,12 @@ pub fn router(sql: Arc<Sql>) -> Router {
 }
 
 impl Sql {
-    pub fn new(Parts { service, address, keys, tls, .. }: &Parts) -> Arc<Self> {
+    pub fn new(Parts { service, address, keys, tls, .. }: &Parts, budgets: &Budgets) -> Arc<Self> {
+        fencepost_sql::limits::set_memory(budgets.sql);
         Arc::new(Self {
             runner: Runner::new(service.clone()),
             service: service.clone(),
-            requests: Budget::new(REQUESTS_BYTES_MAX),
+            requests: Budget::new(budgets.sql_requests),
             address: address.clone(),
             keys: keys.clone(),
             network: PeerNetwork::new(address.clone(), keys.clone(), tls.clone()),
@@ -122,12 +121,16 @@ impl Sql {
         params.finish()?;
         caller.grant().may_read(&volume)?;
         let (body, _hold) = request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
-        caller.client().check_room()?;
         let (may_write, id) =
             (caller.grant().may_write(&volume), CommitId::from_random(rand::random()));
         let answered = self
             .route(Call { endpoint, volume: volume.clone(), may_write, id, body: body.into() })
             .await?;
+        // As with pages, only a large read is refused, so that downloads do not stop sales.
+        let has_only_read = answered.lsn.is_some() && answered.saved.is_none();
+        if has_only_read && answered.body.len() > SMALL_BYTES_MAX {
+            caller.client().check_room()?;
+        }
         let json = [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))];
         let mut response = (json, answered.body).into_response();
         if let Some(lsn) = answered.lsn {

@@ -1,0 +1,100 @@
+//! How a node divides the memory that its caches leave for requests.
+//!
+//! Each kind of request has a budget of its own, so that a flood of one kind leaves room for the
+//! others. The budgets add up to the memory that they are given, so all can be full at once.
+
+/// The bytes of each budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budgets {
+    /// Requests that the node is working on.
+    pub(crate) in_flight: usize,
+    /// Exports, uploads, comparisons and large requests. They can last long, so they must not use
+    /// up the room for commits.
+    pub(crate) transfers: usize,
+    /// Small requests that are still arriving, and answers that are yet to leave.
+    pub(crate) buffers: usize,
+    /// Feeds and sessions, for as long as they are open.
+    pub(crate) streams: usize,
+    /// Decoders of rows.
+    pub(crate) decoders: usize,
+    /// Decoded requests of SQL over HTTP.
+    pub(crate) sql_requests: usize,
+    /// SQLite's connections, and their answers.
+    pub(crate) sql: usize,
+}
+
+const MIB: usize = 1 << 20;
+
+impl Budgets {
+    /// Enough for one export, diff or restore, and for the largest commit that a client sends whole.
+    pub const LEAST: Self = Self {
+        in_flight: 64 * MIB,
+        transfers: 96 * MIB,
+        buffers: 32 * MIB,
+        streams: 64 * MIB,
+        decoders: 16 * MIB,
+        sql_requests: 16 * MIB,
+        sql: 96 * MIB,
+    };
+
+    /// A larger machine gets no more, which leaves room for other programs on it.
+    pub const MOST: Self = Self {
+        in_flight: 512 * MIB,
+        transfers: 512 * MIB,
+        buffers: 512 * MIB,
+        streams: 2048 * MIB,
+        decoders: 256 * MIB,
+        sql_requests: 512 * MIB,
+        sql: 1536 * MIB,
+    };
+
+    /// The largest budgets that fit in `bytes`, from [`Self::LEAST`] to [`Self::MOST`].
+    pub fn within(bytes: usize) -> Self {
+        let (least, most) = (Self::LEAST.total(), Self::MOST.total());
+        let spare = bytes.clamp(least, most) - least;
+        let size = |of: fn(&Self) -> usize| {
+            let range_mib = (of(&Self::MOST) - of(&Self::LEAST)) / MIB;
+            of(&Self::LEAST) + range_mib * spare / (most - least) * MIB
+        };
+        Self {
+            in_flight: size(|all| all.in_flight),
+            transfers: size(|all| all.transfers),
+            buffers: size(|all| all.buffers),
+            streams: size(|all| all.streams),
+            decoders: size(|all| all.decoders),
+            sql_requests: size(|all| all.sql_requests),
+            sql: size(|all| all.sql),
+        }
+    }
+
+    /// Their sum.
+    pub fn total(&self) -> usize {
+        let Self { in_flight, transfers, buffers, streams, decoders, sql_requests, sql } = self;
+        in_flight + transfers + buffers + streams + decoders + sql_requests + sql
+    }
+
+    /// The part of `in_flight` that large reads and listings may take, so that commits find room.
+    pub(crate) fn large_reads(&self) -> usize {
+        self.in_flight / 4 * 3
+    }
+
+    /// One session's calls and unsent answers. It leaves room in `in_flight` for other sessions.
+    pub(crate) fn session(&self) -> usize {
+        (self.in_flight / 4 * 3).min(192 * MIB)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_budgets_fill_the_memory_that_they_are_given_and_no_more() {
+        for bytes in (Budgets::LEAST.total()..Budgets::MOST.total()).step_by(37 * MIB + 1) {
+            let total = Budgets::within(bytes).total();
+            assert!((bytes - 7 * MIB..=bytes).contains(&total), "{total} of {bytes}");
+        }
+        assert_eq!(Budgets::within(0), Budgets::LEAST);
+        assert_eq!(Budgets::within(usize::MAX), Budgets::MOST);
+    }
+}

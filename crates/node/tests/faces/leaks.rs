@@ -1,0 +1,120 @@
+//! Clients that open attempts and feeds, and forget them.
+
+use std::{sync::Arc, time::Duration};
+
+use fencepost_node::Budgets;
+use fencepost_proto::{self as proto, answer, call::Kind, fencepost_client::FencepostClient};
+use futures::channel::mpsc;
+use tonic::{Streaming, transport::Channel};
+
+use crate::{Node, eventually};
+
+struct Session {
+    calls: mpsc::UnboundedSender<proto::Calls>,
+    answers: Streaming<proto::Answers>,
+    last_number: u64,
+}
+
+impl Session {
+    async fn open(mut rpc: FencepostClient<Channel>) -> Option<Self> {
+        let (calls, sent) = mpsc::unbounded();
+        Some(Self { calls, answers: rpc.session(sent).await.ok()?.into_inner(), last_number: 0 })
+    }
+
+    /// Makes a call `count` times, and gives the codes of those that fail.
+    async fn failures(&mut self, count: usize, kind: Kind) -> Vec<String> {
+        let numbers = (self.last_number + 1..).take(count);
+        let calls = numbers.map(|number| proto::Call { number, kind: Some(kind.clone()) });
+        self.calls.unbounded_send(proto::Calls { calls: calls.collect() }).unwrap();
+        self.last_number += count as u64;
+        let mut answers = Vec::new();
+        while answers.len() < count {
+            answers.extend(self.answers.message().await.unwrap().unwrap().answers);
+        }
+        let code = |answer: proto::Answer| match answer.kind {
+            Some(answer::Kind::Failure(failure)) => Some(failure.code),
+            _ => None,
+        };
+        answers.into_iter().filter_map(code).collect()
+    }
+}
+
+fn begin() -> Kind {
+    Kind::Begin(proto::Begin { volume: "v".into(), ..Default::default() })
+}
+
+fn read_in(attempt: u64) -> Kind {
+    Kind::AttemptRead(proto::AttemptRead { attempt, pages: vec![0] })
+}
+
+fn open_attempts(node: &Node) -> usize {
+    Arc::strong_count(&node.engine.attempts) - 1
+}
+
+#[tokio::test]
+async fn an_attempt_expires_unless_it_is_used() {
+    let node = Node::start("");
+    let mut session = Session::open(node.grpc().await).await.unwrap();
+    assert!(session.failures(2, begin()).await.is_empty());
+    for minute in 1..=11 {
+        assert_eq!(open_attempts(&node), 2, "in minute {minute}");
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(61)).await;
+        tokio::time::resume();
+        // These round trips also answer the node's ping before the clock jumps again.
+        for _ in 0..5 {
+            assert!(session.failures(1, read_in(2)).await.is_empty());
+        }
+    }
+    assert_eq!(open_attempts(&node), 1);
+    assert_eq!(session.failures(1, read_in(1)).await, ["unavailable"]);
+    assert_eq!(session.failures(1, read_in(1000)).await, ["invalid"]);
+}
+
+#[tokio::test]
+async fn leaked_attempts_give_way_to_another_client() {
+    let (node, mut leaks) = (Node::within(Budgets::LEAST, None, ""), Vec::new());
+    // On three connections, so that none has even half of the room.
+    let connections = [node.grpc().await, node.grpc().await, node.grpc().await];
+    for rpc in connections.iter().cycle() {
+        let Some(mut session) = Session::open(rpc.clone()).await else { break };
+        session.failures(2000, begin()).await;
+        leaks.push(session);
+    }
+    let leaked = open_attempts(&node);
+    assert!((60_000..65_536).contains(&leaked), "{leaked}");
+    let mut other = Session::open(node.grpc().await).await.unwrap();
+    assert!(other.failures(100, begin()).await.is_empty());
+    eventually("one connection is closed", async || open_attempts(&node) < leaked * 3 / 4).await;
+    assert!(open_attempts(&node) > leaked / 2);
+}
+
+#[tokio::test]
+async fn leaked_feeds_give_way_to_another_client() {
+    let (node, mut leaks) = (Node::within(Budgets::LEAST, None, ""), Vec::new());
+    let cursor = |n| proto::Cursor { volume: format!("v{n}"), ..Default::default() };
+    let quiet = proto::Cursor { volume: "quiet".into(), ..Default::default() };
+    let feed = |others| proto::FollowRequest {
+        cursors: [quiet.clone()].into_iter().chain((0..others).map(cursor)).collect(),
+        ..Default::default()
+    };
+    let mut leaker = node.grpc().await;
+    for others in [10_000, 0] {
+        while let Ok(open) = leaker.follow(feed(others)).await {
+            leaks.push(open);
+            assert!(leaks.len() < 200);
+        }
+    }
+    assert!(leaks.len() > 25, "{}", leaks.len());
+    assert_eq!(node.get("quiet/feed?after=0").await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_request_that_a_small_node_can_never_take_is_too_large() {
+    let node = Node::within(Budgets::LEAST, None, "");
+    let body = format!(r#"{{"base": 0}}{}"#, " ".repeat(50 << 20));
+    let post = node.http(reqwest::Method::POST, "v/commits").body(body);
+    let answer = post.send().await.unwrap();
+    assert_eq!(answer.status(), 413);
+    assert!(answer.text().await.unwrap().contains("more memory"));
+}

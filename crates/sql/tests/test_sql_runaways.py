@@ -1,0 +1,67 @@
+"""SQL that takes all the time or memory it can get, and what other clients see meanwhile."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream
+
+
+def matches(operator, length, count):
+    """One row of slow matches, in which SQLite never looks for an interruption."""
+    pattern = {"LIKE": "%", "GLOB": "*"}[operator] + "a" * 490 + "b"
+    values = f"WITH v(x, p) AS MATERIALIZED (SELECT printf('%.{length}c', 'a'), '{pattern}')"
+    return f"{values} SELECT {', '.join([f'x {operator} p'] * count)} FROM v"
+
+
+def code_of(stream, sql):
+    try:
+        stream.run(sql)
+    except SqlError as error:
+        return error.code
+    return "ok"
+
+
+def test_a_row_of_slow_matches_ends_at_the_deadline(till, stream):
+    like, glob = matches("LIKE", 50_000, 2000), matches("GLOB", 50_000, 2000)
+    # As many as may read one volume at once.
+    with ThreadPoolExecutor(8) as pool:
+        codes = set(pool.map(lambda sql: code_of(stream(), sql), [like, glob] * 4))
+    assert codes == {"SQLITE_INTERRUPT"}
+    assert till.one(f"{TEA} AND upper(item) LIKE '%EA'") == 10
+
+
+def test_threads_that_outlast_their_answers_leave_other_volumes_readable(start_cluster):
+    # On one core, these matches go on for about a minute, whatever the machine.
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        [url] = start_cluster(nodes=1).urls
+    finally:
+        os.sched_setaffinity(0, cores)
+    till, slow = Stream(url, "shop").script(SHOP), matches("LIKE", 1_000_000, 1)
+    # As many as may read on one node at once.
+    with ThreadPoolExecutor(64) as pool:
+        codes = set(pool.map(lambda n: code_of(Stream(url, f"v{n}"), slow), range(64)))
+    assert "UNAVAILABLE" in codes
+    assert till.one(TEA) == 10
+
+
+def test_a_prefix_match_uses_an_index(till):
+    [[(*_, plan)]] = till.run("EXPLAIN QUERY PLAN SELECT * FROM stock WHERE item GLOB 'te*'")
+    assert "SEARCH stock USING INDEX" in plan
+
+
+def test_small_rows_stay_within_a_small_nodes_memory(start_cluster):
+    cluster = start_cluster(nodes=1, node_args=["--memory", "1GiB"])
+    [node], rows = cluster.nodes, f"{COUNT_TO.format(160_000)} SELECT i FROM n"
+    till, at_rest = Stream(node.url, "shop").script(SHOP), node.peak_bytes()
+    with ThreadPoolExecutor(32) as pool:
+        reports = [pool.submit(code_of, Stream(node.url, f"v{n}"), rows) for n in range(64)]
+        while not all(report.done() for report in reports):
+            till.run(SELL)
+    assert {report.result() for report in reports} == {"ok", "SQLITE_NOMEM"}
+    # Its budgets for SQL and for unread answers are 128 MiB. The rows of 32 answers take 650.
+    assert node.peak_bytes() - at_rest < 320 << 20
+    with pytest.raises(SqlError, match="an answer is at most 8 MiB"):
+        till.run(f"{COUNT_TO.format(200_000)} SELECT i FROM n")
