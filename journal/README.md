@@ -24,6 +24,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [What a node does when its store or host is set up wrongly](real-stores-and-hosts.md)
 - [No request takes a node down](bounds.md)
 - [One client or node must not spoil things for the others](neighbours.md)
+- [Budgets that fit the machine, and clients that never let go](budgets.md)
 
 ## Stored history
 

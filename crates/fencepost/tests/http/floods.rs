@@ -21,7 +21,9 @@ const MIB: usize = 1 << 20;
 
 /// Runs `flood` against a node that has the volume `big`, of 32 MiB. What it returns stays open.
 async fn survive<T>(flood: impl AsyncFnOnce(SocketAddr, &Site) -> T) {
-    let node_args = ["--cache-size", "64MiB", "--feed-window", "8MiB"].map(Into::into).into();
+    // The floods are sized for the largest budgets, whatever machine this is.
+    let node_args =
+        ["--memory=16GiB", "--cache-size=64MiB", "--feed-window=8MiB"].map(Into::into).into();
     let site = Site::with(Options { node_args, ..Options::new(BINARY, 1) }).await;
     let writes: Vec<_> = (0..512).map(|page| whole(page, 1)).collect();
     site.commit(0, "big", json!({"base": 0, "page_count": 8192, "writes": writes})).await.lsn();
