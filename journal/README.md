@@ -58,6 +58,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [A `connect` that cannot lose an update](python-connect.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md)
 - [SQL: which results are final, and which settings last](sql-final-results.md)
+- [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin
 
 ## Feeds
 
