@@ -1,4 +1,4 @@
-# Measuring this release against 0.1
+# Measuring release 0.2 against 0.1
 
 [Performance](../docs/performance.md) has the current figures. This entry has the runs behind them, and those that failed. All were on
 otherwise idle VMs of 32 cores. *Withheld* is the CPU time that the host kept from the VM during a run. No finished run had a wrong answer.
@@ -23,7 +23,13 @@ cleared a backlog from the warm-up for nine timed seconds. The other volumes' p9
 82-85 ms ([overlap](overlap.md#against-01)).
 
 Ticks were turned off by default on that evidence. The last two rows refused 22,504 and 65,779 sales, and their generators were 13 and 17 ms late at p99.
-0.1 was never run with so much withheld, so whether it would have held is not known.
+0.1 was never run with so much withheld, so whether it would have held is not known. The three runs of `96011c1` took about 70 s each:
+
+| withheld, s | commits a second | refused | ordinary volumes' p99, ms | acknowledgement to subscriber, p99, ms |
+|---|---|---|---|---|
+| 73 | 59,951 | 0 | 87 | 8.5 |
+| 329 | 58,467 | 22,504 | 226 | 15 |
+| 485 | 54,615 | 65,779 | 625 | 16 |
 
 ## Loading had become slow
 
@@ -43,6 +49,8 @@ All three missed. These runs cannot tell the sharing from a fault in the product
 | the same traffic with `--scenario restart --trials 1`, 880 MiB and 5 GiB | 8 | 4,289 | 71; 864; infinite | 113 ms |
 
 Nearly all refusals were `overloaded`: 10,808 and 17,001 with the warm-up. In the last run 49 shards moved while it was timed.
+Those two runs made 0.15 and 0.29 reads of the bucket a commit, at 870 and 1,387 µs of nodes' CPU. Their hot volumes were not held even before the restart,
+so they show neither the cost in memory nor the time to recover, whose target is the usual p99 within 3 s.
 
 The 200 stores then ran alone at `96011c1`, for 20 s, with 23 s withheld: p50 65 ms, p99 106, p99.9 123, and 3.8 ms of nodes' CPU a sale. The first 12 s of the
 warm-up had p99s of 0.3 to 2.9 s. The build, the length and the sharing all differ, so the earlier miss is not explained. The other two were not run again.
