@@ -66,6 +66,8 @@ pub struct Tuning {
     pub lane_aim: f64,
     /// How often load is measured and looked at.
     pub plan_gap: Duration,
+    /// How long lanes stay after the load that called for them.
+    pub shrink_delay: Duration,
     /// Commits with more bytes are uploaded first.
     pub inline_bytes_max: usize,
     /// The smallest send window of a link, if it is not the usual one.
@@ -94,6 +96,7 @@ impl Default for Tuning {
             collect_delay: Duration::from_secs(5),
             lane_aim: 8000.0,
             plan_gap: Duration::from_secs(1),
+            shrink_delay: Duration::from_secs(600),
             inline_bytes_max: INLINE_BYTES_MAX,
             link_window_bytes: None,
             undos_max: 1024,

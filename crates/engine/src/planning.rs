@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_core::{Lane, Shard};
-use fencepost_sequencer::{LaneLoad, Plan, Planner};
+use fencepost_sequencer::{Aims, LaneLoad, Plan, Planner};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,7 +18,12 @@ const LEFT_OUT_FOR: Duration = Duration::from_secs(60);
 
 pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
     let tuning = &env.config.tuning;
-    let mut planner = Planner::new(tuning.lane_aim).with_lanes_min(env.config.lanes_min);
+    let aims = Aims {
+        lane_rate: tuning.lane_aim,
+        lanes_min: env.config.lanes_min,
+        shrink_delay: tuning.shrink_delay,
+    };
+    let mut planner = Planner::default();
     let mut unreachable = BTreeMap::<String, Instant>::new();
     loop {
         sleep(tuning.plan_gap).await;
@@ -29,7 +34,7 @@ pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
         };
         unreachable.retain(|_, since| since.elapsed() < LEFT_OUT_FOR);
         nodes.retain(|node| !unreachable.contains_key(node));
-        let Some(plan) = planner.look(&loads, &nodes) else { continue };
+        let Some(plan) = planner.look(env.host.uptime(), aims, &loads, &nodes) else { continue };
         tracing::debug!(?plan, "planned");
         if !carry_out(&env, &routes, plan).await {
             // All are tried, or it would take one failed plan for each of them.
@@ -56,18 +61,13 @@ async fn answers(env: &Env, node: &str) -> bool {
 fn loads(routes: &Routes) -> Option<Vec<LaneLoad>> {
     let load = |lane| {
         let report = routes.link_of(lane)?.report();
-        let shards = report.load.shards.clone();
-        let is_current = shards.iter().map(|(shard, _)| shard).eq(&report.serving);
-        is_current.then(|| LaneLoad {
-            lane,
-            node: report.sequencer.clone(),
-            shards,
-            commits_per_s: report.load.commits_per_s,
-            is_rationing: report.load.is_rationing,
-        })
+        let is_current = report.load.shards.iter().map(|(shard, _)| shard).eq(&report.serving);
+        let (node, members) = (report.sequencer.clone(), report.members);
+        is_current.then(|| LaneLoad { lane, node, members, load: report.load.clone() })
     };
     let loads: Vec<_> = routes.lanes().into_iter().map(load).collect::<Option<_>>()?;
-    (loads.iter().map(|lane| lane.shards.len()).sum::<usize>() == Shard::COUNT).then_some(loads)
+    (loads.iter().map(|lane| lane.load.shards.len()).sum::<usize>() == Shard::COUNT)
+        .then_some(loads)
 }
 
 /// Tells whether the nodes that the plan needs have answered.

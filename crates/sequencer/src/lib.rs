@@ -18,10 +18,10 @@ mod sequencer;
 mod turns;
 mod volume;
 
-pub use load::Load;
+pub use load::{Demand, Load};
 pub use loans::Borrowed;
 pub use messages::{Answer, Grant, LinkId, Locate, Located, Question, Receipt, Reply, Request};
 pub use pipeline::{LEASE, Probe, Put};
-pub use plan::{LaneLoad, Plan, Planner};
+pub use plan::{Aims, LaneLoad, Plan, Planner};
 pub use scan::Wanted;
 pub use sequencer::{Cut, ScanStep, Sequencer};

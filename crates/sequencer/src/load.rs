@@ -1,33 +1,86 @@
-//! How busy a lane is.
+//! How busy a lane is, and which shards make it so.
+//!
+//! Everything is counted where it happens, so the figures stay true whatever the fan-out is.
 
-use fencepost_core::{Shard, VolumeName};
 use serde::{Deserialize, Serialize};
 
-/// A commit counts once more for each this many bytes, as large ones cost a lane more.
-const BYTES_PER_UNIT: f64 = 8192.0;
-/// Likewise for each this many nodes that it is sent to, beyond the first few.
-const FOLLOWERS_PER_UNIT: f64 = 32.0;
-const FOLLOWERS_FREE: usize = 8;
+use fencepost_core::{Shard, VolumeName};
 
-/// What one commit adds to its shard's load.
-pub(crate) fn units(weight_bytes: usize, followers: usize) -> f64 {
-    let extra_followers = followers.saturating_sub(FOLLOWERS_FREE);
-    1.0 + weight_bytes as f64 / BYTES_PER_UNIT + extra_followers as f64 / FOLLOWERS_PER_UNIT
-}
+/// While a lane rations, its shards are taken to want at most this many times what they get. Each
+/// refusal brings a repeat, so a higher figure would mostly count those.
+const WANTED_FACTOR_MAX: f64 = 3.0;
 
 /// A lane's recent load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
     /// Commits accepted.
     pub commits_per_s: f64,
-    /// The same for each shard, with large or widely followed commits counted several times.
-    pub shards: Vec<(Shard, f32)>,
-    /// Whether transactions need credits. More is then wanted of it than these figures show.
-    pub is_rationing: bool,
+    /// The bytes of those commits, each counted once.
+    pub commit_bytes_per_s: f64,
+    /// What each shard is offered.
+    pub shards: Vec<(Shard, Demand)>,
+    /// Whether the lane rations, or its links are slow.
+    pub is_full: bool,
     /// How many volumes the lane holds.
     pub volumes: usize,
     /// The busiest of them, with their commits a second.
     pub hottest: Vec<(VolumeName, f64)>,
     /// Memory in durable commits that are not in segments yet.
     pub uncompacted_bytes: usize,
+}
+
+/// What a shard would cost its sequencer in a second, if nothing were refused.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Demand {
+    /// Commits.
+    pub commits: f32,
+    /// Frames that arrive and leave. TCP acknowledges each, so it is a packet in both directions.
+    pub packets: f32,
+    /// Bytes that leave, for nodes and for the bucket, by their size in memory.
+    pub bytes: f32,
+}
+
+/// One shard's counts since the load was last measured.
+#[derive(Default)]
+pub(crate) struct ShardCounts {
+    pub commits: usize,
+    pub commit_bytes: usize,
+    /// Transactions that asked for a credit, whether or not they got one.
+    pub starts: usize,
+    /// Requests and replies.
+    pub messages: usize,
+    pub reply_bytes: usize,
+}
+
+/// The counts that belong to no one shard.
+#[derive(Default)]
+pub(crate) struct LaneCounts {
+    pub frames: usize,
+    pub slots: usize,
+    /// The batches in those slots, copies included.
+    pub batches: usize,
+}
+
+impl LaneCounts {
+    /// Divides the lane's frames among its shards by their messages, and adds what was refused.
+    pub fn demands(&self, shards: &[(Shard, ShardCounts)], seconds: f64) -> Vec<(Shard, Demand)> {
+        let messages: usize = shards.iter().map(|(_, counts)| counts.messages).sum();
+        // An idle lane's frames are pings, which no move would take off it.
+        let frames_a_message = ratio(self.frames, messages).min(1.0);
+        let copies = ratio(self.batches, self.slots).max(1.0);
+        let demand = |counts: &ShardCounts| {
+            let wanted = ratio(counts.starts, counts.commits).clamp(1.0, WANTED_FACTOR_MAX);
+            let rate = |count: f64| (count * wanted / seconds) as f32;
+            Demand {
+                commits: rate(counts.commits as f64),
+                packets: rate(counts.messages as f64 * frames_a_message),
+                bytes: rate(counts.reply_bytes as f64 + counts.commit_bytes as f64 * copies),
+            }
+        };
+        shards.iter().map(|(shard, counts)| (*shard, demand(counts))).collect()
+    }
+}
+
+fn ratio(count: usize, of: usize) -> f64 {
+    count as f64 / of.max(1) as f64
 }

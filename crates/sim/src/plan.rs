@@ -77,6 +77,7 @@ fn any_tuning() -> Tuning {
         ..fencepost_history::Tuning::tiny()
     };
     Tuning {
+        shrink_delay: ms(3000),
         flush_gap: dice::time(100..2000),
         collect_delay: dice::time(0..3000),
         lane_aim: dice::pick(&[4.0, 10.0, 20.0, 8000.0, 8000.0]),

@@ -88,7 +88,10 @@ impl Running {
             let (this, link) = (self.clone(), core.roster.next_link());
             let reader = self.env.host.start(async move {
                 while let Some(batch) = inbox.next().await {
-                    this.with(|core| batch.into_iter().for_each(|m| this.handle(core, link, m)));
+                    this.with(|core| {
+                        core.sequencer.frame_arrived();
+                        batch.into_iter().for_each(|m| this.handle(core, link, m));
+                    });
                 }
                 this.with(|core| core.close_link(link));
             });

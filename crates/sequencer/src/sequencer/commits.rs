@@ -6,7 +6,7 @@ use fencepost_core::{Error, Lsn, PageSet, Proposal, VolumeCommit, VolumeName};
 
 use super::{Asker, Deferred, Sequencer, Submission};
 use crate::judge::{Verdict, is_chained, judge};
-use crate::{Answer, Grant, load, scan::Scan, turns::Waiter};
+use crate::{Answer, Grant, scan::Scan, turns::Waiter};
 
 /// With this much waiting for the store or for compaction, no credits are dealt.
 const QUEUED_BYTES_HIGH: usize = 48 << 20;
@@ -119,7 +119,6 @@ impl Sequencer {
         volume.usual_commit_bytes = volume.usual_commit_bytes.midpoint(weight_bytes);
         self.credits.spend(weight_bytes * volume.copies());
         volume.note_writer(asker.link);
-        shard.units += load::units(weight_bytes, volume.followers.len());
         let slots_needed = self.pipeline.push((name, commit)) + 1;
         volume.slots_needed = slots_needed;
         self.defer(asker, slots_needed, Deferred::Saved(lsn));

@@ -116,6 +116,7 @@ impl Sequencer {
         {
             self.packets_due.pop_first();
             if let Some(outflow) = self.outflows.get_mut(&link) {
+                self.counts.frames += 1;
                 self.replies.extend(outflow.flush(self.now).map(|reply| (link, reply)));
             }
         }

@@ -4,6 +4,7 @@
 mod commits;
 mod deferred;
 mod flow;
+mod meter;
 mod reads;
 mod scans;
 mod shards;
@@ -16,6 +17,7 @@ use fencepost_history::ShardHistory;
 use rustc_hash::FxHashMap;
 
 use crate::flow::{credits::Credits, outflow::Outflow};
+use crate::load::{LaneCounts, ShardCounts};
 use crate::pipeline::{Pipeline, Probe, Put};
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
 use deferred::Deferred;
@@ -52,8 +54,7 @@ struct Carried {
     open: bool,
     /// If set, the heads are unknown and this is the answer to everything.
     damage: Option<Error>,
-    /// Load since it was last measured.
-    units: f64,
+    counts: ShardCounts,
 }
 
 /// Why a shard takes no questions.
@@ -78,6 +79,7 @@ pub struct Sequencer {
     awaiting_slots: BTreeMap<u64, Vec<(Asker, Deferred)>>,
     awaiting_proof: VecDeque<(Asker, Deferred)>,
     uncompacted_bytes: usize,
+    counts: LaneCounts,
     volumes_made: Vec<VolumeName>,
     replies: Vec<(LinkId, Reply)>,
     scans: Scans,
@@ -104,6 +106,10 @@ impl Sequencer {
 
     /// Takes one request from a node.
     pub fn handle(&mut self, link: LinkId, request: Request) {
+        self.handle_counted(request, |this, request| this.dispatch(link, request));
+    }
+
+    fn dispatch(&mut self, link: LinkId, request: Request) {
         let now = self.now;
         let asker = |number| Asker { link, number, asked_at: now };
         match request {
@@ -157,7 +163,10 @@ impl Sequencer {
 
     /// The next slot to create.
     pub fn poll_put(&mut self) -> Option<Put> {
-        self.pipeline.poll_put(self.now)
+        let put = self.pipeline.poll_put(self.now)?;
+        self.counts.slots += 1;
+        self.counts.batches += put.batches.len();
+        Some(put)
     }
 
     /// The next read that renews the lease.
@@ -174,7 +183,7 @@ impl Sequencer {
     pub fn slot_stored(&mut self, slot: u64) {
         self.pipeline.slot_stored(slot);
         while let Some(batch) = self.pipeline.pop_durable() {
-            batch.commits().iter().for_each(|commit| self.publish(commit.clone()));
+            batch.commits().iter().for_each(|commit| self.publish_counted(commit));
         }
         self.release_deferred();
     }

@@ -1,6 +1,6 @@
 //! Shards coming to the lane, being compacted, and leaving it.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc};
 
 use fencepost_core::{
     Commit, Error, Head, Lsn, Result, Shard, Tenure, VolumeCommit, VolumeCommits, VolumeName,
@@ -8,10 +8,7 @@ use fencepost_core::{
 use fencepost_history::ShardHistory;
 
 use super::{Carried, Sequencer};
-use crate::{Answer, Load, volume::Volume};
-
-/// How many of its busiest volumes a lane names.
-const HOTTEST: usize = 5;
+use crate::{Answer, load::ShardCounts, volume::Volume};
 
 /// The durable commits that are not in segments yet.
 pub struct Cut {
@@ -35,7 +32,14 @@ impl Sequencer {
         let damage = catalog.as_ref().err().cloned();
         let heads = catalog.into_iter().flatten();
         let volumes = heads.map(|(name, head)| (name, Volume::compacted_at(head))).collect();
-        let carried = Carried { tenure, history, volumes, open: true, damage, units: 0.0 };
+        let carried = Carried {
+            tenure,
+            history,
+            volumes,
+            open: true,
+            damage,
+            counts: ShardCounts::default(),
+        };
         assert!(self.shards.insert(shard, carried).is_none(), "a shard is carried once");
     }
 
@@ -126,30 +130,5 @@ impl Sequencer {
             self.uncompacted_bytes -= mem::take(&mut volume.cut_bytes);
             volume.compacted = *lsn;
         }
-    }
-
-    /// The load over the time since the last call, which also sets the gap between puts.
-    pub fn measure(&mut self, elapsed: Duration) -> Load {
-        let seconds = elapsed.as_secs_f64().max(0.001);
-        let mut load = Load {
-            uncompacted_bytes: self.uncompacted_bytes,
-            is_rationing: self.is_rationing(),
-            ..Load::default()
-        };
-        let mut busy = Vec::new();
-        for (shard, carried) in &mut self.shards {
-            load.shards.push((*shard, (mem::take(&mut carried.units) / seconds) as f32));
-            carried.volumes.retain(|_, volume| !volume.is_unused());
-            load.volumes += carried.volumes.values().filter(|v| v.durable > Lsn::EMPTY).count();
-            let active = carried.volumes.iter_mut().filter(|(_, volume)| volume.accepted > 0);
-            busy.extend(active.map(|(name, volume)| (mem::take(&mut volume.accepted), name)));
-        }
-        load.commits_per_s = busy.iter().map(|(count, _)| f64::from(*count)).sum::<f64>() / seconds;
-        busy.sort_unstable_by_key(|(count, _)| std::cmp::Reverse(*count));
-        let rate =
-            |(count, name): &(u32, &VolumeName)| ((*name).clone(), f64::from(*count) / seconds);
-        load.hottest = busy.iter().take(HOTTEST).map(rate).collect();
-        self.pipeline.set_rates(busy.iter().map(|(count, _)| f64::from(*count) / seconds));
-        load
     }
 }

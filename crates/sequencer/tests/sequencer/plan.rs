@@ -1,61 +1,87 @@
 //! The planner, on a cluster that does as it is told.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_core::{Lane, Shard};
-use fencepost_sequencer::{LaneLoad, Plan, Planner};
+use fencepost_sequencer::{Aims, Demand, LaneLoad, Load, Plan, Planner};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-const AIM: f32 = 1000.0;
+const AIM: f32 = 8000.0;
+const SHRINK_LOOKS: usize = 120;
 /// More than any change waits for.
-const LOOKS: usize = 100;
+const LOOKS: usize = 3 * SHRINK_LOOKS;
 
 struct Cluster {
     planner: Planner,
-    nodes: Vec<String>,
+    aims: Aims,
+    now: Duration,
+    hubs: Vec<String>,
+    members: usize,
     homes: BTreeMap<Lane, String>,
     /// Each shard's lane.
     lanes: [Lane; Shard::COUNT],
-    /// What each commit counts as.
-    weight: f64,
-    is_rationing: bool,
+    /// What each commit costs.
+    packets: f32,
+    commit_bytes: f32,
+    /// The commits a second with which a hub is full.
+    capacity: Box<dyn Fn(&str) -> f32>,
 }
 
 impl Cluster {
-    fn new(nodes: usize) -> Self {
-        let nodes: Vec<_> = (0..nodes).map(|node| format!("n{node}")).collect();
-        let homes = [(Lane::FIRST, nodes[0].clone())].into();
+    fn new(hubs: usize) -> Self {
+        let names: Vec<_> = (0..hubs).map(|hub| format!("n{hub}")).collect();
+        let shrink_delay = Duration::from_secs(SHRINK_LOOKS as u64);
         Self {
-            planner: Planner::new(AIM.into()),
-            nodes,
-            homes,
+            planner: Planner::default(),
+            aims: Aims { lane_rate: AIM.into(), lanes_min: 1, shrink_delay },
+            now: Duration::ZERO,
+            homes: [(Lane::FIRST, names[0].clone())].into(),
+            hubs: names,
+            members: hubs,
             lanes: [Lane::FIRST; _],
-            weight: 1.0,
-            is_rationing: false,
+            packets: 1.0,
+            commit_bytes: 1000.0,
+            capacity: Box::new(|_| f32::MAX),
         }
     }
 
-    fn loads(&self, loads: &[f32]) -> Vec<LaneLoad> {
+    /// Four hundred nodes, where few messages share a packet.
+    fn large() -> Self {
+        Self { members: 400, packets: 5.0, ..Self::new(32) }
+    }
+
+    /// Each lane's report, given each shard's commits a second.
+    fn loads(&self, rates: &[f32]) -> Vec<LaneLoad> {
+        let demand = |shard: Shard| {
+            let commits = rates[shard.index()];
+            let (packets, bytes) = (commits * self.packets, commits * self.commit_bytes);
+            (shard, Demand { commits, packets, bytes })
+        };
         let lane = |(&lane, node): (&Lane, &String)| {
             let shards = Shard::all().filter(|shard| self.lanes[shard.index()] == lane);
-            let shards: Vec<_> = shards.map(|shard| (shard, loads[shard.index()])).collect();
-            let commits_per_s =
-                shards.iter().map(|(_, load)| f64::from(*load)).sum::<f64>() / self.weight;
-            LaneLoad {
-                lane,
-                node: node.clone(),
+            let shards: Vec<_> = shards.map(demand).collect();
+            let commits: f32 = shards.iter().map(|(_, demand)| demand.commits).sum();
+            let load = Load {
+                commits_per_s: commits.into(),
+                commit_bytes_per_s: (commits * self.commit_bytes).into(),
+                is_full: commits > (self.capacity)(node),
                 shards,
-                commits_per_s,
-                is_rationing: self.is_rationing,
-            }
+                ..Load::default()
+            };
+            LaneLoad { lane, node: node.clone(), members: self.members, load }
         };
         self.homes.iter().map(lane).collect()
     }
 
+    fn is_any_full(&self, rates: &[f32]) -> bool {
+        self.loads(rates).iter().any(|lane| lane.load.is_full)
+    }
+
     /// Looks once, and says whether anything changed.
     fn look(&mut self, loads: &[f32]) -> bool {
-        match self.planner.look(&self.loads(loads), &self.nodes) {
+        self.now += Duration::from_secs(1);
+        match self.planner.look(self.now, self.aims, &self.loads(loads), &self.hubs) {
             None => return false,
             Some(Plan::HandOver(lane, node)) => drop(self.homes.insert(lane, node)),
             Some(Plan::Move { open, moves }) => {
@@ -106,11 +132,11 @@ proptest! {
         // A shard cannot be split, so each lane may be over by one of them.
         let hottest = loads.iter().copied().fold(0.0, f32::max);
         for lane in cluster.loads(&loads) {
-            let load: f32 = lane.shards.iter().map(|(_, load)| load).sum();
+            let load = lane.load.commits_per_s as f32;
             prop_assert!(load <= 2.0 * AIM + hottest, "{lane:?}");
         }
         let count = |node| cluster.homes.values().filter(|home| *home == node).count();
-        let counts: Vec<_> = cluster.nodes.iter().map(count).collect();
+        let counts: Vec<_> = cluster.hubs.iter().map(count).collect();
         prop_assert!(counts.iter().all(|one| counts.iter().all(|other| *one <= other + 1)));
 
         cluster.changes(&[0.0; Shard::COUNT]);
@@ -126,7 +152,7 @@ fn a_shard_that_is_too_hot_for_any_lane_is_left_in_peace() {
     let loads = |look: usize| -> [f32; Shard::COUNT] {
         std::array::from_fn(|shard| match shard {
             40 => 3.0 * AIM,
-            _ => 15.0 + ((shard * 31 + look * 17) % 7) as f32,
+            _ => 120.0 + 8.0 * ((shard * 31 + look * 17) % 7) as f32,
         })
     };
     let mut changes =
@@ -138,7 +164,7 @@ fn a_shard_that_is_too_hot_for_any_lane_is_left_in_peace() {
 #[test]
 fn a_quiet_cluster_keeps_the_fewest_lanes_asked_for() {
     let mut cluster = Cluster::new(5);
-    cluster.planner = Planner::new(AIM.into()).with_lanes_min(4);
+    cluster.aims.lanes_min = 4;
     assert_eq!(cluster.changes(&[0.0; Shard::COUNT]), 1);
     assert_eq!(cluster.homes.len(), 4);
     cluster.changes(&[AIM / 4.0; Shard::COUNT]);
@@ -147,39 +173,84 @@ fn a_quiet_cluster_keeps_the_fewest_lanes_asked_for() {
     assert_eq!(cluster.homes.len(), 4);
 }
 
-#[test]
-fn a_lane_that_rations_splits_although_it_accepts_little_and_stays_split_for_a_while() {
-    let (mut cluster, loads) = (Cluster::new(8), [AIM * 0.7 / Shard::COUNT as f32; Shard::COUNT]);
-    assert_eq!(cluster.changes(&loads), 0);
-    cluster.is_rationing = true;
-    cluster.changes(&loads);
-    assert_eq!(cluster.homes.len(), 3);
-    cluster.is_rationing = false;
-    assert!((0..30).all(|_| !cluster.look(&loads)));
-    cluster.changes(&loads);
-    assert_eq!(cluster.homes.len(), 1);
+/// So many commits a second, of which a quarter are on 50 hot volumes in unequal shards.
+fn trade(commits: f32) -> [f32; Shard::COUNT] {
+    let hot = |shard: usize| [0, 1, 0, 2, 1, 0, 0, 1, 3, 0, 1, 0, 2, 1, 0, 0][shard % 16] as f32;
+    std::array::from_fn(|shard| commits * (0.75 / 64.0 + 0.25 * hot(shard) / 48.0))
 }
 
 #[test]
-fn large_commits_get_no_more_lanes_than_there_are_nodes() {
-    let mut cluster = Cluster { weight: 100.0, ..Cluster::new(4) };
-    cluster.changes(&[AIM; Shard::COUNT]);
-    assert_eq!(cluster.homes.len(), 4);
-}
-
-#[test]
-fn a_cluster_that_is_slow_everywhere_does_not_split_without_end() {
-    let mut cluster = Cluster { is_rationing: true, ..Cluster::new(400) };
-    cluster.changes(&[AIM * 4.0 / Shard::COUNT as f32; Shard::COUNT]);
+fn the_morning_rush_gets_even_lanes_in_two_steps_which_stay_for_minutes() {
+    let mut cluster = Cluster::large();
+    cluster.changes(&trade(0.0));
     assert_eq!(cluster.homes.len(), 6);
+    let mut steps = 0;
+    for second in 1..=25 {
+        let rates = trade(3000.0 * second.min(20) as f32);
+        steps += usize::from(cluster.look(&rates));
+        assert!(cluster.loads(&rates).iter().all(|lane| lane.load.commits_per_s < 4500.0));
+    }
+    assert!(steps == 2 && (21..=22).contains(&cluster.homes.len()));
+    let peak = trade(60_000.0);
+    assert!(cluster.loads(&peak).iter().all(|lane| lane.load.commits_per_s < 3300.0));
+    assert_eq!(cluster.changes(&peak), 0);
+    assert!((0..SHRINK_LOOKS).all(|_| !cluster.look(&trade(0.0))));
+    assert_eq!((cluster.changes(&trade(0.0)), cluster.homes.len()), (1, 6));
 }
 
 #[test]
-fn a_short_bulk_load_adds_no_lane_but_as_short_a_rush_of_commits_does() {
-    let lanes_after_three_looks = |weight| {
-        let mut cluster = Cluster { weight, ..Cluster::new(4) };
-        (0..3).for_each(|_| _ = cluster.look(&[AIM / 16.5; Shard::COUNT]));
+fn a_few_nodes_get_a_lane_for_each_rate() {
+    for (commits, lanes) in [(3000.0, 1), (15_000.0, 2), (60_000.0, 8)] {
+        let mut cluster = Cluster::new(8);
+        cluster.changes(&trade(commits));
+        assert_eq!(cluster.homes.len(), lanes);
+    }
+}
+
+#[test]
+fn weak_hubs_get_relief_up_to_all_of_them_and_keep_it() {
+    for (capacity, lanes) in [(3000.0, 6..=14), (1200.0, 16..=16)] {
+        let mut cluster = Cluster { capacity: Box::new(move |_| capacity), ..Cluster::new(16) };
+        (0..20).for_each(|_| _ = cluster.look(&trade(15_000.0)));
+        assert!(lanes.contains(&cluster.homes.len()), "{}", cluster.homes.len());
+        assert!(!cluster.is_any_full(&trade(15_000.0)));
+        assert_eq!(cluster.changes(&trade(15_000.0)), 0);
+        cluster.changes(&trade(0.0));
+        assert_eq!(cluster.homes.len(), 1);
+    }
+}
+
+#[test]
+fn one_weak_hub_sheds_shards_and_costs_few_lanes() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let weak = cluster.homes[&Lane(3)].clone();
+    cluster.capacity = Box::new(move |hub| if hub == weak { 2000.0 } else { f32::MAX });
+    (0..10).for_each(|_| _ = cluster.look(&peak));
+    assert!(!cluster.is_any_full(&peak) && cluster.homes.len() <= 25);
+    assert_eq!(cluster.changes(&peak), 0);
+}
+
+#[test]
+fn nothing_changes_when_all_hubs_are_slow_at_once_unless_that_lasts() {
+    let mut cluster = Cluster::large();
+    cluster.changes(&trade(60_000.0));
+    cluster.capacity = Box::new(|_| 1500.0);
+    // Refused sales are repeated.
+    assert!((0..35).all(|_| !cluster.look(&trade(90_000.0))));
+    cluster.capacity = Box::new(|_| f32::MAX);
+    assert_eq!(cluster.changes(&trade(60_000.0)), 0);
+    cluster.capacity = Box::new(|_| 1500.0);
+    cluster.changes(&trade(60_000.0));
+    assert_eq!(cluster.homes.len(), 32);
+}
+
+#[test]
+fn a_bulk_load_gets_no_lane_at_first_then_half_of_the_hubs_and_then_one_on_each() {
+    let mut cluster = Cluster { commit_bytes: 500e3, ..Cluster::new(8) };
+    let mut lanes_after = |looks| {
+        (0..looks).for_each(|_| _ = cluster.look(&trade(4000.0)));
         cluster.homes.len()
     };
-    assert_eq!([100.0, 1.0].map(lanes_after_three_looks), [1, 4]);
+    assert_eq!([lanes_after(3), lanes_after(30), lanes_after(LOOKS)], [1, 4, 8]);
 }

@@ -1,0 +1,86 @@
+//! Counts a lane's [`Load`].
+
+use std::{cmp::Reverse, mem, time::Duration};
+
+use fencepost_core::{Lsn, Shard, VolumeCommit, VolumeName};
+
+use super::Sequencer;
+use crate::{Load, Question, Request, load::ShardCounts};
+
+/// How many of its busiest volumes a lane names.
+const HOTTEST: usize = 5;
+
+impl Sequencer {
+    /// Counts a frame from a node, whatever is in it.
+    pub fn frame_arrived(&mut self) {
+        self.counts.frames += 1;
+    }
+
+    /// Handles a request, and counts it and its replies for the shard that it is about.
+    pub(super) fn handle_counted(
+        &mut self,
+        request: Request,
+        act: impl FnOnce(&mut Self, Request),
+    ) {
+        let (shard, is_start) = match &request {
+            Request::Ask(_, question) => {
+                (question.shard(), matches!(question, Question::Credit(..)))
+            }
+            Request::Follow(name, ..) | Request::Renew(name, _) | Request::Release(name, _) => {
+                (name.shard(), false)
+            }
+            _ => return act(self, request),
+        };
+        let before = self.replies.len();
+        act(self, request);
+        if let Some(counts) = self.count_replies(shard, before) {
+            counts.messages += 1;
+            counts.starts += usize::from(is_start);
+        }
+    }
+
+    /// Publishes a commit, and counts it with its fan-out and its writer's answer.
+    pub(super) fn publish_counted(&mut self, commit: &VolumeCommit) {
+        let before = self.replies.len();
+        self.publish(commit.clone());
+        if let Some(counts) = self.count_replies(commit.0.shard(), before) {
+            counts.messages += 1;
+            counts.commits += 1;
+            counts.commit_bytes += commit.1.weight_bytes();
+        }
+    }
+
+    fn count_replies(&mut self, shard: Shard, from: usize) -> Option<&mut ShardCounts> {
+        let (counts, replies) = (&mut self.shards.get_mut(&shard)?.counts, &self.replies[from..]);
+        counts.messages += replies.len();
+        counts.reply_bytes += replies.iter().map(|(_, reply)| reply.size_bytes()).sum::<usize>();
+        Some(counts)
+    }
+
+    /// The load over the time since the last call, which also sets the gap between puts.
+    pub fn measure(&mut self, elapsed: Duration) -> Load {
+        let seconds = elapsed.as_secs_f64().max(0.001);
+        let mut load = Load {
+            uncompacted_bytes: self.uncompacted_bytes,
+            is_full: self.is_congested(),
+            ..Load::default()
+        };
+        let (mut counts, mut busy) = (Vec::new(), Vec::new());
+        for (shard, carried) in &mut self.shards {
+            load.commit_bytes_per_s += carried.counts.commit_bytes as f64 / seconds;
+            counts.push((*shard, mem::take(&mut carried.counts)));
+            carried.volumes.retain(|_, volume| !volume.is_unused());
+            load.volumes += carried.volumes.values().filter(|v| v.durable > Lsn::EMPTY).count();
+            let active = carried.volumes.iter_mut().filter(|(_, volume)| volume.accepted > 0);
+            busy.extend(active.map(|(name, volume)| (mem::take(&mut volume.accepted), name)));
+        }
+        load.shards = mem::take(&mut self.counts).demands(&counts, seconds);
+        load.commits_per_s = busy.iter().map(|(count, _)| f64::from(*count)).sum::<f64>() / seconds;
+        busy.sort_unstable_by_key(|(count, _)| Reverse(*count));
+        let rate =
+            |(count, name): &(u32, &VolumeName)| ((*name).clone(), f64::from(*count) / seconds);
+        load.hottest = busy.iter().take(HOTTEST).map(rate).collect();
+        self.pipeline.set_rates(busy.iter().map(|(count, _)| f64::from(*count) / seconds));
+        load
+    }
+}
