@@ -84,6 +84,12 @@ impl Manifest {
     /// Writes this manifest over the version that it was read as.
     pub async fn save(&mut self, store: &Store) -> Result<Save> {
         self.counter += 1;
+        self.save_again(store).await
+    }
+
+    /// Repeats a [`Manifest::save`] that failed. That write may have landed and is known by its
+    /// bytes, so nothing may have been changed since.
+    pub async fn save_again(&mut self, store: &Store) -> Result<Save> {
         let key = Self::key(self.lane);
         let condition = self.version.clone().map_or(Condition::Absent, Condition::Is);
         Ok(match store.put(&key, self.seal(), condition).await? {

@@ -12,7 +12,7 @@ mod loans;
 mod messages;
 mod pipeline;
 mod plan;
-mod room;
+mod put_queue;
 mod scan;
 mod sequencer;
 mod turns;

@@ -1,8 +1,9 @@
 //! Groups commits into batches, keeps many puts in flight, and knows how fresh the sequencer is.
 //!
 //! Each batch has a slot of its own, with the same number. That slot also carries the batches
-//! before it that are not durable yet, as far as [`Room`] allows. [`fencepost_log::overlap`] has
-//! the rule that makes this safe.
+//! before it that are not durable yet, so a key that hangs holds up nothing.
+//! [`fencepost_log::overlap`] has the rule that makes this safe. When a put or the probes are late
+//! and no commit is waiting, a slot starts with an empty batch, to get past their key.
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
@@ -10,7 +11,7 @@ use fencepost_core::VolumeCommit;
 use fencepost_log::Batch;
 use fencepost_log::overlap::{REACH, is_stored};
 
-use crate::room::Room;
+use crate::put_queue::PutQueue;
 
 /// For this long after it sent a request that showed it unfenced, a sequencer may call its heads
 /// fresh. A successor waits it out, with a margin for clocks that run at different rates.
@@ -26,16 +27,22 @@ const GAP_MAX: Duration = Duration::from_millis(14);
 /// The gap while most of the lane's commits are on hot volumes. Their writers are few and each
 /// waits for its commit, so the time to durable bounds their rate. journal/overlap.md has the cost.
 const GAP_HOT: Duration = Duration::from_millis(3);
+/// A queue on the way to the store lengthens the gap by at most this, which leaves the lease whole.
+const GAP_STRETCH_MAX: Duration = Duration::from_millis(100);
 /// A volume is hot from this many commits a second.
 const HOT_COMMITS_PER_S: f64 = 400.0;
 /// A slot this full is sent without waiting for the gap.
 const SLOT_FULL_BYTES: usize = 2 << 20;
 /// With this many puts unacknowledged, the open slot waits.
 const DEPTH_MAX: usize = 64;
-/// The most that a slot carries of earlier batches. More would make its own put slow.
+/// The most that a slot carries of earlier batches, unless they are late. More would make its own put slow.
 const CARRIED_BYTES_MAX: usize = 512 << 10;
-/// A larger batch is sent once only.
+/// A larger batch is carried only once it is late.
 const CARRIED_BATCH_BYTES_MAX: usize = 256 << 10;
+/// At most this many slots pass a batch by, as any may hang. The others in its reach wait until it is durable or late.
+const PASSES_MAX: usize = 1;
+/// What a full link is taken to move. A put is not late while the bytes in flight may explain its wait.
+const FULL_LINK_BYTES_PER_S: f64 = 2e6;
 
 /// A slot to create.
 #[derive(Debug)]
@@ -75,11 +82,17 @@ pub(crate) struct Pipeline {
     flying_bytes: usize,
     /// How many batches are known to be in slots of ours, with none missing.
     durable: u64,
-    pub room: Room,
+    pub queue: PutQueue,
+    /// While the node's link is full, only late batches are carried.
+    pub is_congested: bool,
+    /// How long a small put may take. With `None`, none counts as late.
+    pub late_after: Option<Duration>,
     /// `None` until the load has been measured.
     gap: Option<Duration>,
     next_put_at: Duration,
     next_probe_at: Duration,
+    /// When the first probe was sent since one was answered or a slot was started.
+    probing_since: Option<Duration>,
     /// When the latest request that showed us unfenced was first sent.
     proven_at: Option<Duration>,
 }
@@ -129,38 +142,70 @@ impl Pipeline {
 
     /// When there will be a put or a probe to start, if nothing else happens.
     pub fn due_at(&self) -> Option<Duration> {
-        match (self.open.is_empty(), self.flying.len()) {
-            (true, 0) => Some(self.next_probe_at),
-            (true, _) | (false, DEPTH_MAX..) => None,
-            (false, _) if self.open_bytes >= SLOT_FULL_BYTES => Some(Duration::ZERO),
-            (false, _) => Some(self.next_put_at),
+        let probe_at = self.flying.is_empty().then_some(self.next_probe_at);
+        self.put_due_at().into_iter().chain(probe_at).min()
+    }
+
+    fn put_due_at(&self) -> Option<Duration> {
+        let flying = self.flying.len();
+        match self.open_bytes {
+            _ if flying >= DEPTH_MAX => None,
+            _ if self.open.is_empty() => self.empty_put_due_at(),
+            SLOT_FULL_BYTES.. => Some(Duration::ZERO),
+            _ if flying > PASSES_MAX && self.fitting() < flying => {
+                Some(self.next_put_at.max(self.late_at().unwrap_or_default()))
+            }
+            _ => Some(self.next_put_at),
         }
     }
 
+    /// When to start a slot although no commit is waiting.
+    fn empty_put_due_at(&self) -> Option<Duration> {
+        let late_after = self.late_after?;
+        match self.flying.back() {
+            Some(last) => Some(self.late_at()?.max(last.sent_at + late_after / 2)),
+            // One late probe is chance, but three are a key that hangs.
+            None => Some(self.probing_since? + 2 * PROBE_GAP + late_after),
+        }
+    }
+
+    /// When the oldest batch in flight is late, if the next slot can reach it.
+    fn late_at(&self) -> Option<Duration> {
+        let oldest = self.flying.front().filter(|_| self.flying.len() <= REACH as usize)?;
+        let crawl = Duration::from_secs_f64(self.flying_bytes as f64 / FULL_LINK_BYTES_PER_S);
+        Some(oldest.sent_at + self.late_after? + crawl)
+    }
+
     pub fn poll_put(&mut self, now: Duration) -> Option<Put> {
-        if self.open.is_empty() || now < self.due_at()? {
+        if now < self.put_due_at()? {
             return None;
         }
-        let (slot, carried) = (self.next_slot(), self.carried());
+        let is_late = self.late_at().is_some_and(|late_at| late_at <= now);
+        let carried = if is_late { self.flying.len() } else { self.fitting() };
+        let slot = self.next_slot();
         let batch = Arc::new(Batch::new(mem::take(&mut self.open)));
         let (weight_bytes, first) = (mem::take(&mut self.open_bytes), slot - carried as u64);
         self.flying.push_back(Flying { sent_at: now, batch, weight_bytes, first, stored: false });
         self.flying_bytes += weight_bytes;
-        self.next_put_at = now + self.gap.unwrap_or(GAP_MIN);
-        self.next_probe_at = now + PROBE_GAP;
+        self.next_put_at =
+            now + self.gap.unwrap_or(GAP_MIN) + self.queue.wait().min(GAP_STRETCH_MAX);
+        (self.next_probe_at, self.probing_since) = (now + PROBE_GAP, None);
         let held = self.flying.range((first - self.durable) as usize..);
         let batches = held.map(|flying| flying.batch.clone()).collect();
         Some(Put { slot, durable: self.durable, batches })
     }
 
-    /// How many of the batches in flight the next slot carries.
-    fn carried(&self) -> usize {
+    /// How many of the batches in flight the next slot has room for.
+    fn fitting(&self) -> usize {
         let mut bytes = 0;
         let fits = |earlier: &&Flying| {
             bytes += earlier.weight_bytes;
             earlier.weight_bytes <= CARRIED_BATCH_BYTES_MAX && bytes <= CARRIED_BYTES_MAX
         };
-        self.flying.iter().rev().take(self.room.batches()).take_while(fits).count()
+        if self.is_congested {
+            return 0;
+        }
+        self.flying.iter().rev().take(REACH as usize).take_while(fits).count()
     }
 
     /// A probe proves something only while every started batch is durable: otherwise the epoch
@@ -170,10 +215,12 @@ impl Pipeline {
             return None;
         }
         self.next_probe_at = now + PROBE_GAP;
+        self.probing_since.get_or_insert(now);
         Some(Probe { slot: self.durable, sent_at: now })
     }
 
     pub fn probe_found_nothing(&mut self, probe: Probe) {
+        self.probing_since = None;
         self.proven_at = self.proven_at.max(Some(probe.sent_at));
     }
 

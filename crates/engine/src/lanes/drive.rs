@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use fencepost_bucket::RequestKind;
 use fencepost_log::{Content, Slot};
 use fencepost_sequencer::{Probe, Put};
 use tokio::time::{Instant, timeout};
@@ -42,6 +43,9 @@ impl Running {
         core.now = self.env.host.uptime();
         core.sequencer.set_time(core.now, self.env.host.now());
         let outcome = change(core);
+        // A sequencer that hands the lane over has promised to start no further slot.
+        let late_after = || self.env.store.usual_time(RequestKind::Put);
+        core.sequencer.set_late_after(core.leaving_for.is_none().then(late_after));
         for (link, reply) in core.sequencer.poll_replies() {
             core.roster.send(link, FromLane::Reply(reply));
         }
@@ -79,7 +83,9 @@ impl Running {
     }
 
     async fn probe(self: Arc<Self>, probe: Probe) {
-        match self.env.store.get(&self.epoch.slot(probe.slot).key(self.lane)).await {
+        // The next probe is this one's repeat.
+        let store = self.env.store.repeating_while(|| false);
+        match store.get(&self.epoch.slot(probe.slot).key(self.lane)).await {
             Ok(None) => self.with(|core| core.sequencer.probe_found_nothing(probe)),
             Ok(Some(_)) if self.with(|core| probe.slot >= core.sequencer.next_slot()) => {
                 self.end(Departure::Fenced);

@@ -6,7 +6,7 @@ use fencepost_core::{Error, Lsn, Result, Shard, Tenure, VolumeCommits, VolumeNam
 use fencepost_history::Edit;
 use fencepost_log::{Manifest, Position, Save};
 use fencepost_sequencer::Cut;
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::future::{join_all, try_join_all};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -21,12 +21,13 @@ const SAVE_GAP: Duration = Duration::from_secs(1);
 const FLUSH_BYTES: usize = 32 << 20;
 /// The same with this many slots above the floor, which a successor would have to read.
 const FLUSH_SLOTS: u64 = 600;
-/// How many shards a routine flush puts at once, and how many while the node's link is full. All together
-/// they would fill the node's link for a moment, and commits would wait behind them.
-const SHARDS_AT_ONCE: usize = 16;
-const SHARDS_AT_ONCE_CONGESTED: usize = 3;
-/// With this much to compact, as in a bulk load, it puts them all: commits will be refused until it ends.
+/// A routine flush spreads its puts over a flush gap divided by this. All together they would fill the
+/// node's link and cores for a moment, and commits would wait behind them.
+const FLUSH_SPREAD_DIVISOR: u32 = 4;
+/// With this much to compact, as in a bulk load, it starts them all at once: commits will soon be refused.
 const BACKLOG_BYTES: usize = 96 << 20;
+/// A lane that cannot write its manifest for this long leaves, if that keeps it from selling.
+const SAVE_PATIENCE: Duration = Duration::from_secs(20);
 /// The sequencer keeps what a flush wrote until the next one, unless it is more than this.
 const KEPT_BYTES_MAX: usize = 2 * FLUSH_BYTES;
 /// Shards are flushed together, so their merges fall due together. They start at random within this
@@ -49,7 +50,7 @@ pub struct Keeper {
     pub(super) lane: Arc<Running>,
     pub(super) chores: Chores,
     pub(super) gifts: Gifts,
-    /// The manifest as it will next be written. If a write fails, the lane ends.
+    /// The manifest as it will next be written. If a write is lost or given up, the lane ends.
     pub(super) manifest: Manifest,
     /// The fences above the floor.
     fences: Vec<Position>,
@@ -146,8 +147,7 @@ impl Keeper {
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
             self.forget_adopted_gifts().await;
-            let at_once = self.shards_at_once();
-            let flushed = self.flush(at_once).await;
+            let flushed = self.flush(self.flush_spread(waiting_bytes)).await;
             self.save(flushed.reached).await?;
             // No later flush would do better. A takeover puts the commit in quarantine.
             if let Some(damage @ Error::Damaged { .. }) = flushed.failure {
@@ -173,18 +173,20 @@ impl Keeper {
     }
 
     /// Writes every durable commit into segments, and raises the floor. A save must follow.
-    pub(super) async fn flush(&mut self, shards_at_once: usize) -> Flushed {
+    ///
+    /// The shards start evenly over `spread`, by the clock, so a put that hangs holds up no other.
+    pub(super) async fn flush(&mut self, spread: Duration) -> Flushed {
         // Lanes that start together must drift apart, or all compress at once and commits wait.
         let stagger = self.lane.env.host.jitter(self.lane.env.config.tuning.flush_gap / 2);
         self.flushed_at = Instant::now() + stagger;
         let cut = self.cut();
-        let flushes = cut.shards.into_iter().map(|(shard, runs)| self.flush_shard(shard, runs));
+        let (this, count) = (&*self, cut.shards.len() as u32);
+        let flushes = cut.shards.into_iter().zip(0..).map(|((shard, runs), place)| async move {
+            sleep(spread * place / count).await;
+            this.flush_shard(shard, runs).await
+        });
         let (mut reached, mut failure) = (BTreeMap::new(), None);
-        for flushed in stream::iter(Vec::from_iter(flushes))
-            .buffer_unordered(shards_at_once)
-            .collect::<Vec<_>>()
-            .await
-        {
+        for flushed in join_all(Vec::from_iter(flushes)).await {
             match flushed {
                 Ok((shard, edit, upto)) => {
                     self.apply(shard, &edit);
@@ -245,11 +247,12 @@ impl Keeper {
         Ok(())
     }
 
-    fn shards_at_once(&self) -> usize {
-        match self.lane.with(|core| core.sequencer.uncompacted_bytes()) {
-            BACKLOG_BYTES.. => Shard::COUNT,
-            _ if self.lane.is_congested() => SHARDS_AT_ONCE_CONGESTED,
-            _ => SHARDS_AT_ONCE,
+    fn flush_spread(&self, waiting_bytes: usize) -> Duration {
+        let flush_gap = self.lane.env.config.tuning.flush_gap;
+        match waiting_bytes {
+            BACKLOG_BYTES.. => Duration::ZERO,
+            _ if self.lane.is_congested() => flush_gap,
+            _ => flush_gap / FLUSH_SPREAD_DIVISOR,
         }
     }
 
@@ -273,9 +276,7 @@ impl Keeper {
     ) -> Result<(), Departure> {
         let (standby, inbox) = self.lane.with(|core| (core.roster.standby().cloned(), core.inbox));
         (self.manifest.standby, self.manifest.inbox) = (standby, inbox);
-        if let Save::Lost(_) = self.manifest.save(&self.lane.env.store).await? {
-            return Err(Departure::Claimed);
-        }
+        self.write_manifest().await?;
         (self.unsaved, self.saved_at) = (false, Instant::now());
         self.lane.with(|core| {
             core.claims = placements(&self.manifest);
@@ -297,6 +298,40 @@ impl Keeper {
             }
         }
         Ok(())
+    }
+
+    /// While the manifest's key hangs no other node could claim the lane, and slots do not need it. So
+    /// the lane goes on selling. A write that was sent may land, so only the same bytes may follow it.
+    async fn write_manifest(&mut self) -> Result<(), Departure> {
+        let (lane, began) = (self.lane.clone(), Instant::now());
+        let mut answer = self.manifest.save(&lane.env.store).await;
+        loop {
+            match answer {
+                Ok(Save::Won) => return Ok(()),
+                Ok(Save::Lost(_)) => return Err(Departure::Claimed),
+                Err(error) if !error.is_transient() || self.gives_up_saving(began) => {
+                    return Err(error.into());
+                }
+                Err(error) => {
+                    tracing::warn!(lane = %lane.lane, "the manifest will be sent again: {error}")
+                }
+            }
+            sleep(SAVE_GAP).await;
+            answer = self.manifest.save_again(&lane.env.store).await;
+        }
+    }
+
+    /// The fault may be this node's alone, so another gets its chance once commits suffer.
+    fn gives_up_saving(&self, began: Instant) -> bool {
+        let is_selling = self.lane.with(|core| {
+            // The stored manifest has the shards that are leaving, and this one those that are coming.
+            let stored = core.claims.iter().filter(|claim| claim.lane == self.lane.lane);
+            let next = self.manifest.held().map(|(shard, ..)| shard);
+            let open = Vec::from_iter(core.sequencer.open_shards());
+            stored.map(|claim| claim.shard).chain(next).all(|shard| open.contains(&shard))
+                && core.sequencer.uncompacted_bytes() < BACKLOG_BYTES
+        });
+        self.lane.env.is_stopping() || (!is_selling && began.elapsed() > SAVE_PATIENCE)
     }
 
     fn start_merge(&mut self, shard: Shard, delay: Duration) {

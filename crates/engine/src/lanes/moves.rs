@@ -52,7 +52,7 @@ impl Keeper {
             return Ok(());
         }
         self.lane.drained(self.close(moves.keys().copied(), None)).await;
-        let Flushed { reached, failure } = self.flush(Shard::COUNT).await;
+        let Flushed { reached, failure } = self.flush(Duration::ZERO).await;
         if let Some(error) = failure {
             return Err(error.into());
         }

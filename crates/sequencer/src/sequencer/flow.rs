@@ -66,11 +66,7 @@ impl Sequencer {
                 "the volume's sequencer is offered more than it can carry; wait, then try again";
             self.answer(asker, Err(Error::Overloaded(why.into())));
         }
-        self.pipeline.room.look(if self.is_rationing() {
-            Duration::MAX
-        } else {
-            delay.unwrap_or_default()
-        });
+        self.pipeline.is_congested = self.is_congested();
         if self.credits.is_blameless() {
             self.outflows.values_mut().for_each(|outflow| outflow.forget_quickest());
         }

@@ -190,7 +190,13 @@ impl Sequencer {
 
     /// A slot's put took this long.
     pub fn put_took(&mut self, took: Duration) {
-        self.pipeline.room.put_took(took);
+        self.pipeline.queue.put_took(took);
+    }
+
+    /// Sets when a put counts as late, so that a slot is started just to carry its batch. With
+    /// `None`, no slot is started without a commit.
+    pub fn set_late_after(&mut self, late_after: Option<Duration>) {
+        self.pipeline.late_after = late_after;
     }
 
     /// The probed slot was missing.

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Timestamp, Write};
-use fencepost_sequencer::Question;
+use fencepost_sequencer::{Put, Question};
 
 use crate::rig::*;
+
+const LATE_AFTER: Duration = Duration::from_millis(100);
 
 fn sell(rig: &mut Rig, page: u32) -> u64 {
     rig.commit(sale(&page.to_string(), Lsn(1), page))
@@ -27,18 +29,84 @@ fn a_commit_is_saved_by_the_first_slot_that_holds_it() {
     assert_eq!(rig.answers([c]), ["waits"]);
 }
 
+fn sell_a_lot(rig: &mut Rig) -> u64 {
+    let pages = (10..110).map(|page| Write::whole(page, vec![7; PAGE_BYTES].into()));
+    rig.commit(Proposal { changes: Changes::Inline(pages.collect()), ..sale("large", Lsn(1), 9) })
+}
+
 #[test]
-fn under_strain_a_slot_carries_nothing_and_waits_for_those_before_it() {
+fn a_slot_that_carries_nothing_waits_for_those_before_it() {
     let mut rig = Rig::new();
-    [0, 50, 50, 50, 50].into_iter().for_each(|delay_ms| rig.tick_with_delay(delay_ms));
-    let renewal = rig.sequencer.poll_probe().unwrap();
-    rig.sequencer.probe_found_nothing(renewal);
-    let [(a, first), (b, second)] = [0, 1].map(|page| (sell(&mut rig, page), rig.put()));
+    let [(a, first), (b, second)] =
+        [(sell_a_lot(&mut rig), rig.put()), (sell(&mut rig, 0), rig.put())];
     rig.sequencer.slot_stored(second);
     let head = rig.ask(Question::Head(shop()));
     assert_eq!(rig.answers([a, b, head]), ["waits", "waits", "head 1"]);
     rig.sequencer.slot_stored(first);
     assert_eq!(rig.answers([a, b]), ["saved 2", "saved 3"]);
+}
+
+#[test]
+fn a_queue_spaces_slots_out_and_they_still_carry() {
+    let mut rig = Rig::new();
+    for put_ms in [[50; 20], [150; 20]].concat() {
+        rig.sequencer.put_took(Duration::from_millis(put_ms));
+    }
+    sell(&mut rig, 0);
+    rig.put();
+    sell(&mut rig, 1);
+    rig.wait(Duration::from_millis(70));
+    assert!(rig.sequencer.poll_put().is_none());
+    assert_eq!(carried(&mut rig), 1);
+}
+
+/// The puts that start within two seconds, if none is answered.
+fn unanswered_puts(rig: &mut Rig) -> Vec<Put> {
+    let step = |_| {
+        rig.wait(Duration::from_millis(10));
+        rig.sequencer.poll_probe();
+        rig.sequencer.poll_put()
+    };
+    (0..200).filter_map(step).collect()
+}
+
+#[test]
+fn a_late_batch_is_carried_by_every_slot_in_reach_although_no_commit_follows() {
+    let mut rig = Rig::new();
+    let (asked, slot) = (sell(&mut rig, 0), rig.put());
+    assert!(unanswered_puts(&mut rig).is_empty(), "nothing counts as late yet");
+    rig.sequencer.set_late_after(Some(LATE_AFTER));
+    let puts = unanswered_puts(&mut rig);
+    assert_eq!(Vec::from_iter(puts.iter().map(|put| put.batches.len())), [2, 3, 4, 5, 6, 7, 8]);
+    rig.sequencer.slot_stored(slot + 7);
+    assert_eq!(rig.answers([asked]), ["saved 2"]);
+}
+
+#[test]
+fn an_idle_lane_moves_past_a_key_that_its_probes_cannot_read() {
+    let mut rig = Rig::new();
+    rig.sequencer.set_late_after(Some(LATE_AFTER));
+    let puts = unanswered_puts(&mut rig);
+    let head = rig.ask(Question::Head(shop()));
+    assert_eq!(rig.answers([head]), ["waits"]);
+    rig.sequencer.slot_stored(puts[1].slot);
+    assert_eq!(rig.sequencer.slots_durable(), puts[1].slot + 1);
+}
+
+#[test]
+fn one_slot_passes_a_large_batch_and_the_others_carry_it_once_it_is_late() {
+    let mut rig = Rig::new();
+    rig.sequencer.set_late_after(Some(LATE_AFTER));
+    let (asked, _) = (sell_a_lot(&mut rig), rig.put());
+    sell(&mut rig, 0);
+    assert_eq!(carried(&mut rig), 0);
+    sell(&mut rig, 1);
+    rig.wait(LATE_AFTER);
+    assert!(rig.sequencer.poll_put().is_none());
+    let puts = unanswered_puts(&mut rig);
+    assert_eq!(Vec::from_iter(puts.iter().map(|put| put.batches.len())), [3, 4, 5, 6, 7, 8]);
+    rig.sequencer.slot_stored(puts[0].slot);
+    assert_eq!(rig.answers([asked]), ["saved 2"]);
 }
 
 #[test]
@@ -56,8 +124,7 @@ fn a_slot_out_of_reach_of_a_gap_saves_nothing_and_proves_nothing() {
 #[test]
 fn a_large_commit_is_sent_once() {
     let mut rig = Rig::new();
-    let pages = (10..110).map(|page| Write::whole(page, vec![7; PAGE_BYTES].into()));
-    rig.commit(Proposal { changes: Changes::Inline(pages.collect()), ..sale("large", Lsn(1), 9) });
+    sell_a_lot(&mut rig);
     rig.put();
     let carries = [0, 1, 2].map(|page| {
         sell(&mut rig, page);

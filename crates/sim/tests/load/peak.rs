@@ -62,7 +62,6 @@ fn power_loss() {
 }
 
 #[test]
-#[ignore = "missed at times: once slots carry no earlier batches, one hung put blocks its lane"]
 fn frozen_store() {
     holds("frozen-store --warmup 9");
 }

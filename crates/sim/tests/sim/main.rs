@@ -6,6 +6,7 @@ mod crowds;
 mod damage;
 mod disk;
 mod feeds;
+mod frozen;
 mod inbox;
 mod overlap;
 mod past;

@@ -11,7 +11,7 @@ use crate::recovery::{assert_within, slowest_commits};
 use crate::stage::*;
 
 /// Every commit succeeds within `limit_ms` through the fault, and the lane stays where it is.
-async fn keeps_its_lane(clients: &Rc<Clients>, limit_ms: u64, fault: impl Future<Output = ()>) {
+pub async fn keeps_its_lane(clients: &Rc<Clients>, limit_ms: u64, fault: impl Future<Output = ()>) {
     let (cluster, (_, others)) = (&clients.cluster, open_shop(clients).await);
     let epoch = manifest(cluster).await.epoch;
     assert_within(&slowest_commits(clients, &others, fault).await, limit_ms);

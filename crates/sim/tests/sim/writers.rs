@@ -1,10 +1,12 @@
 //! Ways in which writers of such systems have lost or repeated commits.
 
+use std::sync::{Arc, OnceLock};
+
 use fencepost_core::{Changes, Error, Lsn, PAGE_BYTES, Proposal, Write};
 use fencepost_log::{Content, overlap::REACH};
 use fencepost_service::{At, Service};
-use fencepost_sim::world::{Fate, Kind, ms, spawn};
-use fencepost_sim::{sale, script};
+use fencepost_sim::world::{Fate, Kind, Request, ms, spawn};
+use fencepost_sim::{Cluster, sale, script};
 use futures::future::join_all;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -72,16 +74,29 @@ fn a_fence_that_lands_in_a_collected_slot_takes_nothing() {
     );
 }
 
+/// Gives the puts of the next slot a fate. The second trap holds back the slots that would carry its batch.
+fn trap_next_slot(
+    cluster: &Cluster,
+    fate: impl Fn(usize) -> Option<Fate> + Send + 'static,
+) -> (Trap, Trap) {
+    let first = Arc::new(OnceLock::new());
+    let is_next = move |r: Request<'_>| first.get_or_init(|| r.key.to_owned()) == r.key;
+    let is_it = is_next.clone();
+    let next = Trap::new(cluster, move |r| puts_commits(r) && is_it(r), move |_, n| fate(n));
+    (next, Trap::hold(cluster, move |r| puts_commits(r) && !is_next(r)))
+}
+
 #[test]
 fn a_put_whose_reply_is_lost_is_acknowledged_once() {
     script(three_nodes, async |clients| {
         let (_, others) = open_shop(&clients).await;
         for fate in [Fate::ReplyFails, Fate::ReplyLost] {
             let next = clients.acknowledged(&shop()).next();
-            let first = move |_: &_, before| (before == 0).then(|| fate.clone());
-            let trap = Trap::new(&clients.cluster, puts_commits, first);
+            let first = move |before| (before == 0).then(|| fate.clone());
+            let (trap, later) = trap_next_slot(&clients.cluster, first);
             assert_eq!(sell(&clients, others[0]).await, next);
             assert_eq!(trap.keys()[0], trap.keys()[1]);
+            later.release().await;
             let head = clients.head(&clients.cluster.node(others[1]), &shop(), At::Head).await;
             assert_eq!(head.unwrap().unwrap().lsn, next);
         }
@@ -92,9 +107,10 @@ fn a_put_whose_reply_is_lost_is_acknowledged_once() {
 fn a_create_that_gets_409_tries_the_same_slot_again() {
     script(three_nodes, async |clients| {
         let (_, others) = open_shop(&clients).await;
-        let thrice = |_: &_, before| (before < 3).then_some(Fate::Contended);
-        let trap = Trap::new(&clients.cluster, puts_commits, thrice);
+        let thrice = |before| (before < 3).then_some(Fate::Contended);
+        let (trap, later) = trap_next_slot(&clients.cluster, thrice);
         sell(&clients, others[0]).await;
+        later.release().await;
         let keys = trap.keys();
         assert!(keys.len() > 3 && keys.iter().all(|key| *key == keys[0]), "{keys:?}");
         clients.cluster.restart_cold().await;
