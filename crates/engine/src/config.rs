@@ -7,6 +7,7 @@ use std::time::Duration;
 use fencepost_bucket::{Host, Store};
 use fencepost_core::limits::INLINE_BYTES_MAX;
 use fencepost_history::History;
+use fencepost_sequencer::FanOut;
 use fencepost_service::Network;
 
 use crate::edge::Disk;
@@ -72,6 +73,8 @@ pub struct Tuning {
     pub inline_bytes_max: usize,
     /// The smallest send window of a link, if it is not the usual one.
     pub link_window_bytes: Option<usize>,
+    /// When a volume gets relays.
+    pub fan_out: FanOut,
     /// How many of its last commits a replica can undo, to read cached pages behind its head.
     pub undos_max: u64,
     /// The pages that warming fetches together.
@@ -99,6 +102,7 @@ impl Default for Tuning {
             shrink_delay: Duration::from_secs(600),
             inline_bytes_max: INLINE_BYTES_MAX,
             link_window_bytes: None,
+            fan_out: FanOut::default(),
             undos_max: 1024,
             chunk_pages: 1024,
             small_pages: 256,

@@ -24,3 +24,4 @@ mod waiting;
 pub use config::{Config, Tuning};
 pub use edge::{Disk, Files};
 pub use engine::Engine;
+pub use fencepost_sequencer::FanOut;

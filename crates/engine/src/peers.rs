@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Engine;
 use crate::links::Routes;
-use crate::transport::{Call, Favours, Hello, Path, Pipe, connect, encode, take};
+use crate::transport::{Call, Favours, Opening, Path, Pipe, connect, encode, take};
 
 /// How long a connection may take to say what it wants, and a relay to be set up.
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
@@ -22,17 +22,23 @@ const HELLO_PATIENCE: Duration = Duration::from_secs(3);
 #[async_trait]
 impl Peer for Engine {
     fn accept(&self, mut connection: Connection) {
-        let (env, lanes) = (self.env.clone(), self.lanes.clone());
+        let (env, lanes, edge) = (self.env.clone(), self.lanes.clone(), self.edge.clone());
         self.env.host.detach(async move {
             let Ok(Some(frame)) = timeout(HELLO_PATIENCE, connection.stream.next()).await else {
                 return;
             };
-            let Some((mut hello, _)) = take::<Hello>(&frame) else { return };
+            let mut hello = match take(&frame).map(|(opening, _)| opening) {
+                Some(Opening::Link(hello)) => hello,
+                Some(Opening::Commits(volume, after)) => {
+                    return edge.replicas.relay(&volume, after, connection).await;
+                }
+                None => return,
+            };
             match hello.onward.take() {
                 None => lanes.attach(hello, Pipe::over(&env.host, connection)).await,
                 Some(onward) => {
                     if let Ok(Some(far)) =
-                        timeout(HELLO_PATIENCE, connect(&env, &onward, &hello)).await
+                        timeout(HELLO_PATIENCE, connect(&env, &onward, Opening::Link(hello))).await
                     {
                         let up = connection.stream.map(Ok).forward(far.sink);
                         select(up, far.stream.map(Ok).forward(connection.sink)).await;

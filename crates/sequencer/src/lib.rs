@@ -13,6 +13,7 @@ mod messages;
 mod pipeline;
 mod plan;
 mod put_queue;
+mod relays;
 mod scan;
 mod sequencer;
 mod turns;
@@ -20,8 +21,9 @@ mod volume;
 
 pub use load::{Demand, Load};
 pub use loans::Borrowed;
-pub use messages::{Answer, Grant, LinkId, Locate, Located, Question, Receipt, Reply, Request};
+pub use messages::*;
 pub use pipeline::{LEASE, Probe, Put};
 pub use plan::{Aims, LaneLoad, Plan, Planner};
+pub use relays::FanOut;
 pub use scan::Wanted;
 pub use sequencer::{Cut, ScanStep, Sequencer};

@@ -49,7 +49,7 @@ impl Borrowed {
     /// Puts back what the sequencer left out. Every reply must pass through here, in order.
     pub fn complete(&mut self, mut reply: Reply) -> Reply {
         match &mut reply {
-            Reply::Answer(_, Ok(Answer::Turn(grant))) => {
+            Reply::Answer(_, Ok(Answer::Turn(grant))) if grant.excerpt.is_none() => {
                 let mut held = self.0.remove(&grant.volume).unwrap_or_default();
                 held.extend(grant.queued.drain(..));
                 grant.queued.extend(held.iter().cloned());

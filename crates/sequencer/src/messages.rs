@@ -19,6 +19,10 @@ pub enum Request {
     Follow(VolumeName, Option<Lsn>),
     /// Stop sending them.
     Unfollow(VolumeName),
+    /// The relay that was named for this volume is late or cannot be reached. A `Follow` comes next.
+    Complain(VolumeName),
+    /// The grant of this turn should bring these pages too, and may start from this later state.
+    Widen(VolumeName, u64, Excerpt),
     /// The turn is still in use.
     Renew(VolumeName, u64),
     /// The turn is over, or no longer wanted.
@@ -71,9 +75,10 @@ pub enum Question {
     },
     /// Where some of a volume's durable commits are.
     Locate(Locate),
-    /// Queue for a turn on these pages, under an id that is never used again. It lapses if it is
-    /// not renewed for this long.
-    Turn(VolumeName, u64, PageSet, Duration),
+    /// Queue for a turn on these pages.
+    Turn(VolumeName, PageSet, TurnTerms),
+    /// The whole commits after this LSN and up to this tip, of which a grant brought an excerpt.
+    Queued(VolumeName, Lsn, Head),
     /// The tenure for which to upload.
     Tenure(Shard),
     /// A few other nodes that have committed to this volume, and so probably cache its pages.
@@ -90,11 +95,33 @@ impl Question {
             Self::Head(volume)
             | Self::Writers(volume)
             | Self::Credit(volume, _)
+            | Self::Queued(volume, ..)
             | Self::Turn(volume, ..) => volume.shard(),
             Self::Locate(locate) => locate.volume.shard(),
             Self::List { shard, .. } | Self::Tenure(shard) => *shard,
         }
     }
+}
+
+/// What a node asks of a turn, beside its pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TurnTerms {
+    /// It is never used again.
+    pub id: u64,
+    /// The turn ends if it is not renewed for this long.
+    pub lapse: Duration,
+    /// What a grant must bring if the node follows through a relay. `None` if the node needs whole
+    /// commits, and then it is not handed to a relay for a while.
+    pub excerpt: Option<Excerpt>,
+}
+
+/// The changes to some pages after one LSN.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The pages.
+    pub pages: PageSet,
+    /// The state before the changes. It is durable.
+    pub after: Head,
 }
 
 /// Asks for the commits after one LSN, up to another that is known to be durable.
@@ -134,9 +161,13 @@ pub struct Grant {
     pub tenure: Tenure,
     /// The head.
     pub head: Head,
-    /// The commits from there to the tip. They may never become durable. Those that an earlier
-    /// grant brought are left out until [`Borrowed::complete`](crate::Borrowed::complete).
+    /// The state after the last queued commit. It may never become durable.
+    pub tip: Head,
+    /// The commits from the head to the tip. Those that an earlier grant brought are left out until
+    /// [`Borrowed::complete`](crate::Borrowed::complete).
     pub queued: Vec<Arc<Commit>>,
+    /// If set, `queued` has these changes instead, up to the tip, as commits cut down to them.
+    pub excerpt: Option<Excerpt>,
 }
 
 /// What a question comes to.
@@ -157,6 +188,8 @@ pub enum Answer {
     Located(Located),
     /// For [`Question::Turn`].
     Turn(Grant),
+    /// For [`Question::Queued`], unless that tip is lost or forgotten: then it is `Stale`.
+    Queued(Vec<Arc<Commit>>),
     /// For [`Question::Tenure`].
     Tenure(Tenure),
     /// For [`Question::Writers`]: their addresses, of the earliest first.
@@ -176,8 +209,11 @@ pub enum Reply {
     Commit(VolumeName, Arc<Commit>),
     /// In place of [`Reply::Commit`], for the oldest commit of the volume that a grant has brought.
     Durable(VolumeName),
-    /// Every commit acknowledged before the node's [`Request::Prove`] has been sent.
-    Fresh,
+    /// From now on the volume's commits are to be had from the node at this address.
+    Relay(VolumeName, String),
+    /// Every commit acknowledged before the node's [`Request::Prove`] has been sent, but for the
+    /// volumes that it follows through relays. Theirs reach up to these LSNs.
+    Fresh(Vec<(VolumeName, Lsn)>),
     /// Whether transactions need a [`Question::Credit`] from now on. On a new link they do not.
     Rationing(bool),
     /// The answer to a ping. It has a receipt like any reply, so an idle link is measured too.
@@ -193,6 +229,7 @@ impl Reply {
         let commits = match self {
             Self::Commit(_, commit) => std::slice::from_ref(commit),
             Self::Following(.., commits)
+            | Self::Answer(_, Ok(Answer::Queued(commits)))
             | Self::Answer(_, Ok(Answer::Turn(Grant { queued: commits, .. })))
             | Self::Answer(_, Ok(Answer::Located(Located { commits, .. }))) => commits,
             _ => &[],

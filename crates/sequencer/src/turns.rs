@@ -6,8 +6,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use fencepost_core::{Lsn, PageSet, Proposal, Resize};
 
-use crate::LinkId;
 use crate::sequencer::{Asker, Submission};
+use crate::{Excerpt, LinkId, TurnTerms};
 
 /// A plain commit waits at most this long for other writers' turns.
 const PARKED_MAX: Duration = Duration::from_secs(3);
@@ -26,8 +26,8 @@ struct Held {
 
 /// Who waits in the queue.
 pub(crate) enum Waiter {
-    /// A node that asked for the turn with this id and this time to lapse.
-    Node(Asker, u64, Duration),
+    /// A node that asked for a turn.
+    Node(Asker, TurnTerms),
     /// A commit that would have spoiled somebody's turn.
     Commit(Submission),
 }
@@ -58,7 +58,7 @@ impl Turns {
         };
         let (pages, waiter) =
             self.queue.remove(self.queue.iter().enumerate().position(is_ready)?)?;
-        if let Waiter::Node(asker, id, lapse) = waiter {
+        if let Waiter::Node(asker, TurnTerms { id, lapse, .. }) = waiter {
             let lapses_at = now + lapse;
             self.held.push(Held {
                 id,
@@ -101,6 +101,17 @@ impl Turns {
         }
     }
 
+    /// Adds to what a turn's grant will bring, if that has not been sent yet.
+    pub fn widen(&mut self, turn: u64, more: &Excerpt) {
+        for (_, waiter) in &mut self.queue {
+            if let Waiter::Node(_, TurnTerms { id, excerpt: Some(excerpt), .. }) = waiter
+                && *id == turn
+            {
+                *excerpt = Excerpt { pages: excerpt.pages.union(&more.pages), after: more.after };
+            }
+        }
+    }
+
     pub fn renew(&mut self, turn: u64, now: Duration) {
         if let Some(held) = self.held_mut(turn) {
             held.lapses_at = now + held.lapse;
@@ -109,7 +120,8 @@ impl Turns {
 
     pub fn release(&mut self, turn: u64) {
         self.held.retain(|held| held.id != turn);
-        self.queue.retain(|(_, waiter)| !matches!(waiter, Waiter::Node(_, id, _) if *id == turn));
+        self.queue
+            .retain(|(_, waiter)| !matches!(waiter, Waiter::Node(_, terms) if terms.id == turn));
     }
 
     pub fn lapse(&mut self, now: Duration) {

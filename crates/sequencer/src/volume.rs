@@ -2,10 +2,12 @@
 
 use fencepost_core::{Head, Lsn, Stretch};
 
-use crate::{LinkId, loans::Loans, turns::Turns};
+use crate::{LinkId, loans::Loans, relays::Followers, turns::Turns};
 
 /// Enough to name one when another has failed and a third asks.
 const WRITERS_KEPT: usize = 3;
+/// A follower that is further behind starts afresh at the head.
+const BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// Compacted commits kept for a turn. That covers a turn on the whole volume, which has only its own.
 const KEPT_FOR_TURNS_MAX: u64 = 64;
 
@@ -26,7 +28,7 @@ pub(crate) struct Volume {
     pub accepted: u32,
     /// A running mean of its commits' weights.
     pub usual_commit_bytes: usize,
-    pub followers: Vec<LinkId>,
+    pub followers: Followers,
     /// The first few followers that committed.
     pub writers: Vec<LinkId>,
     pub loans: Loans,
@@ -61,22 +63,29 @@ impl Volume {
         self.recent.state_at(self.durable).expect("only compacted commits are forgotten")
     }
 
-    /// How often each commit is sent: to each follower, and to the store.
+    /// Whether the durable commits after `have` are in memory, and few enough to send at once.
+    pub fn is_in_reach(&self, have: Lsn) -> bool {
+        let backlog = || self.recent.between(have, self.durable).map(|c| c.weight_bytes());
+        (self.recent.start()..=self.durable).contains(&have)
+            && backlog().sum::<usize>() <= BACKLOG_BYTES_MAX
+    }
+
+    /// How often each commit is sent: to each direct follower, and to the store.
     pub fn copies(&self) -> usize {
-        self.followers.len() + 1
+        self.followers.direct().len() + 1
     }
 
     pub fn note_writer(&mut self, link: LinkId) {
         if self.writers.len() < WRITERS_KEPT
             && !self.writers.contains(&link)
-            && self.followers.contains(&link)
+            && self.followers.has(link)
         {
             self.writers.push(link);
         }
     }
 
     pub fn unfollow(&mut self, link: LinkId) {
-        self.followers.retain(|follower| *follower != link);
+        self.followers.remove(link);
         self.writers.retain(|writer| *writer != link);
     }
 

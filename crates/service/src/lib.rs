@@ -128,7 +128,7 @@ pub trait Transaction: Send + Sync {
 
     /// The commits that lead to the state that this attempt sees: from the one that a client has,
     /// if that is a recent durable state, and otherwise from the last durable one.
-    fn commits_since(&self, have: Have) -> CommitsSince;
+    async fn commits_since(&self, have: Have) -> Result<CommitsSince>;
 
     /// Exchanges an attempt that has just begun for one in a turn on the whole volume. If the wait
     /// runs out of time, a prompt call with the same `waiter` goes on from its place in the queue.

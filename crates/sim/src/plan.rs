@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fencepost_core::VolumeName;
-use fencepost_engine::{Config, Tuning};
+use fencepost_engine::{Config, FanOut, Tuning};
 
 use crate::Setup;
 use crate::faults::Fault;
@@ -84,6 +84,11 @@ fn any_tuning() -> Tuning {
         plan_gap: dice::time(100..1000),
         inline_bytes_max: dice::pick(&[2 << 10, 16 << 10, 1 << 20]),
         link_window_bytes: dice::pick(&[None, None, Some(0), Some(2000)]),
+        fan_out: dice::pick(&[
+            FanOut::default(),
+            FanOut { followers: 1, commits: 1 },
+            FanOut { followers: 2, commits: 2 },
+        ]),
         undos_max: dice::pick(&[0, 2, 32]),
         chunk_pages: dice::pick(&[2, 8, 1024]),
         small_pages: dice::pick(&[1, 2]),

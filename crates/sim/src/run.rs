@@ -100,6 +100,8 @@ impl Run {
             set.expect("the store is sound");
         }
         self.clients.quitting.set(dice::pick(&[0.0, 0.1, 0.7]));
+        self.clients.caching.set(dice::pick(&[1.0, 1.0, 0.02]));
+        self.clients.straying.set(dice::pick(&[0.0, 0.1]));
         cluster.store.set_weather(plan.weather.clone());
         cluster.numbers().for_each(|node| cluster.launch(node));
         let workers: Vec<_> =

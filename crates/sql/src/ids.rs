@@ -73,7 +73,7 @@ impl Ids {
         let index = self.0.lock().entry(remote.volume.clone()).or_default().clone();
         let mut index = index.lock_owned().await;
         index.is_used = true;
-        let since = turn.commits_since(Have { state: index.through, behind_max: u64::MAX });
+        let since = turn.commits_since(Have { state: index.through, behind_max: u64::MAX }).await?;
         if !since.from.is_same(&index.through) {
             // On a task of its own, so that the work is not lost if this request runs out of time.
             let (remote, state) = (remote.clone(), since.from);

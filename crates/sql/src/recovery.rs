@@ -50,7 +50,7 @@ impl Terms {
         };
         match self {
             Self::Within(tenure) if tenure_of(&*transaction) != *tenure => Err(Failure::declined()),
-            _ => Ok(Source::in_turn(transaction)),
+            _ => Ok(Source::in_turn(transaction).await?),
         }
     }
 }
@@ -68,7 +68,7 @@ pub async fn commit_of(remote: &Remote, id: &CommitId, earlier: Saved) -> Option
         let look = async {
             let (tenure, head) = {
                 let turn = remote.begin().await?;
-                (tenure_of(&*turn), turn.commits_since(Have::default()).durable)
+                (tenure_of(&*turn), turn.commits_since(Have::default()).await?.durable)
             };
             while searched < head {
                 for commit in remote.commits(searched, head).await? {
@@ -115,8 +115,8 @@ impl Transaction for Replay {
         self.before.page_count
     }
 
-    fn commits_since(&self, _: Have) -> CommitsSince {
-        CommitsSince { from: self.before, commits: Vec::new(), durable: self.before.lsn }
+    async fn commits_since(&self, _: Have) -> Result<CommitsSince> {
+        Ok(CommitsSince { from: self.before, commits: Vec::new(), durable: self.before.lsn })
     }
 
     async fn wait_for_turn(

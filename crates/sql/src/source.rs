@@ -35,11 +35,11 @@ pub struct Turn {
 }
 
 impl Source {
-    pub fn in_turn(transaction: Box<dyn Transaction>) -> Self {
-        let since = transaction.commits_since(Have::default());
+    pub async fn in_turn(transaction: Box<dyn Transaction>) -> Result<Self> {
+        let since = transaction.commits_since(Have::default()).await?;
         let head = since.commits.last().map_or(since.from, |commit| commit.head);
         let (ends_at, is_provisional) = (Instant::now() + RUN_TIME_MAX, since.durable < head.lsn);
-        Self { head, turn: Some(Turn { transaction, ends_at, is_provisional }) }
+        Ok(Self { head, turn: Some(Turn { transaction, ends_at, is_provisional }) })
     }
 }
 
@@ -54,7 +54,7 @@ impl Remote {
     }
 
     pub async fn turn(&self) -> Result<Source> {
-        self.begin().await.map(Source::in_turn)
+        Source::in_turn(self.begin().await?).await
     }
 
     /// Waits for a turn on the whole volume.

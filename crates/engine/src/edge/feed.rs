@@ -262,9 +262,7 @@ impl Cursors {
         if self.shards.iter().all(|shard| self.edge.routes.proven_at(*shard).is_some_and(is_recent))
         {
             self.heartbeat_at = Instant::now();
-            let is_current = |volume: &Followed| {
-                volume.replica.head().is_some_and(|head| head.lsn <= volume.cursor.lsn)
-            };
+            let is_current = |volume: &Followed| volume.replica.ends_by(volume.cursor.lsn);
             Ok(Some(if self.volumes.iter().all(is_current) {
                 FeedItem::Heartbeat
             } else {

@@ -55,6 +55,9 @@ impl Edge {
         at: Lsn,
         pages: &[PageNo],
     ) -> Result<Vec<Page>> {
+        if replica.source.lock().is_relayed() && replica.head().is_some_and(|head| head.lsn < at) {
+            Box::pin(self.pull(replica, at)).await?;
+        }
         let mut found = match is_near(replica, at) {
             true => replica.read(at, pages),
             false => replica.peek(at, pages),

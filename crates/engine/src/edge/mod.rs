@@ -12,12 +12,14 @@ mod misses;
 mod preview;
 mod reads;
 mod recovery;
+mod relay;
 mod replica;
 mod replicas;
 mod siblings;
 mod table;
 mod transaction;
 mod turns;
+mod view;
 mod warming;
 
 use std::sync::Arc;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use super::alerts::Alerts;
 use super::foresight::Foresight;
 use super::recovery::Recovery;
+use super::relay::Source;
 use super::siblings::Siblings;
 use super::turns::Waiting;
 use super::warming::Warmth;
@@ -23,12 +24,13 @@ const BULK_READ_PAGES: usize = 64;
 
 pub struct Replica {
     pub volume: VolumeName,
+    pub source: Mutex<Source>,
     pub waiting: Mutex<Waiting>,
     pub foresight: Mutex<Foresight>,
     pub siblings: Mutex<Siblings>,
     pub warmth: Mutex<Warmth>,
     pub recovery: Mutex<Recovery>,
-    /// Held by whoever asks for its first state.
+    /// Held by whoever asks the sequencer for its first state, or pulls its next commits.
     pub opening: tokio::sync::Mutex<()>,
     state: Mutex<State>,
 }
@@ -112,8 +114,8 @@ impl Replica {
             idle_seconds: 0,
         };
         let state = Mutex::new(state);
-        let (waiting, foresight, siblings, warmth, recovery, opening) = Default::default();
-        Self { volume, waiting, foresight, siblings, warmth, recovery, opening, state }
+        let (source, waiting, foresight, siblings, warmth, recovery, opening) = Default::default();
+        Self { volume, source, waiting, foresight, siblings, warmth, recovery, opening, state }
     }
 
     /// The latest state known here, which may be behind.
@@ -121,7 +123,18 @@ impl Replica {
         self.state.lock().window.as_ref().map(Stretch::end)
     }
 
-    /// The same, for a client.
+    /// Notes that the volume has reached `head`, which a relay may not have brought yet.
+    pub fn expect(&self, head: Lsn) {
+        let expected = &mut self.source.lock().expected;
+        *expected = head.max(*expected);
+    }
+
+    /// Whether no commit after `lsn` is here, or known to be on its way.
+    pub fn ends_by(&self, lsn: Lsn) -> bool {
+        self.source.lock().expected <= lsn && self.head().is_some_and(|head| head.lsn <= lsn)
+    }
+
+    /// [`Replica::head`], for a client.
     pub fn used(&self) -> Option<Head> {
         let mut state = self.state.lock();
         state.idle_seconds = 0;

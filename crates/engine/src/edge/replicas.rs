@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use super::relay::Source;
 use super::replica::{Diverged, Pushed, Replica};
 use crate::cache::Budget;
 use crate::config::Env;
@@ -28,8 +29,8 @@ struct Arrivals {
 }
 
 pub struct Replicas {
-    env: Arc<Env>,
-    routes: Arc<Routes>,
+    pub(super) env: Arc<Env>,
+    pub(super) routes: Arc<Routes>,
     /// Following starts and stops under these locks, so its requests cannot pass each other.
     shards: [Mutex<FxHashMap<VolumeName, Arc<Replica>>>; Shard::COUNT],
     arrivals: Mutex<Arrivals>,
@@ -79,12 +80,12 @@ impl Replicas {
         self.all().iter().for_each(|replica| replica.alert());
     }
 
-    fn push_to(&self, replica: &Arc<Replica>, commit: Arc<Commit>) {
+    pub(super) fn push_to(&self, replica: &Arc<Replica>, commit: Arc<Commit>) {
         let (lsn, weight_bytes) = (commit.lsn(), commit.weight_bytes());
         let needs_alert = match replica.push(commit, self.env.config.tuning.undos_max) {
             Ok(Pushed::Added { needs_alert }) => needs_alert,
             Ok(Pushed::Ignored) => return,
-            Err(Diverged) => return self.follow_anew(&replica.volume),
+            Err(Diverged) => return self.follow_anew(replica),
         };
         if needs_alert {
             // The receiver lasts as long as the node.
@@ -103,15 +104,21 @@ impl Replicas {
         }
     }
 
-    fn follow_anew(&self, volume: &VolumeName) {
+    fn follow_anew(&self, replica: &Replica) {
+        let volume = &replica.volume;
         tracing::warn!(%volume, "the sequencer's history is not the cached one; starting afresh");
-        let shard = self.shards[volume.shard().index()].lock();
-        if shard.contains_key(volume) {
-            self.request(volume.shard(), Request::Follow(volume.clone(), None));
+        self.follow_directly(replica);
+    }
+
+    /// Has the sequencer itself send the commits that follow the replica's.
+    pub(super) fn follow_directly(&self, replica: &Replica) {
+        let shard = replica.volume.shard();
+        if self.shards[shard.index()].lock().contains_key(&replica.volume) {
+            self.request(shard, follow_from_head(replica));
         }
     }
 
-    fn request(&self, shard: Shard, request: Request) {
+    pub(super) fn request(&self, shard: Shard, request: Request) {
         self.routes.link_now(shard).inspect(|link| link.request(request));
     }
 
@@ -145,17 +152,18 @@ impl Replicas {
 
 impl Followers for Replicas {
     fn follow_again(&self, shard: Shard, link: &Link) {
-        for (volume, replica) in self.shards[shard.index()].lock().iter() {
-            link.request(Request::Follow(volume.clone(), replica.head().map(|head| head.lsn)));
+        for replica in self.shards[shard.index()].lock().values() {
+            link.request(follow_from_head(replica));
         }
     }
 
     fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>) {
         if let Some(replica) = self.get(volume) {
+            *replica.source.lock() = Source::default();
             let head = commits.last().map_or(from.lsn, |last| last.lsn());
             match replica.resume(from, head) {
                 Ok(()) => commits.into_iter().for_each(|commit| self.push_to(&replica, commit)),
-                Err(Diverged) => self.follow_anew(volume),
+                Err(Diverged) => self.follow_anew(&replica),
             }
         }
     }
@@ -165,6 +173,23 @@ impl Followers for Replicas {
             self.push_to(&replica, commit);
         }
     }
+
+    fn follow_through(self: Arc<Self>, volume: &VolumeName, relay: String) {
+        if let Some(replica) = self.get(volume) {
+            self.start_relayed(&replica, relay);
+        }
+    }
+
+    fn expect(&self, volume: &VolumeName, head: Lsn) {
+        self.get(volume).inspect(|replica| replica.expect(head));
+    }
+}
+
+/// Leaves the replica's relay first. That could take it past the head in the sequencer's reply, and
+/// it would take the sequencer for one with a shorter history.
+fn follow_from_head(replica: &Replica) -> Request {
+    replica.source.lock().leave_relay();
+    Request::Follow(replica.volume.clone(), replica.head().map(|head| head.lsn))
 }
 
 async fn tell_feeds(mut untold: UnboundedReceiver<Arc<Replica>>) {

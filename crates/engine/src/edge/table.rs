@@ -6,13 +6,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Base, Head, PageSet, Proposal, Result, Tip};
-use fencepost_sequencer::Grant;
+use fencepost_core::{Head, PageSet, Proposal, Result};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use super::{transaction::View, turns::Turn};
+use super::{turns::Turn, view::View};
 
 /// The longest that one transaction may keep others waiting.
 const HOLD_MAX: Duration = Duration::from_secs(120);
@@ -80,8 +79,8 @@ struct State {
 
 impl Table {
     /// Gives the turn up when all have run, or can no longer. Returns those who did not.
-    pub async fn serve(turn: Turn, grant: Grant, standing: Vec<Waiter>) -> Vec<Waiter> {
-        let chain = Chain::new(grant, turn.id);
+    pub async fn serve(turn: Turn, view: View, tip: Head, standing: Vec<Waiter>) -> Vec<Waiter> {
+        let chain = Chain { view, state: tip, sent: Vec::new() };
         let state = Mutex::new(State { turn: Some(turn), chain, standing, seated: Vec::new() });
         let table = Arc::new(Self { state, ended: Notify::new() });
         loop {
@@ -135,14 +134,6 @@ struct Chain {
 }
 
 impl Chain {
-    fn new(Grant { tenure, head, queued, .. }: Grant, turn: u64) -> Self {
-        let state = queued.last().map_or(head, |commit| commit.head);
-        let base = Base { tip: Some(Tip { tenure, turn, position: 0 }), ..state.into() };
-        let view =
-            View { base, durable: head, provisional: queued.into(), page_count: state.page_count };
-        Self { view, state, sent: Vec::new() }
-    }
-
     /// The state after all that has been sent so far.
     fn view(&mut self) -> View {
         let tip = self.view.base.tip.as_mut().expect("a chain starts at a tip");
@@ -151,6 +142,7 @@ impl Chain {
             (self.state, tip.position) = (commit.head, tip.position + 1);
             Arc::make_mut(&mut self.view.provisional).push(Arc::new(commit));
         }
-        View { page_count: self.state.page_count, ..self.view.clone() }
+        self.view.page_count = self.state.page_count;
+        self.view.clone()
     }
 }

@@ -5,39 +5,32 @@ use std::{num::NonZeroU64, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
-    Base, Changes, Commit, CommitId, Error, Have, Head, Page, PageNo, PageSet, Proposal, Resize,
-    Result, VolumeName,
+    Base, Changes, Commit, CommitId, Error, Have, Page, PageNo, PageSet, Proposal, Resize, Result,
+    VolumeName,
 };
 use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::{CommitsSince, Outcome, Transaction};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
 use super::commits::{Sending, Sent};
 use super::foresight;
 use super::replica::After;
 use super::table::{Seat, Wish};
+use super::view::{View, state_is_gone};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
 use crate::links::Credit;
 
 /// A client that is further behind starts afresh, as its turn would wait while it catches up.
 const BEHIND_MAX: u64 = 4096;
 
-/// The state that an attempt sees.
-#[derive(Clone)]
-pub struct View {
-    pub base: Base,
-    /// The last durable state in it.
-    pub durable: Head,
-    /// The commits on top of that. They enter no cache.
-    pub provisional: Arc<Vec<Arc<Commit>>>,
-    pub page_count: u32,
-}
-
 struct Attempt {
     edge: Arc<Edge>,
     replica: Arc<Replica>,
     view: View,
+    /// The view's provisional commits, once they have been needed whole.
+    whole: OnceCell<Arc<Vec<Arc<Commit>>>>,
     seat: Option<Seat>,
     /// How many earlier attempts conflicted.
     losses: u32,
@@ -68,12 +61,11 @@ impl Edge {
         // On a detour a turn costs more than the attempt that it would save.
         let is_doomed =
             replica.foresight.lock().expects_conflict(first_pages) && credit.link.hears_directly();
-        let (base, page_count) = (head.into(), head.page_count);
-        let view = View { base, durable: head, provisional: Arc::default(), page_count };
         let attempt = Box::new(Attempt {
             edge: self.clone(),
             replica,
-            view,
+            view: View::at(head),
+            whole: OnceCell::new(),
             seat: None,
             losses: 0,
             began,
@@ -107,6 +99,11 @@ impl Attempt {
         (starts && commits.last()?.head.is_same(&self.view.durable)).then_some(commits)
     }
 
+    async fn whole_commits(&self) -> Result<&Arc<Vec<Arc<Commit>>>> {
+        let fetch = || Box::pin(in_time(self.edge.whole_commits(&self.replica, &self.view)));
+        self.whole.get_or_try_init(fetch).await
+    }
+
     /// The next attempt, in a turn on `pages`.
     async fn in_turn(
         mut self: Box<Self>,
@@ -120,7 +117,7 @@ impl Attempt {
         let turn = self.edge.await_turn(&self.replica, wish, self.waiter.take(), deadline);
         let (view, seat) = turn.await.ok_or_else(crowded)??;
         (self.view, self.seat, self.losses) = (view, Some(seat), self.losses + 1);
-        self.began = Instant::now();
+        (self.whole, self.began) = (OnceCell::new(), Instant::now());
         Ok(self)
     }
 }
@@ -139,13 +136,14 @@ impl Transaction for Attempt {
         self.view.page_count
     }
 
-    fn commits_since(&self, have: Have) -> CommitsSince {
+    async fn commits_since(&self, have: Have) -> Result<CommitsSince> {
+        let provisional = self.whole_commits().await?;
         let (from, mut commits) = match self.durable_since(have) {
             Some(commits) => (have.state, commits),
             None => (self.view.durable, Vec::new()),
         };
-        commits.extend_from_slice(&self.view.provisional);
-        CommitsSince { from, commits, durable: self.view.durable.lsn }
+        commits.extend_from_slice(provisional);
+        Ok(CommitsSince { from, commits, durable: self.view.durable.lsn })
     }
 
     async fn wait_for_turn(
@@ -161,20 +159,22 @@ impl Transaction for Attempt {
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
         in_time(async {
             let mut images = self.edge.pages(&self.replica, self.view.durable.lsn, pages).await?;
-            if !self.view.provisional.is_empty() {
+            let provisional = match self.view.covers(pages) {
+                true => &self.view.provisional,
+                false => self.whole_commits().await?,
+            };
+            if !provisional.is_empty() {
                 let history = &self.edge.env.history;
                 let rolled = history.roll_forward(
                     &self.replica.volume,
                     pages,
                     &mut images,
-                    &self.view.provisional,
+                    provisional,
                     Priority::Live,
                 );
                 // A provisional commit may have been refused since, and its upload deleted.
                 rolled.await.map_err(|error| match error {
-                    Error::Damaged { .. } => Error::Unavailable(format!(
-                        "the state that this attempt saw is gone ({error}); run it again"
-                    )),
+                    Error::Damaged { .. } => state_is_gone(error),
                     other => other,
                 })?;
             }

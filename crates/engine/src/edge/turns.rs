@@ -4,13 +4,13 @@
 use std::{collections::BTreeMap, mem, num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, PageSet, Result, Tip};
-use fencepost_sequencer::{Answer, Grant, Question, Request};
+use fencepost_sequencer::{Answer, Excerpt, Grant, Question, Request, TurnTerms};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::preview::LastGrant;
 use super::table::{Seat, Table, Waiter, Wish};
-use super::{Edge, out_of_time, replica::Replica, transaction::View};
+use super::{Edge, out_of_time, replica::Replica, view::View};
 use crate::{links::Link, transport::Path};
 
 /// A transaction that has lost more often runs only in a turn that covers its pages.
@@ -31,6 +31,9 @@ const INTEREST_GAP: Duration = Duration::from_secs(1);
 /// How long a waiter that has run out of time has to ask again. Its seat may idle for that long.
 const PLACE_KEPT: Duration = Duration::from_millis(500);
 
+/// Once a transaction has needed more than its grant's excerpt, grants are whole for this long.
+const WHOLE_GRANTS_FOR: Duration = Duration::from_secs(5);
+
 /// A place in the queue, at which the seat arrives.
 type Place = oneshot::Receiver<Result<(View, Seat)>>;
 
@@ -44,6 +47,9 @@ pub struct Waiting {
     has_task: bool,
     spoiled_turn: Option<u64>,
     pub last_grant: LastGrant,
+    whole_grants_until: Option<Instant>,
+    /// The turn that has been asked for and not granted, if its grant will be an excerpt.
+    widens: Option<(Arc<Link>, u64)>,
 }
 
 impl Waiting {
@@ -59,6 +65,10 @@ impl Waiting {
         self.spoiled_turn = Some(tip.turn);
     }
 
+    pub fn want_whole_commits(&mut self) {
+        self.whole_grants_until = Some(Instant::now() + WHOLE_GRANTS_FOR);
+    }
+
     fn forget_abandoned(&mut self) {
         self.waiters.retain(|(_, waiter)| !waiter.is_closed());
     }
@@ -68,7 +78,7 @@ impl Waiting {
 pub struct Turn {
     replica: Arc<Replica>,
     link: Arc<Link>,
-    pub id: u64,
+    id: u64,
     renew_at: Instant,
 }
 
@@ -97,6 +107,12 @@ impl Edge {
 
     fn join_queue(self: &Arc<Self>, replica: &Arc<Replica>, wish: Wish) -> Place {
         let ((waiter, place), mut waiting) = (oneshot::channel(), replica.waiting.lock());
+        // It can run in the turn that is awaited, if that brings its pages.
+        if let Some((link, turn)) = &waiting.widens
+            && let Some(more) = excerpt(replica, &wish.pages)
+        {
+            link.request(Request::Widen(replica.volume.clone(), *turn, more));
+        }
         waiting.waiters.push((wish, waiter));
         if !mem::replace(&mut waiting.has_task, true) {
             self.env.host.detach(self.clone().take_turns(replica.clone()));
@@ -108,6 +124,7 @@ impl Edge {
         loop {
             let pages = {
                 let mut waiting = replica.waiting.lock();
+                waiting.widens = None;
                 waiting.forget_abandoned();
                 waiting.has_task = !waiting.waiters.is_empty();
                 if !waiting.has_task {
@@ -140,13 +157,26 @@ impl Edge {
         replica: &Arc<Replica>,
         pages: &PageSet,
     ) -> Result<Option<(Turn, Grant)>> {
+        while replica.source.lock().is_late() {
+            sleep(RENEW_GAP).await;
+        }
         let link = self.routes.link(replica.volume.shard()).await?;
         let lapse = if link.path == Path::Inbox { INBOX_LAPSE } else { LAPSE };
         let (id, renew_at) = (self.env.host.random(), Instant::now() + RENEW_GAP);
         let turn = Turn { replica: replica.clone(), link, id, renew_at };
-        let asked =
-            turn.link.ask(Question::Turn(replica.volume.clone(), turn.id, pages.clone(), lapse));
-        Ok(match asked.answer().await.transpose()? {
+        let whole_until = replica.waiting.lock().whole_grants_until;
+        let excerpt = excerpt(replica, pages).filter(|_| whole_until < Some(Instant::now()));
+        let is_relayed = replica.source.lock().is_relayed();
+        if is_relayed && excerpt.is_none() {
+            self.replicas.follow_directly(replica);
+        }
+        let widens = (is_relayed && excerpt.is_some()).then(|| (turn.link.clone(), id));
+        let terms = TurnTerms { id, lapse, excerpt };
+        let asked = turn.link.ask(Question::Turn(replica.volume.clone(), pages.clone(), terms));
+        replica.waiting.lock().widens = widens;
+        let answer = asked.answer().await;
+        replica.waiting.lock().widens = None;
+        Ok(match answer.transpose()? {
             Some(Answer::Turn(grant)) => Some((turn, grant)),
             _ => None,
         })
@@ -157,16 +187,20 @@ impl Turn {
     /// Runs those who wait now. Later arrivals wait for the next turn, so that other nodes get theirs.
     async fn serve(self, grant: Grant, covered: &PageSet) {
         let may_run = |(wish, _): &mut Waiter| {
-            wish.losses <= LOSSES_UNCOVERED_MAX || covered.union(&wish.pages) == *covered
+            let fits = |pages: &PageSet| pages.union(&wish.pages) == *pages;
+            (wish.losses <= LOSSES_UNCOVERED_MAX || fits(covered))
+                && grant.excerpt.as_ref().is_none_or(|excerpt| fits(&excerpt.pages))
         };
         let replica = self.replica.clone();
         let standing =
             replica.waiting.lock().waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
-        replica.pin(Some(grant.head.lsn));
+        replica.expect(grant.head.lsn);
         if *covered == PageSet::all() {
             replica.waiting.lock().last_grant.set(grant.head, &grant.queued);
         }
-        let left = Table::serve(self, grant, standing).await;
+        let (tip, view) = (grant.tip, View::in_turn(grant, self.id, &replica));
+        replica.pin(Some(view.durable.lsn));
+        let left = Table::serve(self, view, tip, standing).await;
         replica.waiting.lock().waiters.splice(..0, left);
     }
 
@@ -190,6 +224,12 @@ impl Drop for Turn {
         self.link.request(Request::Release(self.replica.volume.clone(), self.id));
         self.replica.pin(None);
     }
+}
+
+/// What a grant must bring for these pages to be read at the tip. A turn on all needs whole commits.
+fn excerpt(replica: &Replica, pages: &PageSet) -> Option<Excerpt> {
+    let after = replica.head().filter(|_| *pages != PageSet::all())?;
+    Some(Excerpt { pages: pages.clone(), after })
 }
 
 /// Returns once nobody waits any more.

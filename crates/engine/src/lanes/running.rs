@@ -149,6 +149,7 @@ impl Running {
             ToLane::Request(request) => core.sequencer.handle(link, request),
             ToLane::Ping(presence) => {
                 core.roster.heard(link, presence, core.now);
+                core.sequencer.set_has_lanes(link, presence.lanes > 0);
                 if let Some(pong) = core.sequencer.ping(link) {
                     core.roster.send(link, FromLane::Reply(pong));
                 }

@@ -95,6 +95,7 @@ pub async fn start(
     let (lane, epoch, recovered) = (manifest.lane, manifest.epoch, commits.len());
     let mut sequencer = Sequencer::default();
     sequencer.shrink_windows(env.config.tuning.link_window_bytes);
+    sequencer.set_fan_out(env.config.tuning.fan_out);
     early.retain(|arrival| {
         arrival.catalog.is_ok() && manifest.held().any(|claim| arrival.is_of(claim))
     });

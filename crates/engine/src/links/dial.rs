@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::Linker;
-use crate::transport::{FromLane, Hello, Path, Pipe, Report, ToLane, connect};
+use crate::transport::{FromLane, Hello, Opening, Path, Pipe, Report, ToLane, connect};
 
 /// A link on which the sequencer has spoken.
 pub struct Opened {
@@ -42,7 +42,8 @@ impl Linker {
                 self.lanes.attach(hello, far).await;
                 near
             } else {
-                let connection = connect(&self.env, via.unwrap_or(sequencer), &hello).await;
+                let connection =
+                    connect(&self.env, via.unwrap_or(sequencer), Opening::Link(hello)).await;
                 Pipe::over(&self.env.host, connection.ok_or(DialError::Unreachable)?)
             };
             greet(path, pipe).await

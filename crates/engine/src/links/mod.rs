@@ -17,7 +17,7 @@ mod vacancy;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use fencepost_core::{Commit, Head, Lane, Shard, VolumeName};
+use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
 use parking_lot::Mutex;
 
 use crate::{config::Env, lanes::Lanes, transport::Placement};
@@ -36,6 +36,12 @@ pub trait Followers: Send + Sync {
 
     /// The next durable commit, or a repeat.
     fn push(&self, volume: &VolumeName, commit: Arc<Commit>);
+
+    /// The link brings no more of the volume's commits. The node at this address has them.
+    fn follow_through(self: Arc<Self>, volume: &VolumeName, relay: String);
+
+    /// The volume has reached this LSN, though its commits may not have arrived.
+    fn expect(&self, volume: &VolumeName, head: Lsn);
 }
 
 pub struct Linker {

@@ -178,7 +178,13 @@ impl Linker {
                 }
                 // It names a commit that was never sent, so the two ends disagree.
                 FromLane::Reply(Reply::Durable(_)) => return Some(Ending::Closed),
-                FromLane::Reply(Reply::Fresh) => link.proved(),
+                FromLane::Reply(Reply::Relay(volume, relay)) => {
+                    self.followers.clone().follow_through(&volume, relay);
+                }
+                FromLane::Reply(Reply::Fresh(heads)) => {
+                    heads.iter().for_each(|(volume, head)| self.followers.expect(volume, *head));
+                    link.proved();
+                }
                 FromLane::Reply(Reply::Rationing(is_on)) => link.is_rationed.store(is_on, Relaxed),
                 FromLane::Reply(Reply::Pong) => link.pings.lock().answered(),
                 FromLane::Report(report) => self.take_report(link, report),

@@ -10,7 +10,7 @@ use fencepost_core::limits::NAME_PART_BYTES_MAX;
 use fencepost_sequencer::{Question, Request};
 use serde::de::DeserializeOwned;
 
-use super::{Call, FromLane, Hello, ToLane};
+use super::{Call, FromLane, Hello, Opening, ToLane};
 
 /// No node asks for a turn that outlasts its silence by nearly this much.
 const LAPSE_MAX: Duration = Duration::from_secs(600);
@@ -37,6 +37,10 @@ impl Bounded for Hello {
     const BYTES_MAX: usize = 4 << 10;
 }
 
+impl Bounded for Opening {
+    const BYTES_MAX: usize = Hello::BYTES_MAX;
+}
+
 impl Bounded for Call {
     /// Some hundred page numbers, or keys of objects.
     const BYTES_MAX: usize = 256 << 10;
@@ -51,7 +55,7 @@ impl Bounded for ToLane {
             Self::Request(Request::Ask(_, Question::List { prefix, after, .. })) => {
                 prefix.len().max(after.len()) <= NAME_PART_BYTES_MAX
             }
-            Self::Request(Request::Ask(_, Question::Turn(.., lapse))) => *lapse <= LAPSE_MAX,
+            Self::Request(Request::Ask(_, Question::Turn(.., terms))) => terms.lapse <= LAPSE_MAX,
             _ => true,
         }
     }
@@ -77,7 +81,8 @@ mod tests {
     fn what_a_sound_node_asks_passes_and_no_more() {
         let shop: VolumeName = "shop".parse().unwrap();
         let turn = |end: u32, lapse| {
-            Question::Turn(shop.clone(), 1, PageSet::from_iter((0..end).step_by(2)), lapse)
+            let terms = fencepost_sequencer::TurnTerms { id: 1, lapse, excerpt: None };
+            Question::Turn(shop.clone(), PageSet::from_iter((0..end).step_by(2)), terms)
         };
         assert!(passes(turn(PAGES_MAX, LAPSE_MAX)));
         assert!(!passes(turn(8 * PAGES_MAX, LAPSE_MAX)));

@@ -4,7 +4,7 @@ use fencepost_service::Connection;
 use futures::SinkExt;
 use serde::de::DeserializeOwned;
 
-use super::{Call, Hello, decode, encode};
+use super::{Call, Opening, decode, encode};
 use crate::config::Env;
 
 /// Asks another node one question. It may hang.
@@ -13,8 +13,8 @@ pub async fn call<T: DeserializeOwned>(env: &Env, address: &str, call: Call) -> 
 }
 
 /// Opens a connection and says what it is for. It may hang.
-pub async fn connect(env: &Env, address: &str, hello: &Hello) -> Option<Connection> {
+pub async fn connect(env: &Env, address: &str, opening: Opening) -> Option<Connection> {
     let mut connection = env.network.connect(address).await.ok()?;
-    connection.sink.send(encode(hello)).await.ok()?;
+    connection.sink.send(encode(&opening)).await.ok()?;
     Some(connection)
 }

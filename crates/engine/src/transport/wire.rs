@@ -9,6 +9,14 @@ use serde::{Deserialize, Serialize};
 
 /// The first frame of a connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Opening {
+    Link(Hello),
+    /// Send me this volume's durable commits after this LSN, as you get them, some in each frame.
+    Commits(VolumeName, Lsn),
+}
+
+/// Asks for a link to a lane.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub lane: Lane,
     /// The address of the node that wants the link.

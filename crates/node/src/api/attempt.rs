@@ -29,8 +29,8 @@ impl Attempt {
         self.transaction.base()
     }
 
-    pub fn commits_since(&self, have: Have) -> CommitsSince {
-        self.transaction.commits_since(have)
+    pub async fn commits_since(&self, have: Have) -> Result<CommitsSince> {
+        self.transaction.commits_since(have).await
     }
 
     pub fn page_count(&self) -> u32 {

@@ -301,7 +301,10 @@ async fn offer(
     pages: &[PageNo],
     updates: Option<Updates>,
 ) -> Result<(answer::Kind, Option<Attempt>)> {
-    let (update, cached) = updates.map(|updates| updates.finish(&attempt, pages.len())).unzip();
+    let (update, cached) = match updates {
+        Some(updates) => Some(updates.finish(&attempt, pages.len()).await?).unzip(),
+        None => (None, None),
+    };
     let cached = cached.unwrap_or_default();
     let lacks = |page: &PageNo| cached.binary_search(page).is_err();
     let lacking: Vec<_> = pages.iter().copied().filter(lacks).collect();

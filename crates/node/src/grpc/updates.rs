@@ -54,13 +54,17 @@ impl Updates {
     }
 
     /// The update that goes with the attempt and its `pages`, and those of them that need not go.
-    pub fn finish(mut self, attempt: &Attempt, pages: usize) -> (proto::Update, Vec<PageNo>) {
-        let since = attempt.commits_since(self.have);
+    pub async fn finish(
+        mut self,
+        attempt: &Attempt,
+        pages: usize,
+    ) -> Result<(proto::Update, Vec<PageNo>)> {
+        let since = attempt.commits_since(self.have).await?;
         if !since.from.is_same(&self.have.state) {
             self.cached.clear();
         }
         let (from, commits) = self.unsent(&since);
-        (proto::Update::pack(from, commits, since.durable, pages), self.cached)
+        Ok((proto::Update::pack(from, commits, since.durable, pages), self.cached))
     }
 
     /// Leaves out what the client has been sent, unless that tip has been lost since.

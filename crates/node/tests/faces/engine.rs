@@ -234,9 +234,12 @@ impl Transaction for Attempt {
         PAGES_MAX
     }
 
-    fn commits_since(&self, _: fencepost_core::Have) -> fencepost_service::CommitsSince {
+    async fn commits_since(
+        &self,
+        _: fencepost_core::Have,
+    ) -> Result<fencepost_service::CommitsSince> {
         let from = Head { page_count: PAGES_MAX, ..Head::default() };
-        fencepost_service::CommitsSince { from, ..Default::default() }
+        Ok(fencepost_service::CommitsSince { from, ..Default::default() })
     }
 
     async fn wait_for_turn(

@@ -85,11 +85,11 @@ impl Outflow {
                 }
                 true
             }
-            Reply::Fresh if self.is_behind() => {
+            Reply::Fresh(_) if self.is_behind() => {
                 self.proofs_held += 1;
                 true
             }
-            Reply::Following(volume, ..) => {
+            Reply::Following(volume, ..) | Reply::Relay(volume, _) => {
                 self.forget(volume);
                 false
             }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Error, Lsn, PageSet, Proposal, VolumeCommit, VolumeName};
+use fencepost_core::{Error, Lsn, Proposal, VolumeCommit};
 
 use super::{Asker, Deferred, Sequencer, Submission};
 use crate::judge::{Verdict, is_chained, judge};
-use crate::{Answer, Grant, scan::Scan, turns::Waiter};
+use crate::{Answer, scan::Scan, turns::Waiter};
 
 /// With this much waiting for the store or for compaction, no credits are dealt.
 const QUEUED_BYTES_HIGH: usize = 48 << 20;
@@ -142,7 +142,10 @@ impl Sequencer {
         if commit.lsn() == Lsn::EMPTY.next() {
             self.volumes_made.push(name.clone());
         }
-        volume.loans.publish(&name, &commit, &volume.followers, &mut self.replies);
+        volume.loans.publish(&name, &commit, volume.followers.direct(), &mut self.replies);
+        if volume.followers.count_commit(self.now, self.fan_out) {
+            self.assign_relays(&name);
+        }
     }
 
     pub(super) fn confirm(&mut self, asker: Asker, proposal: &Proposal) {
@@ -157,36 +160,6 @@ impl Sequencer {
         match judge(volume, tenure, proposal, Scan::in_memory(proposal), upto) {
             Verdict::Clear => self.defer(asker, slots, Deferred::Fixed(Ok(Answer::Saved(upto)))),
             _ => self.answer(asker, Ok(Answer::Stale)),
-        }
-    }
-
-    pub(super) fn enqueue(&mut self, name: &VolumeName, pages: PageSet, waiter: Waiter) {
-        let Ok(shard) = self.open_shard(name.shard()) else { return };
-        shard.volume(name).turns.enqueue(pages, waiter);
-        self.contended.insert(name.clone());
-        self.serve_queue(name);
-    }
-
-    /// Grants the turns, and judges the parked commits, that no longer have to wait.
-    pub(super) fn serve_queue(&mut self, name: &VolumeName) {
-        while let Some(shard) = self.shards.get_mut(&name.shard())
-            && let Some(volume) = shard.volumes.get_mut(name)
-            && let Some(waiter) = volume.turns.pop_ready(self.now, volume.recent.end().lsn)
-        {
-            match waiter {
-                Waiter::Commit(parked) => self.submit(Submission { yields: false, ..parked }),
-                Waiter::Node(asker, ..) => {
-                    let (tenure, head, tip) = (shard.tenure, volume.head(), volume.tip().lsn);
-                    let held = volume.loans.lend(asker.link, head.lsn, tip);
-                    let queued = volume.recent.between(held, tip).cloned().collect();
-                    let grant = Grant { volume: name.clone(), tenure, head, queued };
-                    self.bring_up_to_date(asker.link, name);
-                    self.answer(asker, Ok(Answer::Turn(grant)));
-                }
-            }
-        }
-        if self.volume_mut(name).is_none_or(|volume| volume.turns.is_empty()) {
-            self.contended.remove(name);
         }
     }
 }

@@ -3,7 +3,7 @@
 use fencepost_core::{Error, Lsn, Result, VolumeName};
 
 use super::{Asker, Sequencer};
-use crate::{Answer, LEASE, Locate, Reply};
+use crate::{Answer, LEASE, Locate};
 
 pub(super) enum Deferred {
     /// The only answer that needs no proof: a durable slot is true whoever sequences now.
@@ -65,7 +65,10 @@ impl Sequencer {
                 Ok(self.head(&name).map_or(Answer::NotHere, Answer::Head))
             }
             Deferred::Locate(locate) => Ok(self.locate(&locate)),
-            Deferred::Proof => return self.replies.push((asker.link, Reply::Fresh)),
+            Deferred::Proof => {
+                let proof = self.proof(asker.link);
+                return self.replies.push((asker.link, proof));
+            }
         };
         self.answer(asker, answer);
     }

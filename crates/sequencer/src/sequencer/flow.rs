@@ -189,8 +189,11 @@ impl Sequencer {
         while let Some(outflow) = self.outflows.get_mut(&link) {
             let next = outflow.has_spare_room(window_bytes_min).then(|| outflow.next_cursor());
             let Some((name, cursor)) = next.flatten() else {
-                return (0..outflow.release_proofs())
-                    .for_each(|_| self.push_reply(link, Reply::Fresh));
+                for _ in 0..outflow.release_proofs() {
+                    let proof = self.proof(link);
+                    self.push_reply(link, proof);
+                }
+                return;
             };
             let (missed, stopped_at) = self.missed(&name, cursor);
             missed.into_iter().for_each(|reply| self.push_reply(link, reply));

@@ -3,7 +3,9 @@
 
 mod commits;
 mod deferred;
+mod fan_out;
 mod flow;
+mod grants;
 mod meter;
 mod reads;
 mod scans;
@@ -16,11 +18,13 @@ use fencepost_core::{Error, Proposal, Result, Shard, Tenure, Timestamp, VolumeNa
 use fencepost_history::ShardHistory;
 use rustc_hash::FxHashMap;
 
+use crate::FanOut;
 use crate::flow::{credits::Credits, outflow::Outflow};
 use crate::load::{LaneCounts, ShardCounts};
 use crate::pipeline::{Pipeline, Probe, Put};
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
 use deferred::Deferred;
+use fan_out::Relaying;
 pub use scans::ScanStep;
 use scans::Scans;
 pub use shards::Cut;
@@ -73,6 +77,8 @@ pub struct Sequencer {
     pipeline: Pipeline,
     shards: BTreeMap<Shard, Carried>,
     addresses: BTreeMap<LinkId, String>,
+    fan_out: FanOut,
+    relaying: BTreeMap<LinkId, Relaying>,
     /// The volumes that have turns held or waited for.
     contended: BTreeSet<VolumeName>,
     /// Answers by the number of slots that must be durable first.
@@ -121,6 +127,16 @@ impl Sequencer {
                 }
                 self.outflows.entry(link).and_modify(|outflow| outflow.forget(&name));
             }
+            Request::Complain(name) => {
+                if let Some(volume) = self.volume_mut(&name) {
+                    volume.followers.shun_relay_of(link, now);
+                }
+            }
+            Request::Widen(name, turn, more) => {
+                if let Some(volume) = self.volume_mut(&name) {
+                    volume.turns.widen(turn, &more);
+                }
+            }
             Request::Renew(name, turn) => {
                 if let Some(volume) = self.volume_mut(&name) {
                     volume.turns.renew(turn, now);
@@ -141,6 +157,7 @@ impl Sequencer {
     /// Forgets a node whose link has closed.
     pub fn link_closed(&mut self, link: LinkId) {
         self.addresses.remove(&link);
+        self.relaying.remove(&link);
         self.outflows.remove(&link);
         self.scans.forget_link(link);
         for volume in self.shards.values_mut().flat_map(|shard| shard.volumes.values_mut()) {
@@ -240,8 +257,12 @@ impl Sequencer {
                 self.propose(asker, proposal, only_copy, place);
             }
             Question::Confirm(proposal) => self.confirm(asker, &proposal),
-            Question::Turn(name, id, pages, lapse) => {
-                self.enqueue(&name, pages, Waiter::Node(asker, id, lapse));
+            Question::Turn(name, pages, terms) => {
+                self.enqueue(&name, pages, Waiter::Node(asker, terms));
+            }
+            Question::Queued(name, after, tip) => {
+                let queued = self.queued(&name, after, tip);
+                self.answer(asker, Ok(queued));
             }
             Question::Credit(name, bytes) => self.ask_for_credit(asker, name, bytes),
             Question::Tenure(_) => self.answer(asker, Ok(Answer::Tenure(tenure))),

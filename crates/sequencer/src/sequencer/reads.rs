@@ -7,8 +7,6 @@ use crate::{Answer, LinkId, Locate, Located, Reply, volume::Volume};
 
 /// The commits in one answer to [`Locate`], which shares a link with commits.
 const LOCATED_BYTES_MAX: usize = 512 << 10;
-/// A follower that is further behind starts afresh at the head.
-const BACKLOG_BYTES_MAX: usize = 4 << 20;
 
 impl Sequencer {
     /// The volume's head, if the lane still has its shard.
@@ -71,15 +69,10 @@ impl Sequencer {
     pub(super) fn follow(&mut self, link: LinkId, name: VolumeName, have: Option<Lsn>) {
         let Ok(shard) = self.open_shard(name.shard()) else { return };
         let volume = shard.volume(&name);
-        if !volume.followers.contains(&link) {
-            volume.followers.push(link);
-        }
+        volume.followers.add(link);
         let backlog = |have| volume.recent.between(have, volume.durable);
-        let in_reach = |have: &Lsn| {
-            (volume.recent.start()..=volume.durable).contains(have)
-                && backlog(*have).map(|c| c.weight_bytes()).sum::<usize>() <= BACKLOG_BYTES_MAX
-        };
-        let from = have.filter(in_reach).and_then(|have| volume.recent.state_at(have));
+        let have = have.filter(|have| volume.is_in_reach(*have));
+        let from = have.and_then(|have| volume.recent.state_at(have));
         let from = from.unwrap_or_else(|| volume.head());
         let reply = Reply::Following(name, from, backlog(from.lsn).cloned().collect());
         self.replies.push((link, reply));

@@ -22,7 +22,7 @@ fn news(rig: &mut Rig) -> String {
     let word = |(_, reply)| match reply {
         Reply::Commit(_, commit) => Some(commit.lsn().to_string()),
         Reply::Following(_, from, _) => Some(format!("from-{}", from.lsn)),
-        Reply::Fresh => Some("fresh".into()),
+        Reply::Fresh(_) => Some("fresh".into()),
         _ => None,
     };
     rig.sequencer.poll_replies().filter_map(word).collect::<Vec<_>>().join(" ")

@@ -6,7 +6,9 @@ use fencepost_core::{
     Base, Changes, Error, Head, Lsn, PageNo, Proposal, Resize, Result, Tenure, Timestamp, Tip,
     VolumeName, Write,
 };
-use fencepost_sequencer::{Answer, LinkId, Question, Receipt, Reply, Request, Sequencer};
+use fencepost_sequencer::{
+    Answer, LinkId, Question, Receipt, Reply, Request, Sequencer, TurnTerms,
+};
 
 pub const TENURE: Tenure = Tenure { moves: 0, epoch: 2 };
 pub const LAPSE: Duration = Duration::from_millis(500);
@@ -115,7 +117,8 @@ impl Rig {
     }
 
     pub fn turn(&mut self, id: u64, pages: &[PageNo]) -> u64 {
-        self.ask(Question::Turn(shop(), id, pages.iter().copied().collect(), LAPSE))
+        let terms = TurnTerms { id, lapse: LAPSE, excerpt: None };
+        self.ask(Question::Turn(shop(), pages.iter().copied().collect(), terms))
     }
 
     /// What each of these questions has come to so far, in a word or two.

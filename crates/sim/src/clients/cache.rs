@@ -29,13 +29,15 @@ impl Clients {
     }
 
     /// Takes in the update that a node sends with an attempt.
-    pub(super) fn cached(
+    pub(super) async fn cached(
         &self,
+        node: &Node,
         volume: &VolumeName,
         held: &Held,
         attempt: &dyn Transaction,
-    ) -> Cached {
-        Cached(self.cache.update(volume, held, over_the_wire(attempt.commits_since(held.have))))
+    ) -> Option<Cached> {
+        let since = self.ask(node, ("update", &volume), attempt.commits_since(held.have));
+        Some(Cached(self.cache.update(volume, held, over_the_wire(since.await?.ok()?))))
     }
 }
 

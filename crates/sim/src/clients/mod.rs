@@ -61,6 +61,10 @@ pub struct Clients {
     pub demanding: Cell<bool>,
     /// The chance that a transaction which is told to run again does not.
     pub quitting: Cell<f64>,
+    /// The chance that an attempt uses the page cache, which needs its node to have whole commits.
+    pub caching: Cell<f64>,
+    /// The chance that a later attempt reads further pages.
+    pub straying: Cell<f64>,
     volumes: RefCell<BTreeMap<VolumeName, Volume>>,
     /// Proposals that may be sent again, each with whether it has had a final answer.
     sent: RefCell<Vec<(Proposal, bool)>>,
@@ -76,6 +80,8 @@ impl Clients {
             retains: Cell::new(false),
             demanding: Cell::new(false),
             quitting: Cell::new(0.0),
+            caching: Cell::new(1.0),
+            straying: Cell::new(0.0),
             volumes: RefCell::default(),
             sent: RefCell::default(),
             cache: PageCache::new(0),

@@ -256,12 +256,21 @@ impl Clients {
         self.preview(node, volume, &held);
         let (began, request) = (self.tick(), node.engine.begin(volume, turn, reads));
         let mut attempt = self.ask(node, ("begin", &(volume, turn)), request).await?.ok()?;
-        for _ in 0..20 {
-            let (base, mut cached) = (attempt.base(), self.cached(volume, &held, &*attempt));
+        for run in 0..20 {
+            let mut cached = None;
+            if dice::chance(self.caching.get()) {
+                cached = Some(self.cached(node, volume, &held, &*attempt).await?);
+            }
+            // What it reads may depend on what it finds, and so lie outside its turn.
+            let strays = run > 0 && dice::chance(self.straying.get());
+            let further = if strays { some_pages() } else { Vec::new() };
+            let further = further.into_iter().filter(|page| !reads.contains(page));
+            let reads: Vec<_> = reads.iter().copied().chain(further).collect();
+            let (base, reads) = (attempt.base(), &reads[..]);
             let about = (volume, base, reads);
             let pages = self.ask(node, ("read in a transaction", &about), attempt.read(reads));
             let pages = pages.await?.ok()?;
-            cached.compare(reads, &pages);
+            cached.iter_mut().for_each(|cached| cached.compare(reads, &pages));
             let seen: Pages = reads.iter().copied().zip(pages).collect();
             if let Some(tip) = base.tip {
                 trace::count(if tip.position > 0 { "turn: chained" } else { "turn: first" });
@@ -286,7 +295,9 @@ impl Clients {
             };
             match outcome {
                 Outcome::Done(lsn) => {
-                    cached.0.done(lsn, proposed);
+                    if let Some(mut cached) = cached {
+                        cached.0.done(lsn, proposed);
+                    }
                     return Some(lsn);
                 }
                 // Its next commit would hide a refused copy that is wrongly still alive.

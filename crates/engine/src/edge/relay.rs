@@ -1,0 +1,193 @@
+//! Both ends of a relay: a follower that passes a busy volume's commits on to other followers.
+//!
+//! The sequencer names the relay, and the follower dials it. Three rules take the place of the order
+//! that one link gave:
+//!
+//! 1. A relay sends only what is in its replica, which is durable, and the receiving replica checks
+//!    that each commit continues its chain.
+//! 2. A proof of freshness names the head of each relayed volume. A feed is current only once it has
+//!    delivered that far, and a relay that does not bring it soon is given up.
+//! 3. Nothing waits for a relay. A read that is ahead of the replica pulls the commits between from
+//!    the sequencer, and a grant brings the changes to its own pages.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fencepost_bucket::Task;
+use fencepost_core::{Commit, Lsn, Result, VolumeName};
+use fencepost_sequencer::{Answer, Locate, Question, Request};
+use fencepost_service::Connection;
+use futures::{SinkExt, Stream, StreamExt, future::ready, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
+
+use super::replica::{After, Replica};
+use super::{Edge, Replicas, alerts::Alerts};
+use crate::transport::{Opening, connect, decode, encode};
+
+/// A relay sends a follower at most one frame in this time, as packets cost more than bytes.
+const FRAME_GAP: Duration = Duration::from_millis(20);
+/// The follower asks for each next frame, so a thin link never has more than one waiting on it.
+const FRAME_BYTES: usize = 64 << 10;
+/// A relay hangs up on a follower that it has sent nothing for this long, which then follows directly.
+const IDLE_MAX: Duration = Duration::from_secs(30);
+/// A relay is late if it takes this long, or up to twice that, over a commit that is known to exist.
+const PATIENCE: Duration = Duration::from_millis(300);
+/// The same for a frame that the relay has said it has, which a thin link may take long over.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// A follower that is catching up rests this many times as long as each frame was queued, which
+/// leaves most of a thin link to its own clients' commits.
+const REST_FACTOR: u32 = 3;
+/// Reads that are ahead of the replica share one pull, unless its answer takes this long.
+const PULL_PATIENCE: Duration = Duration::from_millis(100);
+
+/// From a relay to a follower.
+#[derive(Serialize, Deserialize)]
+struct Frame {
+    commits: Vec<Arc<Commit>>,
+    /// Whether the relay has later ones already.
+    has_more: bool,
+}
+
+/// Where a replica's commits come from.
+#[derive(Default)]
+pub struct Source {
+    /// Set while they come from a relay, and not from the sequencer.
+    relayed: Option<Task>,
+    /// An LSN that the volume is known to have reached.
+    pub expected: Lsn,
+    /// Whether the relay has not brought what was expected a while ago.
+    is_late: bool,
+}
+
+impl Source {
+    pub fn is_relayed(&self) -> bool {
+        self.relayed.is_some()
+    }
+
+    /// Whether the replica is so far behind that a turn would have to wait for its commits.
+    pub fn is_late(&self) -> bool {
+        self.is_relayed() && self.is_late
+    }
+
+    pub fn leave_relay(&mut self) {
+        self.relayed = None;
+    }
+}
+
+impl Replicas {
+    /// Serves a follower until it hangs up, falls out of the window, or has had nothing for long.
+    pub async fn relay(&self, volume: &VolumeName, mut cursor: Lsn, mut follower: Connection) {
+        let Some(replica) = self.get(volume) else { return };
+        let alerts = Arc::new(Alerts::default());
+        replica.watch(&alerts, 0);
+        let mut send_frame = async || {
+            let (commits, is_current) = loop {
+                match replica.after(cursor, usize::MAX, FRAME_BYTES) {
+                    After::Commits(commits, _) if commits.is_empty() => alerts.next().await,
+                    After::Commits(commits, reaches_head) => break (commits, reaches_head),
+                    After::Gap => return None,
+                };
+            };
+            let next_at = Instant::now() + FRAME_GAP;
+            cursor = commits.last()?.lsn();
+            follower.sink.send(encode(&Frame { commits, has_more: !is_current })).await.ok()?;
+            follower.stream.next().await?;
+            if is_current {
+                sleep_until(next_at).await;
+            }
+            Some(())
+        };
+        while let Ok(Some(())) = timeout(IDLE_MAX, send_frame()).await {}
+    }
+
+    /// Takes the replica's commits from a relay from now on, and goes back to the sequencer if that fails.
+    pub(super) fn start_relayed(self: Arc<Self>, replica: &Arc<Replica>, relay: String) {
+        let (volume, weak, host) =
+            (replica.volume.clone(), Arc::downgrade(replica), self.env.host.clone());
+        tracing::debug!(%volume, relay, "took a relay");
+        // The task ends itself through this lock, so it must find its own handle there.
+        let mut source = replica.source.lock();
+        source.relayed = Some(host.start(async move {
+            self.receive(&weak, &relay).await;
+            if let Some(replica) = weak.upgrade() {
+                tracing::debug!(%volume, relay, "left a relay");
+                self.request(volume.shard(), Request::Complain(volume));
+                self.follow_directly(&replica);
+            }
+        }));
+    }
+
+    /// Returns when the relay hangs up or is late. It does not keep an idle replica alive.
+    async fn receive(&self, replica: &Weak<Replica>, relay: &str) -> Option<()> {
+        let opening = |replica: Arc<Replica>| {
+            Some(Opening::Commits(replica.volume.clone(), replica.head()?.lsn))
+        };
+        let connection = stream::once(connect(&self.env, relay, opening(replica.upgrade()?)?));
+        let mut frames = Box::pin(connection.filter_map(ready).flat_map(frames));
+        let (mut looks, mut due, mut relay_has_more) = (interval(PATIENCE), Lsn::EMPTY, false);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                frame = frames.next() => {
+                    let (Frame { commits, has_more }, replica) = (frame?, replica.upgrade()?);
+                    commits.into_iter().for_each(|commit| self.push_to(&replica, commit));
+                    relay_has_more = has_more;
+                }
+                _ = looks.tick() => {
+                    let replica = replica.upgrade()?;
+                    let is_late = replica.head()?.lsn < due;
+                    // If the sequencer's own link is slow too, the relay is not to blame.
+                    let link = self.routes.link_now(replica.volume.shard());
+                    if is_late && !relay_has_more && link.is_some_and(|link| !link.is_slow()) {
+                        return None;
+                    }
+                    let source = &mut *replica.source.lock();
+                    (source.is_late, due) = (is_late, source.expected);
+                }
+            }
+        }
+    }
+}
+
+/// Asks a relay for one frame after another, with an empty one.
+fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
+    async_stream::stream! {
+        let (mut is_behind, mut quickest) = (false, Duration::MAX);
+        loop {
+            let (asked_at, patience) = (Instant::now(), if is_behind { SILENCE_MAX } else { IDLE_MAX });
+            let frame = timeout(patience, relay.stream.next()).await.ok().flatten();
+            let Some(frame) = frame.and_then(|frame| decode::<Frame>(&frame)) else { return };
+            let (took, was_behind) = (asked_at.elapsed(), is_behind);
+            (is_behind, quickest) = (frame.has_more, quickest.min(took));
+            yield frame;
+            if was_behind && is_behind {
+                sleep((took - quickest) * REST_FACTOR).await;
+            }
+            if relay.sink.send(Bytes::new()).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+impl Edge {
+    /// Brings a relayed replica up to `at`, which must be durable, if the sequencer's memory allows.
+    pub(super) async fn pull(&self, replica: &Arc<Replica>, at: Lsn) -> Result<()> {
+        let _alone = timeout(PULL_PATIENCE, replica.opening.lock()).await;
+        while let Some(after) = replica.head().map(|head| head.lsn).filter(|head| *head < at) {
+            let volume = replica.volume.clone();
+            let locate = Locate { volume, after, upto: at, pages: None, fresh: false };
+            match self.routes.ask(Question::Locate(locate)).await? {
+                Answer::Located(located) if located.compacted <= after => {
+                    tracing::debug!(volume = %replica.volume, "pulled commits");
+                    located.commits.into_iter().for_each(|c| self.replicas.push_to(replica, c));
+                }
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+}
