@@ -85,8 +85,19 @@ impl Attempts {
         self.entries.remove(&number);
     }
 
+    /// They end on a task that yields. One connection can hold millions, and ending those at once
+    /// would hold up the thread's other clients for seconds.
     pub fn abandon_all(&mut self) {
-        self.entries.clear();
+        if self.entries.is_empty() {
+            return;
+        }
+        let entries = std::mem::take(&mut self.entries);
+        tokio::spawn(async move {
+            for entry in entries.into_values() {
+                drop(entry);
+                tokio::task::consume_budget().await;
+            }
+        });
     }
 
     /// Ends the attempts that their client has forgotten, and gives back the room that is unused.
@@ -110,6 +121,12 @@ impl Attempts {
             "that attempt has ended, as one does after {IDLE_MINUTES_MAX} minutes without a call; \
              nothing was saved, so begin again"
         ))
+    }
+}
+
+impl Drop for Attempts {
+    fn drop(&mut self) {
+        self.abandon_all();
     }
 }
 

@@ -83,9 +83,26 @@ async fn leaked_attempts_give_way_to_another_client() {
     }
     let leaked = open_attempts(&node);
     assert!((60_000..65_536).contains(&leaked), "{leaked}");
-    let mut other = Session::open(node.grpc().await).await.unwrap();
-    assert!(other.failures(100, begin()).await.is_empty());
-    eventually("one connection is closed", async || open_attempts(&node) < leaked * 3 / 4).await;
+    let newcomer = async {
+        let mut other = Session::open(node.grpc().await).await.unwrap();
+        assert!(other.failures(100, begin()).await.is_empty());
+        eventually("one connection is closed", async || open_attempts(&node) < leaked * 3 / 4)
+            .await;
+    };
+    // The node shares this thread, so this sees how much it frees before others get a turn.
+    let neighbour = async {
+        loop {
+            let before = open_attempts(&node);
+            tokio::task::yield_now().await;
+            let freed = before.saturating_sub(open_attempts(&node));
+            assert!(freed < leaked / 6, "{freed} attempts were freed at once");
+        }
+    };
+    tokio::select! {
+        biased;
+        () = neighbour => unreachable!(),
+        () = newcomer => {}
+    }
     assert!(open_attempts(&node) > leaked / 2);
 }
 
