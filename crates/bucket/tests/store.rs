@@ -21,6 +21,8 @@ enum Fate {
     LandsAndHangs,
     /// A 409 that stores nothing.
     Contended,
+    /// A 412 for a race that nobody has won.
+    Outraced,
     Denied,
     Throttled,
     Slow,
@@ -55,6 +57,7 @@ impl Bucket for Scripted {
             Some(Fate::Hangs) => pending().await,
             Some(Fate::LandsAndHangs) => (put.await, pending().await).1,
             Some(Fate::Contended) => Err(BucketError::Contended),
+            Some(Fate::Outraced) => Err(BucketError::Condition),
             Some(Fate::Denied) => Err(BucketError::Denied("403".into())),
             Some(Fate::Throttled) => Err(BucketError::Throttled("503".into())),
             Some(Fate::Slow) => (sleep(Duration::from_millis(600)).await, put.await).1,
@@ -78,7 +81,7 @@ fn store(fates: &[Fate]) -> (Store, Arc<Scripted>) {
 #[tokio::test(start_paused = true)]
 async fn a_put_knows_whether_it_won_whatever_became_of_its_first_attempts() {
     use Fate::*;
-    let fates = [Fails, LandsAndFails, Hangs, LandsAndHangs, Contended, Throttled, Slow];
+    let fates = [Fails, LandsAndFails, Hangs, LandsAndHangs, Contended, Outraced, Throttled, Slow];
     for script in fates.iter().flat_map(|first| fates.map(|second| [*first, second])) {
         let (store, bucket) = store(&script);
         let race = store.create("key", "ours".into()).await.unwrap();
