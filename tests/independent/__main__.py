@@ -7,10 +7,11 @@ import secrets
 import shutil
 import sys
 import time
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
-from . import record, recorder, shop_checks
+from . import lake_checks, ledger_checks, record, recorder, shop_checks
 from .checks import CHECKS, tally
 from .clients import RECOVERY_S
 from .companions import Companions
@@ -50,11 +51,15 @@ def check_record(args: argparse.Namespace) -> int:
 
 def judge(entries: list[record.Entry]) -> int:
     model = Model(entries)
-    print(json.dumps(dict(sorted((tally(model) | shop_checks.tally(model)).items()))))
+    counts, checks = tally(model), CHECKS
+    parts = [shop_checks, ledger_checks] if model.run["shops"] else []
+    for part in parts + ([lake_checks] if model.of("sink") else []):
+        counts, checks = counts | part.tally(model), checks + part.CHECKS
+    print(json.dumps(dict(sorted(counts.items()))))
     if not model.of("verify"):
         print("The record has no report from `fencepost verify`, so the bucket is not checked.")
     violations = 0
-    for check in CHECKS + (shop_checks.CHECKS if model.run["shops"] else ()):
+    for check in checks:
         findings = list(check(model))
         violations += len(findings)
         print(f"{check.__name__}: {f'{len(findings)} VIOLATIONS' if findings else 'ok'}")
@@ -71,14 +76,19 @@ def run_locally(args: argparse.Namespace) -> int:
         target = Target(urls, args.folder / "record", "promise-", None, None, True, args.retention)
         if args.extension:
             target = replace(target, extension=args.extension, replica=args.folder / "replica.db")
-        journal = record.Journal(target.folder, "faults")
+        journal, sinks = record.Journal(target.folder, "faults"), None
+        if args.extension:
+            from .lakes import Sinks  # Only this needs pyarrow.
+
+            sinks = Sinks(rig, target)
         if args.bench:
             load = (f"--scale={args.bench}", f"--seconds={max(args.seconds, 45)}", "--warmup=0")
             bench = rig.spawn("bench", "bench", "--json", *load, "--patience=45", "--node", *urls)
         with recorder.clients(target, args.seed, args.processes, args.transact) as met_retention:
             companions = Companions(rig, target)
-            faults = Faults(rig, journal, args.seed, companions.all)
-            faults.run(args.seconds)
+            faults = Faults(rig, journal, args.seed, companions)
+            with sinks.running(args.seed) if sinks else nullcontext():
+                faults.run(args.seconds)
             if args.retention:
                 met_retention.wait(RETENTION_WAIT_S)
         if args.bench:
@@ -87,6 +97,8 @@ def run_locally(args: argparse.Namespace) -> int:
         faults.restart(rig.nodes, "empty")
         recorder.audit(target, args.seed)
         companions.audit()
+        if sinks:
+            sinks.audit()
         for node in rig.nodes:
             node.kill()
             shutil.rmtree(node.cache)

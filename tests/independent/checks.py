@@ -257,7 +257,7 @@ def no_acknowledgement_without_the_store(model: Model) -> Findings:
 
 
 def answers_come_in_time(model: Model) -> Findings:
-    for entry in model.of(*REQUESTS, "sql", "shop head", "shop restore"):
+    for entry in model.of(*REQUESTS, "sql", "shop head", "shop restore", "rewrite"):
         start: float = entry.get("sent") or entry["t0"]
         for away in model.of("away"):
             if away["node"] == entry["node"] and away["t0"] < entry["t1"]:

@@ -2,6 +2,8 @@
 
 import json
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from . import shops
 from .clients import RECOVERY_S, User, current_heads
@@ -37,10 +39,13 @@ class Command:
         if self.process.poll() is not None:
             raise RuntimeError(f"{self.lives[-1]} ended by itself: see {self.rig.folder}")
 
+    def log(self) -> str:
+        return (self.rig.folder / f"{self.lives[-1]}.log").read_text()
+
     def await_joined(self) -> None:
         """A worker that no node has ever answered rightly gives up when all of them are dead."""
-        log, deadline = self.rig.folder / f"{self.lives[-1]}.log", time.monotonic() + RECOVERY_S
-        while "--worker" in self._args and JOINED not in log.read_text():
+        deadline = time.monotonic() + RECOVERY_S
+        while "--worker" in self._args and JOINED not in self.log():
             self.supervise()
             if time.monotonic() > deadline:
                 raise RuntimeError(f"{self.lives[-1]} does not join: see {self.rig.folder}")
@@ -57,14 +62,30 @@ class Companions:
         self.target = target
         nodes = ("--node", ",".join(target.nodes))
         follow = ("follow", "--json", "--prefix", target.prefix, "--consumer=workers", "--worker")
-        self.workers = [Command(rig, f"worker-{n}", *follow, *nodes) for n in range(WORKERS)]
+        self._rig, self._follow = rig, (*follow, *nodes)
+        self.workers = [Command(rig, f"worker-{n}", *self._follow) for n in range(WORKERS)]
+        self._latecomers: list[Command] = []
         self.all = list(self.workers)
         if target.replica:
             file = str(target.replica)
             self.all.append(Command(rig, "replica", "replica", target.shops[0], file, *nodes))
 
+    @contextmanager
+    def latecomer(self) -> Iterator[None]:
+        """One more worker, which is still joining as the block begins. Only then may it give up."""
+        for worker in self.workers:
+            worker.await_joined()
+        worker = Command(self._rig, f"latecomer-{len(self._latecomers)}", *self._follow)
+        self._latecomers.append(worker)
+        yield
+        has_ended, log = worker.process.poll() is not None, worker.log()
+        if has_ended and (JOINED in log or '"error":"unavailable"' not in log):
+            worker.supervise()
+        worker.kill()
+
     def _lives(self) -> list[list[Entry]]:
-        return [worker.printed(life) for worker in self.workers for life in worker.lives]
+        workers = self.workers + self._latecomers
+        return [worker.printed(life) for worker in workers for life in worker.lives]
 
     def audit(self) -> None:
         """The replica and the workers must reach the heads. One worker is gone for good."""

@@ -11,14 +11,15 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
-from .companions import Command
+from .companions import Companions
 from .record import Journal
 from .rig import Node, Rig
 
 
 class Faults:
-    def __init__(self, rig: Rig, journal: Journal, seed: int, commands: list[Command]) -> None:
-        self.rig, self.journal, self.commands = rig, journal, commands
+    def __init__(self, rig: Rig, journal: Journal, seed: int, companions: Companions) -> None:
+        self.rig, self.journal = rig, journal
+        self.companions, self.commands = companions, companions.all
         self.rng = random.Random(seed)
 
     def run(self, seconds: float) -> None:
@@ -39,7 +40,7 @@ class Faults:
             "kill, earlier cache": self._put_back_cache,
             "kill two, caches swapped": self._swap_caches,
             "terminate": lambda node: self.restart([node], "old", signal.SIGTERM),
-            "kill all": lambda _: self.restart(self.rig.nodes, "corrupt"),
+            "kill all": self._kill_all,
             "pause": self._pause,
             "clients pause": self._pause_clients,
             "peers hang": lambda node: self._cut([node], hang=True),
@@ -89,6 +90,10 @@ class Faults:
         shutil.rmtree(node.cache)
         shutil.copytree(copy, node.cache)
         self.restart([node], "old")
+
+    def _kill_all(self, _: Node) -> None:
+        with self.companions.latecomer():
+            self.restart(self.rig.nodes, "corrupt")
 
     def _swap_caches(self, node: Node) -> None:
         other = self.rng.choice([other for other in self.rig.nodes if other is not node])

@@ -45,6 +45,6 @@ class Journal:
         return entry
 
 
-def load(folder: Path) -> list[Entry]:
-    parts = sorted(folder.glob("*.jsonl"))
+def load(folder: Path, name: str = "*") -> list[Entry]:
+    parts = sorted(folder.glob(f"{name}.jsonl"))
     return [json.loads(line) for part in parts for line in part.read_text().splitlines()]

@@ -10,7 +10,7 @@ from functools import partial
 from itertools import product
 from multiprocessing.synchronize import Event
 
-from . import consumers, shops
+from . import consumers, ledgers, shops
 from .clients import User, insist, read_whole_log
 from .follower import Follower, follow_to_head
 from .sql import load_extension
@@ -43,6 +43,13 @@ def work_tills(target: Target, seed: int, stop: Event, met_retention: Event) -> 
 def work_shops(target: Target, way: str, index: int, seed: int, stop: Event) -> None:
     load_extension(str(target.extension))
     run_all(shops.cashiers(Wire(target, f"{way}-{index}"), way, index, seed, stop))
+
+
+def work_ledgers(target: Target, seed: int, stop: Event) -> None:
+    load_extension(str(target.extension))
+    wire = Wire(target, "clerks")
+    rewrite = partial(repeat, User(wire, "rewriter", seed), ledgers.rewrite_the_office, stop)
+    run_all([*ledgers.staff(wire, seed, stop), rewrite])
 
 
 def watch_shops(target: Target, seed: int, stop: Event) -> None:
@@ -94,7 +101,7 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
     clock = time.time() - time.monotonic()
     options = {"transact": transact, "consumers": target.consumers, "retention": target.retention}
     names = {"nodes": target.nodes, "volumes": target.volumes, "shops": target.shops}
-    wire.journal.add("run", clock=clock, **names, **options)
+    wire.journal.add("run", clock=clock, ledgers=target.ledgers, **names, **options)
     spawn = multiprocessing.get_context("spawn")
     stop, met_retention = spawn.Event(), spawn.Event()
     workers = [
@@ -106,8 +113,10 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
         args = (target, seed, stop, met_retention)
         workers.append(spawn.Process(target=work_tills, args=args, daemon=True))
     if target.shops:
-        shops.open_shops(User(wire, "opener", seed))
-        workers.append(spawn.Process(target=watch_shops, args=(target, seed, stop), daemon=True))
+        shops.create(User(wire, "opener", seed), target.shops, shops.SCHEMA)
+        shops.create(User(wire, "opener", seed), target.ledgers, ledgers.SCHEMA)
+        for job in (watch_shops, work_ledgers):
+            workers.append(spawn.Process(target=job, args=(target, seed, stop), daemon=True))
         for way, index in product(("extension", "http"), range(max(1, processes // 2))):
             cashiers = partial(work_shops, target, way, index, seed, stop)
             workers.append(spawn.Process(target=cashiers, name=f"{way}-{index}", daemon=True))
@@ -156,5 +165,7 @@ def audit(target: Target, seed: int) -> None:
         list(pool.map(audit_volume, range(len(target.volumes)), target.volumes))
     for shop in target.shops:
         shops.audit(User(wire, f"audit-{shop[-4:]}", seed), shop)
+    for ledger in target.ledgers:
+        ledgers.audit(User(wire, f"audit-{ledger[-5:]}", seed), ledger)
     if target.consumers:
         consumers.audit(User(wire, "audit", seed))

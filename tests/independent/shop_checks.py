@@ -100,13 +100,17 @@ class Shop(Timeline):
         self.sums.append(total)
 
 
+def audited_events(model: Model, kind: str, volume: str) -> list[Entry]:
+    audit = min((entry["t0"] for entry in model.of("audit")), default=math.inf)
+    feeds = [feed for feed in model.of(kind) if feed["t0"] > audit]
+    return [event for feed in feeds for event in feed["events"] if event["volume"] == volume]
+
+
 @lru_cache(1)
 def shops_of(model: Model) -> dict[str, Shop]:
-    audit = min((entry["t0"] for entry in model.of("audit")), default=math.inf)
-    feeds = [feed for feed in model.of("rows") if feed["t0"] > audit]
     return {
         name: Shop(
-            [event for feed in feeds for event in feed["events"] if event["volume"] == name],
+            audited_events(model, "rows", name),
             [sale for sale in model.of("sale") if sale["volume"] == name],
         )
         for name in model.run["shops"]

@@ -75,13 +75,13 @@ def weight(table: str, row: Iterable[Any]) -> int:
     return int(digest(json.dumps([table, *row]).encode()), 16)
 
 
-def open_shops(user: User) -> None:
+def create(user: User, volumes: list[str], schema: list[str]) -> None:
     """The benchmark loads its volumes meanwhile, so the lane may be full."""
     deadline = time.monotonic() + RECOVERY_S
-    for shop in user.wire.target.shops:
+    for volume in volumes:
         while True:
             try:
-                Http(user.wire, shop, user.rng).run(["BEGIN IMMEDIATE", *SCHEMA, "COMMIT"], True)
+                Http(user.wire, volume, user.rng).run(["BEGIN IMMEDIATE", *schema, "COMMIT"], True)
                 break
             except Failure as failure:
                 if failure.code != "OVERLOADED" or time.monotonic() > deadline:
@@ -268,11 +268,16 @@ class RowFollower(Follower):
             commit, self._last_id = seen["events"][-1], event["id"]
             del commit["pages"]
             for row in commit["rows"]:
-                row |= {side: brief(row["table"], row[side]) for side in ("before", "after")}
+                row |= {s: self._brief(row["table"], row[s]) for s in ("before", "after")}
+
+    def _brief(self, table: str, row: Entry | None) -> Any:
+        return brief(table, row)
 
 
-def follow_rows(user: User, shop: str, detail: str, stop: Event | None) -> None:
-    follower = RowFollower(user.wire, [shop], detail, user.key())
+def follow_rows(
+    user: User, shop: str, detail: str, stop: Event | None, kind: type[RowFollower] = RowFollower
+) -> None:
+    follower = kind(user.wire, [shop], detail, user.key())
     while stop and not stop.is_set():
         follower.connect(stop.is_set)
     heads, deadline = {shop: head_of(user, shop)}, time.monotonic() + RECOVERY_S

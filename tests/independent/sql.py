@@ -1,7 +1,9 @@
 """Two ways to run SQL on a volume: the SQLite extension, and SQL over HTTP."""
 
+import base64
 import random
 import sqlite3
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from typing import Any
 from urllib.parse import urlencode
@@ -10,14 +12,20 @@ from .record import Entry
 from .wire import NO_ANSWER, NOT_SENT, Wire
 
 Rows = list[list[Any]]
+# Its text, or its text and the values to bind.
+Statement = str | tuple[str, list[Any]]
 # The codes after which a commit may yet appear.
 UNKNOWN = ("SQLITE_IOERR_COMMIT_ATOMIC", "OUTCOME_UNKNOWN", "NO_ANSWER")
 
 
 class Failure(Exception):
-    def __init__(self, code: str, message: str) -> None:
+    def __init__(self, code: str, message: str, body: Entry | None = None) -> None:
         super().__init__(message)
-        self.code = code
+        self.code, self.body = code, body or {}
+
+
+def bound(statement: Statement) -> tuple[str, list[Any]]:
+    return (statement, []) if isinstance(statement, str) else statement
 
 
 def load_extension(path: str) -> None:
@@ -38,11 +46,11 @@ class Extension:
         self._uri = f"file:{volume}?vfs=fencepost&{query}"
         self._db: sqlite3.Connection | None = None
 
-    def run(self, statements: list[str], is_last: bool) -> tuple[list[Rows], int | None]:
+    def run(self, statements: Sequence[Statement], is_last: bool) -> tuple[list[Rows], int | None]:
         """The rows of each statement and, at a transaction's end, its LSN."""
         try:
             self._db = self._db or sqlite3.connect(self._uri, uri=True, isolation_level=None)
-            results = [[list(row) for row in self._db.execute(sql)] for sql in statements]
+            results = [[list(row) for row in self._db.execute(*bound(s))] for s in statements]
             if statements[-1] == "ROLLBACK":
                 self._confirm(self._db)
         except sqlite3.Error as error:
@@ -84,9 +92,12 @@ class Http:
         self._node = rng.choice(wire.target.nodes)
         self._baton: str | None = None
 
-    def run(self, statements: list[str], is_last: bool) -> tuple[list[Rows], int | None]:
+    def run(self, statements: Sequence[Statement], is_last: bool) -> tuple[list[Rows], int | None]:
         """Each statement runs if the one before it worked. A failure rolls back."""
-        steps: list[Entry] = [{"stmt": {"sql": sql}} for sql in (*statements, "ROLLBACK")]
+        steps: list[Entry] = [
+            {"stmt": {"sql": sql, "args": list(map(cell_of, values))}}
+            for sql, values in map(bound, (*statements, "ROLLBACK"))
+        ]
         for before, step in enumerate(steps[1:]):
             step["condition"] = {"type": "ok", "step": before}
         either = {"type": "or", "conds": [steps[-1]["condition"], {"type": "is_autocommit"}]}
@@ -113,12 +124,25 @@ class Http:
         if sent["status"] != 200:
             self._node = self.rng.choice(self.wire.target.nodes)
             silence = {NO_ANSWER: "NO_ANSWER", NOT_SENT: "NOT_SENT"}.get(sent["status"])
-            raise Failure(silence or answer.get("code", "NO_CODE"), answer.get("message", ""))
+            code = silence or answer.get("code", "NO_CODE")
+            raise Failure(code, answer.get("message", ""), answer)
         return answer
 
     def close(self) -> None:
         """Every transaction has closed its stream."""
 
 
+def cell_of(value: Any) -> Entry:
+    if isinstance(value, bytes):
+        return {"type": "blob", "base64": base64.b64encode(value).decode()}
+    if isinstance(value, int):
+        return {"type": "integer", "value": str(value)}
+    kind = {float: "float", str: "text"}.get(type(value))
+    return {"type": kind, "value": value} if kind else {"type": "null"}
+
+
 def value_of(cell: Entry) -> Any:
+    if cell["type"] == "blob":
+        # Hrana's base64 may lack its padding.
+        return base64.b64decode(cell["base64"] + "==")
     return int(cell["value"]) if cell["type"] == "integer" else cell.get("value")

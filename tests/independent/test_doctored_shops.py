@@ -184,6 +184,7 @@ def test_doctored_records_are_caught(own_cluster, extension, tmp_path):
     for node in own_cluster.nodes:
         node.kill()
     verified = {"kind": "verify", "report": json.loads(own_cluster.run("verify", "--json"))}
+    (folder / "clerks.jsonl").unlink()  # No check of shops reads it.
     text = json.dumps([*record.load(folder), verified])
     true = Model([*json.loads(text), replica(Model(json.loads(text)))])
     assert not [finding for check, _ in DOCTORS for finding in check(true)]

@@ -36,10 +36,17 @@ class Target:
     replica: Path | None = None
 
     @property
+    def databases(self) -> str:
+        """The prefix of the volumes that are SQLite databases."""
+        return self.prefix.removesuffix("-") + "_"
+
+    @property
     def shops(self) -> list[str]:
-        """The volumes that are SQLite databases."""
-        names = ("busy", "rush", "calm") if self.extension else ()
-        return [f"{self.prefix.removesuffix('-')}_{name}" for name in names]
+        return [self.databases + name for name in ("busy", "rush", "calm") if self.extension]
+
+    @property
+    def ledgers(self) -> list[str]:
+        return [self.databases + name for name in ("books", "office") if self.extension]
 
     @property
     def tills(self) -> str:
