@@ -61,6 +61,10 @@ impl Peer for Engine {
                 }
                 encode(&self.lanes.settled(lane).await.is_some())
             }
+            Some(Call::Order(lane, order)) => {
+                self.lanes.settled(lane).await.inspect(|running| running.order(order));
+                encode(&())
+            }
             Some(Call::Receive(lane)) => encode(&self.lanes.receive(lane).await),
             Some(Call::Pages(volume, at, pages)) => {
                 encode(&self.edge.cached_pages(&volume, at, &pages).await)

@@ -7,10 +7,16 @@ use fencepost_sequencer::{Aims, LaneLoad, Plan, Planner};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::transport::{Call, Order, ToLane, call};
-use crate::{config::Env, lanes::Lanes, links::Routes};
+use crate::lanes::{Lanes, Running};
+use crate::transport::{Call, FromLane, Order, ToLane, call};
+use crate::{config::Env, links::Routes};
 
 const OPEN_PATIENCE: Duration = Duration::from_secs(3);
+/// Nodes get this long, for each of them, to link to new lanes before shards start to move.
+const LINK_TIME_PER_NODE: Duration = Duration::from_millis(1);
+/// A move that is not done after this long has failed, and the planner looks again.
+const MOVE_PATIENCE: Duration = Duration::from_secs(10);
+const MOVE_POLL_GAP: Duration = Duration::from_millis(50);
 /// After a change, loads are measured this many times before they are believed again.
 const SETTLE_GAPS: u32 = 2;
 /// A node that cannot be dialled, as behind NAT or a firewall, is left out of plans for this long.
@@ -28,15 +34,13 @@ pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
     loop {
         sleep(tuning.plan_gap).await;
         let first = lanes.running().into_iter().find(|running| running.lane == Lane::FIRST);
-        let Some((mut nodes, loads)) = first.map(|first| first.candidates()).zip(loads(&routes))
-        else {
-            continue;
-        };
+        let Some((first, loads)) = first.zip(loads(&routes)) else { continue };
+        let mut nodes = first.candidates();
         unreachable.retain(|_, since| since.elapsed() < LEFT_OUT_FOR);
         nodes.retain(|node| !unreachable.contains_key(node));
         let Some(plan) = planner.look(env.host.uptime(), aims, &loads, &nodes) else { continue };
         tracing::debug!(?plan, "planned");
-        if !carry_out(&env, &routes, plan).await {
+        if !carry_out(first, &routes, &loads, plan).await {
             // All are tried, or it would take one failed plan for each of them.
             let answers = join_all(nodes.iter().map(|node| answers(&env, node))).await;
             for (node, _) in nodes.into_iter().zip(answers).filter(|(_, answers)| !answers) {
@@ -48,7 +52,7 @@ pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
                 unreachable.insert(node, Instant::now());
             }
         }
-        sleep(tuning.plan_gap * SETTLE_GAPS).await;
+        sleep(tuning.plan_gap * (SETTLE_GAPS - 1)).await;
     }
 }
 
@@ -71,20 +75,53 @@ fn loads(routes: &Routes) -> Option<Vec<LaneLoad>> {
 }
 
 /// Tells whether the nodes that the plan needs have answered.
-async fn carry_out(env: &Env, routes: &Routes, plan: Plan) -> bool {
+async fn carry_out(first: Arc<Running>, routes: &Routes, loads: &[LaneLoad], plan: Plan) -> bool {
+    let env = first.env.clone();
     let order = |lane, order| routes.link_of(lane).inspect(|link| link.send(ToLane::Order(order)));
     match plan {
-        Plan::HandOver(_, node) if !answers(env, &node).await => return false,
-        Plan::HandOver(lane, node) => drop(order(lane, Order::HandOver(node))),
+        Plan::HandOver(_, node) if !answers(&env, &node).await => return false,
+        Plan::HandOver(lane, node) => {
+            drop(first);
+            order(lane, Order::HandOver(node));
+            sleep(env.config.tuning.plan_gap).await;
+        }
         Plan::Move { open, moves } => {
-            let open_one = |(lane, node): (Lane, String)| async move {
-                timeout(OPEN_PATIENCE, call(env, &node, Call::Open(lane))).await == Ok(Some(true))
-            };
-            if join_all(open.into_iter().map(open_one)).await.contains(&false) {
+            if !open_lanes(first, &open).await {
                 return false;
             }
-            moves.into_iter().for_each(|(lane, shards)| drop(order(lane, Order::Give(shards))));
+            let mut homes = BTreeMap::from_iter(open);
+            homes.extend(loads.iter().map(|lane| (lane.lane, lane.node.clone())));
+            for (giver, gifts) in &moves {
+                let homes = gifts.iter().map(|(_, to)| (*to, homes[to].clone())).collect();
+                order(*giver, Order::Give { moves: gifts.clone(), homes });
+            }
+            let has_arrived = |(shard, to): &(Shard, Lane)| {
+                routes.link_now(*shard).is_some_and(|link| link.lane == *to)
+            };
+            let began = Instant::now();
+            while began.elapsed() < MOVE_PATIENCE && !moves.values().flatten().all(has_arrived) {
+                sleep(MOVE_POLL_GAP).await;
+            }
         }
+    }
+    true
+}
+
+/// Starts lanes, and gives all nodes the time to link to them. Tells whether all have started.
+async fn open_lanes(first: Arc<Running>, lanes: &[(Lane, String)]) -> bool {
+    let open = async |(lane, node): &(Lane, String)| {
+        timeout(OPEN_PATIENCE, call(&first.env, node, Call::Open(*lane))).await == Ok(Some(true))
+    };
+    if join_all(lanes.iter().map(open)).await.contains(&false) {
+        return false;
+    }
+    if !lanes.is_empty() {
+        let nodes = first.with(|core| {
+            core.roster.broadcast(&FromLane::Opened(lanes.to_vec()));
+            core.roster.len()
+        });
+        // A new lane is silent for a lease in any case.
+        sleep((LINK_TIME_PER_NODE * nodes as u32).max(fencepost_sequencer::LEASE)).await;
     }
     true
 }

@@ -3,18 +3,24 @@
 //! Their volumes wait meanwhile, and a lane often gets shards from many others at once. So each
 //! giver is read on a task of its own, and all that have arrived are adopted in one write.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use fencepost_core::{Lane, Result};
 use fencepost_log::Manifest;
+use futures::future::OptionFuture;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
 
 use super::{Running, start::Arrival};
+use crate::transport::Gift;
 
 pub struct Gifts {
     lane: Arc<Running>,
     /// The givers that are being read.
     givers: BTreeSet<Lane>,
+    /// What each giver has said that it would give. Only its manifest can say that it did.
+    expected: BTreeMap<Lane, oneshot::Receiver<Vec<Arrival>>>,
     report: UnboundedSender<(Lane, Vec<Arrival>)>,
     reports: UnboundedReceiver<(Lane, Vec<Arrival>)>,
 }
@@ -22,7 +28,17 @@ pub struct Gifts {
 impl Gifts {
     pub fn new(lane: Arc<Running>) -> Self {
         let (report, reports) = unbounded_channel();
-        Self { lane, givers: BTreeSet::new(), report, reports }
+        Self { lane, givers: BTreeSet::new(), expected: BTreeMap::new(), report, reports }
+    }
+
+    /// Starts to load the heads of shards that `from` is about to give.
+    pub fn expect(&mut self, from: Lane, shards: Vec<Gift>) {
+        let (env, (report, loaded)) = (self.lane.env.clone(), oneshot::channel());
+        self.expected.insert(from, loaded);
+        self.lane.spawn(async move {
+            let claims = shards.iter().map(|(shard, moves, history)| (*shard, *moves, history));
+            drop(report.send(Arrival::load_all(&env, claims.collect()).await.unwrap_or_default()));
+        });
     }
 
     /// Starts to load the gifts of `from` that `own` does not list yet.
@@ -31,12 +47,14 @@ impl Gifts {
             return;
         }
         let (env, own, report) = (self.lane.env.clone(), own.clone(), self.report.clone());
+        let expected = self.expected.remove(&from);
         self.lane.spawn(async move {
             let loaded: Result<_> = async {
                 let giver = Manifest::load(&env.store, from).await?;
                 let gifts = giver.claimed_for(own.lane);
                 let new = gifts.filter(|(shard, moves, _)| own.may_adopt(*shard, *moves));
-                Arrival::load_all(&env, new.collect()).await
+                let early = OptionFuture::from(expected).await.and_then(|early| early.ok());
+                Arrival::load_rest(&env, new.collect(), early.unwrap_or_default()).await
             }
             .await;
             // Nodes repeat the order for as long as the shards are not served.

@@ -1,16 +1,18 @@
 //! The one writer of a running lane's manifest: it compacts slots into segments and collects them.
 
-use std::{collections::BTreeMap, convert::Infallible, mem, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Lsn, Result, Shard, Tenure, VolumeCommits, VolumeName};
+use fencepost_core::{Error, Result, Shard, Tenure};
 use fencepost_history::Edit;
 use fencepost_log::{Manifest, Position, Save};
 use fencepost_sequencer::Cut;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::chores::{Chores, Done, Holding};
+use super::flush::{Flush, Reached, Written};
 use super::{Departure, Retention, Running, gifts::Gifts, start::DamagedShards};
 use crate::transport::{Order, placements};
 
@@ -36,9 +38,6 @@ const MERGE_SPREAD_GAPS: u32 = 4;
 /// A lane that has had no shard for this long stops.
 const VACANT_MAX: Duration = Duration::from_secs(15);
 
-/// The last LSN of each volume that a flush wrote.
-pub(super) type Reached = Vec<(VolumeName, Lsn)>;
-
 /// What a flush has added to the manifest, which is not saved yet.
 pub(super) struct Flushed {
     pub reached: BTreeMap<Shard, Reached>,
@@ -50,6 +49,7 @@ pub struct Keeper {
     pub(super) lane: Arc<Running>,
     pub(super) chores: Chores,
     pub(super) gifts: Gifts,
+    pub(super) flush: Option<Flush>,
     /// The manifest as it will next be written. If a write is lost or given up, the lane ends.
     pub(super) manifest: Manifest,
     /// The fences above the floor.
@@ -74,6 +74,7 @@ impl Keeper {
         Self {
             chores: Chores::new(lane.clone(), retention),
             gifts: Gifts::new(lane.clone()),
+            flush: None,
             lane,
             manifest,
             fences,
@@ -109,6 +110,7 @@ impl Keeper {
                 biased;
                 Some(order) = orders.recv() => self.obey(order).await?,
                 arrivals = self.gifts.arrivals() => self.adopt(arrivals).await?,
+                written = Flush::written(&mut self.flush) => self.save_flush(written).await?,
                 Some(done) = self.chores.next_done() => self.note(done),
                 _ = ticks.tick() => {
                     if self.manifest.held().next().is_some() {
@@ -130,7 +132,7 @@ impl Keeper {
     /// Compacts or saves, if it is time.
     async fn tend(&mut self) -> Result<(), Departure> {
         let tuning = &self.lane.env.config.tuning;
-        if self.saved_at.elapsed() < SAVE_GAP.min(tuning.flush_gap) {
+        if self.flush.is_some() || self.saved_at.elapsed() < SAVE_GAP.min(tuning.flush_gap) {
             return Ok(());
         }
         let (waiting_bytes, inbox) =
@@ -147,15 +149,7 @@ impl Keeper {
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
             self.forget_adopted_gifts().await;
-            let flushed = self.flush(self.flush_spread(waiting_bytes)).await;
-            self.save(flushed.reached).await?;
-            // No later flush would do better. A takeover puts the commit in quarantine.
-            if let Some(damage @ Error::Damaged { .. }) = flushed.failure {
-                return Err(damage.into());
-            }
-            if waiting_bytes > KEPT_BYTES_MAX {
-                self.cut();
-            }
+            self.start_flush(self.flush_spread(waiting_bytes));
             Ok(())
         } else if self.unsaved || inbox != self.manifest.inbox {
             self.save(BTreeMap::new()).await
@@ -172,21 +166,35 @@ impl Keeper {
         cut
     }
 
-    /// Writes every durable commit into segments, and raises the floor. A save must follow.
-    ///
-    /// The shards start evenly over `spread`, by the clock, so a put that hangs holds up no other.
-    pub(super) async fn flush(&mut self, spread: Duration) -> Flushed {
+    /// Starts to write every durable commit into segments. The last flush must have been saved.
+    pub(super) fn start_flush(&mut self, spread: Duration) {
         // Lanes that start together must drift apart, or all compress at once and commits wait.
         let stagger = self.lane.env.host.jitter(self.lane.env.config.tuning.flush_gap / 2);
         self.flushed_at = Instant::now() + stagger;
-        let cut = self.cut();
-        let (this, count) = (&*self, cut.shards.len() as u32);
-        let flushes = cut.shards.into_iter().zip(0..).map(|((shard, runs), place)| async move {
-            sleep(spread * place / count).await;
-            this.flush_shard(shard, runs).await
-        });
+        let (cut, held) = (self.cut(), self.manifest.held().map(|(shard, ..)| shard).collect());
+        let holding = |shard| self.holding(shard).expect("a carried shard is in the manifest");
+        let shards = cut.shards.into_iter().map(|(shard, runs)| (holding(shard), runs)).collect();
+        self.flush = Some(Flush::start(&self.lane, (cut.slots, held), shards, spread));
+    }
+
+    pub(super) async fn save_flush(&mut self, written: Written) -> Result<(), Departure> {
+        let waiting_bytes = self.lane.with(|core| core.sequencer.uncompacted_bytes());
+        let flushed = self.list_flush(written).await;
+        self.save(flushed.reached).await?;
+        // No later flush would do better. A takeover puts the commit in quarantine.
+        if let Some(damage @ Error::Damaged { .. }) = flushed.failure {
+            return Err(damage.into());
+        }
+        if waiting_bytes > KEPT_BYTES_MAX {
+            self.cut();
+        }
+        Ok(())
+    }
+
+    /// Adds a flush's segments to the manifest, and raises the floor. A save must follow.
+    pub(super) async fn list_flush(&mut self, written: Written) -> Flushed {
         let (mut reached, mut failure) = (BTreeMap::new(), None);
-        for flushed in join_all(Vec::from_iter(flushes)).await {
+        for flushed in written.segments {
             match flushed {
                 Ok((shard, edit, upto)) => {
                     self.apply(shard, &edit);
@@ -196,37 +204,26 @@ impl Keeper {
             }
         }
         if failure.is_none() {
-            failure = self.update_quarantines().await.err();
+            failure = self.update_quarantines(&written.held).await.err();
         }
         match &failure {
             Some(error) => {
                 tracing::warn!(lane = %self.lane.lane, "compaction will be tried again: {error}")
             }
-            None => self.raise_floor(cut.slots),
+            None => self.raise_floor(written.slots),
         }
         tracing::debug!(lane = %self.lane.lane, shards = reached.len(), "flushed");
         Flushed { reached, failure }
     }
 
-    async fn flush_shard(
-        &self,
-        shard: Shard,
-        runs: Vec<VolumeCommits>,
-    ) -> Result<(Shard, Edit, Reached)> {
-        let Holding { tenure, history, .. } =
-            self.holding(shard).expect("a carried shard is in the manifest");
-        let last = |(name, commits): &VolumeCommits| Some((name.clone(), commits.last()?.lsn()));
-        let upto = runs.iter().filter_map(last).collect();
-        Ok((shard, self.lane.env.history.flush(shard, tenure, &history, runs).await?, upto))
-    }
-
     /// Adds to the quarantine of each damaged shard, and ends those of the others, whose commits
     /// have just been flushed. The floor must rise in the same write of the manifest, or a
     /// successor would replay commits from both the quarantine and the log.
-    async fn update_quarantines(&mut self) -> Result<()> {
+    /// A shard that has arrived since the flush began is not among `flushed`, and keeps its own.
+    async fn update_quarantines(&mut self, flushed: &BTreeSet<Shard>) -> Result<()> {
         let history = &self.lane.env.history;
         let mut edits = Vec::new();
-        for held in Shard::all().filter_map(|shard| self.holding(shard)) {
+        for held in flushed.iter().filter_map(|shard| self.holding(*shard)) {
             let unrecovered = self.damaged.get(&held.shard);
             if unrecovered.map_or(held.history.has_quarantine(), |commits| !commits.is_empty()) {
                 edits.push(async move {

@@ -6,6 +6,7 @@
 mod chores;
 mod departure;
 mod drive;
+mod flush;
 mod gifts;
 mod keeper;
 mod moves;

@@ -1,4 +1,8 @@
 //! Planned moves: of shards between lanes, and of a lane between nodes.
+//!
+//! A moving shard's volumes wait for five round trips to the bucket. The giver needs three: for the
+//! last slot, the last segments and its manifest. The receiver needs two, to read that manifest and
+//! to write its own. All else is done before the shard closes, or beside those.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,16 +12,22 @@ use futures::future::join;
 use tokio::time::timeout;
 
 use super::keeper::{Flushed, Keeper};
-use super::{Departure, start::Arrival};
+use super::{Departure, flush::Flush, start::Arrival};
 use crate::transport::{Call, Order, call};
 
 /// How long a successor may take to read the log. Commits go on meanwhile.
 const RECEIVE_PATIENCE: Duration = Duration::from_secs(2);
+/// With this much to compact, a giver does so once before it closes shards, to leave a short tail.
+const TAIL_BYTES_MAX: usize = 4 << 20;
 
 impl Keeper {
     pub(super) async fn obey(&mut self, order: Order) -> Result<(), Departure> {
         match order {
-            Order::Give(moves) => self.give(moves).await,
+            Order::Give { moves, homes } => self.give(moves, &homes).await,
+            Order::Expect { from, shards } => {
+                self.gifts.expect(from, shards);
+                Ok(())
+            }
             Order::Adopt { from, shard, moves } => {
                 if self.manifest.may_adopt(shard, moves) {
                     self.gifts.load(from, &self.manifest);
@@ -42,7 +52,11 @@ impl Keeper {
     }
 
     /// Once the manifest write is sent it may land, so the shards never open again in this tenure.
-    async fn give(&mut self, moves: Vec<(Shard, Lane)>) -> Result<(), Departure> {
+    async fn give(
+        &mut self,
+        moves: Vec<(Shard, Lane)>,
+        homes: &BTreeMap<Lane, String>,
+    ) -> Result<(), Departure> {
         let here = self.lane.lane;
         let is_possible =
             |(shard, to): &(Shard, Lane)| *to != here && self.holding(*shard).is_some();
@@ -51,8 +65,11 @@ impl Keeper {
         if moves.is_empty() || empties_first {
             return Ok(());
         }
+        self.shorten_tail().await?;
         self.lane.drained(self.close(moves.keys().copied(), None)).await;
-        let Flushed { reached, failure } = self.flush(Duration::ZERO).await;
+        self.start_flush(Duration::ZERO);
+        let written = Flush::written(&mut self.flush).await;
+        let Flushed { reached, failure } = self.list_flush(written).await;
         if let Some(error) = failure {
             return Err(error.into());
         }
@@ -62,6 +79,7 @@ impl Keeper {
             self.chores.forget(*shard);
             self.damaged.remove(shard);
         }
+        homes.iter().for_each(|(to, home)| self.foretell(*to, home.clone(), &moves));
         self.save(reached).await?;
         self.lane.with(|core| {
             moves.keys().for_each(|shard| core.sequencer.give_up(*shard));
@@ -69,6 +87,29 @@ impl Keeper {
         });
         tracing::info!(lane = %here, shards = moves.len(), "gave shards to other lanes");
         Ok(())
+    }
+
+    /// Ends the flush that is under way, or else makes one if there is much to compact. On a full
+    /// link each put waits in the same queue, so they all go at once.
+    async fn shorten_tail(&mut self) -> Result<(), Departure> {
+        let tail_bytes = self.lane.with(|core| core.sequencer.uncompacted_bytes());
+        match &self.flush {
+            Some(flush) => flush.hurry(),
+            None if tail_bytes > TAIL_BYTES_MAX => self.start_flush(Duration::ZERO),
+            None => return Ok(()),
+        }
+        let written = Flush::written(&mut self.flush).await;
+        self.save_flush(written).await
+    }
+
+    /// Tells a receiver what the manifest is about to give it, so that it can load the heads meanwhile.
+    fn foretell(&self, to: Lane, home: String, moves: &BTreeMap<Shard, Lane>) {
+        let gifts = self.manifest.claimed_for(to).filter(|(shard, ..)| moves.contains_key(shard));
+        let shards = gifts.map(|(shard, moves, history)| (shard, moves, history.clone())).collect();
+        let (env, order) = (self.lane.env.clone(), Order::Expect { from: self.lane.lane, shards });
+        self.lane.spawn(async move {
+            drop(timeout(RECEIVE_PATIENCE, call::<()>(&env, &home, Call::Order(to, order))).await);
+        });
     }
 
     pub(super) async fn adopt(&mut self, mut arrivals: Vec<Arrival>) -> Result<(), Departure> {

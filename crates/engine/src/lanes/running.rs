@@ -102,6 +102,11 @@ impl Running {
         });
     }
 
+    /// Passes an order to the lane's keeper.
+    pub fn order(&self, order: Order) {
+        drop(self.orders.send(order));
+    }
+
     /// Tells every linked node the lane's state.
     pub fn announce(&self, core: &Core) {
         core.roster.broadcast(&self.report(core));
@@ -155,7 +160,7 @@ impl Running {
                 }
             }
             ToLane::Members => core.roster.send(link, FromLane::Members(core.roster.members())),
-            ToLane::Order(order) => drop(self.orders.send(order)),
+            ToLane::Order(order) => self.order(order),
         }
     }
 

@@ -47,6 +47,20 @@ impl Arrival {
         .await
     }
 
+    /// The same, with those of `early` that still match their claims.
+    pub async fn load_rest(
+        env: &Env,
+        mut claims: Vec<(Shard, u32, &Arc<ShardHistory>)>,
+        mut early: Vec<Self>,
+    ) -> Result<Vec<Self>> {
+        early.retain(|arrival| {
+            let claim = claims.iter().position(|claim| arrival.is_of(*claim));
+            claim.filter(|_| arrival.catalog.is_ok()).map(|claim| claims.remove(claim)).is_some()
+        });
+        early.extend(Self::load_all(env, claims).await?);
+        Ok(early)
+    }
+
     fn is_of(&self, claim: (Shard, u32, &Arc<ShardHistory>)) -> bool {
         (self.shard, self.moves, &self.history) == claim
     }
@@ -89,21 +103,15 @@ pub async fn start(
     env: Arc<Env>,
     retention: Arc<Retention>,
     taken: Taken,
-    mut early: Vec<Arrival>,
+    early: Vec<Arrival>,
 ) -> Result<Arc<Running>> {
     let Taken { manifest, commits, fences, leases_began_before } = taken;
     let (lane, epoch, recovered) = (manifest.lane, manifest.epoch, commits.len());
     let mut sequencer = Sequencer::default();
     sequencer.shrink_windows(env.config.tuning.link_window_bytes);
     sequencer.set_fan_out(env.config.tuning.fan_out);
-    early.retain(|arrival| {
-        arrival.catalog.is_ok() && manifest.held().any(|claim| arrival.is_of(claim))
-    });
-    let missing =
-        manifest.held().filter(|claim| !early.iter().any(|arrival| arrival.is_of(*claim)));
-    let late = Arrival::load_all(&env, missing.collect()).await?;
     let mut damaged = DamagedShards::new();
-    for arrival in early.into_iter().chain(late) {
+    for arrival in Arrival::load_rest(&env, manifest.held().collect(), early).await? {
         arrival.join(&mut sequencer, epoch.number, &mut damaged);
     }
     for (slot, commit) in commits {

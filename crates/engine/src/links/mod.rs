@@ -15,7 +15,7 @@ mod search;
 mod serve;
 mod vacancy;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
 use parking_lot::Mutex;
@@ -25,6 +25,9 @@ use clues::Clues;
 pub use credit::Credit;
 pub use link::Link;
 pub use routes::Routes;
+
+/// All nodes dial a new lane at once, so that may take a while. Then they search as usual.
+const AHEAD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where links deliver the commits of the volumes that this node follows.
 pub trait Followers: Send + Sync {
@@ -73,20 +76,37 @@ impl Linker {
     fn keep_links(self: &Arc<Self>) {
         for lane in self.routes.lanes() {
             if self.kept.lock().insert(lane) {
-                self.env.host.detach(self.clone().keep_link(lane));
+                self.env.host.detach(self.clone().keep_link(lane, None));
             } else if let Some(link) = self.routes.link_of(lane) {
                 self.routes.urge_adoption(&link);
             }
         }
     }
 
-    async fn keep_link(self: Arc<Self>, lane: Lane) {
-        let mut clues = Clues::default();
-        while self.keeps(lane) {
-            let mut found = self.search(lane, &mut clues).await;
+    /// Links to lanes that have no shards yet, so that no shard waits for the link.
+    fn link_ahead(self: &Arc<Self>, lanes: Vec<(Lane, String)>) {
+        for (lane, home) in lanes {
+            self.routes.expect(lane);
+            if self.kept.lock().insert(lane) {
+                self.env.host.detach(self.clone().keep_link(lane, Some(home)));
+            }
+        }
+    }
+
+    /// `home` is where the lane is said to run. If it does, the bucket need not be asked.
+    async fn keep_link(self: Arc<Self>, lane: Lane, home: Option<String>) {
+        let (mut clues, mut found) = (Clues::default(), None);
+        if let Some(home) = home {
+            found = self.dial(lane, &home, None, AHEAD_PATIENCE).await.ok();
+        }
+        loop {
             while let Some(opened) = found {
                 found = self.serve(lane, opened, &mut clues).await;
             }
+            if !self.keeps(lane) {
+                return;
+            }
+            found = self.search(lane, &mut clues).await;
         }
     }
 

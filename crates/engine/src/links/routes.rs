@@ -20,6 +20,8 @@ const ASK_AGAIN: Duration = Duration::from_millis(5);
 
 /// A trouble may be over without this node knowing yet. It tries the store again within this time.
 const TROUBLE_GRACE: Duration = Duration::from_millis(1500);
+/// A lane that was opened keeps its link for this long without a shard.
+const EXPECTED_FOR: Duration = Duration::from_secs(10);
 
 struct Route {
     moves: u32,
@@ -40,6 +42,8 @@ impl Route {
 pub struct Routes {
     shards: [Mutex<Route>; Shard::COUNT],
     links: Mutex<BTreeMap<Lane, Arc<Link>>>,
+    /// When each lane was last said to be about to get shards.
+    expected: Mutex<BTreeMap<Lane, Instant>>,
     /// Why a lane cannot be reached or taken.
     troubles: Mutex<BTreeMap<Lane, Error>>,
     /// How many starts have waited for each lane since its last report.
@@ -63,6 +67,7 @@ impl Routes {
         Self {
             shards: std::array::from_fn(|_| Mutex::new(first())),
             links: Mutex::default(),
+            expected: Mutex::default(),
             troubles: Mutex::default(),
             backlogs: Mutex::default(),
             changed: Notify::new(),
@@ -156,8 +161,14 @@ impl Routes {
         self.shards.iter().map(|route| route.lock().lane).collect()
     }
 
+    pub(super) fn expect(&self, lane: Lane) {
+        self.expected.lock().insert(lane, Instant::now());
+    }
+
+    /// Whether a lane has shards, or is about to.
     pub(super) fn uses(&self, lane: Lane) -> bool {
         self.shards.iter().any(|route| route.lock().lane == lane)
+            || self.expected.lock().get(&lane).is_some_and(|at| at.elapsed() < EXPECTED_FOR)
     }
 
     /// Takes in claims, and says whether any was news.

@@ -189,6 +189,7 @@ impl Linker {
                 FromLane::Reply(Reply::Pong) => link.pings.lock().answered(),
                 FromLane::Report(report) => self.take_report(link, report),
                 FromLane::Members(members) => *self.routes.members.lock() = members,
+                FromLane::Opened(lanes) => self.link_ahead(lanes),
                 FromLane::Made(names) => self.routes.new_volumes.lock().add(names),
                 FromLane::Goodbye(successor) => return Some(Ending::Goodbye(successor)),
             }

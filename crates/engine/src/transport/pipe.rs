@@ -122,7 +122,7 @@ mod tests {
         let question = Question::Commit { proposal: proposal.into(), only_copy: true, place: None };
         let up = [
             ToLane::Request(Request::Ask(1, question)),
-            ToLane::Order(Order::Give(vec![(volume.shard(), Lane(1))])),
+            ToLane::Order(Order::Give { moves: vec![(volume.shard(), Lane(1))], homes: [].into() }),
             ToLane::Ping(Presence::default()),
         ];
         let down = [

@@ -1,7 +1,10 @@
 //! What travels between nodes, beside the sequencer's own requests and replies.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use bytes::Bytes;
 use fencepost_core::{Lane, Lsn, PageNo, Shard, VolumeName};
+use fencepost_history::ShardHistory;
 use fencepost_log::{Claim, Epoch, Manifest};
 use fencepost_sequencer::{Load, Reply, Request};
 use fencepost_service::Member;
@@ -62,22 +65,29 @@ pub struct Presence {
 /// A change of placement. A lane ignores one that no longer makes sense.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Give these shards to those lanes.
-    Give(Vec<(Shard, Lane)>),
+    /// Give these shards to those lanes, which run on these nodes.
+    Give { moves: Vec<(Shard, Lane)>, homes: BTreeMap<Lane, String> },
+    /// The manifest of `from` is about to give you these.
+    Expect { from: Lane, shards: Vec<Gift> },
     /// The manifest of `from` gives this shard, and perhaps others, to you.
     Adopt { from: Lane, shard: Shard, moves: u32 },
     /// Have this node take over.
     HandOver(String),
 }
 
+/// A shard on its way to another lane, with its moves and its segments.
+pub type Gift = (Shard, u32, Arc<ShardHistory>);
+
 /// From a lane to a node. The first is a report or a goodbye.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromLane {
     Reply(Reply),
-    Report(std::sync::Arc<Report>),
+    Report(Arc<Report>),
     Members(Vec<Member>),
     /// These volumes have had their first commits. `None` if they are too many to name.
     Made(Option<Vec<VolumeName>>),
+    /// These lanes have been opened on these nodes, and will soon have shards.
+    Opened(Vec<(Lane, String)>),
     /// The lane does not run here, or no longer. The node named, if any, should take it.
     Goodbye(Option<String>),
 }
@@ -118,6 +128,8 @@ pub enum Call {
     Hears(Lane),
     /// Run this unused lane. Answered by a `bool`.
     Open(Lane),
+    /// An order for a lane of yours, from a node that has no link to it. Answered by `()`.
+    Order(Lane, Order),
     /// Get ready to take this lane from me. Answered by the `Option<u64>` that my fence must name.
     Receive(Lane),
     /// A question for the node's history, and answered by it.
