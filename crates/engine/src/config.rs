@@ -11,7 +11,7 @@ use fencepost_sequencer::FanOut;
 use fencepost_service::Network;
 
 use crate::edge::Disk;
-use crate::transport::{Favours, Path, mailbox::Mailboxes};
+use crate::transport::{Detector, Path, mailbox::Mailboxes};
 use crate::twins::Twins;
 
 /// A node's settings.
@@ -120,7 +120,7 @@ pub(crate) struct Env {
     pub host: Arc<dyn Host>,
     pub store: Store,
     pub network: Arc<dyn Network>,
-    pub favours: Arc<Favours>,
+    pub detector: Arc<Detector>,
     pub history: History,
     pub stopping: AtomicBool,
     pub mailboxes: Mailboxes,

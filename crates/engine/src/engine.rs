@@ -21,7 +21,7 @@ use crate::config::{Config, Env};
 use crate::edge::{Edge, Replicas, in_time};
 use crate::lanes::{Departure, Lanes};
 use crate::links::{Linker, Routes};
-use crate::transport::{Favours, Path};
+use crate::transport::{Detector, Path};
 use crate::{peers::Readers, planning};
 
 /// One part in this many of the cache holds segment blocks, and the rest page images.
@@ -43,8 +43,9 @@ impl Engine {
     /// Starts a node on a store whose conditional puts have been proved.
     pub fn start(config: Config, store: Store, network: Arc<dyn Network>) -> Arc<Self> {
         let routes = Arc::new(Routes::new());
-        let favours = Arc::new(Favours::new(network.clone()));
-        let relay = Arc::new(Readers::new(config.address.clone(), routes.clone(), favours.clone()));
+        let detector = Arc::new(Detector::new(network.clone()));
+        let relay =
+            Arc::new(Readers::new(config.address.clone(), routes.clone(), detector.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
         let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(relay))
@@ -56,7 +57,7 @@ impl Engine {
             host,
             store,
             network,
-            favours,
+            detector,
             history,
             stopping,
             mailboxes,
@@ -191,10 +192,9 @@ impl Service for Engine {
     }
 
     fn status(&self) -> Status {
-        self.routes.members_wanted.store(true, Relaxed);
         Status {
             address: self.env.config.address.clone(),
-            members: self.routes.members.lock().clone(),
+            members: self.routes.members.lock().list.clone(),
             lanes: self.routes.lanes().into_iter().map(|lane| self.lane_status(lane)).collect(),
             volumes_followed: self.edge.replicas.count(),
             window_bytes: self.edge.replicas.window_bytes(),

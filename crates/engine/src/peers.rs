@@ -1,6 +1,6 @@
 //! What a node does for other nodes outside links, and has them read for it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BinaryHeap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Engine;
 use crate::links::Routes;
-use crate::transport::{Call, Favours, Opening, Path, Pipe, connect, encode, take};
+use crate::transport::{Call, Detector, Opening, Path, Pipe, Testimony, connect, encode, take};
 
 /// How long a connection may take to say what it wants, and a relay to be set up.
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
@@ -55,6 +55,14 @@ impl Peer for Engine {
                 let link = self.routes.link_of(lane).filter(|link| link.hears_directly());
                 encode(&link.map(|link| link.report().sequencer.clone()))
             }
+            Some(Call::Testify(lane)) => {
+                let link = self.routes.link_of(lane).filter(|link| link.hears_directly());
+                encode(&match link.map(|link| link.report()) {
+                    Some(report) => Testimony::Hears(report.epoch, report.sequencer.clone()),
+                    None if self.lanes.has(lane) => Testimony::Taking,
+                    None => Testimony::Deaf,
+                })
+            }
             Some(Call::Open(lane)) => {
                 if let Ok(manifest) = Manifest::load(&self.env.store, lane).await {
                     drop(self.lanes.take(manifest).await);
@@ -74,45 +82,51 @@ impl Peer for Engine {
     }
 }
 
-/// In a larger cluster, nodes read the bucket themselves. Together they would fill the sequencers'
-/// network links, which commits need.
-const RELAY_NODES_MAX: usize = 64;
+/// Sequencers are spared the reads if at least so many other nodes can share them.
+const IDLE_READERS_MIN: usize = 8;
 
 /// Sends reads of a shard's young segments to one node, so that a cluster fetches them once.
 ///
-/// The shards are dealt out among the nodes that may carry lanes, which spares the sequencers and
-/// pools the memory of all. A shard's sequencer stands in for a node that is silent.
+/// The shards are dealt out among the nodes that may carry lanes, which pools their memory. The
+/// node with the next lot stands in for one that is silent.
 pub struct Readers {
     address: String,
     routes: Arc<Routes>,
-    favours: Arc<Favours>,
+    detector: Arc<Detector>,
 }
 
 impl Readers {
-    pub fn new(address: String, routes: Arc<Routes>, favours: Arc<Favours>) -> Self {
-        Self { address, routes, favours }
+    pub fn new(address: String, routes: Arc<Routes>, detector: Arc<Detector>) -> Self {
+        Self { address, routes, detector }
     }
 
     /// The node that reads for a shard.
     fn reader(&self, shard: Shard) -> Option<String> {
         let link = self.routes.link_now(shard)?;
-        let report = link.report();
         match link.path {
             // A commit with an old base waits for this read, so it must not wait for a third node.
-            Path::Local => return Some(self.address.clone()),
-            Path::Direct if report.members <= RELAY_NODES_MAX => {}
-            _ => return None,
+            Path::Local => Some(self.address.clone()),
+            Path::Direct => {
+                self.dealt(shard).into_iter().find(|node| !self.detector.is_silent(node))
+            }
+            Path::Relay | Path::Inbox => None,
         }
-        let dealt = self.dealt(shard).filter(|address| !self.favours.is_silent(address));
-        Some(dealt.unwrap_or_else(|| report.sequencer.clone()))
     }
 
-    /// Each node draws a lot for each shard, so few shards change hands when the members do.
-    fn dealt(&self, shard: Shard) -> Option<String> {
-        let lot = |address: &&String| xxh3_64_with_seed(address.as_bytes(), shard.index() as u64);
+    /// A shard's reader and its stand-in. Each node draws a lot for each shard, so few shards
+    /// change hands when the members do.
+    fn dealt(&self, shard: Shard) -> Vec<String> {
+        let links = self.routes.lanes().into_iter().filter_map(|lane| self.routes.link_of(lane));
+        let reports: Vec<_> = links.map(|link| link.report()).collect();
+        let is_idle = |node: &&String| reports.iter().all(|report| report.sequencer != **node);
         let members = self.routes.members.lock();
-        let willing = members.iter().filter(|member| member.sequences).map(|m| &m.address);
-        willing.max_by_key(lot).cloned()
+        let willing = || members.list.iter().filter(|member| member.sequences).map(|m| &m.address);
+        let spares_sequencers = willing().filter(is_idle).nth(IDLE_READERS_MIN - 1).is_some();
+        let mut lots: BinaryHeap<_> = willing()
+            .filter(|node| !spares_sequencers || is_idle(node))
+            .map(|node| (xxh3_64_with_seed(node.as_bytes(), shard.index() as u64), node))
+            .collect();
+        std::iter::from_fn(|| lots.pop()).take(2).map(|(_, node)| node.clone()).collect()
     }
 }
 
@@ -123,14 +137,11 @@ impl Relay for Readers {
     }
 
     fn is_heard(&self, shard: Shard) -> bool {
-        let Some(link) = self.routes.link_now(shard) else { return false };
-        match self.dealt(shard).filter(|dealt| *dealt != link.report().sequencer) {
-            Some(dealt) => !self.favours.is_silent(&dealt),
-            None => link.hears_directly(),
-        }
+        // A late call may have gone to either.
+        self.dealt(shard).iter().all(|node| !self.detector.is_silent(node))
     }
 
     async fn ask(&self, shard: Shard, question: Bytes) -> Option<Bytes> {
-        self.favours.ask(&self.reader(shard)?, &Call::History(question)).await
+        self.detector.ask(&self.reader(shard)?, &Call::History(question)).await
     }
 }

@@ -127,12 +127,12 @@ impl Edge {
         pages: &[PageNo],
     ) -> Option<Vec<Page>> {
         let _turn = timeout(QUEUE_PATIENCE, self.copying.acquire()).await.ok()?;
-        if self.env.favours.is_silent(address) {
+        if self.env.detector.is_silent(address) {
             return None;
         }
         let asked = [pages, &self.pages_along(replica, pages)].concat();
         let call = Call::Pages(replica.volume.clone(), at, asked.clone());
-        let answer = timeout(PATIENCE, self.env.favours.ask(address, &call)).await.ok()??;
+        let answer = timeout(PATIENCE, self.env.detector.ask(address, &call)).await.ok()??;
         let copies = decode::<Option<Copies>>(&answer)??;
         let own = replica.state_at(copies.state.lsn).filter(|own| own.lsn <= at);
         let Copies { state, pages: copies, .. } =

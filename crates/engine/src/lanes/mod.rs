@@ -79,6 +79,14 @@ impl Lanes {
             .any(|hold| matches!(hold, Hold::Taking) || hold.running().is_some())
     }
 
+    /// The same, of one lane.
+    pub fn has(&self, lane: Lane) -> bool {
+        self.held
+            .lock()
+            .get(&lane)
+            .is_some_and(|hold| matches!(hold, Hold::Taking) || hold.running().is_some())
+    }
+
     /// The lane, if it runs here once any takeover under way has ended.
     pub async fn settled(&self, lane: Lane) -> Option<Arc<Running>> {
         wait_for(&self.changed, || match self.held.lock().get(&lane) {

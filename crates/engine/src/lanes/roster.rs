@@ -1,29 +1,41 @@
 //! The nodes linked to a lane. This is all the membership that a cluster has.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_bucket::Task;
 use fencepost_sequencer::LinkId;
 use fencepost_service::Member;
 use tokio::sync::mpsc::UnboundedSender;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::transport::{FromLane, Hello, Path, Presence};
+use crate::transport::{FromLane, Hello, Members, Path, Presence, Report};
 
-/// A link that has sent no ping for this long is closed.
+/// A link that has not sent its [`Presence`] for this long is closed.
 const SILENCE_MAX: Duration = Duration::from_secs(6);
-/// A node must have pinged this recently to be relied on.
+/// A node must have sent it this recently to be relied on.
 const LIVELY: Duration = Duration::from_millis(1500);
-/// Enough that three are left when a node takes itself out.
-const WITNESSES: usize = 4;
+/// With the standby, six nodes watch a lane. An heir then needs three of five to agree.
+const DEPUTIES: usize = 2;
+const WITNESSES: usize = 3;
 
 struct Linked {
     hello: Hello,
     outbox: UnboundedSender<FromLane>,
     presence: Presence,
     heard_at: Duration,
+    /// A report that waits to share a packet with the link's next message.
+    rider: Option<Arc<Report>>,
     /// Orders the nodes differently for each lane, so that lanes rely on different ones.
     lot: u64,
     _reader: Task,
+}
+
+impl Linked {
+    fn send(&mut self, message: FromLane) {
+        let rider = self.rider.take().filter(|_| !matches!(message, FromLane::Report(_)));
+        let messages = rider.map(FromLane::Report).into_iter().chain([message]);
+        messages.for_each(|message| drop(self.outbox.send(message)));
+    }
 }
 
 #[derive(Default)]
@@ -49,8 +61,10 @@ impl Roster {
         lot: u64,
     ) {
         let presence = Presence::default();
-        self.links
-            .insert(link, Linked { hello, outbox, presence, heard_at: now, lot, _reader: reader });
+        self.links.insert(
+            link,
+            Linked { hello, outbox, presence, heard_at: now, rider: None, lot, _reader: reader },
+        );
     }
 
     pub fn remove(&mut self, link: LinkId) {
@@ -66,14 +80,31 @@ impl Roster {
     }
 
     /// A message for a link that has closed is dropped: its node asks again on the next.
-    pub fn send(&self, link: LinkId, message: FromLane) {
-        if let Some(linked) = self.links.get(&link) {
-            drop(linked.outbox.send(message));
+    pub fn send(&mut self, link: LinkId, message: FromLane) {
+        if let Some(linked) = self.links.get_mut(&link) {
+            linked.send(message);
         }
     }
 
-    pub fn broadcast(&self, message: &FromLane) {
-        self.links.values().for_each(|linked| drop(linked.outbox.send(message.clone())));
+    pub fn broadcast(&mut self, message: &FromLane) {
+        self.links.values_mut().for_each(|linked| linked.send(message.clone()));
+    }
+
+    /// Sends a report that changes no route: at once to the nodes that act on it, and to the others
+    /// with their next packet. Only the planner needs all of it.
+    pub fn circulate(&mut self, report: Arc<Report>) {
+        let mut brief = Report { claims: Vec::new(), ..Report::clone(&report) };
+        brief.load.shards.clear();
+        let brief = Arc::new(brief);
+        for linked in self.links.values_mut() {
+            if linked.presence.plans {
+                linked.send(FromLane::Report(report.clone()));
+            } else if report.watchers().any(|node| *node == linked.hello.from) {
+                linked.send(FromLane::Report(brief.clone()));
+            } else {
+                linked.rider = Some(brief.clone());
+            }
+        }
     }
 
     pub fn heard(&mut self, link: LinkId, presence: Presence, now: Duration) {
@@ -87,7 +118,13 @@ impl Roster {
         silent.map(|(link, _)| *link).collect()
     }
 
-    pub fn members(&self) -> Vec<Member> {
+    pub fn members_digest(&self) -> u64 {
+        let hash =
+            |l: &Linked| xxh3_64_with_seed(l.hello.from.as_bytes(), l.presence.sequences.into());
+        self.links.values().map(hash).fold(0, u64::wrapping_add)
+    }
+
+    pub fn members(&self) -> Members {
         let by_address: BTreeMap<_, _> = self
             .links
             .values()
@@ -95,7 +132,10 @@ impl Roster {
             .collect();
         let member =
             |(address, sequences): (&String, _)| Member { address: address.clone(), sequences };
-        by_address.into_iter().map(member).collect()
+        Members {
+            digest: self.members_digest(),
+            list: by_address.into_iter().map(member).collect(),
+        }
     }
 
     /// The nodes on which a lane could run well, this one included.
@@ -117,10 +157,23 @@ impl Roster {
         std::mem::replace(&mut self.standby, chosen) != self.standby
     }
 
-    pub fn witnesses(&self, now: Duration) -> Vec<String> {
-        let mut direct: Vec<_> = self.lively(now, Path::Direct).collect();
-        direct.sort_unstable_by_key(|linked| linked.lot);
-        direct.iter().take(WITNESSES).map(|linked| linked.hello.from.clone()).collect()
+    /// The deputies and the witnesses.
+    pub fn watchers(&self, now: Duration) -> (Vec<String>, Vec<String>) {
+        let others =
+            self.lively(now, Path::Direct).filter(|l| Some(&l.hello.from) != self.standby());
+        let mut others: Vec<_> = others.collect();
+        others.sort_unstable_by_key(|linked| linked.lot);
+        let (mut deputies, mut witnesses) = (Vec::new(), Vec::new());
+        for Linked { hello: Hello { from, .. }, presence, .. } in others {
+            // A node that has dialled again has two links for a while.
+            if deputies.contains(from) || witnesses.contains(from) {
+            } else if presence.sequences && deputies.len() < DEPUTIES {
+                deputies.push(from.clone());
+            } else if witnesses.len() < WITNESSES {
+                witnesses.push(from.clone());
+            }
+        }
+        (deputies, witnesses)
     }
 
     /// If most nodes reach this lane only through the bucket, one of them that has company.

@@ -98,7 +98,7 @@ impl Running {
             let is_near = matches!(hello.path, Path::Local | Path::Direct);
             core.sequencer.link_opened(link, is_near.then(|| hello.from.clone()));
             core.roster.add(link, hello, outbox, reader, core.now, self.env.host.random());
-            core.roster.send(link, self.report(core));
+            core.roster.send(link, FromLane::Report(self.report(core)));
         });
     }
 
@@ -107,9 +107,9 @@ impl Running {
         drop(self.orders.send(order));
     }
 
-    /// Tells every linked node the lane's state.
-    pub fn announce(&self, core: &Core) {
-        core.roster.broadcast(&self.report(core));
+    /// Tells every linked node the lane's state, at once.
+    pub fn announce(&self, core: &mut Core) {
+        core.roster.broadcast(&FromLane::Report(self.report(core)));
     }
 
     /// Whether the node's link is full, so that work in the background should give way.
@@ -152,9 +152,11 @@ impl Running {
             _ if !core.roster.has(link) => {}
             ToLane::Request(Request::Prove) if core.leaving_for.is_some() => {}
             ToLane::Request(request) => core.sequencer.handle(link, request),
-            ToLane::Ping(presence) => {
+            ToLane::Presence(presence) => {
                 core.roster.heard(link, presence, core.now);
                 core.sequencer.set_has_lanes(link, presence.lanes > 0);
+            }
+            ToLane::Ping => {
                 if let Some(pong) = core.sequencer.ping(link) {
                     core.roster.send(link, FromLane::Reply(pong));
                 }
@@ -164,17 +166,20 @@ impl Running {
         }
     }
 
-    fn report(&self, core: &Core) -> FromLane {
-        FromLane::Report(Arc::new(Report {
+    pub(super) fn report(&self, core: &Core) -> Arc<Report> {
+        let (deputies, witnesses) = core.roster.watchers(core.now);
+        Arc::new(Report {
             epoch: self.epoch,
             sequencer: self.env.config.address.clone(),
             standby: core.roster.standby().cloned(),
-            witnesses: core.roster.witnesses(core.now),
+            deputies,
+            witnesses,
             members: core.roster.len(),
+            members_digest: core.roster.members_digest(),
             serving: core.sequencer.open_shards().collect(),
             claims: core.claims.clone(),
             load: core.load.clone(),
-        }))
+        })
     }
 }
 

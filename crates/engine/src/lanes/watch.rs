@@ -15,7 +15,7 @@ const STALL_TICKS: u32 = 10;
 /// The same in usual request times, for a slow store.
 const STALL_REQUESTS: u32 = 5;
 /// The same in ticks, when a successor would do no better: the store throttles, or it answers most
-/// other puts, or this node's link is full.
+/// other puts.
 const STALL_TICKS_EXCUSED: u32 = 50;
 /// Answers in the first ticks of a stall may be to requests from before it, and prove nothing.
 const SETTLING_TICKS: u32 = 2;
@@ -38,7 +38,7 @@ struct Stall {
 
 impl Stall {
     /// Counts one tick, and says whether the lane should go to another node.
-    fn tick(&mut self, proof: Option<Duration>, is_congested: bool, store: &Store) -> bool {
+    fn tick(&mut self, proof: Option<Duration>, hesitation: Duration, store: &Store) -> bool {
         self.ticks = if mem::replace(&mut self.proof, proof) == proof { self.ticks + 1 } else { 0 };
         let counts = store.counts();
         if self.ticks <= SETTLING_TICKS {
@@ -46,11 +46,11 @@ impl Stall {
         }
         let answers_most_puts =
             (counts.puts_answered - self.before.puts_answered) * 2 > counts.puts - self.before.puts;
-        let is_excused = is_congested || answers_most_puts || store.is_throttled();
+        let is_excused = answers_most_puts || store.is_throttled();
         // A quiet lane puts too seldom to learn that the store has become slow, but it keeps reading.
         let usual = store.usual_time(RequestKind::Put).max(store.usual_time(RequestKind::Get));
-        self.ticks >= if is_excused { STALL_TICKS_EXCUSED } else { STALL_TICKS }
-            && TICK * self.ticks >= usual * STALL_REQUESTS
+        let least = TICK * if is_excused { STALL_TICKS_EXCUSED } else { STALL_TICKS };
+        TICK * self.ticks >= least.max(usual * STALL_REQUESTS) + hesitation
     }
 }
 
@@ -73,7 +73,7 @@ impl Running {
                     core.load = core.sequencer.measure(core.now - since);
                 }
                 if has_new_standby || has_new_load {
-                    self.announce(core);
+                    core.roster.circulate(self.report(core));
                 }
                 let made = core.sequencer.take_volumes_made();
                 if !made.is_empty() {
@@ -86,7 +86,9 @@ impl Running {
                 warned_at = Some(Instant::now());
                 tracing::warn!(lane = %self.lane, "the lane is offered more than it can carry, and rations; look at this node's link and processor");
             }
-            if stall.tick(proof, self.is_congested(), &self.env.store) {
+            // A full link would be as full at a successor, which would also have to read the log.
+            let hesitation = self.env.detector.hesitation(self.lane);
+            if stall.tick(proof, hesitation, &self.env.store) && !self.is_congested() {
                 return self.end(Departure::Stalled);
             }
             misplaced = if better_home.is_some() { misplaced + 1 } else { 0 };

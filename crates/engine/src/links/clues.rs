@@ -1,15 +1,8 @@
 //! What one link to a lane leaves behind for finding the next.
 
-use std::time::Duration;
-
 use fencepost_log::Epoch;
 
-use crate::config::Env;
 use crate::transport::{Path, Report};
-
-/// Silence that proves false makes a node this many times more patient at most, for this long.
-const TOLERANCE_MAX: u32 = 8;
-const TOLERANCE_LASTS: Duration = Duration::from_secs(30);
 
 /// How a link ended.
 pub enum Ending {
@@ -24,60 +17,59 @@ pub enum Ending {
 pub struct Clues {
     /// The last epoch known, and its sequencer.
     pub sequencer: Option<(Epoch, String)>,
-    /// Who is expected to take over.
-    pub successor: Option<String>,
-    pub witnesses: Vec<String>,
+    /// Who is expected to take over, in order.
+    pub heirs: Vec<String>,
+    /// The nodes to ask about the lane, the heirs among them.
+    pub watchers: Vec<String>,
     /// How many nodes the lane had.
     pub members: usize,
-    /// The epoch for which this node is the standby, by a direct link's word.
-    pub standby_for: Option<Epoch>,
-    /// An epoch that this node should end at once.
-    pub mandate: Option<Epoch>,
+    /// The epoch that this node had a direct link to.
+    pub direct: Option<Epoch>,
+    /// The epoch whose link fell silent.
+    pub silent: Option<Epoch>,
     /// An epoch whose sequencer has said that it no longer runs the lane.
     pub abandoned: Option<Epoch>,
-    /// Whether a dial has failed.
-    pub unreached: bool,
-    /// Whether no witness answered.
+    /// Whether the last search found no peer at all.
     pub isolated: bool,
-    /// The epoch whose direct link fell silent.
-    silent: Option<Epoch>,
-    tolerance: u32,
 }
 
 impl Clues {
-    pub fn link_ended(
-        &mut self,
-        env: &Env,
-        report: &Report,
-        path: Path,
-        ending: Ending,
-        lasted: Duration,
-    ) {
+    pub fn after_link(report: &Report, path: Path, ending: Ending) -> Self {
         let epoch = Some(report.epoch);
-        let is_standby = env.is_me(report.standby.as_ref()) && path == Path::Direct;
-        *self = Self {
+        let mut clues = Self {
             sequencer: Some((report.epoch, report.sequencer.clone())),
-            successor: report.standby.clone(),
-            witnesses: report.witnesses.clone(),
+            heirs: report.standby.iter().chain(&report.deputies).cloned().collect(),
+            watchers: report.watchers().cloned().collect(),
             members: report.members,
-            standby_for: epoch.filter(|_| is_standby),
+            direct: epoch.filter(|_| path == Path::Direct),
             silent: epoch.filter(|_| matches!(ending, Ending::Silent)),
-            tolerance: if lasted < TOLERANCE_LASTS { self.tolerance } else { 1 },
             ..Self::default()
         };
         if let Ending::Goodbye(successor) = ending {
-            self.mandate = epoch.filter(|_| env.is_me(successor.as_ref()));
-            (self.successor, self.standby_for, self.abandoned) = (successor, None, epoch);
+            clues.abandoned = epoch;
+            clues.put_first(successor);
         }
+        clues
     }
 
-    /// By how much to stretch the limits on silence for a new link.
-    pub fn tolerance_for(&mut self, report: &Report, path: Path) -> u32 {
-        if path == Path::Inbox {
-            return 1;
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.sequencer.as_ref().map(|(epoch, _)| *epoch)
+    }
+
+    /// Takes in who runs an epoch, and says whether that was news.
+    pub fn learn(&mut self, epoch: Epoch, sequencer: Option<&String>) -> bool {
+        let is_news = self.epoch().is_none_or(|known| known.number < epoch.number);
+        if is_news {
+            (self.sequencer, self.heirs) = (sequencer.map(|at| (epoch, at.clone())), Vec::new());
         }
-        let was_false_alarm = self.silent == Some(report.epoch) && path == Path::Direct;
-        self.tolerance = (self.tolerance << u32::from(was_false_alarm)).clamp(1, TOLERANCE_MAX);
-        self.tolerance
+        is_news
+    }
+
+    pub fn put_first(&mut self, heir: Option<String>) {
+        let Some(heir) = heir else { return };
+        for nodes in [&mut self.heirs, &mut self.watchers] {
+            nodes.retain(|node| *node != heir);
+            nodes.insert(0, heir.clone());
+        }
     }
 }

@@ -9,6 +9,9 @@ use tokio::time::timeout;
 use super::Linker;
 use crate::transport::{FromLane, Hello, Opening, Path, Pipe, Report, ToLane, connect};
 
+/// A dial to a quick peer is given up after this long. TCP has then sent its first packet twice.
+pub const DIAL_PATIENCE: Duration = Duration::from_secs(2);
+
 /// A link on which the sequencer has spoken.
 pub struct Opened {
     pub path: Path,

@@ -16,6 +16,8 @@ use crate::transport::{Path, Report, ToLane};
 
 struct Open {
     outbox: UnboundedSender<ToLane>,
+    /// Messages that wait to share a packet with the next.
+    riders: Vec<ToLane>,
     next_number: u64,
     /// `next_number` when [`Link::is_kept_waiting`] last looked.
     seen_number: u64,
@@ -25,12 +27,12 @@ struct Open {
 }
 
 impl Open {
-    /// Sends a message, behind a receipt if one is due. The two then share a packet.
+    /// Sends a message, behind the riders, and a receipt if one is due. They then share a packet.
     fn send(&mut self, message: ToLane) {
         if let Some(receipt) = self.inflow.poll_receipt(self.opened_at.elapsed()) {
             drop(self.outbox.send(ToLane::Request(Request::Received(receipt))));
         }
-        drop(self.outbox.send(message));
+        self.riders.drain(..).chain([message]).for_each(|message| drop(self.outbox.send(message)));
     }
 }
 
@@ -69,9 +71,12 @@ impl Link {
         path: Path,
         outbox: UnboundedSender<ToLane>,
         report: Arc<Report>,
+        pings: Pings,
     ) -> Self {
         let (askers, inflow, opened_at) = (FxHashMap::default(), Inflow::default(), Instant::now());
-        let open = Open { outbox, next_number: 0, seen_number: 0, askers, inflow, opened_at };
+        let riders = Vec::new();
+        let open =
+            Open { outbox, riders, next_number: 0, seen_number: 0, askers, inflow, opened_at };
         let open = Mutex::new(Some(open));
         let (report, doubted) = (Mutex::new(report), AtomicBool::new(false));
         Self {
@@ -80,7 +85,7 @@ impl Link {
             open,
             report,
             proofs: Mutex::default(),
-            pings: Mutex::default(),
+            pings: Mutex::new(pings),
             doubted,
             is_rationed: AtomicBool::new(false),
             is_slow: AtomicBool::new(false),
@@ -141,6 +146,21 @@ impl Link {
         }
     }
 
+    /// Sends a message with the link's next packet, or at the next [`Link::flush`].
+    pub(super) fn send_later(&self, message: ToLane) {
+        if let Some(open) = &mut *self.open.lock() {
+            open.riders.push(message);
+        }
+    }
+
+    pub(super) fn flush(&self) {
+        if let Some(open) = &mut *self.open.lock()
+            && let Some(last) = open.riders.pop()
+        {
+            open.send(last);
+        }
+    }
+
     pub fn request(&self, request: Request) {
         self.send(ToLane::Request(request));
     }
@@ -159,7 +179,7 @@ impl Link {
 
     pub(super) fn ask_for_proof(&self) {
         self.proofs.lock().asked.push_back(Instant::now());
-        self.request(Request::Prove);
+        self.send_later(ToLane::Request(Request::Prove));
     }
 
     pub(super) fn proved(&self) {

@@ -7,12 +7,14 @@
 mod clues;
 mod credit;
 mod dial;
+mod inquiry;
 mod link;
 mod new_volumes;
 mod pings;
 mod routes;
 mod search;
 mod serve;
+mod upkeep;
 mod vacancy;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};

@@ -1,87 +1,113 @@
-//! What a link's pings say about it.
+//! When a link needs a ping, and what its pings say about it.
+//!
+//! One ping is out at a time. Times are those of the failure detector's clock.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use tokio::time::Instant;
+use crate::transport::Health;
 
-/// A link is in doubt after this many pings with nothing arriving. Counting pings, not time, keeps a
-/// node that was paused itself from blaming others.
-const SILENT_PINGS: u32 = 4;
-/// The same when things arrive but no pong does, as when only one direction is cut.
-const UNANSWERED_PINGS: u32 = 8;
-/// It is given up when pongs are this far behind. Every answer then comes too late, and the
-/// sequencer's queue for the link would grow without end.
-const OUTSTANDING_PINGS: usize = 128;
-/// A node vouches for a sequencer while at most this many pings have passed in silence.
-const VOUCH_PINGS: u32 = 2;
-/// A link that was slow before it fell silent is more likely full than dead. It gets one more ping
-/// for each this much delay, up to a limit.
-const DELAY_PER_PING: Duration = Duration::from_millis(20);
-const SLACK_PINGS_MAX: u32 = 24;
+/// A link is given up when its pong is this late, whatever else arrives.
+const HOPELESS: Duration = Duration::from_secs(16);
 
-/// A link is slow when its pings take this much longer than its quickest did.
-const SLOW: Duration = Duration::from_millis(30);
-
-#[derive(Default)]
 pub struct Pings {
-    /// When those were sent that have no pong yet.
-    out: VecDeque<Instant>,
-    last_sent_at: Option<Instant>,
-    since_anything: u32,
-    since_pong: u32,
+    health: Arc<Health>,
+    /// When the last was sent.
+    sent_at: Option<Duration>,
+    is_out: bool,
+    /// When something last arrived while it was out.
+    heard_at: Duration,
+    /// Whether an answer has arrived since the last [`Pings::is_due`], and when that last was so.
+    is_answered: bool,
+    answered_at: Duration,
     quickest: Option<Duration>,
     /// The time that the last took.
     latest: Duration,
-    /// A running mean of the time that pings took beyond the quickest.
-    delay: Duration,
+}
+
+/// The least times that must have passed for a ping to be due.
+#[derive(Clone, Copy, Default)]
+pub struct Gaps {
+    pub since_ping: Duration,
+    pub since_answer: Duration,
 }
 
 impl Pings {
-    pub fn sent(&mut self) {
-        self.out.push_back(Instant::now());
-        self.last_sent_at = self.out.back().copied();
-        self.since_anything += 1;
-        self.since_pong += 1;
+    pub fn new(health: Arc<Health>) -> Self {
+        Self {
+            health,
+            sent_at: None,
+            is_out: false,
+            heard_at: Duration::ZERO,
+            is_answered: false,
+            answered_at: Duration::ZERO,
+            quickest: None,
+            latest: Duration::ZERO,
+        }
     }
 
-    pub fn heard(&mut self) {
-        self.since_anything = 0;
+    pub fn is_due(&mut self, gaps: Gaps) -> bool {
+        let now = self.health.now();
+        if std::mem::take(&mut self.is_answered) {
+            self.answered_at = now;
+        }
+        let has_passed = |sent_at| {
+            now >= sent_at + gaps.since_ping && now >= self.answered_at + gaps.since_answer
+        };
+        !self.is_out && self.sent_at.is_none_or(has_passed)
+    }
+
+    pub fn sent(&mut self) {
+        self.health.asked();
+        self.heard_at = self.health.now();
+        (self.sent_at, self.is_out) = (Some(self.heard_at), true);
+    }
+
+    /// Something has arrived. If it is an answer, the link works in both directions.
+    pub fn heard(&mut self, is_answer: bool) {
+        self.is_answered |= is_answer;
+        if self.is_out {
+            if is_answer {
+                self.health.took(self.silence());
+            }
+            self.health.heard();
+            self.heard_at = self.health.now();
+        }
     }
 
     pub fn answered(&mut self) {
-        let took = self.out.pop_front().map(|sent_at| sent_at.elapsed()).unwrap_or_default();
+        let took = self.out_for();
+        self.health.took(took);
         let quickest = self.quickest.map_or(took, |quickest| quickest.min(took));
-        (self.quickest, self.latest, self.since_pong) = (Some(quickest), took, 0);
-        self.delay = (self.delay * 3 + (took - quickest)) / 4;
+        (self.quickest, self.latest, self.is_out) = (Some(quickest), took, false);
     }
 
-    pub fn is_silent(&self, tolerance: u32) -> bool {
-        self.since_anything >= SILENT_PINGS * tolerance + self.slack()
-            || self.since_pong >= UNANSWERED_PINGS * tolerance + self.slack()
+    /// Whether nothing has arrived for too long, or things do but the pong does not, as when only
+    /// one direction is cut.
+    pub fn is_silent(&self) -> bool {
+        self.is_out && self.silence().max(self.out_for() / 2) >= self.health.patience()
+    }
+
+    /// Whether this node would vouch for the sequencer. It stops before it suspects it, so that
+    /// the first node to suspect it finds the others agreeing.
+    pub fn is_lively(&self) -> bool {
+        !self.is_out || self.silence() < self.health.patience() * 2 / 3
     }
 
     pub fn is_hopeless(&self) -> bool {
-        self.out.len() >= OUTSTANDING_PINGS
-    }
-
-    /// The time since the last ping, if every ping has its pong.
-    pub fn idle_for(&self) -> Option<Duration> {
-        self.last_sent_at.filter(|_| self.out.is_empty()).map(|at| at.elapsed())
-    }
-
-    fn slack(&self) -> u32 {
-        let slack = self.delay.saturating_sub(SLOW).div_duration_f64(DELAY_PER_PING);
-        (slack as u32).min(SLACK_PINGS_MAX)
+        self.out_for() >= HOPELESS
     }
 
     /// How much longer than the quickest the last ping took, or the next has taken so far.
     pub fn wait(&self) -> Duration {
-        let so_far = self.out.front().map(Instant::elapsed).unwrap_or_default();
-        self.quickest.map_or(Duration::ZERO, |quickest| so_far.max(self.latest) - quickest)
+        self.quickest.map_or(Duration::ZERO, |quickest| self.out_for().max(self.latest) - quickest)
     }
 
-    pub fn is_lively(&self) -> bool {
-        self.since_anything <= VOUCH_PINGS + self.slack()
+    fn silence(&self) -> Duration {
+        self.health.now() - self.heard_at
+    }
+
+    fn out_for(&self) -> Duration {
+        self.sent_at.filter(|_| self.is_out).map_or(Duration::ZERO, |at| self.health.now() - at)
     }
 }
 
@@ -89,34 +115,40 @@ impl Pings {
 mod tests {
     use super::*;
 
-    /// After how many pings a link breaks that answers one for each `gap` that are sent.
-    fn breaks_after(gap: usize) -> Option<usize> {
-        let mut pings = Pings::default();
-        (1..10_000).find(|sent| {
-            pings.sent();
-            pings.heard();
-            if sent % gap == 0 {
-                pings.answered();
-            }
-            pings.is_silent(1) || pings.is_hopeless()
+    /// A link whose pong is missing, after as long as it takes for `is_over`.
+    fn ms_until(is_over: fn(&Pings) -> bool, things_arrive: bool) -> Option<u64> {
+        let health = Health::new();
+        let mut pings = Pings::new(health.clone());
+        pings.sent();
+        (100..60_000).step_by(100).find(|_| {
+            health.pass(100);
+            things_arrive.then(|| pings.heard(false));
+            is_over(&pings)
         })
     }
 
-    #[test]
-    fn a_link_that_falls_ever_further_behind_is_broken() {
-        assert_eq!(breaks_after(1), None);
-        assert!(breaks_after(2).is_some_and(|pings| pings < 300));
+    #[tokio::test(start_paused = true)]
+    async fn a_link_that_falls_ever_further_behind_is_broken() {
+        assert_eq!(ms_until(|pings| !pings.is_lively(), false), Some(300));
+        assert_eq!(ms_until(Pings::is_silent, false), Some(400));
+        assert_eq!(ms_until(Pings::is_silent, true), Some(800));
+        assert_eq!(ms_until(Pings::is_hopeless, true), Some(16_000));
     }
 
-    #[test]
-    fn a_link_that_was_slow_may_be_silent_for_longer() {
-        let silent_after = |delay_ms| {
-            let mut pings = Pings { delay: Duration::from_millis(delay_ms), ..Pings::default() };
-            (1..).find(|_| {
-                pings.sent();
-                pings.is_silent(1)
-            })
+    #[tokio::test(start_paused = true)]
+    async fn a_link_that_gets_answers_needs_no_ping() {
+        let health = Health::new();
+        let mut pings = Pings::new(health.clone());
+        let gaps = Gaps { since_answer: Duration::from_secs(1), ..Gaps::default() };
+        assert!(pings.is_due(gaps));
+        pings.sent();
+        pings.answered();
+        let mut is_due_after = |is_answer| {
+            health.pass(600);
+            pings.heard(is_answer);
+            pings.is_due(gaps)
         };
-        assert_eq!([0, 40, 250, 60_000].map(silent_after), [4, 4, 15, 28].map(Some));
+        let answers = [true, true, true, false, false];
+        assert_eq!(answers.map(&mut is_due_after), [false, false, false, false, true]);
     }
 }

@@ -1,18 +1,16 @@
 //! Which lane has each shard, and which link serves it now. A wrong route costs only time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicBool;
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Lane, Result, Shard};
 use fencepost_sequencer::{Answer, Question};
-use fencepost_service::Member;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Link, new_volumes::NewVolumes};
-use crate::transport::{Order, Placement, ToLane};
+use crate::transport::{Members, Order, Placement, ToLane};
 use crate::waiting::wait_for;
 
 /// The pause before asking again, so that a route that is wrong for a while is not a busy loop.
@@ -50,9 +48,7 @@ pub struct Routes {
     backlogs: Mutex<BTreeMap<Lane, u32>>,
     changed: Notify,
     pub new_volumes: Mutex<NewVolumes>,
-    pub members: Mutex<Vec<Member>>,
-    /// The list of members grows with the cluster, so it is fetched only when somebody looks.
-    pub members_wanted: AtomicBool,
+    pub members: Mutex<Members>,
 }
 
 impl Routes {
@@ -73,7 +69,6 @@ impl Routes {
             changed: Notify::new(),
             new_volumes: Mutex::default(),
             members: Mutex::default(),
-            members_wanted: AtomicBool::new(false),
         }
     }
 

@@ -1,31 +1,38 @@
 //! Looks for a lane's sequencer among the nodes, while [`vacancy`](super::vacancy) asks the bucket.
+//!
+//! A node has at most one dial or question out to each peer. One that is late is kept, since a
+//! second would only queue behind it.
 
-use std::{mem, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use fencepost_core::Lane;
-use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::dial::{DialError, Opened};
-use super::{Clues, Linker};
+use super::dial::{DIAL_PATIENCE, DialError, Opened};
+use super::{Clues, Linker, inquiry::Inquiry};
 use crate::config::Env;
 use crate::transport::{Call, call};
+use crate::waiting::wait_for;
 
-/// How long a witness gets to answer, at first. A dial gets twice that. Both grow with each round.
-pub(super) const ANSWER_PATIENCE: Duration = Duration::from_millis(160);
-const ANSWER_PATIENCE_MAX: Duration = Duration::from_millis(1500);
-/// The pause between rounds of dialling, as a share of the patience.
-pub(super) const ROUND_GAP_SHARE: u32 = 8;
-/// The pause is also that share of the time that the search has lasted, up to this.
+/// A quick peer's answer is overdue after this long, and a dial after twice that.
+pub(super) const ANSWER_TIME: Duration = Duration::from_millis(160);
+/// A crowd's dials may take up to this many times as long.
+const DIALS_CROWD_MAX: f64 = 4.0;
+/// The least pause between two dials of a peer, and between two questions to it.
+pub(super) const DIAL_GAP: Duration = Duration::from_millis(20);
+const QUESTION_GAP: Duration = Duration::from_millis(40);
+/// The longer nobody has been found, the less it matters to be quick. So a pause is also this share
+/// of the time that the search has lasted, up to a limit.
+const BACKOFF_SHARE: u32 = 8;
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
-const WITNESSES_ASKED: usize = 3;
-/// The standby has this long, and up to as long again, before other nodes step in.
-const STANDBY_LEAD: Duration = Duration::from_millis(900);
+/// The heirs have this long, and up to as long again, before other nodes step in.
+const HEIRS_LEAD: Duration = Duration::from_millis(900);
 /// In a crowd they step in over a longer time. For those who can take the lane, at most this many
 /// times as long.
-const HEIRS_CROWD_MAX: f64 = 3.0;
+const TAKERS_CROWD_MAX: f64 = 3.0;
 /// So many nodes can search at full pace at once.
 const SEARCHERS: f64 = 32.0;
 
@@ -34,16 +41,17 @@ pub(super) struct Search<'a> {
     pub linker: &'a Arc<Linker>,
     pub env: &'a Env,
     pub lane: Lane,
-    pub clues: Mutex<Clues>,
+    pub inquiry: Mutex<Inquiry>,
     pub changed: Notify,
-    /// When this node stops leaving the lane to the standby.
-    pub steps_in_at: Instant,
+    /// For how long this node leaves the lane to its heirs.
+    pub lead: Duration,
     /// How many times more slowly than a lone node this one searches, or all together would swamp
-    /// those whom they ask. It grows with the cluster, and is 1 for the successor.
+    /// those whom they ask. It grows with the cluster, and is 1 for a watcher.
     pub crowd: f64,
+    is_watcher: bool,
 }
 
-/// [`Search::crowd`], for a node that is not the successor.
+/// [`Search::crowd`], for a node that is not a watcher.
 pub(super) fn crowd(nodes: usize) -> f64 {
     (nodes as f64 / SEARCHERS).max(1.0)
 }
@@ -51,139 +59,151 @@ pub(super) fn crowd(nodes: usize) -> f64 {
 impl Linker {
     /// Returns a link, or `None` once the lane has no shard left.
     pub(super) async fn search(self: &Arc<Self>, lane: Lane, clues: &mut Clues) -> Option<Opened> {
-        let nodes = clues.members.max(self.routes.cluster_size());
-        let is_next = self.env.is_me(clues.successor.as_ref());
-        let crowd = if is_next { 1.0 } else { crowd(nodes) };
-        let spread = if self.env.may_sequence() { crowd.min(HEIRS_CROWD_MAX) } else { crowd };
+        let (me, nodes) = (&self.env.config.address, clues.members.max(self.routes.cluster_size()));
+        let is_watcher = clues.watchers.contains(me);
+        let crowd = if is_watcher { 1.0 } else { crowd(nodes) };
+        let spread = if self.env.may_sequence() { crowd.min(TAKERS_CROWD_MAX) } else { crowd };
         let search = Search {
             linker: self,
             env: &self.env,
             lane,
-            clues: Mutex::new(clues.clone()),
+            inquiry: Mutex::new(Inquiry::new(clues.clone(), me.clone())),
             changed: Notify::new(),
-            steps_in_at: Instant::now()
-                + STANDBY_LEAD
-                + self.env.host.jitter(STANDBY_LEAD.mul_f64(spread)),
+            lead: HEIRS_LEAD + self.env.host.jitter(HEIRS_LEAD.mul_f64(spread)),
             crowd,
+            is_watcher,
         };
+        let jury = |inquiry: &Inquiry| inquiry.jury().cloned().collect();
         let found = tokio::select! {
             biased;
-            opened = search.among_nodes() => Some(opened),
+            opened = search.with_each(Inquiry::likely_homes, |at| search.dial(at)) => Some(opened),
+            opened = search.with_each(jury, |at| search.question(at)) => Some(opened),
+            opened = search.through_a_watcher() => Some(opened),
             opened = search.in_bucket() => opened,
         };
-        *clues = search.clues.into_inner();
+        let isolated = search.is_isolated(&search.inquiry.lock());
+        *clues = Clues { isolated, ..search.inquiry.into_inner().clues };
         found
     }
 }
 
 impl Search<'_> {
-    /// Keeps dialling every node that may run the lane, each at its own pace.
-    async fn among_nodes(&self) -> Opened {
-        let own = |_: &Clues| Some(self.env.config.address.clone());
-        let named = |clues: &Clues| clues.sequencer.clone().map(|(_, address)| address);
-        tokio::select! {
-            biased;
-            opened = self.repeat(|patience| self.dial_one(own, patience)) => opened,
-            opened = self.repeat(|patience| self.dial_one(named, patience)) => opened,
-            opened = self.repeat(|patience| self.dial_one(|c| c.successor.clone(), patience)) => opened,
-            opened = self.among_witnesses() => opened,
-        }
+    /// Changes what is known, and lets the other parts of the search look again.
+    pub fn note(&self, change: impl FnOnce(&mut Inquiry)) {
+        change(&mut self.inquiry.lock());
+        self.changed.notify_waiters();
     }
 
-    async fn among_witnesses(&self) -> Opened {
-        self.wait_for_crowd(ANSWER_PATIENCE / 2).await;
-        self.repeat(|patience| self.ask_witnesses(patience)).await
+    /// Waits until something holds.
+    pub async fn until(&self, holds: impl Fn(&Inquiry) -> bool) {
+        wait_for(&self.changed, || holds(&self.inquiry.lock()).then_some(())).await;
     }
 
-    /// Waits for a random share of `time` for each further crowd's worth of nodes.
-    pub async fn wait_for_crowd(&self, time: Duration) {
-        sleep(self.env.host.jitter(time.mul_f64(self.crowd - 1.0))).await;
+    pub fn is_isolated(&self, inquiry: &Inquiry) -> bool {
+        // If other sequencers are heard, the watchers may only be busy.
+        inquiry.is_unanswered() && !self.linker.routes.hears_most()
     }
 
-    /// Tries again after a pause, or as soon as there is a new clue.
-    async fn repeat<F: Future<Output = Option<Opened>>>(
+    /// Keeps one attempt going for each of the nodes that `pick` names, until one finds a link.
+    async fn with_each<F: Future<Output = Option<Opened>>>(
         &self,
-        attempt: impl Fn(Duration) -> F,
+        pick: impl Fn(&Inquiry) -> Vec<String>,
+        attempt: impl Fn(String) -> F,
     ) -> Opened {
-        let (mut patience, began) = (ANSWER_PATIENCE, Instant::now());
+        let (mut busy, mut attempts) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             let news = pin!(self.changed.notified());
-            if let Some(opened) = attempt(patience).await {
+            let picked = pick(&self.inquiry.lock());
+            for node in picked.into_iter().filter(|node| busy.insert(node.clone())) {
+                attempts.push(attempt(node.clone()).map(|found| (node, found)));
+            }
+            tokio::select! {
+                biased;
+                Some((node, found)) = attempts.next() => match found {
+                    Some(opened) => return opened,
+                    None => busy.remove(&node),
+                },
+                () = news => continue,
+            };
+        }
+    }
+
+    /// Dials a node, and pauses if the lane is not there.
+    async fn dial(&self, node: String) -> Option<Opened> {
+        let slack = self.env.detector.health(&node).slack();
+        // The epoch that it runs, as far as this node knows.
+        let its_epoch =
+            |known: &Inquiry| known.clues.epoch().filter(|_| known.sequencer() == Some(&node));
+        let (epoch, silent) = {
+            let inquiry = self.inquiry.lock();
+            (its_epoch(&inquiry), inquiry.clues.silent)
+        };
+        if epoch.is_some() && epoch == silent {
+            // The link to a slow sequencer is probably only full, and a new one would be too.
+            sleep(slack).await;
+        }
+        let unreached = || self.note(|known| known.unreached |= its_epoch(known).is_some());
+        let dial = self.linker.dial(self.lane, &node, None, DIAL_PATIENCE + slack);
+        let time = ANSWER_TIME.mul_f64(2.0 * self.crowd.min(DIALS_CROWD_MAX)) + slack;
+        match when_late(time, unreached, dial).await {
+            Ok(opened) => return Some(opened),
+            Err(DialError::Unreachable) => unreached(),
+            Err(DialError::NotThere) => {
+                self.note(|known| known.clues.abandoned = epoch.or(known.clues.abandoned));
+            }
+        }
+        let has_news = self.until(|known| its_epoch(known).is_some_and(|its| Some(its) != epoch));
+        drop(timeout(self.pause(DIAL_GAP.mul_f64(self.crowd)), has_news).await);
+        None
+    }
+
+    /// Asks a watcher what it knows. A node that is none asks each as seldom as makes one question
+    /// in a gap.
+    async fn question(&self, watcher: String) -> Option<Opened> {
+        let share = if self.is_watcher { 1 } else { self.inquiry.lock().jury().count() };
+        let gap = QUESTION_GAP.mul_f64(self.crowd * share as f64);
+        let before = self.env.host.jitter(gap.saturating_sub(QUESTION_GAP));
+        sleep(before).await;
+        let slack = self.env.detector.health(&watcher).slack();
+        let ask =
+            timeout(DIAL_PATIENCE + slack, call(self.env, &watcher, Call::Testify(self.lane)));
+        let record = |word| self.note(|inquiry| inquiry.record(&watcher, word));
+        record(when_late(ANSWER_TIME + slack, || record(None), ask).await.ok().flatten());
+        sleep(self.pause(gap).saturating_sub(before)).await;
+        None
+    }
+
+    /// Takes a detour to a sequencer that a watcher hears and this node cannot reach.
+    async fn through_a_watcher(&self) -> Opened {
+        let way = || {
+            let inquiry = self.inquiry.lock();
+            let hearers: Vec<_> = inquiry.hearers().filter(|_| inquiry.unreached).collect();
+            let hearer = hearers[(self.env.host.random() as usize).checked_rem(hearers.len())?];
+            Some((inquiry.sequencer()?.clone(), hearer.clone()))
+        };
+        loop {
+            let (sequencer, via) = wait_for(&self.changed, way).await;
+            let patience = DIAL_PATIENCE + self.env.detector.health(&sequencer).slack();
+            if let Ok(opened) = self.linker.dial(self.lane, &sequencer, Some(&via), patience).await
+            {
                 return opened;
             }
-            // The longer nobody has been found, the less it matters to be quick.
-            let backoff = (began.elapsed() / ROUND_GAP_SHARE).min(BACKOFF_MAX);
-            let gap = patience.mul_f64(self.crowd) / ROUND_GAP_SHARE;
-            drop(timeout(gap.max(backoff), news).await);
-            patience = patience.mul_f64(1.15).min(ANSWER_PATIENCE_MAX);
+            sleep(self.pause(QUESTION_GAP.mul_f64(self.crowd))).await;
         }
     }
 
-    async fn dial_one(
-        &self,
-        pick: impl Fn(&Clues) -> Option<String>,
-        patience: Duration,
-    ) -> Option<Opened> {
-        let (address, sequencer) = {
-            let clues = self.clues.lock();
-            (pick(&clues)?, clues.sequencer.clone())
-        };
-        match self.linker.dial(self.lane, &address, None, patience * 2).await {
-            Ok(opened) => return Some(opened),
-            Err(DialError::NotThere) => {
-                if let Some((epoch, _)) = sequencer.filter(|(_, named)| *named == address) {
-                    self.note(|clues| clues.abandoned.replace(epoch) != Some(epoch));
-                }
-            }
-            Err(DialError::Unreachable) => {
-                self.note(|clues| !mem::replace(&mut clues.unreached, true))
-            }
-        }
-        None
+    fn pause(&self, least: Duration) -> Duration {
+        let lasted = Instant::now() - self.inquiry.lock().since;
+        (lasted / BACKOFF_SHARE).min(BACKOFF_MAX).max(least)
     }
+}
 
-    /// Asks a few nodes whether they hear a sequencer, and goes through the first that does.
-    async fn ask_witnesses(&self, patience: Duration) -> Option<Opened> {
-        let Clues { sequencer, successor, witnesses, standby_for, unreached, .. } =
-            self.clues.lock().clone();
-        let sequencer = sequencer?.1;
-        let successor = successor.filter(|node| !witnesses.contains(node));
-        let mut asked: Vec<_> = witnesses.into_iter().chain(successor).collect();
-        asked.retain(|node| *node != sequencer && *node != self.env.config.address);
-        asked.truncate(WITNESSES_ASKED);
-        let ask = |node: String| async move {
-            let hears = call::<Option<String>>(self.env, &node, Call::Hears(self.lane));
-            Some((timeout(patience, hears).await.ok()??, node))
-        };
-        let (count, mut deaf) = (asked.len(), 0);
-        let mut answers: FuturesUnordered<_> = asked.into_iter().map(ask).collect();
-        while let Some(answer) = answers.next().await {
-            let Some((heard, witness)) = answer else { continue };
-            self.note(|clues| mem::take(&mut clues.isolated));
-            let Some(heard) = heard else {
-                deaf += 1;
-                continue;
-            };
-            let direct = self.linker.dial(self.lane, &heard, None, patience * 2);
-            let relayed = sleep(patience / 4)
-                .then(|()| self.linker.dial(self.lane, &heard, Some(&witness), patience * 2));
-            return Some(select_ok([direct.boxed(), relayed.boxed()]).await.ok()?.0);
-        }
-        if deaf == 0 && (count > 0 || unreached) {
-            // If other sequencers are heard, the witnesses may only be busy.
-            if !self.linker.routes.hears_most() {
-                self.note(|clues| !mem::replace(&mut clues.isolated, true));
-            }
-        } else if deaf * 2 > count && standby_for.is_some() {
-            self.note(|clues| mem::replace(&mut clues.mandate, standby_for) != standby_for);
-        }
-        None
+/// Waits for `work`, and calls `is_late` if that takes longer than `time`.
+async fn when_late<T>(time: Duration, is_late: impl FnOnce(), work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    if let Ok(outcome) = timeout(time, &mut work).await {
+        return outcome;
     }
-
-    /// Changes the clues, and wakes the other half of the search if `change` says that it did.
-    pub fn note(&self, change: impl FnOnce(&mut Clues) -> bool) {
-        if change(&mut self.clues.lock()) {
-            self.changed.notify_waiters();
-        }
-    }
+    is_late();
+    work.await
 }

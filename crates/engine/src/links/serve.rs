@@ -6,25 +6,23 @@ use fencepost_core::Lane;
 use fencepost_sequencer::{Borrowed, Reply};
 use futures::future::{Fuse, pending};
 use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::clues::{Clues, Ending};
-use super::{Link, Linker, dial::Opened, search::crowd};
-use crate::transport::{FromLane, Path, Presence, Report, ToLane};
+use super::{
+    Link, Linker,
+    dial::{DIAL_PATIENCE, Opened},
+    pings::Pings,
+    search::crowd,
+    upkeep::Upkeep,
+};
+use crate::transport::{FromLane, PATIENCE_MIN, Path, Report};
 
 const PING_GAP: Duration = Duration::from_millis(125);
-/// A link on which nothing is awaited is pinged once in this time for each node of the cluster, and
-/// at least with each proof. Otherwise pings would be most of a large cluster's packets.
-const IDLE_PING_GAP_PER_NODE: Duration = Duration::from_millis(8);
 /// Each ping through the bucket is a put.
 const INBOX_PING_GAP: Duration = Duration::from_millis(400);
-/// In a cluster of up to this size, nodes share their reads of young segments (`peers.rs`), and must
-/// agree on the members among whom the shards are dealt out.
-const MEMBERS_TRACKED_MAX: usize = 64;
-/// How often the sequencer is asked to prove that it still is one, for the sake of feeds.
-const PROVE_GAP: Duration = Duration::from_millis(800);
-/// While pings take this much longer than they can, starts ask for credits.
-const SLOW_WAIT: Duration = Duration::from_millis(100);
+/// A link through the bucket may be silent for at least this long.
+const INBOX_SILENCE_MIN: Duration = Duration::from_millis(1500);
 /// How often a node on a detour tries the direct way.
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -39,17 +37,27 @@ impl Linker {
     ) -> Option<Opened> {
         let Opened { path, pipe, report } = opened;
         let (mut inbox, sequencer) = (pipe.inbox, report.sequencer.clone());
-        let link = Arc::new(Link::new(lane, path, pipe.outbox, report.clone()));
+        let health = match path {
+            Path::Local | Path::Direct => self.env.detector.health(&sequencer),
+            Path::Relay => self.env.detector.of_detour(PATIENCE_MIN),
+            Path::Inbox => self.env.detector.of_detour(INBOX_SILENCE_MIN),
+        };
+        health.heard();
+        self.env.detector.note_epoch(lane, report.epoch);
+        if clues.silent == Some(report.epoch) && path == Path::Direct {
+            // The silence of the last link was a false alarm.
+            health.took(health.patience() / 2);
+        }
+        let link = Arc::new(Link::new(lane, path, pipe.outbox, report.clone(), Pings::new(health)));
         tracing::debug!(%lane, ?path, sequencer, "linked");
         self.env.check_for_twin(path, &sequencer);
-        let tolerance = clues.tolerance_for(&report, path);
         self.take_report(&link, report);
         let mut direct = pin!(self.direct_way(lane, path, &sequencer));
         let mut superseded =
             pin!(self.superseded(lane, link.report().epoch, crowd(link.report().members)));
         let mut pings = interval(if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP });
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (began, mut prove_at, mut better) = (Instant::now(), Instant::now(), None);
+        let (mut upkeep, mut better) = (Upkeep::new(clues.isolated), None);
         let mut borrowed = Borrowed::default();
         // A search for a new link runs while this one is in doubt.
         let mut doubt = pin!(Fuse::terminated());
@@ -57,7 +65,7 @@ impl Linker {
             tokio::select! {
                 biased;
                 _ = pings.tick() => {
-                    let is_silent = path != Path::Local && link.pings.lock().is_silent(tolerance);
+                    let is_silent = path != Path::Local && link.pings.lock().is_silent();
                     if (is_silent && path != Path::Direct) || link.pings.lock().is_hopeless() {
                         break Ending::Silent;
                     }
@@ -65,17 +73,17 @@ impl Linker {
                         break Ending::Closed;
                     }
                     if is_silent && !link.doubted.swap(true, Relaxed) {
-                        doubt.set(self.doubt(&link, clues.clone(), began).fuse());
+                        doubt.set(self.doubt(&link).fuse());
                     }
-                    self.ping(&link, clues.isolated, &mut prove_at);
+                    upkeep.tick(self, &link);
                 }
                 batch = inbox.next() => {
                     let Some(batch) = batch else { break Ending::Closed };
-                    link.pings.lock().heard();
+                    link.pings.lock().heard(batch.iter().any(is_answer));
                     if let Some(ending) = self.take_batch(&link, &mut borrowed, batch) {
                         break ending;
                     }
-                    if !link.is_trusted() && !link.pings.lock().is_silent(tolerance) {
+                    if !link.is_trusted() && !link.pings.lock().is_silent() {
                         doubt.set(Fuse::terminated());
                         link.doubted.store(false, Relaxed);
                         self.take_report(&link, link.report());
@@ -95,60 +103,16 @@ impl Linker {
             }
         };
         self.routes.remove(&link);
-        clues.link_ended(&self.env, &link.report(), path, ending, began.elapsed());
+        *clues = Clues::after_link(&link.report(), path, ending);
         better
     }
 
     /// Searches as if the link had ended. It is kept meanwhile: if it is only full, a new one would
     /// have to carry everything again.
-    async fn doubt(
-        self: &Arc<Self>,
-        link: &Link,
-        mut clues: Clues,
-        began: Instant,
-    ) -> (Option<Opened>, Clues) {
+    async fn doubt(self: &Arc<Self>, link: &Link) -> (Option<Opened>, Clues) {
         tracing::debug!(lane = %link.lane, "the sequencer is silent");
-        clues.link_ended(&self.env, &link.report(), link.path, Ending::Silent, began.elapsed());
+        let mut clues = Clues::after_link(&link.report(), link.path, Ending::Silent);
         (self.search(link.lane, &mut clues).await, clues)
-    }
-
-    /// Whether a link can do without a ping now. Those who decide on a takeover never skip one.
-    fn may_skip_ping(&self, link: &Link) -> bool {
-        let report = link.report();
-        let mut watchers = report.witnesses.iter().chain(&report.standby);
-        // It is called once in each gap, so that it sees what has waited for as long.
-        !link.is_kept_waiting()
-            && link
-                .pings
-                .lock()
-                .idle_for()
-                .is_some_and(|idle| idle < IDLE_PING_GAP_PER_NODE * report.members as u32)
-            && !watchers.any(|node| self.env.is_me(Some(node)))
-    }
-
-    fn ping(&self, link: &Link, isolated: bool, prove_at: &mut Instant) {
-        if self.may_skip_ping(link) && Instant::now() < *prove_at {
-            return;
-        }
-        // Each lane gives way to those before it, so that two never choose the same standby in turn.
-        let duties = self.routes.standby_duties(&self.env.config.address, link.lane);
-        let (sequences, lanes) = (self.env.may_sequence(), self.lanes.running().len() + duties);
-        let wait = link.pings.lock().wait();
-        // Through the bucket, a ping's time says nothing about load.
-        link.is_slow.store(wait > SLOW_WAIT && link.path != Path::Inbox, Relaxed);
-        link.pings.lock().sent();
-        link.send(ToLane::Ping(Presence { sequences, lanes, isolated }));
-        if Instant::now() >= *prove_at {
-            *prove_at = Instant::now() + PROVE_GAP;
-            link.ask_for_proof();
-        }
-        let members = link.report().members;
-        let outdated =
-            members <= MEMBERS_TRACKED_MAX && members != self.routes.members.lock().len();
-        if link.lane == Lane::FIRST && (self.routes.members_wanted.swap(false, Relaxed) || outdated)
-        {
-            link.send(ToLane::Members);
-        }
     }
 
     /// Returns the goodbye, if there is one.
@@ -213,10 +177,15 @@ impl Linker {
         }
         tracing::warn!(%lane, sequencer, ?path, "the sequencer cannot be reached directly; check the network");
         loop {
-            sleep(DIRECT_RETRY_GAP).await;
-            if let Ok(opened) = self.dial(lane, sequencer, None, DIRECT_RETRY_GAP * 2).await {
+            let patience = DIAL_PATIENCE + self.env.detector.health(sequencer).slack();
+            if let Ok(opened) = self.dial(lane, sequencer, None, patience).await {
                 return opened;
             }
+            sleep(DIRECT_RETRY_GAP).await;
         }
     }
+}
+
+fn is_answer(message: &FromLane) -> bool {
+    matches!(message, FromLane::Reply(Reply::Answer(..) | Reply::Fresh(_)))
 }

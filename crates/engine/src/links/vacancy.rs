@@ -1,33 +1,47 @@
-//! Follows a lane's manifest while there is no link, and decides when to take the lane.
+//! Follows a lane's manifest while peers are no help, and decides when to take the lane.
 //!
 //! Failing to reach a sequencer is never reason enough to depose it. The lane is taken when its
-//! sequencer says that it has left, when most witnesses tell the standby that they have lost it
-//! too, or when it does not answer through the bucket either.
+//! sequencer says that it has left, when most watchers tell the first heir that they have lost it
+//! too, or when it neither answers through the bucket nor writes its log.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
+use fencepost_bucket::Store;
 use fencepost_core::{Error, Lane, Result};
 use fencepost_log::{Epoch, Manifest};
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use futures::future::join;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::Linker;
 use super::dial::{DialError, Opened, greet};
-use super::search::{ANSWER_PATIENCE, ROUND_GAP_SHARE, Search};
+use super::search::{ANSWER_TIME, DIAL_GAP, Search};
+use super::{Linker, inquiry::Inquiry};
 use crate::transport::mailbox::{self, Rung};
 use crate::transport::{Hello, Path, Pipe, placements};
-use crate::waiting::wait_for;
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
+/// How long an heir waits for each one before it, which may only be late in answering.
+const RANK_LEAD: Duration = Duration::from_millis(300);
+/// How much longer nodes keep away from the bucket while a watcher hears the lane, or is taking it.
+const CLAIMED_LEAD: Duration = Duration::from_secs(4);
 /// How long a node that has a lane leaves a free one to the standby and to nodes that have none.
 const IDLE_NODES_LEAD: Duration = Duration::from_millis(700);
 /// The pause between races for a crowded inbox. Nodes that could not take the lane pause longer.
 const CROWDED_PAUSE: Duration = Duration::from_millis(200);
 const THIN_PAUSES: u32 = 10;
-/// A sequencer that has not answered through the bucket in this time is gone.
+/// A sequencer that has given no sign of life through the bucket in this time is gone.
 const INBOX_PATIENCE: Duration = Duration::from_millis(1000);
 /// The same in multiples of the time that ringing took, for a slow store.
 const INBOX_PATIENCE_RINGS: u32 = 10;
+/// A node rings again after this long.
 const INBOX_PATIENCE_MAX: Duration = Duration::from_secs(8);
+
+/// What came of ringing a sequencer.
+enum Ringing {
+    Answered(Opened),
+    /// It has not answered, but it lives.
+    Busy,
+    Gone,
+}
 
 impl Linker {
     /// Returns once the manifest names a later epoch. See [`Search::crowd`].
@@ -45,9 +59,11 @@ impl Linker {
 impl Search<'_> {
     /// Follows the manifest, and takes the lane when that is called for.
     pub async fn in_bucket(&self) -> Option<Opened> {
-        // Most of a crowd hears of the new sequencer from the standby or a witness, and need not read.
-        if self.clues.lock().successor.is_some() {
-            self.wait_for_crowd(MANIFEST_GAP).await;
+        // Most nodes hear of the new sequencer from a watcher, and need not read.
+        let has_other_heirs =
+            |known: &Inquiry| !known.clues.heirs.is_empty() && known.rank().is_none();
+        if has_other_heirs(&self.inquiry.lock()) {
+            self.peers_fail().await;
         }
         while self.linker.routes.uses(self.lane) {
             match self.consult_bucket().await {
@@ -63,33 +79,50 @@ impl Search<'_> {
         None
     }
 
+    /// Returns when no peer answers, or when they have had their time and there is still no link.
+    async fn peers_fail(&self) {
+        let is_dropped =
+            |known: &Inquiry| (known.unreached || known.is_abandoned()) && known.is_unclaimed();
+        loop {
+            let since = self.inquiry.lock().since;
+            if timeout_at(since + self.lead, self.until(|known| self.is_isolated(known)))
+                .await
+                .is_ok()
+            {
+                return;
+            }
+            drop(timeout_at(since + self.lead + CLAIMED_LEAD, self.until(is_dropped)).await);
+            if self.inquiry.lock().since == since {
+                return;
+            }
+        }
+    }
+
     async fn consult_bucket(&self) -> Result<Option<Opened>> {
         let manifest = Manifest::load(&self.env.store, self.lane).await?;
         self.linker.routes.set_trouble(self.lane, None);
         self.linker.learn(self.lane, &placements(&manifest));
-        self.note(|clues| {
-            let is_news = clues
-                .sequencer
-                .as_ref()
-                .is_none_or(|(known, _)| known.number < manifest.epoch.number);
-            if is_news {
-                clues.sequencer =
-                    manifest.sequencer.clone().map(|address| (manifest.epoch, address));
-                clues.successor = manifest.standby.clone();
+        self.note(|known| {
+            if known.learn(manifest.epoch, manifest.sequencer.as_ref()) {
+                known.clues.put_first(manifest.standby.clone());
             }
-            is_news
         });
         if !self.linker.routes.uses(self.lane) {
             return Ok(None);
         }
+        let is_later = |epoch: Epoch| epoch.number > manifest.epoch.number;
         tokio::select! {
             biased;
+            () = self.until(|known| known.clues.epoch().is_some_and(is_later)) => {
+                sleep(MANIFEST_GAP.mul_f64(self.crowd)).await;
+                return Ok(None);
+            }
             () = self.vacancy(&manifest), if self.env.may_sequence() => {}
             () = self.linker.superseded(self.lane, manifest.epoch, self.crowd) => return Ok(None),
-            answer = self.try_inbox(&manifest), if manifest.sequencer.is_some() => {
-                if let Some(opened) = answer? {
-                    return Ok(Some(opened));
-                }
+            rung = self.try_inbox(&manifest), if manifest.sequencer.is_some() => match rung? {
+                Ringing::Answered(opened) => return Ok(Some(opened)),
+                Ringing::Gone if self.env.may_sequence() => {}
+                Ringing::Gone | Ringing::Busy => return Ok(None),
             }
         }
         if self.lets_others_go_first() {
@@ -100,10 +133,9 @@ impl Search<'_> {
         }
         self.env.twins.begins(self.lane, manifest.epoch.number + 1);
         self.linker.lanes.take(manifest).await?;
-        let own =
-            self.linker.dial(self.lane, &self.env.config.address, None, ANSWER_PATIENCE).await;
+        let own = self.linker.dial(self.lane, &self.env.config.address, None, ANSWER_TIME).await;
         if own.is_err() {
-            sleep(ANSWER_PATIENCE / ROUND_GAP_SHARE).await;
+            sleep(DIAL_GAP).await;
         }
         Ok(own.ok())
     }
@@ -111,9 +143,8 @@ impl Search<'_> {
     /// Many lanes are free at once when the store comes back. If the quickest node took them all,
     /// they would have to move again just as the backlog clears.
     fn lets_others_go_first(&self) -> bool {
-        let clues = self.clues.lock();
-        let has_other_heir = clues.successor.is_some() && !self.env.is_me(clues.successor.as_ref());
-        has_other_heir && self.linker.lanes.has_any()
+        let known = self.inquiry.lock();
+        !known.clues.heirs.is_empty() && !known.is_next() && self.linker.lanes.has_any()
     }
 
     /// Waits until it is known that the manifest's sequencer is gone, and it is this node's turn.
@@ -127,37 +158,107 @@ impl Search<'_> {
             // Only the bucket can tell whether a twin lives: its address leads back here.
             return std::future::pending().await;
         }
-        let epoch = Some(manifest.epoch);
-        let at_once = wait_for(&self.changed, || {
-            let clues = self.clues.lock();
-            let is_next = clues.successor.is_none() || self.env.is_me(clues.successor.as_ref());
-            let mandated = clues.mandate == epoch;
-            (mandated || clues.abandoned == epoch).then_some(mandated || is_next)
-        });
-        if !at_once.await {
-            sleep_until(self.steps_in_at).await;
+        let left = async {
+            self.until(Inquiry::is_abandoned).await;
+            if !self.inquiry.lock().clues.heirs.is_empty() {
+                self.peers_fail().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.inherit() => {}
+            () = left => {}
         }
     }
 
-    /// Rings the sequencer through the bucket, once peers are no help. `None` if it does not answer.
-    async fn try_inbox(&self, manifest: &Manifest) -> Result<Option<Opened>> {
-        let isolated = wait_for(&self.changed, || self.clues.lock().isolated.then_some(()));
-        drop(timeout_at(self.steps_in_at, isolated).await);
+    /// Waits until this node is the first heir of a sequencer that has left, or is lost to most.
+    async fn inherit(&self) {
+        let is_due =
+            |known: &Inquiry| known.is_next() && (known.is_abandoned() || known.is_lost_to_most());
+        loop {
+            self.until(is_due).await;
+            let due_at = {
+                let known = self.inquiry.lock();
+                // A connection that was closed leaves no doubt.
+                let is_in_doubt = known.clues.silent.is_some() && !known.is_abandoned();
+                let hesitation = self.env.detector.hesitation(self.lane) * is_in_doubt.into();
+                known.since + RANK_LEAD * known.rank().unwrap_or(0) as u32 + hesitation
+            };
+            if Instant::now() >= due_at {
+                return;
+            }
+            sleep_until(due_at).await;
+        }
+    }
+
+    /// Rings the sequencer through the bucket, once peers are no help.
+    async fn try_inbox(&self, manifest: &Manifest) -> Result<Ringing> {
+        self.peers_fail().await;
         let (from, path) = (self.env.config.address.clone(), Path::Inbox);
         let hello = Hello { lane: self.lane, from, path, onward: None };
         let pause = CROWDED_PAUSE * if self.env.may_sequence() { 1 } else { THIN_PAUSES };
         let Rung { connection, put_time, read_after } =
             mailbox::ring(self.env, manifest, hello, pause).await?;
         let patience = (put_time * INBOX_PATIENCE_RINGS).clamp(INBOX_PATIENCE, INBOX_PATIENCE_MAX);
-        // A node that cannot take the lane could only ring again.
-        let patience =
-            read_after + if self.env.may_sequence() { patience } else { INBOX_PATIENCE_MAX };
-        match timeout(patience, greet(path, Pipe::over(&self.env.host, connection))).await {
-            Ok(Ok(opened)) => Ok(Some(opened)),
-            Ok(Err(DialError::NotThere)) | Err(_) => Ok(None),
-            Ok(Err(DialError::Unreachable)) => {
-                Err(Error::Unavailable("the object store cannot be read".into()))
-            }
+        let mut verdict = pin!(self.look_for_life(manifest, read_after + patience));
+        tokio::select! {
+            biased;
+            greeted = greet(path, Pipe::over(&self.env.host, connection)) => match greeted {
+                Ok(opened) => Ok(Ringing::Answered(opened)),
+                Err(DialError::NotThere) => Ok(Ringing::Gone),
+                Err(DialError::Unreachable) => {
+                    Err(Error::Unavailable("the object store cannot be read".into()))
+                }
+            },
+            verdict = &mut verdict => verdict,
         }
     }
+
+    /// Waits for `patience`, and longer if the sequencer then shows life in another way.
+    async fn look_for_life(&self, manifest: &Manifest, patience: Duration) -> Result<Ringing> {
+        let (store, mut waited) = (&self.env.store, Duration::ZERO);
+        if !self.env.may_sequence() {
+            // It could only ring again.
+            sleep(patience.max(INBOX_PATIENCE_MAX)).await;
+            return Ok(Ringing::Busy);
+        }
+        let patience = patience + self.env.detector.hesitation(self.lane);
+        while waited < INBOX_PATIENCE_MAX {
+            let (end, ()) = join(end_of_log(store, manifest), sleep(patience)).await;
+            let is_claimed = {
+                let known = self.inquiry.lock();
+                let is_coming = known.takers().next().is_some() && waited < CLAIMED_LEAD;
+                is_coming || known.hearers().next().is_some()
+            };
+            if !is_claimed && !has_slot(store, manifest, end?).await? {
+                return Ok(Ringing::Gone);
+            }
+            waited += patience;
+        }
+        Ok(Ringing::Busy)
+    }
+}
+
+/// A slot of the manifest's epoch that was free when it was read, just after one that was not.
+async fn end_of_log(store: &Store, manifest: &Manifest) -> Result<u64> {
+    let mut first = if manifest.floor.epoch == manifest.epoch { manifest.floor.slot } else { 0 };
+    let mut free = first;
+    for step in (0..32).map(|power| 1 << power) {
+        if !has_slot(store, manifest, free).await? {
+            break;
+        }
+        (first, free) = (free.saturating_add(1), free.saturating_add(step));
+    }
+    while first < free {
+        let middle = first.midpoint(free);
+        match has_slot(store, manifest, middle).await? {
+            true => first = middle + 1,
+            false => free = middle,
+        }
+    }
+    Ok(free)
+}
+
+async fn has_slot(store: &Store, manifest: &Manifest, slot: u64) -> Result<bool> {
+    Ok(store.get_range(&manifest.epoch.slot(slot).key(manifest.lane), 0..1).await?.is_some())
 }

@@ -2,13 +2,13 @@
 
 mod bounds;
 mod calls;
-mod favours;
+mod detector;
 pub mod mailbox;
 mod pipe;
 mod wire;
 
 pub use bounds::take;
 pub use calls::{call, connect};
-pub use favours::Favours;
+pub use detector::{Detector, Health, PATIENCE_MIN};
 pub use pipe::{Pipe, decode, encode};
 pub use wire::*;

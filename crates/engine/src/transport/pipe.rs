@@ -123,7 +123,7 @@ mod tests {
         let up = [
             ToLane::Request(Request::Ask(1, question)),
             ToLane::Order(Order::Give { moves: vec![(volume.shard(), Lane(1))], homes: [].into() }),
-            ToLane::Ping(Presence::default()),
+            ToLane::Presence(Presence::default()),
         ];
         let down = [
             FromLane::Reply(Reply::Following(volume, Head::default(), vec![commit.into()])),

@@ -45,7 +45,8 @@ pub enum Path {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToLane {
     Request(Request),
-    Ping(Presence),
+    Ping,
+    Presence(Presence),
     /// Asks for [`FromLane::Members`].
     Members,
     Order(Order),
@@ -58,6 +59,8 @@ pub struct Presence {
     pub sequences: bool,
     /// How many it runs, or stands by for among the lanes before this one.
     pub lanes: usize,
+    /// Whether it runs the planner, which needs each lane's load without delay.
+    pub plans: bool,
     /// Whether it found no peer at all when it last looked for this lane.
     pub isolated: bool,
 }
@@ -83,7 +86,7 @@ pub type Gift = (Shard, u32, Arc<ShardHistory>);
 pub enum FromLane {
     Reply(Reply),
     Report(Arc<Report>),
-    Members(Vec<Member>),
+    Members(Members),
     /// These volumes have had their first commits. `None` if they are too many to name.
     Made(Option<Vec<VolumeName>>),
     /// These lanes have been opened on these nodes, and will soon have shards.
@@ -98,13 +101,32 @@ pub struct Report {
     pub epoch: Epoch,
     pub sequencer: String,
     pub standby: Option<String>,
-    /// A few linked nodes, to ask about the sequencer when it falls silent.
+    /// The nodes that stand in for the standby, in order.
+    pub deputies: Vec<String>,
+    /// A few more linked nodes, to ask about the sequencer when it falls silent.
     pub witnesses: Vec<String>,
     pub members: usize,
+    /// The [`Members::digest`] of the list that the lane would send now.
+    pub members_digest: u64,
     /// The shards that take questions here.
     pub serving: Vec<Shard>,
     pub claims: Vec<Placement>,
     pub load: Load,
+}
+
+impl Report {
+    /// The nodes that decide on a takeover.
+    pub fn watchers(&self) -> impl Iterator<Item = &String> {
+        self.standby.iter().chain(&self.deputies).chain(&self.witnesses)
+    }
+}
+
+/// The nodes that are linked to a lane. The list grows with the cluster, so a node fetches it only
+/// when it has changed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Members {
+    pub digest: u64,
+    pub list: Vec<Member>,
 }
 
 /// Where one manifest says that a shard is. The claim with the most moves is the true one.
@@ -121,11 +143,23 @@ pub fn placements(manifest: &Manifest) -> Vec<Placement> {
     manifest.shards.iter().map(place).collect()
 }
 
+/// What a node says when it is asked about a lane.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Testimony {
+    /// It hears the sequencer of this epoch right now, at this address.
+    Hears(Epoch, String),
+    /// It is taking the lane itself.
+    Taking,
+    Deaf,
+}
+
 /// A single question to another node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     /// Which sequencer of this lane do you hear right now? Answered by an `Option<String>`.
     Hears(Lane),
+    /// What do you know of this lane? Answered by a [`Testimony`].
+    Testify(Lane),
     /// Run this unused lane. Answered by a `bool`.
     Open(Lane),
     /// An order for a lane of yours, from a node that has no link to it. Answered by `()`.

@@ -14,6 +14,8 @@ const CATCH_UP_BYTES: usize = 16 << 10;
 /// Commits for a link's node to follow wait for an answer to share a packet with, for as long as it
 /// takes to keep all links together under this rate. With few links they do not wait at all.
 const FOLLOWER_PACKETS_PER_MS: usize = 10;
+/// A proof waits for one too: a millisecond for each link, up to this.
+const PROOF_GAP_MS_MAX: usize = 250;
 /// While the lane rations, packets may be what is short. Then nearly everything waits, to keep all
 /// links under this rate, within these bounds. Nodes would take a longer wait for silence.
 const RATIONED_PACKETS_PER_MS: usize = 3;
@@ -130,6 +132,7 @@ impl Sequencer {
                 (links / RATIONED_PACKETS_PER_MS).clamp(RATIONED_GAP_MS_MIN, RATIONED_GAP_MS_MAX)
             }
             Reply::Commit(..) | Reply::Durable(_) => links / FOLLOWER_PACKETS_PER_MS,
+            Reply::Fresh(_) => links.min(PROOF_GAP_MS_MAX),
             _ => 0,
         };
         let due_at = outflow.flushed_at() + Duration::from_millis(gap_ms as u64);

@@ -9,8 +9,8 @@ use tokio::time::sleep;
 use crate::stage::*;
 
 #[test]
-fn only_a_small_cluster_reads_young_segments_through_the_sequencer() {
-    for (nodes, is_relayed) in [(64, true), (65, false)] {
+fn a_cluster_of_any_size_shares_its_reads_of_young_segments() {
+    for nodes in [64, 65, 130] {
         script(
             || Setup::nodes(nodes),
             async move |clients| {
@@ -29,14 +29,14 @@ fn only_a_small_cluster_reads_young_segments_through_the_sequencer() {
                     clients.read(&node, &shop(), At::Lsn(Lsn(1)), &[0]).await.unwrap().unwrap();
                 }
                 let early = early_reads.keys().len();
-                assert_eq!(early <= 20, is_relayed, "{early} early reads by {nodes} nodes");
+                assert!(early <= 20, "{early} early reads by {nodes} nodes");
                 let own_reads = Trap::watch(cluster, move |request| {
                     request.node == reader && touches_a_segment(Kind::Get, request)
                 });
                 let read =
                     clients.read(&cluster.node(reader), &shop(), At::Lsn(Lsn(1)), &[0]).await;
                 read.unwrap().unwrap();
-                assert_eq!(own_reads.keys().is_empty(), is_relayed, "with {nodes} nodes");
+                assert!(own_reads.keys().is_empty(), "with {nodes} nodes");
             },
         );
     }

@@ -1,0 +1,110 @@
+//! What a search has found out so far, and what follows from it.
+
+use std::collections::BTreeMap;
+
+use fencepost_log::Epoch;
+use tokio::time::Instant;
+
+use super::Clues;
+use crate::transport::Testimony;
+
+pub struct Inquiry {
+    pub clues: Clues,
+    me: String,
+    /// When the search began, or learned of the last epoch.
+    pub since: Instant,
+    /// Whether a dial to that epoch's sequencer has failed or is overdue.
+    pub unreached: bool,
+    /// The last word of each watcher that has been asked. `None` if it does not answer.
+    words: BTreeMap<String, Option<Testimony>>,
+}
+
+impl Inquiry {
+    pub fn new(clues: Clues, me: String) -> Self {
+        Self { clues, me, since: Instant::now(), unreached: false, words: BTreeMap::new() }
+    }
+
+    /// Says whether it was news.
+    pub fn learn(&mut self, epoch: Epoch, sequencer: Option<&String>) -> bool {
+        let is_news = self.clues.learn(epoch, sequencer);
+        if is_news {
+            (self.since, self.unreached) = (Instant::now(), false);
+        }
+        is_news
+    }
+
+    pub fn record(&mut self, watcher: &str, word: Option<Testimony>) {
+        if let Some(Testimony::Hears(epoch, sequencer)) = &word {
+            self.learn(*epoch, Some(sequencer));
+        }
+        self.words.insert(watcher.into(), word);
+    }
+
+    pub fn sequencer(&self) -> Option<&String> {
+        self.clues.sequencer.as_ref().map(|(_, address)| address)
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.clues.abandoned.is_some() && self.clues.abandoned == self.clues.epoch()
+    }
+
+    /// The watchers to ask.
+    pub fn jury(&self) -> impl Iterator<Item = &String> {
+        let is_other = |node: &&String| **node != self.me && Some(*node) != self.sequencer();
+        self.clues.watchers.iter().filter(is_other)
+    }
+
+    /// The nodes that may run the lane now, or soon.
+    pub fn likely_homes(&self) -> Vec<String> {
+        let known = [Some(&self.me), self.sequencer(), self.clues.heirs.first()];
+        known.into_iter().flatten().chain(self.takers()).cloned().collect()
+    }
+
+    /// The watchers that hear the sequencer.
+    pub fn hearers(&self) -> impl Iterator<Item = &String> {
+        let epoch = self.clues.epoch().filter(|_| !self.is_abandoned());
+        self.who(move |word| matches!(word, Testimony::Hears(heard, _) if Some(*heard) == epoch))
+    }
+
+    /// The watchers that are taking the lane.
+    pub fn takers(&self) -> impl Iterator<Item = &String> {
+        self.who(|word| matches!(word, Testimony::Taking))
+    }
+
+    /// Whether every watcher has been asked, and none knows of a sequencer, present or coming.
+    pub fn is_unclaimed(&self) -> bool {
+        self.jury().all(|node| self.words.contains_key(node))
+            && self.hearers().chain(self.takers()).next().is_none()
+    }
+
+    /// Whether this node had a direct link, and most watchers have lost theirs too.
+    pub fn is_lost_to_most(&self) -> bool {
+        self.clues.direct == self.clues.epoch()
+            && self.is_unclaimed()
+            && self.who(|_| true).count() * 2 > self.jury().count()
+    }
+
+    /// Whether neither the sequencer nor any watcher answers.
+    pub fn is_unanswered(&self) -> bool {
+        self.unreached && self.jury().all(|node| self.is_absent(node))
+    }
+
+    /// How many heirs come before this node, if it is one.
+    pub fn rank(&self) -> Option<usize> {
+        self.clues.heirs.iter().position(|heir| *heir == self.me)
+    }
+
+    /// Whether this node is the first heir that is there.
+    pub fn is_next(&self) -> bool {
+        self.rank().is_some_and(|rank| self.clues.heirs[..rank].iter().all(|h| self.is_absent(h)))
+    }
+
+    fn is_absent(&self, watcher: &str) -> bool {
+        matches!(self.words.get(watcher), Some(None))
+    }
+
+    fn who(&self, says: impl Fn(&Testimony) -> bool) -> impl Iterator<Item = &String> {
+        self.jury()
+            .filter(move |node| self.words.get(*node).and_then(Option::as_ref).is_some_and(&says))
+    }
+}

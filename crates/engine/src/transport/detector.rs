@@ -1,0 +1,227 @@
+//! The failure detector: how long each peer may stay silent before this node suspects it.
+//!
+//! A peer that has lately been slow to answer is more likely full than dead, so it gets longer. All
+//! links and calls to one peer share what is known of it. A lane's sequencer gets longer still
+//! when replacing it is unlikely to help.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use fencepost_core::Lane;
+use fencepost_log::Epoch;
+use fencepost_service::Network;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Call, encode};
+
+/// A peer may be silent for this many times its longest recent delay, within these bounds.
+const PATIENCE_DELAYS: u32 = 4;
+pub const PATIENCE_MIN: Duration = Duration::from_millis(400);
+const PATIENCE_MAX: Duration = Duration::from_secs(4);
+/// A delay counts half as much after this time.
+const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
+/// A silent peer is tried again after this time.
+const SILENCE_FORGOTTEN: Duration = Duration::from_secs(5);
+/// After a lane's takeover the next waits this long, and with each further one twice as much more.
+const HESITATION: Duration = Duration::from_millis(250);
+/// So many takeovers count at most, each for this long.
+const TAKEOVERS_MAX: usize = 4;
+const TAKEOVER_COUNTS_FOR: Duration = Duration::from_secs(30);
+/// A takeover waits this long while most peers are slow, of at least so many.
+const HESITATION_IF_MOST_ARE_SLOW: Duration = Duration::from_secs(3);
+const MOST_OF_AT_LEAST: usize = 4;
+/// Every link looks at the clock more often than this. A longer step was a pause of this node.
+const CLOCK_STEP_MAX: Duration = Duration::from_millis(250);
+
+/// The time for which this node has been running. It stands still in a pause, so that a node does
+/// not blame others for its own silence.
+struct Clock(Mutex<(Instant, Duration)>);
+
+impl Clock {
+    fn now(&self) -> Duration {
+        let (now, (read_at, awake)) = (Instant::now(), &mut *self.0.lock());
+        *awake += now.saturating_duration_since(*read_at).min(CLOCK_STEP_MAX);
+        *read_at = now.max(*read_at);
+        *awake
+    }
+}
+
+/// What this node knows of one peer's answers.
+pub struct Health {
+    clock: Arc<Clock>,
+    patience_min: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// When it was first asked, of the times since it was last heard.
+    owes_since: Option<Duration>,
+    /// Its longest recent delay, and when that was.
+    delay: (Duration, Duration),
+}
+
+impl State {
+    fn recent_delay(&self, now: Duration) -> Duration {
+        let (delay, at) = self.delay;
+        delay.mul_f64(0.5f64.powf(now.saturating_sub(at).div_duration_f64(DELAY_HALF_LIFE)))
+    }
+
+    fn silence(&self, now: Duration) -> Option<Duration> {
+        let silence = self.owes_since.map(|since| now.saturating_sub(since));
+        silence.filter(|silence| *silence < SILENCE_FORGOTTEN)
+    }
+}
+
+impl Health {
+    /// The time on this node's [`Clock`].
+    pub fn now(&self) -> Duration {
+        self.clock.now()
+    }
+
+    pub fn asked(&self) {
+        let (now, mut state) = (self.now(), self.state.lock());
+        state.owes_since = Some(now - state.silence(now).unwrap_or_default());
+    }
+
+    pub fn heard(&self) {
+        self.state.lock().owes_since = None;
+    }
+
+    /// Notes how long an answer took that needed no work.
+    pub fn took(&self, delay: Duration) {
+        let (now, mut state) = (self.now(), self.state.lock());
+        state.delay = (delay.max(state.recent_delay(now)).min(PATIENCE_MAX / PATIENCE_DELAYS), now);
+    }
+
+    /// For how long it may be silent.
+    pub fn patience(&self) -> Duration {
+        (self.state.lock().recent_delay(self.now()) * PATIENCE_DELAYS).max(self.patience_min)
+    }
+
+    /// How much more that is than a quick peer gets.
+    pub fn slack(&self) -> Duration {
+        self.patience() - self.patience_min
+    }
+
+    pub fn is_silent(&self) -> bool {
+        let silence = self.state.lock().silence(self.now());
+        silence.is_some_and(|silence| silence >= self.patience())
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_silent() || self.slack() >= self.patience_min
+    }
+}
+
+pub struct Detector {
+    network: Arc<dyn Network>,
+    clock: Arc<Clock>,
+    peers: Mutex<BTreeMap<String, Arc<Health>>>,
+    /// The last epoch of each lane, and when this node learned of its recent takeovers.
+    lanes: Mutex<BTreeMap<Lane, (Epoch, Vec<Instant>)>>,
+}
+
+impl Detector {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        let clock = Arc::new(Clock(Mutex::new((Instant::now(), Duration::ZERO))));
+        Self { network, clock, peers: Mutex::default(), lanes: Mutex::default() }
+    }
+
+    pub fn health(&self, address: &str) -> Arc<Health> {
+        let mut peers = self.peers.lock();
+        if let Some(health) = peers.get(address) {
+            return health.clone();
+        }
+        let now = self.clock.now();
+        peers.retain(|_, health| {
+            let owes = health.state.lock().silence(now).is_some();
+            owes || Arc::strong_count(health) > 1 || !health.slack().is_zero()
+        });
+        peers.entry(address.into()).or_insert(self.of_detour(PATIENCE_MIN)).clone()
+    }
+
+    /// The health of a way through a third party, whose delays say nothing about the peer.
+    pub fn of_detour(&self, patience_min: Duration) -> Arc<Health> {
+        Arc::new(Health { clock: self.clock.clone(), patience_min, state: Mutex::default() })
+    }
+
+    pub fn is_silent(&self, address: &str) -> bool {
+        self.peers.lock().get(address).is_some_and(|health| health.is_silent())
+    }
+
+    /// Notes the epoch that a new link leads to.
+    pub fn note_epoch(&self, lane: Lane, epoch: Epoch) {
+        let mut lanes = self.lanes.lock();
+        let (last, takeovers) = lanes.entry(lane).or_insert((epoch, Vec::new()));
+        if last.number < epoch.number {
+            *last = epoch;
+            takeovers.insert(0, Instant::now());
+            takeovers.truncate(TAKEOVERS_MAX);
+        }
+    }
+
+    /// How much longer a lane's sequencer should be borne with, because a takeover is unlikely to
+    /// help: the last ones did not, or most peers are slow too.
+    pub fn hesitation(&self, lane: Lane) -> Duration {
+        let recent = self.lanes.lock().get(&lane).map_or(0, |(_, takeovers)| {
+            takeovers.iter().filter(|at| at.elapsed() < TAKEOVER_COUNTS_FOR).count()
+        });
+        let peers = self.peers.lock();
+        let in_use: Vec<_> = peers.values().filter(|peer| Arc::strong_count(peer) > 1).collect();
+        let slow = in_use.iter().filter(|peer| peer.is_slow()).count();
+        let most_are_slow = in_use.len() >= MOST_OF_AT_LEAST && slow * 2 > in_use.len();
+        HESITATION * ((1 << recent) - 1) + HESITATION_IF_MOST_ARE_SLOW * most_are_slow.into()
+    }
+
+    /// Makes a call, and counts the peer as silent until it is heard. It may hang.
+    pub async fn ask(&self, address: &str, call: &Call) -> Option<Bytes> {
+        let health = self.health(address);
+        health.asked();
+        self.network.call(address, encode(call)).await.ok().inspect(|_| health.heard())
+    }
+}
+
+#[cfg(test)]
+impl Health {
+    pub fn new() -> Arc<Self> {
+        let clock = Arc::new(Clock(Mutex::new((Instant::now(), Duration::ZERO))));
+        Arc::new(Self { clock, patience_min: PATIENCE_MIN, state: Mutex::default() })
+    }
+
+    /// Lets time pass in which this node runs.
+    pub fn pass(&self, ms: u64) {
+        self.clock.0.lock().1 += Duration::from_millis(ms);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_was_slow_may_be_silent_for_longer_until_that_is_forgotten() {
+        let patience_ms = |delay_ms, later_ms| {
+            let health = Health::new();
+            health.took(Duration::from_millis(delay_ms));
+            health.pass(later_ms);
+            health.took(Duration::ZERO);
+            health.patience().as_millis()
+        };
+        assert_eq!([0, 40, 250, 60_000].map(|ms| patience_ms(ms, 0)), [400, 400, 1000, 4000]);
+        assert_eq!([4000, 8000, 16_000].map(|ms| patience_ms(60_000, ms)), [2000, 1000, 400]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_this_node_is_not_held_against_a_peer() {
+        let health = Health::new();
+        health.asked();
+        tokio::time::advance(Duration::from_secs(3)).await;
+        assert!(!health.is_silent());
+        health.pass(200);
+        assert!(health.is_silent());
+        health.heard();
+        assert!(!health.is_silent());
+    }
+}
