@@ -8,6 +8,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [The design family](design-family.md)
 - [The plain design, and its three failures](plain-design.md)
 - [Lanes: how commits reach the bucket](lanes.md)
+- [Planning lanes, and moving shards](planning.md)
 - [Slots overlap, so a commit is faster than one put](overlap.md)
 - [Turns: 300 commits a second on one page](turns.md)
 - [Refusals that must be true](true-refusals.md)

@@ -1,4 +1,4 @@
-//! Named consumers' cursors and the retention setting, kept in the bucket.
+//! Named consumers' cursors, and the settings of retention and lanes, kept in the bucket.
 //!
 //! Each consumer is one object that any node changes by compare-and-swap. Nothing here deletes an
 //! object: a delete can land late, and would then hit a consumer that was made again.
@@ -10,6 +10,7 @@ mod census;
 mod consumers;
 mod expiry;
 mod heads;
+mod lanes;
 mod record;
 mod retention;
 mod workers;
@@ -18,6 +19,7 @@ pub use census::Roll;
 pub use consumers::Consumers;
 pub use expiry::{Oldest, check_expiry, expire};
 pub use heads::heads;
+pub use lanes::LanePlan;
 pub use record::{CURSORS_MAX, CheckedCursors, Cursors};
 pub use retention::{horizon, retention, set_retention};
 pub use workers::{Heartbeat, LEASE};

@@ -25,7 +25,7 @@ pub struct Config {
     pub window_bytes: usize,
     /// Whether the node may run lanes.
     pub sequences: bool,
-    /// The fewest lanes that the cluster keeps, while this node plans them.
+    /// The fewest lanes that the cluster keeps, while this node plans them and the bucket sets none.
     pub lanes_min: usize,
     /// The cache behind memory.
     pub disk: Option<Arc<dyn Disk>>,
@@ -63,7 +63,7 @@ pub struct Tuning {
     pub flush_gap_per_shard: Duration,
     /// How long compacted objects stay, so that few readers find one gone.
     pub collect_delay: Duration,
-    /// The commits a second for which one lane is planned.
+    /// The commits a second for which one lane is planned, unless the bucket sets it.
     pub lane_aim: f64,
     /// How often load is measured and looked at.
     pub plan_gap: Duration,

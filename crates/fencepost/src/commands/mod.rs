@@ -6,6 +6,7 @@ mod completions;
 mod connect;
 mod demo;
 mod dev;
+mod lanes;
 mod node;
 mod output;
 mod retention;
@@ -35,6 +36,8 @@ pub enum Command {
     Verify(verify::Args),
     /// Shows or sets how long history is kept.
     Retention(retention::Args),
+    /// Show or set how a store's lanes are planned.
+    Lanes(lanes::Args),
     /// Shows the cluster's lanes, load and lag.
     Status(status::Args),
     /// Runs SQL on a volume: a statement, a script, or a shell.
@@ -52,6 +55,7 @@ impl Command {
             Self::Client(command) => command.run(),
             Self::Completions(args) => completions::run(args),
             Self::Retention(args) => retention::run(args),
+            Self::Lanes(args) => lanes::run(args),
             Self::Sql(args) => sql::run(args),
             Self::Status(args) => status::run(args),
             Self::Demo(args) => demo::run(args),

@@ -1,7 +1,7 @@
 //! `fencepost verify`.
 
 use clap::builder::BoolishValueParser;
-use fencepost_consumers::{Consumers, check_expiry, retention};
+use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
 use fencepost_log::Report;
 use serde_json::{Value, json};
@@ -46,6 +46,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn check(options: &StoreOptions) -> anyhow::Result<Report> {
     let (store, _) = options.open_existing().await?;
     retention(&store).await?;
+    LanePlan::read(&store).await?;
     check_expiry(&store).await?;
     Consumers::new(store.clone()).list().await?;
     Ok(fencepost_log::verify(&store).await?)

@@ -1,4 +1,4 @@
-"""`fencepost status`, `retention` and `completions`, and the systemd unit."""
+"""`fencepost status`, `retention`, `lanes` and `completions`, and the systemd unit."""
 
 import json
 import re
@@ -48,6 +48,19 @@ def test_retention(start_cluster):
     assert "kept for 90d," in run("retention")
     assert "kept for 6m," in run("retention", "6m", "--short")
     assert "is off" in run("retention", "OFF")
+
+
+def test_lanes(start_cluster):
+    run = start_cluster(nodes=1).run
+    assert "min-lanes: default (1," in run("lanes")
+    assert "min-lanes: 3\nlane-rate: default (8000," in run("lanes", "--min-lanes", " 3")
+    for slip in ["--min-lanes=0", "--min-lanes=65", "--lane-rate=0", "--lane-rate=8k"]:
+        with pytest.raises(AssertionError, match="or `default`"):
+            run("lanes", slip)
+    with pytest.raises(AssertionError, match="no node has used"):
+        run("lanes", "--store", "s3://test/mistyped", "--min-lanes", "2")
+    assert "min-lanes: 3\nlane-rate: 500" in run("lanes", "--lane-rate", "500", "--forget")
+    assert "min-lanes: default" in run("lanes", "--min-lanes", "Default")
 
 
 def test_bash_completes_commands_and_options(cluster):

@@ -121,12 +121,13 @@ impl Planner {
         let is_skewed =
             spread::busiest(lanes, &shards) > SKEW_AT * (weighed.load / count as f64).max(1.0);
         self.skewed_looks = if is_skewed && !self.is_rising() { self.skewed_looks + 1 } else { 0 };
+        let hubs = &self.weights.best_first(hubs);
         let wanted = match shrunk {
             _ if grown > count => grown,
             _ if weighed.is_slow_everywhere => return None,
             Some(shrunk) => shrunk,
             None if self.skewed_looks >= SKEW_LOOKS || weighed.is_strained => count,
-            None => return spread::hand_over(lanes, hubs),
+            None => return self.hand_over(now, lanes, hubs, weighed.misplaced),
         };
         let plan = spread::spread(lanes, &shards, hubs, wanted);
         self.skewed_looks = 0;
@@ -137,6 +138,35 @@ impl Planner {
             self.weights.lanes_changed();
         }
         plan
+    }
+
+    /// Sends the `misplaced` lane to an idle hub, or else a lane from a crowded hub to another.
+    fn hand_over(
+        &mut self,
+        now: Duration,
+        lanes: &[LaneLoad],
+        hubs: &[String],
+        misplaced: Option<Lane>,
+    ) -> Option<Plan> {
+        let idle = hubs.iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub));
+        let Some((lane, idle)) = lanes.iter().find(|lane| Some(lane.lane) == misplaced).zip(idle)
+        else {
+            return spread::uncrowd(lanes, hubs);
+        };
+        self.weights.send_away(now, lane);
+        // As after a move, a burst follows.
+        self.trend.clear();
+        Some(Plan::HandOver(lane.lane, idle.clone()))
+    }
+
+    /// By shard, how many times over its load counts since its lane was full, in percent.
+    pub fn strains(&self) -> Vec<u16> {
+        self.weights.strains()
+    }
+
+    /// Takes [`Planner::strains`] as they were `age` ago, and lets them fade by that.
+    pub fn set_strains(&mut self, percents: &[u16], age: Duration) {
+        self.weights.set_strains(percents, age);
     }
 
     /// How many lanes the trend calls for, if that is enough more than `count`.

@@ -61,20 +61,22 @@ pub(super) fn spread(
 }
 
 /// Passes a lane on, if its node has two more than another hub.
-pub(super) fn hand_over(lanes: &[LaneLoad], hubs: &[String]) -> Option<Plan> {
+pub(super) fn uncrowd(lanes: &[LaneLoad], hubs: &[String]) -> Option<Plan> {
     let counts = lane_counts(lanes, hubs);
-    let (idlest, fewest) = counts.iter().min_by_key(|(_, count)| **count)?;
-    let held = |lane: &&LaneLoad| counts.get(lane.node.as_str()).copied().unwrap_or(0);
+    let (idlest, fewest) = counts.iter().min_by_key(|(_, count)| *count)?;
+    let held = |lane: &&LaneLoad| {
+        counts.iter().find(|(hub, _)| *hub == lane.node).map_or(0, |(_, count)| *count)
+    };
     let crowded = lanes.iter().max_by_key(held).filter(|lane| held(lane) > fewest + 1)?;
     Some(Plan::HandOver(crowded.lane, idlest.to_string()))
 }
 
-/// So many unused lanes, each on the hub that has the fewest.
+/// So many unused lanes, each on the first hub that has the fewest.
 fn new_lanes(kept: &[LaneLoad], hubs: &[String], count: usize) -> Vec<(Lane, String)> {
     let mut counts = lane_counts(kept, hubs);
     let unused = Lane::all().filter(|lane| kept.iter().all(|used| used.lane != *lane));
     let place = |lane| {
-        let (hub, count) = counts.iter_mut().min_by_key(|(_, count)| **count)?;
+        let (hub, count) = counts.iter_mut().min_by_key(|(_, count)| *count)?;
         *count += 1;
         Some((lane, hub.to_string()))
     };
@@ -117,7 +119,7 @@ fn moves(lanes: &[LaneLoad], deal: &Deal) -> BTreeMap<Lane, Vec<(Shard, Lane)>> 
     lanes.iter().map(gifts).filter(|(_, gifts)| !gifts.is_empty()).collect()
 }
 
-fn lane_counts<'a>(lanes: &[LaneLoad], hubs: &'a [String]) -> BTreeMap<&'a str, usize> {
+fn lane_counts<'a>(lanes: &[LaneLoad], hubs: &'a [String]) -> Vec<(&'a str, usize)> {
     let count = |hub: &String| lanes.iter().filter(|lane| lane.node == *hub).count();
     hubs.iter().map(|hub| (hub.as_str(), count(hub))).collect()
 }

@@ -3,7 +3,8 @@
 //! A sequencer runs out of processor, packets or bytes, and the cluster's load is the highest of the
 //! three. The aims are a third to a half of what an ordinary machine carries. A weaker one shows
 //! itself by being full below them. Its shards then get a *strain*, a factor by which they count
-//! for more, so that they spread and stay spread.
+//! for more, so that they spread and stay spread. But a lane that is full while most are not first
+//! tries another hub, since that costs no further lane.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -34,6 +35,8 @@ const FULL_LOOKS: f64 = 2.0;
 const FULL_LOOKS_FADE: f64 = 0.25;
 /// With less load than this, it is not the load that makes a lane slow.
 const FULL_LOAD_MIN: f64 = 0.1;
+/// A lane tries another hub at most once in this time, and the hub that it left is chosen last.
+const SENT_AWAY_FOR: Duration = Duration::from_secs(600);
 /// A strained lane's shards count as at least so many lanes.
 const STRAINED_LOAD: f64 = 3.0;
 const STRAIN_MAX: f64 = 16.0;
@@ -54,6 +57,8 @@ pub(super) struct Weighed {
     pub load: f64,
     /// Whether a lane has just proved too weak for its shards.
     pub is_strained: bool,
+    /// A lane that should try an idle hub.
+    pub misplaced: Option<Lane>,
     pub is_slow_everywhere: bool,
 }
 
@@ -92,8 +97,9 @@ pub(super) struct Weights {
     /// Each shard's running mean, of its three costs together.
     means: [f64; Shard::COUNT],
     strains: [f64; Shard::COUNT],
-    looked_at: Duration,
     full_looks: BTreeMap<Lane, f64>,
+    /// The lanes that were sent to another hub of late, with when and from where.
+    sent_away: BTreeMap<Lane, (Duration, String)>,
     bulk_since: Option<Duration>,
     /// The cluster's load at the last looks in which few lanes were full.
     calm: Vec<Cost>,
@@ -105,8 +111,8 @@ impl Default for Weights {
         Self {
             means: [0.0; _],
             strains: [1.0; _],
-            looked_at: Duration::ZERO,
             full_looks: BTreeMap::new(),
+            sent_away: BTreeMap::new(),
             bulk_since: None,
             calm: Vec::new(),
             calm_at: Duration::ZERO,
@@ -116,9 +122,6 @@ impl Default for Weights {
 
 impl Weights {
     pub fn look(&mut self, now: Duration, rate: f64, lanes: &[LaneLoad], hubs: usize) -> Weighed {
-        let since = now - std::mem::replace(&mut self.looked_at, now);
-        let decay = 0.5_f64.powf(since.div_duration_f64(STRAIN_HALF_LIFE));
-        self.strains.iter_mut().for_each(|strain| *strain = (*strain * decay).max(1.0));
         let mut offered = Cost::default();
         for (shard, demand) in lanes.iter().flat_map(|lane| &lane.load.shards) {
             let (cost, mean) = (Cost::of(*demand, rate), &mut self.means[shard.index()]);
@@ -132,17 +135,21 @@ impl Weights {
         let slow = steady
             .filter(|was| full * 2 > lanes.len() && offered.commits < was.commits * SLOW_RISE_MAX);
         let patience = FULL_LOOKS + if steady.is_some() { 1.0 } else { 0.0 };
+        let may_relieve = slow.is_none() && hubs_max.is_none() && lanes.len() < hubs;
+        let needy = Vec::from_iter(
+            lanes.iter().filter(|lane| may_relieve && self.is_needy(lane, rate, patience)),
+        );
+        let is_hub_to_blame = steady.is_some() && full * 4 <= lanes.len();
+        let misplaced = self.first_to_send_away(now, &needy).filter(|_| is_hub_to_blame);
         let mut is_strained = false;
-        if slow.is_none() && hubs_max.is_none() && lanes.len() < hubs {
-            for lane in lanes.iter().filter(|lane| lane.load.is_full) {
-                is_strained |= self.full_looks[&lane.lane] >= patience && self.strain(lane, rate);
-            }
+        for lane in needy.into_iter().filter(|_| misplaced.is_none()) {
+            is_strained |= self.strain(lane, rate);
         }
         // Refusals are repeated, so slow lanes seem to be offered more than before.
         let load = slow.unwrap_or(offered).load() * self.mean_strain(lanes, rate);
         // Packets and bytes are a node's limits, so a second lane on a node does not help them.
         let load = load.min(hubs_max.unwrap_or(hubs) as f64).max(slow.unwrap_or(offered).commits);
-        Weighed { load, is_strained, is_slow_everywhere: slow.is_some() }
+        Weighed { load, is_strained, misplaced, is_slow_everywhere: slow.is_some() }
     }
 
     /// Each shard's part of the cluster's load. An idle one has a little, so that those spread too.
@@ -151,6 +158,31 @@ impl Weights {
             std::array::from_fn(|shard| self.means[shard] * self.strains[shard] + 1e-6);
         let sum: f64 = weights.iter().sum();
         weights.map(|weight| weight / sum * load + 1e-9)
+    }
+
+    /// Each shard's strain, in percent.
+    pub fn strains(&self) -> Vec<u16> {
+        self.strains.iter().map(|strain| (strain * 100.0) as u16).collect()
+    }
+
+    /// Takes strains from `age` ago. A shard that they leave out has none.
+    pub fn set_strains(&mut self, percents: &[u16], age: Duration) {
+        let faded = 0.5_f64.powf(age.div_duration_f64(STRAIN_HALF_LIFE));
+        let strain = |percent: &u16| (f64::from(*percent) / 100.0 * faded).clamp(1.0, STRAIN_MAX);
+        self.strains = std::array::from_fn(|shard| percents.get(shard).map_or(1.0, strain));
+    }
+
+    /// Notes that a lane leaves its hub, and gives it a fresh start.
+    pub fn send_away(&mut self, now: Duration, lane: &LaneLoad) {
+        self.sent_away.insert(lane.lane, (now, lane.node.clone()));
+        self.full_looks.remove(&lane.lane);
+    }
+
+    /// The hubs, with those last that a full lane has left.
+    pub fn best_first(&self, hubs: &[String]) -> Vec<String> {
+        let mut hubs = hubs.to_vec();
+        hubs.sort_by_key(|hub| (self.sent_away.values().any(|(_, left)| left == hub), hub.clone()));
+        hubs
     }
 
     /// Lanes that were full get a fresh start with their new shards.
@@ -196,10 +228,23 @@ impl Weights {
             .then_some(least)
     }
 
+    fn is_needy(&self, lane: &LaneLoad, rate: f64, patience: f64) -> bool {
+        lane.load.is_full
+            && self.full_looks[&lane.lane] >= patience
+            && Self::cost(lane, rate, |_| 1.0).load() >= FULL_LOAD_MIN
+    }
+
+    /// The first lane never goes: the planner would go with it, and forget that it has tried.
+    fn first_to_send_away(&mut self, now: Duration, needy: &[&LaneLoad]) -> Option<Lane> {
+        self.sent_away.retain(|_, (at, _)| now < *at + SENT_AWAY_FOR);
+        let is_new = |lane: &Lane| *lane != Lane::FIRST && !self.sent_away.contains_key(lane);
+        needy.iter().map(|lane| lane.lane).find(is_new)
+    }
+
     /// Has a full lane's shards count for more, and says whether moving some could help it.
     fn strain(&mut self, lane: &LaneLoad, rate: f64) -> bool {
         let load = Self::cost(lane, rate, |_| 1.0).load();
-        if load < FULL_LOAD_MIN || lane.load.shards.len() == 1 {
+        if lane.load.shards.len() == 1 {
             return false;
         }
         for (shard, _) in &lane.load.shards {

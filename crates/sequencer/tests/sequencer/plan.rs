@@ -221,14 +221,36 @@ fn weak_hubs_get_relief_up_to_all_of_them_and_keep_it() {
 }
 
 #[test]
-fn one_weak_hub_sheds_shards_and_costs_few_lanes() {
-    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
-    cluster.changes(&peak);
-    let weak = cluster.homes[&Lane(3)].clone();
-    cluster.capacity = Box::new(move |hub| if hub == weak { 2000.0 } else { f32::MAX });
-    (0..10).for_each(|_| _ = cluster.look(&peak));
-    assert!(!cluster.is_any_full(&peak) && cluster.homes.len() <= 25);
-    assert_eq!(cluster.changes(&peak), 0);
+fn a_new_planner_keeps_the_lanes_of_weak_hubs_until_the_strains_have_faded() {
+    let mut cluster = Cluster { capacity: Box::new(|_| 1200.0), ..Cluster::new(16) };
+    cluster.changes(&trade(15_000.0));
+    let strains = std::mem::take(&mut cluster.planner).strains();
+    cluster.capacity = Box::new(|_| f32::MAX);
+    for (days, lanes) in [(0, 16), (7, 2)] {
+        cluster.planner.set_strains(&strains, Duration::from_secs(days * 24 * 3600));
+        cluster.changes(&trade(15_000.0));
+        assert_eq!(cluster.homes.len(), lanes);
+    }
+}
+
+#[test]
+fn a_full_lane_among_many_tries_another_hub_and_sheds_shards_if_that_is_no_better() {
+    let peak = trade(60_000.0);
+    for (are_idle_hubs_weak, lanes) in [(false, 22..=22), (true, 23..=25)] {
+        let mut cluster = Cluster::large();
+        cluster.changes(&peak);
+        let others = cluster.homes.iter().filter(|(lane, _)| **lane != Lane(3));
+        let (weak, strong) =
+            (cluster.homes[&Lane(3)].clone(), Vec::from_iter(others.map(|(_, hub)| hub.clone())));
+        cluster.capacity = Box::new(move |hub| {
+            let is_weak = hub == weak || (are_idle_hubs_weak && !strong.contains(&hub.into()));
+            if is_weak { 2000.0 } else { f32::MAX }
+        });
+        (0..20).for_each(|_| _ = cluster.look(&peak));
+        assert!(lanes.contains(&cluster.homes.len()), "{}", cluster.homes.len());
+        assert!(!cluster.is_any_full(&peak));
+        assert_eq!(cluster.changes(&peak), 0);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use fencepost_bucket::envelope::Stored;
 use fencepost_core::{Changes, Commit, Error, Lane, Proposal, VolumeName};
 use fencepost_log::{Content, Slot};
 use fencepost_service::{At, Service};
-use fencepost_sim::world::{Kind, ms};
+use fencepost_sim::world::{Kind, Request, ms};
 use fencepost_sim::{Clients, Cluster, Setup, compact_briskly, script};
 use tokio::time::sleep;
 
@@ -131,6 +131,43 @@ fn shards_leave_a_lane_that_has_a_damaged_one_and_a_quarantine_moves_along() {
         assert_ne!(manifest(cluster).await.shards[&shop().shard()].lane, Lane::FIRST);
 
         put_back(cluster, segments);
+        assert_the_shop_is_whole(&clients).await;
+    });
+}
+
+#[test]
+fn a_shard_that_arrives_during_a_flush_keeps_its_quarantine() {
+    let setup = || Setup::nodes(2).configured(|_, config| config.tuning.shrink_delay = ms(0));
+    script(setup, async |clients| {
+        let cluster = &clients.cluster;
+        let lane_of_shop = async || manifest(cluster).await.shards[&shop().shard()].lane;
+        crash_before_a_flush(&clients).await;
+        let segments = remove(cluster, ".young");
+        set_min_lanes(cluster, 4).await;
+        assert_suffers_alone(&clients, &shop()).await;
+        assert_ne!(lane_of_shop().await, Lane::FIRST);
+        put_back(cluster, segments);
+
+        // The first lane's own flush and the shop's way back to it are held, and let go in turn.
+        let is_manifest = |request: Request<'_>| request.key.ends_with("/manifest");
+        let gifts = Trap::hold(cluster, move |r| {
+            is_manifest(r) && r.kind == Kind::Put && !r.key.contains("/00/")
+        });
+        set_min_lanes(cluster, 1).await;
+        gifts.sprung().await;
+        let first = manifest(cluster).await;
+        let names = (0..).map(|number| format!("depot-{number}").parse::<VolumeName>().unwrap());
+        let depot =
+            names.into_iter().find(|name| first.shards[&name.shard()].lane == Lane::FIRST).unwrap();
+        let flush = Trap::hold(cluster, |request| touches_a_segment(Kind::Put, request));
+        clients.sell(&cluster.node(0), &depot).await.unwrap().unwrap();
+        flush.sprung().await;
+        gifts.release().await;
+        sleep(ms(1000)).await;
+        assert_eq!(lane_of_shop().await, Lane::FIRST);
+        flush.release().await;
+        sleep(ms(300)).await;
+        assert_ne!(manifest(cluster).await.floor, first.floor);
         assert_the_shop_is_whole(&clients).await;
     });
 }

@@ -8,6 +8,7 @@ mod disk;
 mod feeds;
 mod frozen;
 mod inbox;
+mod lanes;
 mod overlap;
 mod past;
 mod planted;

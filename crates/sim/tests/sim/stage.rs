@@ -3,6 +3,7 @@
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Store, envelope::Stored};
+use fencepost_consumers::LanePlan;
 use fencepost_core::{Changes, Lane, Lsn, PAGE_BYTES, Proposal, VolumeName, Write};
 use fencepost_log::{Content, Manifest, Slot};
 use fencepost_sim::world::{Fate, Kind, Process, Request, SimStore, dice, ms, now};
@@ -74,6 +75,12 @@ pub async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
 
 pub async fn manifest(cluster: &Cluster) -> Manifest {
     Manifest::load(&cluster.operator(), Lane::FIRST).await.unwrap()
+}
+
+/// As `fencepost lanes --min-lanes` does.
+pub async fn set_min_lanes(cluster: &Cluster, lanes: u8) {
+    let set = |plan: &mut LanePlan| plan.min_lanes = lanes.try_into().ok();
+    LanePlan::update(&cluster.operator(), set).await.unwrap();
 }
 
 /// The node that the first lane's manifest names.

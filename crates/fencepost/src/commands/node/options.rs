@@ -43,12 +43,12 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_NO_LANES", value_parser = BoolishValueParser::new())]
     pub no_lanes: bool,
 
-    /// The commits a second for which one lane is planned. Give every node the same [default: 8000].
+    /// The commits a second for which one lane is planned, unless `fencepost lanes` has set it. Give
+    /// every node the same [default: 8000].
     #[arg(long, env = "FENCEPOST_LANE_RATE", value_name = "N")]
     pub lane_rate: Option<std::num::NonZeroU32>,
 
-    /// Keep at least this many lanes, so that a sudden load does not meet one node's network link.
-    /// Give every node the same.
+    /// Keep at least this many lanes, unless `fencepost lanes` has set it. Give every node the same.
     #[arg(long, env = "FENCEPOST_MIN_LANES", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub min_lanes: u8,
 

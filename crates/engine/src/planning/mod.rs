@@ -1,15 +1,18 @@
 //! Carries out the planner's decisions, on the node that runs the first lane.
 
+mod stored;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_core::{Lane, Shard};
-use fencepost_sequencer::{Aims, LaneLoad, Plan, Planner};
-use futures::future::join_all;
+use fencepost_sequencer::{LaneLoad, Plan};
+use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::lanes::{Lanes, Running};
 use crate::transport::{Call, FromLane, Order, ToLane, call};
 use crate::{config::Env, links::Routes};
+use stored::StoredPlanner;
 
 const OPEN_PATIENCE: Duration = Duration::from_secs(3);
 /// Nodes get this long, for each of them, to link to new lanes before shards start to move.
@@ -24,23 +27,23 @@ const LEFT_OUT_FOR: Duration = Duration::from_secs(60);
 
 pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
     let tuning = &env.config.tuning;
-    let aims = Aims {
-        lane_rate: tuning.lane_aim,
-        lanes_min: env.config.lanes_min,
-        shrink_delay: tuning.shrink_delay,
-    };
-    let mut planner = Planner::default();
+    let mut planner = StoredPlanner::default();
     let mut unreachable = BTreeMap::<String, Instant>::new();
     loop {
         sleep(tuning.plan_gap).await;
         let first = lanes.running().into_iter().find(|running| running.lane == Lane::FIRST);
-        let Some((first, loads)) = first.zip(loads(&routes)) else { continue };
+        let Some(first) = first else {
+            planner = StoredPlanner::default();
+            continue;
+        };
+        planner.sync(&env).await;
+        let Some(loads) = loads(&routes) else { continue };
         let mut nodes = first.candidates();
         unreachable.retain(|_, since| since.elapsed() < LEFT_OUT_FOR);
         nodes.retain(|node| !unreachable.contains_key(node));
-        let Some(plan) = planner.look(env.host.uptime(), aims, &loads, &nodes) else { continue };
+        let Some(plan) = planner.look(&env, &loads, &nodes) else { continue };
         tracing::debug!(?plan, "planned");
-        if !carry_out(first, &routes, &loads, plan).await {
+        if !join(carry_out(first, &routes, &loads, plan), planner.sync(&env)).await.0 {
             // All are tried, or it would take one failed plan for each of them.
             let answers = join_all(nodes.iter().map(|node| answers(&env, node))).await;
             for (node, _) in nodes.into_iter().zip(answers).filter(|(_, answers)| !answers) {

@@ -1,0 +1,44 @@
+//! What the planner of lanes is told, and what it has learned. Neither affects any answer.
+
+use std::num::{NonZeroU8, NonZeroU32};
+
+use fencepost_bucket::{Store, envelope::Stored};
+use fencepost_core::{Result, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::cell::{Cell, Value};
+
+const KEY: &str = "plan";
+
+/// The lanes' settings for the whole store. One that is `None` is left to the planner's node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LanePlan {
+    /// The commits a second for which one lane is planned.
+    pub lane_rate: Option<NonZeroU32>,
+    /// The fewest lanes, however low the load.
+    pub min_lanes: Option<NonZeroU8>,
+    /// By shard, how many times over its load counts, in percent. Empty until a lane has been full.
+    pub strains: Vec<u16>,
+    /// When the strains were written. They fade from then on.
+    pub strained_at: Timestamp,
+}
+
+impl Stored for LanePlan {
+    const KIND: [u8; 4] = *b"FPPL";
+}
+
+impl Value for LanePlan {}
+
+impl LanePlan {
+    /// Reads it. A store that has none has the default.
+    pub async fn read(store: &Store) -> Result<Self> {
+        Ok(Cell::read(store, KEY.into()).await?.into_value())
+    }
+
+    /// Changes it, and gives it as it is stored. `change` may run more than once.
+    pub async fn update(store: &Store, change: impl FnMut(&mut Self)) -> Result<Self> {
+        let mut cell = Cell::read(store, KEY.into()).await?;
+        cell.update(change).await?;
+        Ok(cell.into_value())
+    }
+}

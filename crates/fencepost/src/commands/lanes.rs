@@ -1,0 +1,73 @@
+//! `fencepost lanes`.
+
+use std::num::{NonZeroU8, NonZeroU32};
+
+use anyhow::Context;
+use fencepost_consumers::LanePlan;
+use fencepost_core::Shard;
+use fencepost_engine::Tuning;
+
+use super::store_options::StoreOptions;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    store: StoreOptions,
+
+    /// Keep at least this many lanes, from 1 to 64, however low the load.
+    #[arg(long, value_name = "N|default", value_parser = min_lanes)]
+    min_lanes: Option<Setting<NonZeroU8>>,
+
+    /// The commits a second for which one lane is planned. A lane's packets and bytes scale with it.
+    #[arg(long, value_name = "N|default", value_parser = lane_rate)]
+    lane_rate: Option<Setting<NonZeroU32>>,
+
+    /// Forget which lanes have been full, as after a move to stronger machines.
+    #[arg(long)]
+    forget: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Setting<T>(Option<T>);
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (store, _) = args.store.open_existing().await?;
+    let change = |plan: &mut LanePlan| {
+        plan.min_lanes = args.min_lanes.map_or(plan.min_lanes, |setting| setting.0);
+        plan.lane_rate = args.lane_rate.map_or(plan.lane_rate, |setting| setting.0);
+        if args.forget {
+            plan.strains.clear();
+        }
+    };
+    let plan = LanePlan::update(&store, change).await?;
+    let show = |name, set: Option<u32>, default: f64| match set {
+        Some(value) => println!("{name}: {value}"),
+        None => println!("{name}: default ({default}, unless the nodes have --{name})"),
+    };
+    show("min-lanes", plan.min_lanes.map(|lanes| lanes.get().into()), 1.0);
+    show("lane-rate", plan.lane_rate.map(NonZeroU32::get), Tuning::default().lane_aim);
+    match plan.strains.iter().filter(|percent| **percent > 100).count() {
+        0 => {}
+        shards => println!(
+            "{shards} shards count for more than their load, as their lanes have been full."
+        ),
+    }
+    Ok(())
+}
+
+fn min_lanes(text: &str) -> anyhow::Result<Setting<NonZeroU8>> {
+    let fits = |lanes: &NonZeroU8| usize::from(lanes.get()) <= Shard::COUNT;
+    setting(text, fits).context("give a number from 1 to 64, or `default`")
+}
+
+fn lane_rate(text: &str) -> anyhow::Result<Setting<NonZeroU32>> {
+    setting(text, |_| true).context("give a whole number above 0, such as 8000, or `default`")
+}
+
+fn setting<T: std::str::FromStr>(text: &str, fits: impl Fn(&T) -> bool) -> Option<Setting<T>> {
+    if text.trim().eq_ignore_ascii_case("default") {
+        return Some(Setting(None));
+    }
+    text.trim().parse().ok().filter(fits).map(|value| Setting(Some(value)))
+}

@@ -1,0 +1,80 @@
+//! The lanes' settings, and moves of shards.
+
+use fencepost_core::Lane;
+use fencepost_sim::world::{Kind, Weather, ms, trace};
+use fencepost_sim::{Cluster, Setup, script};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::stage::*;
+
+/// Time to read the settings, to shrink, and to move.
+async fn lanes_after_a_while(cluster: &Cluster, node: usize) -> usize {
+    sleep(ms(20_000)).await;
+    cluster.lanes_seen_by(node).len()
+}
+
+#[test]
+fn the_buckets_setting_wins_over_the_nodes_and_outlives_the_planner() {
+    let setup = || {
+        Setup::nodes(5).configured(|_, config| {
+            (config.lanes_min, config.tuning.shrink_delay) = (2, ms(1000));
+        })
+    };
+    script(setup, async |clients| {
+        let cluster = &clients.cluster;
+        let (planner, others) = open_shop(&clients).await;
+        assert_eq!(lanes_after_a_while(cluster, others[0]).await, 2);
+        set_min_lanes(cluster, 4).await;
+        assert_eq!(lanes_after_a_while(cluster, others[0]).await, 4);
+
+        cluster.kill(planner);
+        let gifts = trace::counted("gave shards to other lanes");
+        assert_eq!(lanes_after_a_while(cluster, others[0]).await, 4);
+        assert_eq!(trace::counted("gave shards to other lanes"), gifts);
+
+        // Damage leaves the last setting in force, and with none the nodes' own applies.
+        cluster.store.tamper("plan", Some("rubbish".into()));
+        assert_eq!(lanes_after_a_while(cluster, others[0]).await, 4);
+        cluster.store.tamper("plan", None);
+        assert_eq!(lanes_after_a_while(cluster, others[0]).await, 2);
+        sell(&clients, others[0]).await;
+    });
+}
+
+#[test]
+fn a_move_pauses_a_shop_for_five_round_trips_and_edges_read_no_manifest_for_it() {
+    const NODES: usize = 12;
+    const HUBS: usize = 8;
+    const ROUND_TRIP_MS: u64 = 100;
+    let setup = || Setup::nodes(NODES).configured(|node, config| config.sequences = node < HUBS);
+    script(setup, async |clients| {
+        let (cluster, edge) = (&clients.cluster, HUBS);
+        open_shop(&clients).await;
+        let latency_ms = ROUND_TRIP_MS..ROUND_TRIP_MS + 1;
+        cluster.store.set_weather(Weather { latency_ms, ..Weather::default() });
+        let reads = Trap::watch(cluster, |request| {
+            (HUBS..NODES).contains(&request.node)
+                && request.kind == Kind::Get
+                && request.key.ends_with("/manifest")
+        });
+        set_min_lanes(cluster, HUBS as u8).await;
+        // The first lane keeps its busiest shard, so it takes two for one to move.
+        let (node, shops) = (cluster.node(edge), [shop(), "depot".parse().unwrap()]);
+        let longest_sale = async |shop| {
+            let mut longest = ms(0);
+            for _ in 0..150 {
+                let (sold, took) = timed(clients.sell(&node, shop)).await;
+                sold.unwrap().unwrap();
+                longest = longest.max(took);
+            }
+            longest
+        };
+        let longest = join_all(shops.iter().map(longest_sale)).await.into_iter().max().unwrap();
+        let first = manifest(cluster).await;
+        assert!(shops.iter().any(|shop| first.shards[&shop.shard()].lane != Lane::FIRST));
+        // The last slot is that of the sale before, and this sale's own put takes its place.
+        assert!(longest < ms(ROUND_TRIP_MS * 11 / 2), "{longest:?}");
+        assert_eq!(reads.keys(), [""; 0]);
+    });
+}

@@ -1,0 +1,80 @@
+# Planning lanes, and moving shards
+
+## The problem
+
+On 400 machines with default settings the cluster made 27,000 commits a second of 60,000. Six lanes refused half of the load while 26
+hubs had none. The logs showed three causes.
+
+- The planner weighed accepted commits, by a model of their followers. Rationing lowers those, and by itself could ask for only six lanes.
+- Lanes were dropped after 12 quiet looks, so they were gone when the load came. On one machine, shards moved while the run was timed.
+- A move waited behind a running flush, which put three shards at a time through the full link. That took 8 to 12 s in the simulator.
+  Only then did the nodes read the new lane's manifest and dial it.
+
+## What to weigh
+
+| option | |
+|---|---|
+| Commits, with a factor for followers and bytes | The old way. It gave the peak 6 lanes, and each change of the fan-out would need a new model. |
+| The machine's own counters | Not built. They include the node's work as an edge, say nothing of shards, and the simulator has none. |
+| **Frames and bytes, counted in the sequencer** | Built. Relays arrived minutes later, and the planner needed no change. |
+
+Frames do not add up like commits. Every node is pinged and answered however few shards a lane has, so more lanes make more packets, and a
+planner that follows packets alone can run on to one lane for each hub. The price in writes is the other bound: about 75 a second for each lane.
+So packets call for no lane with under 2,750 commits a second. On 400 nodes that bound is what gives the peak 22 lanes.
+
+## When to grow
+
+The end of a rise is unknown. Planning 10 s ahead of a 20 s ramp would end at up to 33 lanes, and pay for them until the next shrink. So a guess
+may take half of the hubs, and only a measured load gets more. A lane's aim is under half of what a machine carries, so a rising load may pass
+its lanes by half before the next step. With 1.35 in place of 1.5, the ramp of the planner's test no longer took two steps, and 1.5 stayed.
+
+A bulk load also gets half of the hubs at most, for its first two minutes. Otherwise loading would set the number of lanes for the trade that follows.
+
+## A lane that is full below its aim
+
+| option | |
+|---|---|
+| Add lanes while any rations | Not built. They are dropped once all is calm, so the overload returns every ten minutes. |
+| Learn one capacity for the cluster | Not built. One weak host would put a lane on every hub. |
+| Learn a capacity for each hub | Not built. Idle hubs stay unknown, and the dealing of shards gets harder. |
+| **A strain on the full lane's shards** | Built. They count as three lanes. One full lane then costs two more, and if all are full their number triples. |
+
+On real machines, single hubs rationed when their hosts withheld 15% of the CPU. Splitting such a lane costs writes and leaves some shards there.
+So a lane that is the exception first tries an idle hub. That is tested on the planner alone.
+
+The first version wanted three full looks in a row. A link near its limit is full only now and then, so the simulator's `tiny` rush with hubs of 20 MB/s
+stayed on 3 lanes, with an ordinary p99 of 913 ms. With a count that fades slowly, a strain of three lanes in place of two, and the quicker moves, it
+ended on 5 lanes with 111 ms.
+
+Hubs that are all capped at once look like hubs that were always thin. Only the past tells them apart: the same lanes have just carried this load steadily.
+
+## Moves
+
+| option | |
+|---|---|
+| No compaction: the gift points into the giver's log | Not built. A log would have readers in two lanes, and its floor would wait for both. |
+| Compact only the moving shards | Not built. The floor could not rise, so a successor would find commits of shards that have left or come back. The other shards' tails are small, and are put at the same time. |
+| The receiver trusts the giver's word that the manifest is stored | Not built. It saves one round trip of five, but the bucket would no longer be the only authority. |
+| **Link first, compact first, and load heads beside the giver's write** | Built. |
+
+The steps that safety rests on are unchanged, so the model check of moves is too. What a giver foretells is used only if its stored manifest says the same.
+
+A flush now runs beside the keeper, so that a gift need not wait for one. That made a new way to lose commits: the end of a flush ended the quarantine of
+every sound shard, also of one that had arrived meanwhile and whose commits it had not written. A flush now names its shards, and a script tests it.
+
+## Figures
+
+| run | before | after |
+|---|---|---|
+| 400 real nodes, the peak, with relays and the new planner but the old moves | 27,000 a second on 6 lanes | 60,001 on 22 lanes, with no move in the timed part. The busiest sent 23 MB/s in 10,650 packets a second. 32.8 commits a write. |
+| 8 nodes on a busy machine, `--scale 0.25 --tail` | 35 shards moved while it was timed | None moved. 4 lanes, and 49 commits a write. The machine was too busy for its times to mean anything. |
+| simulated, on a store like S3: the longest sale while one lane splits into eight | | 897 ms |
+
+Still weak: a first rush on hubs that are far thinner than the aim. Nothing shows their limit until a link is full, and relief then takes about 4 s.
+Later rushes meet the strains. On the simulator's `tiny` layout with hubs of 20 MB/s, before relays, no sale failed but the worst second had a p99 of 4 s.
+
+## Mechanisms
+
+Removed: the weight by followers, the factor for rationing with its cap of six lanes, the hold after rationing, and the separate counts of looks for commits and for bytes.
+
+Added: the look ahead, strains, the try on another hub, the hold when all are slow, the cap for bulk loads, and the lanes that a large cluster keeps.
