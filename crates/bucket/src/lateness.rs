@@ -8,11 +8,6 @@ const LATE_AFTER_MIN: Duration = Duration::from_millis(25);
 /// One estimate is at most this many times the last. Requests that spanned a pause of this process
 /// would otherwise make a lost one wait for as long as the pause.
 const RISE_MAX: u32 = 4;
-/// Early repeats are rationed to this share of the answers, with this many saved up at most.
-const REPEATS_PER_ANSWER: f64 = 0.1;
-const REPEATS_MAX: f64 = 24.0;
-/// A repeat counts once more for each this many bytes that it sends.
-const BYTES_PER_REPEAT: usize = 128 << 10;
 /// A request is taken to move at least this much a second.
 const BYTES_PER_S: f64 = 40e6;
 
@@ -20,19 +15,16 @@ const BYTES_PER_S: f64 = 40e6;
 pub(crate) struct Lateness {
     samples: Vec<Duration>,
     late_after: Duration,
-    /// How many late requests may be repeated now.
-    repeats: f64,
 }
 
 impl Default for Lateness {
     fn default() -> Self {
-        Self { samples: Vec::new(), late_after: Duration::from_millis(200), repeats: REPEATS_MAX }
+        Self { samples: Vec::new(), late_after: Duration::from_millis(200) }
     }
 }
 
 impl Lateness {
     pub fn record(&mut self, took: Duration, size_bytes: usize) {
-        self.repeats = REPEATS_MAX.min(self.repeats + REPEATS_PER_ANSWER);
         self.samples.push(took.saturating_sub(transfer_time(size_bytes)));
         if self.samples.len() == SAMPLES {
             // The 90th percentile stays clear of the late requests themselves.
@@ -40,15 +32,6 @@ impl Lateness {
             self.late_after = usual.mul_f64(1.2).clamp(LATE_AFTER_MIN, self.late_after * RISE_MAX);
             self.samples.clear();
         }
-    }
-
-    /// Whether one more late request may be repeated early. When most are late the path is
-    /// congested, and repeats would only add to it.
-    pub fn may_repeat(&mut self, body_bytes: usize) -> bool {
-        let cost = (1 + body_bytes / BYTES_PER_REPEAT) as f64;
-        let may = self.repeats >= cost;
-        self.repeats -= f64::from(may) * cost;
-        may
     }
 
     pub fn late_after(&self, size_bytes: usize) -> Duration {

@@ -14,13 +14,15 @@ mod host;
 mod identity;
 mod lateness;
 mod memory;
+mod repeats;
 mod role;
 mod s3;
 mod s3_error;
 mod s3_options;
+mod schedule;
 mod spread;
 mod store;
-mod throttle;
+mod stragglers;
 mod trial;
 mod virtual_host;
 

@@ -19,7 +19,8 @@ pub struct S3Bucket {
 }
 
 impl S3Bucket {
-    fn place(&self, key: &str) -> usize {
+    /// Which of the servers has a key.
+    pub fn place(&self, key: &str) -> usize {
         (xxh3_64(key.as_bytes()) % self.servers.len() as u64) as usize
     }
 }

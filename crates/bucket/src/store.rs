@@ -9,21 +9,15 @@ use fencepost_core::{Error, Result};
 use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::{Connections, Permit, Urgency};
+use crate::schedule::{BACKOFF_MAX, PATIENCE, Schedule};
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Version};
-use crate::{backlog::Backlog, envelope::Stored, lateness::Lateness, throttle::Throttle};
+use crate::{backlog::Backlog, envelope::Stored, lateness::Lateness};
+use crate::{repeats::RepeatBudget, stragglers::Stragglers};
 
-/// A call fails after this long, plus the time that its bytes need.
-const PATIENCE: Duration = Duration::from_secs(6);
-/// The wait after a first failure. It doubles with each further one.
-const BACKOFF: Duration = Duration::from_millis(10);
-const BACKOFF_MAX: Duration = Duration::from_millis(500);
-/// A small request is sent again at least this often, so that the end of a hang is soon noticed.
-const LATE_AFTER_MAX: Duration = Duration::from_secs(1);
-/// What one put is taken to move on a full link. A copy sent sooner would only fill it further.
-const FULL_LINK_BYTES_PER_S: f64 = 1e6;
 /// S3's limit for one bulk delete.
 const DELETE_KEYS_MAX: usize = 1000;
 /// After a delete has failed, the keys that wait are tried again this often.
@@ -114,7 +108,10 @@ struct Shared {
     deletes_failed: AtomicU64,
     undeleted: Mutex<Backlog>,
     throttled: AtomicU64,
-    throttle: Mutex<Throttle>,
+    throttled_at: Mutex<Option<Instant>>,
+    budget: Mutex<RepeatBudget>,
+    /// Wakes the overdue calls that wait for the budget.
+    repaid: Notify,
     connections: Connections,
     observer: OnceLock<Observer>,
 }
@@ -138,6 +135,7 @@ pub struct Store {
 impl Store {
     /// Wraps a bucket.
     pub fn new(bucket: Arc<dyn Bucket>, host: Arc<dyn Host>) -> Self {
+        let bucket = Arc::new(Stragglers::new(bucket, host.clone()));
         Self { bucket, host, shared: Arc::default(), urgency_max: Urgency::Commit, is_wanted: None }
     }
 
@@ -196,7 +194,7 @@ impl Store {
     /// Whether the store is asking for fewer requests, which proves that the path to it works.
     pub fn is_throttled(&self) -> bool {
         // Time for the longest pause before a retry, with its jitter, and for the retry itself.
-        self.shared.throttle.lock().was_within(BACKOFF_MAX * 3)
+        self.shared.throttled_at.lock().is_some_and(|at| at.elapsed() <= BACKOFF_MAX * 3)
     }
 
     /// Reads a whole object.
@@ -307,7 +305,7 @@ impl Store {
         Call { kind, urgency: urgency.max(self.urgency_max), size_bytes }
     }
 
-    /// Sends a request again whenever it fails or is late, and takes the first answer.
+    /// Sends a request again when it fails or is late, as the budget allows, and takes the first answer.
     ///
     /// The call keeps one connection to its end. A copy beside the one on that connection goes out
     /// only if another is free at once, so that hedges never hold up new work.
@@ -315,82 +313,73 @@ impl Store {
     where
         F: Future<Output = Result<T, BucketError>>,
     {
-        let Shared { connections, throttle, repeats, .. } = &*self.shared;
+        let Shared { connections, budget, repaid, repeats, .. } = &*self.shared;
         let lateness = &self.shared.of(call.kind).lateness;
         let _permit = self.connection(call.urgency).await?;
-        let began = Instant::now();
         let late_after = lateness.lock().late_after(call.size_bytes);
-        let crawl = Duration::from_secs_f64(call.body_bytes() as f64 / FULL_LINK_BYTES_PER_S);
-        let mut overdue_after = LATE_AFTER_MAX.max(late_after * 5) + crawl;
-        let give_up_at = began + PATIENCE + late_after * 2 + crawl;
-        let attempt = |permit| self.attempt(call, permit, send());
-        let (mut own, mut hedges) = (pin!(attempt(None).fuse()), FuturesUnordered::new());
-        // Whether the next copy is an early hedge, which is rationed, and when it is due.
-        let (mut is_early, mut again_at) = (true, began + late_after);
-        let (mut backoff, mut was_throttled) = (BACKOFF, false);
-        let mut cause = String::from("no answer");
-        let mut repeat = Repeat::Late;
+        let mut schedule = Schedule::new(late_after, call.body_bytes());
+        let attempt = |permit, is_repeat: bool| {
+            self.attempt(call, permit, send()).map(move |answer| (answer, is_repeat))
+        };
+        let (mut own, mut hedges) = (pin!(attempt(None, false).fuse()), FuturesUnordered::new());
+        let (mut cause, mut repeat) = (String::from("no answer"), Repeat::Late);
+        let (mut spent, mut was_throttled) = (0.0, false);
+        let pay = |spent: &mut f64, bytes| budget.lock().spend(bytes).map(|p| *spent += p);
         loop {
             let answer = tokio::select! {
                 biased;
                 answer = &mut own, if !own.is_terminated() => Some(answer),
                 Some(answer) = hedges.next() => Some(answer),
-                () = sleep_until(again_at.min(give_up_at)) => None,
+                () = sleep_until(schedule.next_at()) => None,
+                () = repaid.notified(), if schedule.is_waiting() => None,
             };
             match answer {
-                Some(Ok(value)) => {
-                    throttle.lock().succeeded();
+                Some((Ok(value), is_repeat)) => {
+                    if is_repeat {
+                        budget.lock().helped(spent);
+                        repaid.notify_waiters();
+                    } else {
+                        budget.lock().succeeded();
+                    }
                     // Time spent backing off says nothing about how long a request takes.
                     if !was_throttled {
-                        lateness.lock().record(began.elapsed(), call.size_bytes);
+                        lateness.lock().record(schedule.elapsed(), call.size_bytes);
                     }
                     return Ok(value);
                 }
-                Some(Err(BucketError::Denied(why))) => return Err(unavailable(&why)),
-                Some(Err(error)) => {
+                Some((Err(BucketError::Denied(why)), _)) => return Err(unavailable(&why)),
+                Some((Err(error), _)) => {
                     let is_throttled = matches!(error, BucketError::Throttled(_));
-                    if is_throttled && !throttle.lock().throttled() {
-                        backoff = BACKOFF_MAX;
-                    }
-                    (cause, is_early) = (error.to_string(), false);
-                    again_at = Instant::now() + backoff + self.host.jitter(backoff);
-                    backoff = BACKOFF_MAX.min(backoff * 2);
-                    was_throttled |= is_throttled;
+                    schedule.back_off(pay(&mut spent, 0).is_some(), &*self.host);
+                    (cause, was_throttled) = (error.to_string(), was_throttled || is_throttled);
                     repeat = if is_throttled { Repeat::Throttled } else { Repeat::Failed };
                     continue;
                 }
-                None if Instant::now() >= give_up_at => return Err(unavailable(&cause)),
+                None if schedule.is_over() => return Err(unavailable(&cause)),
                 None if self.is_wanted.as_ref().is_none_or(|is_wanted| is_wanted()) => {}
-                // A copy that is merely late runs on, since dropping it would close its connection.
-                None if is_early => {
-                    (is_early, again_at) = (false, began + overdue_after);
-                    continue;
-                }
+                None if !own.is_terminated() && schedule.wind_down() => continue,
                 None => return Err(unavailable(&cause)),
             }
-            let spare = || connections.try_acquire(call.urgency);
+            // An overdue copy has had the time for its bytes, even on a full link.
+            let at_risk = if schedule.is_early() { call.body_bytes() } else { 0 };
+            let spare = connections.try_acquire(call.urgency);
             if own.is_terminated() {
-                own.set(attempt(None).fuse());
-            } else if is_early {
-                let Some(permit) =
-                    spare().filter(|_| lateness.lock().may_repeat(call.body_bytes()))
-                else {
-                    (is_early, again_at) = (false, again_at + (overdue_after - late_after));
-                    continue;
-                };
-                hedges.push(attempt(Some(permit)));
-            } else if let Some(permit) = spare() {
-                hedges.push(attempt(Some(permit)));
+                own.set(attempt(None, true).fuse());
+            } else if (spare.is_none() && schedule.is_early()) || pay(&mut spent, at_risk).is_none()
+            {
+                schedule.put_off();
+                continue;
+            } else if spare.is_some() {
+                hedges.push(attempt(spare, true));
             } else {
-                // Every connection may be stuck on a dead path, so give ours up for a new one. If
-                // that drops the only copy, the next gets longer, in case the store is just slow.
-                own.set(attempt(None).fuse());
-                overdue_after *= if hedges.is_empty() { 2 } else { 1 };
+                // Every connection may be stuck on a dead path, so give ours up for a new one.
+                own.set(attempt(None, true).fuse());
+                if hedges.is_empty() {
+                    schedule.be_more_patient();
+                }
             }
             repeats[std::mem::replace(&mut repeat, Repeat::Late) as usize].fetch_add(1, Relaxed);
-            // A third late request is rarely chance: do not pile onto a struggling store.
-            is_early = hedges.len() < 2;
-            again_at = Instant::now() + if is_early { late_after } else { overdue_after };
+            schedule.sent(hedges.len());
         }
     }
 
@@ -421,7 +410,10 @@ impl Store {
                     observe(call.kind, sent_at.elapsed());
                 }
             }
-            Err(BucketError::Throttled(_)) => drop(self.shared.throttled.fetch_add(1, Relaxed)),
+            Err(BucketError::Throttled(_)) => {
+                self.shared.throttled.fetch_add(1, Relaxed);
+                *self.shared.throttled_at.lock() = Some(Instant::now());
+            }
             Err(_) => {}
         }
         answer

@@ -213,6 +213,40 @@ async fn when_every_connection_hangs_new_ones_replace_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeats_in_vain_are_few_however_many_other_requests_succeed() {
+    let (store, _) = store(&[Fate::Hangs; 10_000]);
+    let work = async |number: u64| {
+        sleep(Duration::from_millis(number * 100)).await;
+        join_all((0..10).map(|_| store.get("key"))).await;
+        store.create(&number.to_string(), "ours".into()).await.unwrap_err();
+    };
+    join_all((0..100).map(work)).await;
+    // The 32 saved up, one for 20 successes, and four for each of the 16 seconds.
+    assert!(store.counts().repeats <= 32 + 50 + 66, "{:?}", store.counts());
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_that_help_are_never_short() {
+    let (store, bucket) = store(&[]);
+    for number in 0..200 {
+        let began = Instant::now();
+        bucket.1.lock().extend([Fate::Throttled, Fate::Fails]);
+        store.create(&number.to_string(), "ours".into()).await.unwrap();
+        assert!(began.elapsed() < Duration::from_millis(70), "put {number}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_nobody_waits_for_runs_on_and_few_do() {
+    let (store, bucket) = store(&[Fate::Slow; 100]);
+    let keys: Vec<_> = (0..100).map(|number| format!("keys/{number}")).collect();
+    let puts = join_all(keys.iter().map(|key| store.create(key, "ours".into())));
+    assert!(tokio::time::timeout(Duration::from_millis(100), puts).await.is_err());
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(bucket.list("keys/").await.unwrap().len(), 64);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_put_that_has_become_needless_is_not_sent_again() {
     for (fate, lands) in [(Fate::Slow, true), (Fate::Fails, false), (Fate::Hangs, false)] {
         let store = store(&[fate]).0.repeating_while(|| false);

@@ -39,6 +39,8 @@ pub struct Takeover {
     /// The epoch that the manifest named at the start.
     deposing: Epoch,
     nonce: u64,
+    /// The first slot that this attempt has tried to fence.
+    fenced_from: Option<Position>,
 }
 
 impl Takeover {
@@ -52,7 +54,13 @@ impl Takeover {
         }
         // Nonce 0 belongs to epoch 0.
         let nonce = store.host().random().max(1);
-        Ok(Self { store: store.clone(), walk: Walk::new(manifest), deposing, nonce })
+        Ok(Self {
+            store: store.clone(),
+            walk: Walk::new(manifest),
+            deposing,
+            nonce,
+            fenced_from: None,
+        })
     }
 
     /// What a fence must name to hand the lane to this attempt.
@@ -127,7 +135,8 @@ impl Takeover {
         self.put_fences(first.slot..=first.ahead(STRIDE - 1 + REACH).slot, reads).await
     }
 
-    /// Makes the walk end in a fence of ours. False if a rival has claimed the lane meanwhile.
+    /// Makes the walk end in a fence of ours. False if a rival has claimed the lane meanwhile, or its
+    /// sequencer has shown that it works.
     async fn fence(&mut self) -> Result<bool> {
         let mut graced = None;
         loop {
@@ -135,7 +144,7 @@ impl Takeover {
             if self.is_fenced() {
                 return Ok(true);
             }
-            if self.walk.manifest.epoch != self.deposing {
+            if self.walk.manifest.epoch != self.deposing || self.is_outrun() {
                 return Ok(false);
             }
             let end = self.walk.next;
@@ -153,6 +162,7 @@ impl Takeover {
     /// Tries to fence a run of slots while it reads others, and walks on with what it finds.
     async fn put_fences(&mut self, run: RangeInclusive<u64>, reads: Vec<Position>) -> Result<()> {
         let (store, lane, epoch) = (&self.store.clone(), self.lane(), self.walk.next.epoch);
+        self.fenced_from.get_or_insert(epoch.slot(*run.start()));
         let was_writing =
             self.walk.commits().next().is_some() || self.walk.next.slot < *run.start();
         let leads = if was_writing { &LEAD_SLOTS[..] } else { &[] };
@@ -192,6 +202,12 @@ impl Takeover {
             }
         }
         Ok(false)
+    }
+
+    /// Whether the sequencer has compacted past the slots that we tried to fence.
+    fn is_outrun(&self) -> bool {
+        let floor = self.walk.manifest.floor;
+        self.fenced_from.is_some_and(|from| from.epoch == floor.epoch && from.slot < floor.slot)
     }
 
     fn is_fenced(&self) -> bool {

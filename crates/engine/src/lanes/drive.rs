@@ -83,8 +83,10 @@ impl Running {
     }
 
     async fn probe(self: Arc<Self>, probe: Probe) {
-        // The next probe is this one's repeat.
-        let store = self.env.store.repeating_while(|| false);
+        // A later probe or slot may bring the proof first.
+        let (lane, proof) = (self.clone(), self.core.lock().sequencer.proven_at());
+        let store =
+            self.env.store.repeating_while(move || lane.core.lock().sequencer.proven_at() == proof);
         match store.get(&self.epoch.slot(probe.slot).key(self.lane)).await {
             Ok(None) => self.with(|core| core.sequencer.probe_found_nothing(probe)),
             Ok(Some(_)) if self.with(|core| probe.slot >= core.sequencer.next_slot()) => {

@@ -1,6 +1,11 @@
 //! The object store fails, for one node or for all.
 
+use std::time::Duration;
+
+use fencepost_bucket::S3Bucket;
 use fencepost_cluster::{Cluster, Fault, FaultKind, Options, StoreKind};
+use fencepost_core::Lane;
+use fencepost_log::Manifest;
 
 use crate::record::Kind;
 use crate::rig::{ANSWER_TIME_MAX, Rig, options};
@@ -86,4 +91,23 @@ async fn the_store_is_killed_and_comes_back() {
         rig.all_serve().await;
     }
     rig.finish().await;
+}
+
+/// An eighth of all keys hang, for longer than any one call to the store waits.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_frozen_machine_of_the_store_fails_no_commit_and_deposes_nobody() {
+    let cluster = Cluster::start(Options { store_processes: 8, ..options() }).await;
+    let rig = Rig::on(cluster.unwrap(), 3).await;
+    let (manifest, sequencer) = (Manifest::key(Lane::FIRST), rig.sequencer().await);
+    let store = rig.cluster.store();
+    let holder = S3Bucket::new(&store.s3_options("test")).unwrap().place(&manifest);
+    store.processes()[holder].pause();
+    let frozen = rig.run_for(OUTAGE_SECONDS).await;
+    store.processes()[holder].resume();
+    rig.all_serve().await;
+    assert!(!rig.cluster.node(sequencer).process().log().contains("left the lane"));
+    let (calls, _cluster) = rig.finish().await;
+    let commits = calls.overlapping(&frozen).only(|call| call.kind == Kind::Alone);
+    commits.assert_none_failed();
+    commits.assert_within(Duration::from_secs(3));
 }

@@ -45,12 +45,26 @@ fn a_sequencer_that_wakes_after_collection_acknowledges_nothing() {
 
 #[test]
 fn a_fence_that_lands_in_a_collected_slot_takes_nothing() {
+    a_contender_sleeps_through_collection(false);
+}
+
+#[test]
+fn a_contender_that_reads_again_and_finds_its_slots_collected_takes_nothing() {
+    a_contender_sleeps_through_collection(true);
+}
+
+fn a_contender_sleeps_through_collection(reads_late: bool) {
     script(
         || brisk(2),
-        async |clients| {
+        async move |clients| {
             let (cluster, (holder, others)) = (&clients.cluster, open_shop(&clients).await);
             let (epoch, contender) = (manifest(cluster).await.epoch, others[0]);
             let trap = Trap::freeze(cluster, contender, puts_a_fence);
+            // The reads that go out with the fences are then answered only after the collection.
+            let process = cluster.process(contender);
+            let reads = Trap::hold(cluster, move |r| {
+                reads_late && r.node == contender && r.kind == Kind::Get && process.is_paused()
+            });
             cluster.process(holder).pause();
             let slot = trap.sprung().await;
             cluster.process(holder).resume();
@@ -60,6 +74,7 @@ fn a_fence_that_lands_in_a_collected_slot_takes_nothing() {
             sell_many(&clients, holder, run.len() + 2).await;
             let collected = || run.iter().all(|slot| cluster.store.read(slot).is_none());
             sell_until(&clients, holder, "they are collected", collected).await;
+            reads.release().await;
             trap.release().await;
             let landed = content(&slot, &cluster.store.read(&slot).unwrap());
             assert!(matches!(landed, Some(Content::Fence(_))));
