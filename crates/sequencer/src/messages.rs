@@ -110,6 +110,9 @@ pub struct TurnTerms {
     pub id: u64,
     /// The turn ends if it is not renewed for this long.
     pub lapse: Duration,
+    /// Whether the node would rather risk a conflict than keep others waiting. Unless its pages are
+    /// contended, it is then shown the tip and holds nothing.
+    pub may_share: bool,
     /// What a grant must bring if the node follows through a relay. `None` if the node needs whole
     /// commits, and then it is not handed to a relay for a while.
     pub excerpt: Option<Excerpt>,

@@ -34,6 +34,8 @@ struct Attempt {
     seat: Option<Seat>,
     /// How many earlier attempts conflicted.
     losses: u32,
+    /// Unless an earlier attempt took long to run.
+    is_quick: bool,
     began: Instant,
     /// The number under which its place in the queue for a turn is kept.
     waiter: Option<NonZeroU64>,
@@ -68,6 +70,7 @@ impl Edge {
             whole: OnceCell::new(),
             seat: None,
             losses: 0,
+            is_quick: true,
             began,
             waiter: None,
             _credit: credit,
@@ -113,7 +116,8 @@ impl Attempt {
         deadline: Instant,
     ) -> Result<Box<dyn Transaction>> {
         self.seat = None;
-        let wish = Wish { pages, writes, hold, losses: self.losses };
+        let is_quick = self.is_quick && pages != PageSet::all();
+        let wish = Wish { pages, writes, hold, losses: self.losses, is_quick };
         let turn = self.edge.await_turn(&self.replica, wish, self.waiter.take(), deadline);
         let (view, seat) = turn.await.ok_or_else(crowded)??;
         (self.view, self.seat, self.losses) = (view, Some(seat), self.losses + 1);
@@ -229,6 +233,7 @@ impl Transaction for Attempt {
                 Some(hold),
             ) => {
                 self.replica.foresight.lock().lost(ran_for);
+                self.is_quick &= ran_for < foresight::HOLD;
                 let writes =
                     if proposal.is_strict() { PageSet::all() } else { proposal.changes.pages() };
                 self.in_turn(proposal.footprint(), writes, hold, deadline).await.map(Outcome::Again)
@@ -267,6 +272,7 @@ impl Transaction for Attempt {
         match (timeout_at(deadline, ask).await.map_err(|_| out_of_time())??, retry) {
             (Answer::Saved(lsn), _) => Ok(Outcome::Done(lsn)),
             (Answer::Stale, Some(hold)) => {
+                self.is_quick &= self.began.elapsed() < foresight::HOLD;
                 self.in_turn(reads, PageSet::default(), hold, deadline).await.map(Outcome::Again)
             }
             (Answer::Stale, None) => {

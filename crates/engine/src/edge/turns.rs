@@ -13,7 +13,7 @@ use super::table::{Seat, Table, Waiter, Wish};
 use super::{Edge, out_of_time, replica::Replica, view::View};
 use crate::{links::Link, transport::Path};
 
-/// A transaction that has lost more often runs only in a turn that covers its pages.
+/// A transaction that has lost more often runs only in a turn that holds its pages.
 const LOSSES_UNCOVERED_MAX: u32 = 1;
 /// The transactions of one turn. Other nodes wait for all of them.
 const RUNNERS_MAX: usize = 48;
@@ -122,7 +122,7 @@ impl Edge {
 
     async fn take_turns(self: Arc<Self>, replica: Arc<Replica>) {
         loop {
-            let pages = {
+            let (pages, may_share) = {
                 let mut waiting = replica.waiting.lock();
                 waiting.widens = None;
                 waiting.forget_abandoned();
@@ -131,17 +131,20 @@ impl Edge {
                     return;
                 }
                 let first = waiting.waiters.iter().take(RUNNERS_MAX);
-                first.flat_map(|(wish, _)| wish.pages.runs()).cloned().collect()
+                let may_lose =
+                    |(wish, _): &Waiter| wish.is_quick && wish.losses <= LOSSES_UNCOVERED_MAX;
+                let may_share = first.clone().all(may_lose);
+                (first.flat_map(|(wish, _)| wish.pages.runs()).cloned().collect(), may_share)
             };
             let outcome = tokio::select! {
                 biased;
-                outcome = self.ask_for_turn(&replica, &pages) => outcome,
+                outcome = self.ask_for_turn(&replica, &pages, may_share) => outcome,
                 () = unwanted(&replica) => continue,
             };
             match outcome {
                 Ok(Some((turn, grant))) => {
                     let path = turn.link.path;
-                    turn.serve(grant, &pages).await;
+                    turn.serve(grant, &pages, may_share).await;
                     if path == Path::Inbox {
                         sleep(INBOX_REST).await;
                     }
@@ -156,6 +159,7 @@ impl Edge {
         &self,
         replica: &Arc<Replica>,
         pages: &PageSet,
+        may_share: bool,
     ) -> Result<Option<(Turn, Grant)>> {
         while replica.source.lock().is_late() {
             sleep(RENEW_GAP).await;
@@ -171,7 +175,8 @@ impl Edge {
             self.replicas.follow_directly(replica);
         }
         let widens = (is_relayed && excerpt.is_some()).then(|| (turn.link.clone(), id));
-        let terms = TurnTerms { id, lapse, excerpt };
+        let terms =
+            TurnTerms { id, lapse, may_share: may_share && turn.link.hears_directly(), excerpt };
         let asked = turn.link.ask(Question::Turn(replica.volume.clone(), pages.clone(), terms));
         replica.waiting.lock().widens = widens;
         let answer = asked.answer().await;
@@ -185,10 +190,10 @@ impl Edge {
 
 impl Turn {
     /// Runs those who wait now. Later arrivals wait for the next turn, so that other nodes get theirs.
-    async fn serve(self, grant: Grant, covered: &PageSet) {
+    async fn serve(self, grant: Grant, covered: &PageSet, may_be_shared: bool) {
         let may_run = |(wish, _): &mut Waiter| {
             let fits = |pages: &PageSet| pages.union(&wish.pages) == *pages;
-            (wish.losses <= LOSSES_UNCOVERED_MAX || fits(covered))
+            (wish.losses <= LOSSES_UNCOVERED_MAX || (fits(covered) && !may_be_shared))
                 && grant.excerpt.as_ref().is_none_or(|excerpt| fits(&excerpt.pages))
         };
         let replica = self.replica.clone();
@@ -257,7 +262,9 @@ mod tests {
         let join = |_| {
             let (pages, writes, (waiter, seat)) =
                 (PageSet::all(), PageSet::all(), oneshot::channel());
-            waiting.waiters.push((Wish { pages, writes, hold: LAPSE, losses: 0 }, waiter));
+            waiting
+                .waiters
+                .push((Wish { pages, writes, hold: LAPSE, losses: 0, is_quick: false }, waiter));
             seat
         };
         let mut seats: Vec<_> = (0..WAITERS_MAX).map(join).collect();

@@ -28,7 +28,7 @@ impl Sequencer {
     pub(super) fn serve_queue(&mut self, name: &VolumeName) {
         let now = self.now;
         while let Some(volume) = self.volume_mut(name)
-            && let Some(waiter) = volume.turns.pop_ready(now, volume.recent.end().lsn)
+            && let Some(waiter) = volume.turns.pop_ready(now, &volume.recent)
         {
             match waiter {
                 Waiter::Commit(parked) => self.submit(Submission { yields: false, ..parked }),

@@ -117,7 +117,7 @@ impl Rig {
     }
 
     pub fn turn(&mut self, id: u64, pages: &[PageNo]) -> u64 {
-        let terms = TurnTerms { id, lapse: LAPSE, excerpt: None };
+        let terms = TurnTerms { id, lapse: LAPSE, may_share: false, excerpt: None };
         self.ask(Question::Turn(shop(), pages.iter().copied().collect(), terms))
     }
 

@@ -2,7 +2,7 @@
 
 use fencepost_sim::{run_seed, sweep};
 
-const SEEDS: u64 = 1000;
+const SEEDS: u64 = 1500;
 
 /// What a good share of the runs must get to, or else they prove little about it.
 const DEPTHS: &[&str] = &[
@@ -35,7 +35,7 @@ const DEPTHS: &[&str] = &[
 ];
 
 #[test]
-fn a_thousand_seeds_break_no_promise() {
+fn fifteen_hundred_seeds_break_no_promise() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
     let sweep = sweep(0..SEEDS, threads, 10);
     let replay = "cargo run -p fencepost-sim -- replay SEED";
