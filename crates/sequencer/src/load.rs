@@ -45,7 +45,7 @@ pub struct Demand {
 pub(crate) struct ShardCounts {
     pub commits: usize,
     pub commit_bytes: usize,
-    /// Transactions that asked for a credit, whether or not they got one.
+    /// Transactions that came while the lane rationed, whether or not they went on.
     pub starts: usize,
     /// Requests and replies.
     pub messages: usize,

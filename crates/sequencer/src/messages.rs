@@ -6,6 +6,8 @@ use fencepost_core::{Commit, Head, Lsn, PageSet, Proposal, Result, Shard, Tenure
 use fencepost_history::ShardHistory;
 use serde::{Deserialize, Serialize};
 
+use crate::flow::Terms;
+
 /// One node's connection to a sequencer. It delivers in order and never twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -31,8 +33,8 @@ pub enum Request {
     Prove,
     /// Replies have arrived.
     Received(Receipt),
-    /// The work for which the [`Question::Credit`] with this number asked is over.
-    Repay(u64),
+    /// So many more starts have come for these volumes, whether or not they went on.
+    Offered(Vec<(VolumeName, u32)>),
 }
 
 /// How far a node has got with a link's replies.
@@ -83,8 +85,6 @@ pub enum Question {
     Tenure(Shard),
     /// A few other nodes that have committed to this volume, and so probably cache its pages.
     Writers(VolumeName),
-    /// Leave to start a transaction on this volume, which writes this many bytes if that is known.
-    Credit(VolumeName, Option<u32>),
 }
 
 impl Question {
@@ -94,7 +94,6 @@ impl Question {
             Self::Commit { proposal, .. } | Self::Confirm(proposal) => proposal.volume.shard(),
             Self::Head(volume)
             | Self::Writers(volume)
-            | Self::Credit(volume, _)
             | Self::Queued(volume, ..)
             | Self::Turn(volume, ..) => volume.shard(),
             Self::Locate(locate) => locate.volume.shard(),
@@ -197,8 +196,6 @@ pub enum Answer {
     Tenure(Tenure),
     /// For [`Question::Writers`]: their addresses, of the earliest first.
     Writers(Vec<String>),
-    /// For [`Question::Credit`]. It is given back with [`Request::Repay`].
-    Credit,
 }
 
 /// From a sequencer to a node.
@@ -217,8 +214,10 @@ pub enum Reply {
     /// Every commit acknowledged before the node's [`Request::Prove`] has been sent, but for the
     /// volumes that it follows through relays. Theirs reach up to these LSNs.
     Fresh(Vec<(VolumeName, Lsn)>),
-    /// Whether transactions need a [`Question::Credit`] from now on. On a new link they do not.
-    Rationing(bool),
+    /// On what terms transactions may start, and how long ago those were set. On a new link all may.
+    Terms(Arc<Terms>, Duration),
+    /// The node is far behind on a volume for which it has had starts.
+    Behind(VolumeName),
     /// The answer to a ping. It has a receipt like any reply, so an idle link is measured too.
     Pong,
 }

@@ -30,22 +30,16 @@ pub enum Sending {
 
 impl Edge {
     pub async fn commit(self: &Arc<Self>, proposal: Proposal, deadline: Instant) -> Result<Lsn> {
-        let _credit = match proposal.base.tip.zip(self.replicas.get(&proposal.volume)) {
+        match proposal.base.tip.zip(self.replicas.get(&proposal.volume)) {
             // It belongs to a turn, but goes past the turn's chain.
-            Some((tip, replica)) => {
-                replica.waiting.lock().spoil(tip);
-                None
-            }
+            Some((tip, replica)) => replica.waiting.lock().spoil(tip),
             // Its writer has uploaded it, so it has started already.
-            None if proposal.changes.bulk().is_some() => None,
+            None if proposal.changes.bulk().is_some() => {}
             None => {
-                // Of a commit that is uploaded, the sequencer sends only a reference.
-                let bytes =
-                    if self.must_upload(&proposal) { 0 } else { proposal.changes.weight_bytes() };
-                let credit = self.routes.credit(&proposal.volume, Some(bytes));
-                Some(timeout_at(deadline, credit).await.map_err(|_| out_of_time())??)
+                let admitted = self.routes.admit(&proposal.volume, &*self.env.host);
+                timeout_at(deadline, admitted).await.map_err(|_| out_of_time())??;
             }
-        };
+        }
         // An upload serves one tenure. If that ends first, the writes are uploaded again.
         while self.must_upload(&proposal) {
             let uploaded = self.prepare(proposal.clone(), deadline).await?;

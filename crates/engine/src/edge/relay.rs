@@ -34,6 +34,9 @@ const FRAME_BYTES: usize = 64 << 10;
 const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A relay is late if it takes this long, or up to twice that, over a commit that is known to exist.
 const PATIENCE: Duration = Duration::from_millis(300);
+/// It may stay late for this many such times while the lane rations. Its own link is probably full,
+/// and more direct followers would only add to that.
+const RATIONED_LOOKS: u32 = 10;
 /// The same for a frame that the relay has said it has, which a thin link may take long over.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A follower that is catching up rests this many times as long as each frame was queued, which
@@ -127,6 +130,7 @@ impl Replicas {
         let connection = stream::once(connect(&self.env, relay, opening(replica.upgrade()?)?));
         let mut frames = Box::pin(connection.filter_map(ready).flat_map(frames));
         let (mut looks, mut due, mut relay_has_more) = (interval(PATIENCE), Lsn::EMPTY, false);
+        let mut late_looks = 0;
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
@@ -141,7 +145,9 @@ impl Replicas {
                     let is_late = replica.head()?.lsn < due;
                     // If the sequencer's own link is slow too, the relay is not to blame.
                     let link = self.routes.link_now(replica.volume.shard());
-                    if is_late && !relay_has_more && link.is_some_and(|link| !link.is_slow()) {
+                    late_looks = if is_late { late_looks + 1 } else { 0 };
+                    let excused = if link.as_ref().is_some_and(|link| link.is_rationed()) { RATIONED_LOOKS } else { 0 };
+                    if late_looks > excused && !relay_has_more && link.is_some_and(|link| !link.is_slow()) {
                         return None;
                     }
                     let source = &mut *replica.source.lock();

@@ -20,7 +20,6 @@ use super::replica::After;
 use super::table::{Seat, Wish};
 use super::view::{View, state_is_gone};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
-use crate::links::Credit;
 
 /// A client that is further behind starts afresh, as its turn would wait while it catches up.
 const BEHIND_MAX: u64 = 4096;
@@ -36,11 +35,12 @@ struct Attempt {
     losses: u32,
     /// Unless an earlier attempt took long to run.
     is_quick: bool,
+    /// When it could start to run, after any wait.
     began: Instant,
+    /// By when the call that began it must be answered.
+    deadline: Instant,
     /// The number under which its place in the queue for a turn is kept.
     waiter: Option<NonZeroU64>,
-    /// It covers the attempts that follow a conflict too.
-    _credit: Credit,
 }
 
 impl Edge {
@@ -50,10 +50,9 @@ impl Edge {
         turn: Option<Duration>,
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
-        let began = Instant::now();
-        let deadline = began + REQUEST_TIME_MAX;
-        let (credit, (replica, head)) = in_time(async {
-            Ok((self.routes.credit(volume, None).await?, self.replica(volume).await?))
+        let deadline = Instant::now() + REQUEST_TIME_MAX;
+        let (link, (replica, head)) = in_time(async {
+            Ok((self.routes.admit(volume, &*self.env.host).await?, self.replica(volume).await?))
         })
         .await?;
         self.keep_warm(&replica);
@@ -62,7 +61,7 @@ impl Edge {
         }
         // On a detour a turn costs more than the attempt that it would save.
         let is_doomed =
-            replica.foresight.lock().expects_conflict(first_pages) && credit.link.hears_directly();
+            replica.foresight.lock().expects_conflict(first_pages) && link.hears_directly();
         let attempt = Box::new(Attempt {
             edge: self.clone(),
             replica,
@@ -71,9 +70,9 @@ impl Edge {
             seat: None,
             losses: 0,
             is_quick: true,
-            began,
+            began: Instant::now(),
+            deadline,
             waiter: None,
-            _credit: credit,
         });
         match turn {
             None if is_doomed => {
@@ -156,7 +155,7 @@ impl Transaction for Attempt {
         waiter: NonZeroU64,
     ) -> Result<Box<dyn Transaction>> {
         self.waiter = Some(waiter);
-        let deadline = self.began + REQUEST_TIME_MAX;
+        let deadline = self.deadline;
         self.in_turn(PageSet::all(), PageSet::all(), hold, deadline).await
     }
 

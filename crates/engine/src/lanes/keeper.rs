@@ -26,6 +26,8 @@ const FLUSH_SLOTS: u64 = 600;
 /// A routine flush spreads its puts over a flush gap divided by this. All together they would fill the
 /// node's link and cores for a moment, and commits would wait behind them.
 const FLUSH_SPREAD_DIVISOR: u32 = 4;
+/// On a full link it takes this many gaps.
+const CONGESTED_SPREAD_GAPS: u32 = 3;
 /// With this much to compact, as in a bulk load, it starts them all at once: commits will soon be refused.
 const BACKLOG_BYTES: usize = 96 << 20;
 /// A lane that cannot write its manifest for this long leaves, if that keeps it from selling.
@@ -248,7 +250,7 @@ impl Keeper {
         let flush_gap = self.lane.env.config.tuning.flush_gap;
         match waiting_bytes {
             BACKLOG_BYTES.. => Duration::ZERO,
-            _ if self.lane.is_congested() => flush_gap,
+            _ if self.lane.is_congested() => flush_gap * CONGESTED_SPREAD_GAPS,
             _ => flush_gap / FLUSH_SPREAD_DIVISOR,
         }
     }

@@ -4,15 +4,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use fencepost_core::{Lane, Result};
+use fencepost_core::{Lane, Result, VolumeName};
 use fencepost_sequencer::{Answer, Question, Request, flow::Inflow};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
 use tokio::time::Instant;
 
-use super::pings::Pings;
+use super::{admission::Heard, pings::Pings};
 use crate::transport::{Path, Report, ToLane};
+
+/// Starts are not counted while this many volumes' counts wait to be sent.
+const OFFERED_VOLUMES_MAX: usize = 4096;
 
 struct Open {
     outbox: UnboundedSender<ToLane>,
@@ -23,14 +26,21 @@ struct Open {
     seen_number: u64,
     askers: FxHashMap<u64, oneshot::Sender<Result<Answer>>>,
     inflow: Inflow,
+    /// Starts that the sequencer has not been told of.
+    offered: FxHashMap<VolumeName, u32>,
     opened_at: Instant,
 }
 
 impl Open {
-    /// Sends a message, behind the riders, and a receipt if one is due. They then share a packet.
+    /// Sends a message, behind the riders, and a receipt and the counts of starts if those are due.
+    /// They then share a packet.
     fn send(&mut self, message: ToLane) {
         if let Some(receipt) = self.inflow.poll_receipt(self.opened_at.elapsed()) {
             drop(self.outbox.send(ToLane::Request(Request::Received(receipt))));
+            if !self.offered.is_empty() {
+                let offered = Request::Offered(self.offered.drain().collect());
+                drop(self.outbox.send(ToLane::Request(offered)));
+            }
         }
         self.riders.drain(..).chain([message]).for_each(|message| drop(self.outbox.send(message)));
     }
@@ -52,8 +62,7 @@ pub struct Link {
     pub(super) pings: Mutex<Pings>,
     /// Set while it is silent. It takes no new questions then, but may yet answer the old ones.
     pub(super) doubted: AtomicBool,
-    /// Whether the sequencer has said that it rations.
-    pub(super) is_rationed: AtomicBool,
+    pub(super) terms: Mutex<Heard>,
     /// Whether the latest ping was kept waiting.
     pub(super) is_slow: AtomicBool,
 }
@@ -74,9 +83,17 @@ impl Link {
         pings: Pings,
     ) -> Self {
         let (askers, inflow, opened_at) = (FxHashMap::default(), Inflow::default(), Instant::now());
-        let riders = Vec::new();
-        let open =
-            Open { outbox, riders, next_number: 0, seen_number: 0, askers, inflow, opened_at };
+        let (riders, offered) = (Vec::new(), FxHashMap::default());
+        let open = Open {
+            outbox,
+            riders,
+            next_number: 0,
+            seen_number: 0,
+            askers,
+            inflow,
+            offered,
+            opened_at,
+        };
         let open = Mutex::new(Some(open));
         let (report, doubted) = (Mutex::new(report), AtomicBool::new(false));
         Self {
@@ -87,7 +104,7 @@ impl Link {
             proofs: Mutex::default(),
             pings: Mutex::new(pings),
             doubted,
-            is_rationed: AtomicBool::new(false),
+            terms: Mutex::default(),
             is_slow: AtomicBool::new(false),
         }
     }
@@ -125,9 +142,13 @@ impl Link {
         self.is_slow.load(Relaxed)
     }
 
-    pub(super) fn needs_credit(&self) -> bool {
-        // Through the bucket, asking would cost more than the work that it could prevent.
-        (self.is_rationed.load(Relaxed) || self.is_slow()) && self.path != Path::Inbox
+    /// Counts a start, for the sequencer to hear of with a later message.
+    pub(super) fn offer(&self, volume: &VolumeName) {
+        if let Some(open) = &mut *self.open.lock()
+            && open.offered.len() < OFFERED_VOLUMES_MAX
+        {
+            *open.offered.entry(volume.clone()).or_default() += 1;
+        }
     }
 
     /// Counts replies that have arrived, for the sequencer's send window.
@@ -208,11 +229,6 @@ impl Link {
 }
 
 impl Asked {
-    /// `None` if the link was closed already.
-    pub(super) fn number(&self) -> Option<u64> {
-        self.number
-    }
-
     /// `None` if the link broke first. The question may have arrived all the same.
     pub async fn answer(mut self) -> Option<Result<Answer>> {
         let answer = (&mut self.answer).await.ok();

@@ -2,10 +2,10 @@
 //!
 //! One task for each lane finds its sequencer ([`search`]) or takes its place ([`vacancy`]), serves
 //! the link until it breaks ([`serve`]), and starts again. [`Routes`] says which link serves a shard,
-//! and [`credit`] when work on it may start.
+//! and [`admission`] when work on it may start.
 
+mod admission;
 mod clues;
-mod credit;
 mod dial;
 mod inquiry;
 mod link;
@@ -24,7 +24,6 @@ use parking_lot::Mutex;
 
 use crate::{config::Env, lanes::Lanes, transport::Placement};
 use clues::Clues;
-pub use credit::Credit;
 pub use link::Link;
 pub use routes::Routes;
 

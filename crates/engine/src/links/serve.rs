@@ -149,7 +149,8 @@ impl Linker {
                     heads.iter().for_each(|(volume, head)| self.followers.expect(volume, *head));
                     link.proved();
                 }
-                FromLane::Reply(Reply::Rationing(is_on)) => link.is_rationed.store(is_on, Relaxed),
+                FromLane::Reply(Reply::Terms(terms, age)) => link.terms.lock().set(terms, age),
+                FromLane::Reply(Reply::Behind(volume)) => link.terms.lock().fall_behind(volume),
                 FromLane::Reply(Reply::Pong) => link.pings.lock().answered(),
                 FromLane::Report(report) => self.take_report(link, report),
                 FromLane::Members(members) => *self.routes.members.lock() = members,

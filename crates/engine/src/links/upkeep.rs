@@ -20,7 +20,7 @@ const WAITING_GAP_PER_NODE: Duration = Duration::from_millis(1);
 const PROVE_GAP: Duration = Duration::from_millis(700);
 /// How long such a request waits for a question to share a packet with.
 const RIDE_WAIT: Duration = Duration::from_millis(200);
-/// While pings take this much longer than they can, starts ask for credits.
+/// While pings take this much longer than they can, the link counts as slow.
 const SLOW_WAIT: Duration = Duration::from_millis(100);
 /// After a change of members, nodes fetch the list over this long for each node.
 const MEMBERS_SPREAD_PER_NODE: Duration = Duration::from_millis(10);

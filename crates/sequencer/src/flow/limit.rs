@@ -1,17 +1,20 @@
-//! Finds how many bytes of credits may be out, from how long links delay their messages.
+//! Finds how many bytes a second a lane may spend, from how long links delay their messages.
 //!
-//! This is a congestion controller, and borrows from TCP's. The limit falls when the delay is over
-//! its aim, but only once in each cycle of a credit, since a cut takes that long to show. Otherwise
-//! it rises: slowly near the size at which it last had to fall, and quickly far from it, as in CUBIC.
-//! So it soon recovers when the queue was not of its own making, or the link has become wider.
+//! This is a congestion controller, and borrows from TCP's. The rate is that of a window which goes
+//! round once in [`CYCLE`] plus the delay, so it gives way to a queue at once. The window falls when
+//! the delay is over its aim, but only once in each cycle, since a cut takes that long to show.
+//! Otherwise it rises: slowly near the size at which it last had to fall, and quickly far from it, as
+//! in CUBIC. So it soon recovers when the queue was not of its own making, or the link has become wider.
 
 use std::time::Duration;
 
+/// About the time from a change of the terms until it shows in the links' delay.
+const CYCLE: Duration = Duration::from_millis(200);
 /// Enough of a queue to keep the way out busy.
 const DELAY_AIM: Duration = Duration::from_millis(40);
-/// The limit never falls below this, so that a light load is not held back when machines are busy
-/// with other work. A link of 100 Mbit/s sends it in 80 ms.
-const BYTES_MIN: f64 = (1 << 20) as f64;
+/// A lighter load is never held back. It is not the commits that make links slow then, but perhaps
+/// machines that are busy with other work.
+pub(super) const RATE_MIN: f64 = 1.5e6;
 /// A cut leaves at least this share.
 const CUT_MIN: f64 = 0.7;
 /// The least and the most that one tick adds, as shares of the limit.
@@ -19,41 +22,48 @@ const RISE_MIN: f64 = 0.02;
 const RISE_MAX: f64 = 0.3;
 
 pub(super) struct Limit {
-    pub bytes: f64,
-    /// What it was before the last run of cuts.
-    too_many_bytes: f64,
+    /// The rate while links delay nothing.
+    free_rate: f64,
+    /// What that was before the last run of cuts.
+    too_high: f64,
+    delay: Duration,
     has_risen: bool,
     cut_at: Duration,
 }
 
 impl Limit {
-    /// A limit for links that have just proved slow with this much out.
-    pub fn new(out_bytes: f64, now: Duration) -> Self {
-        let bytes = BYTES_MIN.max(out_bytes * CUT_MIN);
-        Self { bytes, too_many_bytes: out_bytes.max(bytes), has_risen: false, cut_at: now }
+    /// A limit for links that have just proved slow at this rate.
+    pub fn new(rate: f64, delay: Duration, now: Duration) -> Self {
+        let (free_rate, too_high) = (RATE_MIN.max(rate * CUT_MIN), RATE_MIN.max(rate));
+        Self { free_rate, too_high, delay, has_risen: false, cut_at: now }
     }
 
-    /// Takes one tick's delay. `cycle` is how long a credit is usually out. A limit that has held
-    /// nothing back has not been put to the test, and does not rise.
-    pub fn adjust(&mut self, now: Duration, delay: Duration, cycle: Duration, was_reached: bool) {
+    pub fn rate(&self) -> f64 {
+        self.free_rate * CYCLE.div_duration_f64(CYCLE + self.delay)
+    }
+
+    /// Takes one tick's delay. A limit that has held nothing back has not been put to the test, and
+    /// does not rise.
+    pub fn adjust(&mut self, now: Duration, delay: Duration, was_reached: bool) {
+        let is_draining = delay < std::mem::replace(&mut self.delay, delay);
         if delay <= DELAY_AIM && was_reached {
-            let distance = (self.bytes - self.too_many_bytes).abs() / self.too_many_bytes;
+            let distance = (self.free_rate - self.too_high).abs() / self.too_high;
             // A short buffer loses packets long before the delay reaches its aim.
             let caution = (1.0 - delay.div_duration_f64(DELAY_AIM)).powi(4);
-            self.bytes *= 1.0 + RISE_MIN.max(distance.min(RISE_MAX) * caution);
+            self.free_rate *= 1.0 + RISE_MIN.max(distance.min(RISE_MAX) * caution);
             self.has_risen = true;
-        } else if delay > DELAY_AIM && now >= self.cut_at + cycle {
+        } else if delay > DELAY_AIM && !is_draining && now >= self.cut_at + CYCLE + delay {
             // What would have kept the delay at its aim.
-            let share = (cycle + DELAY_AIM).div_duration_f64(cycle + delay);
+            let share = (CYCLE + DELAY_AIM).div_duration_f64(CYCLE + delay);
             if std::mem::take(&mut self.has_risen) {
-                self.too_many_bytes = self.bytes;
+                self.too_high = self.free_rate;
             }
             self.cut_at = now;
-            self.bytes = BYTES_MIN.max(self.bytes * share.max(CUT_MIN));
+            self.free_rate = RATE_MIN.max(self.free_rate * share.max(CUT_MIN));
         }
     }
 
     pub fn is_at_minimum(&self) -> bool {
-        self.bytes == BYTES_MIN
+        self.free_rate == RATE_MIN
     }
 }

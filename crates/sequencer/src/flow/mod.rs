@@ -8,22 +8,27 @@
 //!   cursor for each volume that the node has missed, and reads on from there when receipts make
 //!   room. So a slow node costs no queue, and holds no other node up.
 //! - **The sequencer's own link, or its processor.** Receipts also show how long each link delays
-//!   its messages. When most links are slow at once, the lane rations ([`credits`]): a node must get
-//!   a credit before it starts a transaction. The credits that are out are limited in bytes, and
-//!   dealt fairly among volumes.
+//!   its messages. When most links are slow at once, the lane rations ([`admission`]). It
+//!   adds its [`Terms`] to packets that go anyway, and nodes hold new transactions back by them.
 //!
-//! A transaction that gets no credit is refused before it has read a page. One that has started is
-//! not held back again, since that would waste the work that it has done.
+//! A transaction that is refused has not read a page, nor sent the sequencer anything. One that has
+//! started is not held back again, since that would waste the work that it has done.
 //!
 //! Both are state machines that are told the time. `sequencer/flow.rs` connects them.
 
-pub(crate) mod credits;
+pub(crate) mod admission;
 mod limit;
 pub(crate) mod outflow;
+mod queue;
+mod terms;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 pub use outflow::Inflow;
+pub use queue::WAIT_MAX;
+pub use terms::{Gate, Terms};
 
 /// How often [`Sequencer::tick`](crate::Sequencer::tick) is to be called.
 pub const TICK: Duration = Duration::from_millis(100);

@@ -8,7 +8,7 @@ use super::{Asker, Deferred, Sequencer, Submission};
 use crate::judge::{Verdict, is_chained, judge};
 use crate::{Answer, scan::Scan, turns::Waiter};
 
-/// With this much waiting for the store or for compaction, no credits are dealt.
+/// With this much waiting for the store or for compaction, no transaction starts.
 const QUEUED_BYTES_HIGH: usize = 48 << 20;
 const UNCOMPACTED_BYTES_HIGH: usize = 160 << 20;
 /// With this much, even work that has started is refused, so that memory is bounded.
@@ -117,7 +117,7 @@ impl Sequencer {
         volume.recent.push(commit.clone());
         volume.accepted += 1;
         volume.usual_commit_bytes = volume.usual_commit_bytes.midpoint(weight_bytes);
-        self.credits.spend(weight_bytes * volume.copies());
+        self.admission.spend(weight_bytes * volume.copies());
         volume.note_writer(asker.link);
         let slots_needed = self.pipeline.push((name, commit)) + 1;
         volume.slots_needed = slots_needed;

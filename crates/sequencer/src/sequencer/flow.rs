@@ -2,10 +2,9 @@
 
 use std::{mem, time::Duration};
 
-use fencepost_core::{Error, Lsn, VolumeName};
+use fencepost_core::{Lsn, VolumeName};
 
-use super::{Asker, Sequencer};
-use crate::flow::credits::Start;
+use super::Sequencer;
 use crate::flow::outflow::{Outflow, WINDOW_BYTES_MIN};
 use crate::{Answer, LinkId, Receipt, Reply};
 
@@ -19,16 +18,13 @@ const PROOF_GAP_MS_MAX: usize = 250;
 /// While the lane rations, packets may be what is short. Then nearly everything waits, to keep all
 /// links under this rate, within these bounds. Nodes would take a longer wait for silence.
 const RATIONED_PACKETS_PER_MS: usize = 3;
-const RATIONED_GAP_MS_MIN: usize = 50;
+const RATIONED_GAP_MS_MIN: usize = 100;
 const RATIONED_GAP_MS_MAX: usize = 200;
 
 impl Sequencer {
     /// Takes a new link. `address` is its node's, if other nodes can probably reach it there too.
     pub fn link_opened(&mut self, link: LinkId, address: Option<String>) {
         self.addresses.extend(address.map(|address| (link, address)));
-        if self.credits.is_rationing() {
-            self.replies.push((link, Reply::Rationing(true)));
-        }
         self.outflows.entry(link).or_default();
     }
 
@@ -48,33 +44,28 @@ impl Sequencer {
         self.window_bytes_min = bytes;
     }
 
-    /// Whether transactions need credits, because the lane cannot carry all that is wanted of it.
+    /// Whether transactions may be held back, because the lane cannot carry all that is wanted of it.
     pub fn is_rationing(&self) -> bool {
-        self.credits.is_rationing()
+        self.admission.is_rationing()
     }
 
     /// Whether this node's link is full, with commits or with anything else, or was just now.
     pub fn is_congested(&self) -> bool {
-        self.is_rationing() || self.credits.links_were_slow()
+        self.is_rationing() || self.admission.links_were_slow()
     }
 
-    /// Ends turns and credits that have lapsed, and adjusts the limit on credits. Call it once in
+    /// Ends turns that have lapsed, and sets the terms for new transactions. Call it once in
     /// each [`TICK`](crate::flow::TICK).
     pub fn tick(&mut self) {
         self.lapse_turns();
         let (delay, was_rationing) = (self.usual_delay(), self.is_rationing());
-        for Start { asker, .. } in self.credits.tick(self.now, delay, self.is_backed_up()) {
-            let why =
-                "the volume's sequencer is offered more than it can carry; wait, then try again";
-            self.answer(asker, Err(Error::Overloaded(why.into())));
-        }
+        self.admission.tick(self.now, delay, self.is_backed_up());
         self.pipeline.is_congested = self.is_congested();
-        if self.credits.is_blameless() {
+        if self.admission.is_blameless() {
             self.outflows.values_mut().for_each(|outflow| outflow.forget_quickest());
         }
-        if self.is_rationing() != was_rationing {
-            let news = self.outflows.keys().map(|link| (*link, Reply::Rationing(!was_rationing)));
-            self.replies.extend(news);
+        if self.is_rationing() || was_rationing {
+            self.untold.extend(self.outflows.keys());
         }
     }
 
@@ -84,17 +75,13 @@ impl Sequencer {
         if self.now < self.speaks_at {
             return Some(self.speaks_at);
         }
-        let packet_due_at = self.packets_due.first().map(|(due_at, _)| *due_at);
-        self.credits.due_at().into_iter().chain(packet_due_at).min()
+        self.packets_due.first().map(|(due_at, _)| *due_at)
     }
 
     /// What to send to nodes, in order. Nothing until earlier sequencers' leases are out.
     pub fn poll_replies(&mut self) -> impl Iterator<Item = (LinkId, Reply)> {
         if self.now < self.speaks_at {
             return self.replies.drain(..0);
-        }
-        while let Some(Start { asker, .. }) = self.credits.poll(self.now) {
-            self.answer(asker, Ok(Answer::Credit));
         }
         let (mut replies, window_bytes_min) =
             (mem::take(&mut self.replies), self.window_bytes_min());
@@ -115,6 +102,10 @@ impl Sequencer {
             self.packets_due.pop_first();
             if let Some(outflow) = self.outflows.get_mut(&link) {
                 self.counts.frames += 1;
+                if self.untold.remove(&link) {
+                    let (terms, age) = self.admission.terms(self.now);
+                    outflow.push(Reply::Terms(terms, age), due_at);
+                }
                 self.replies.extend(outflow.flush(self.now).map(|reply| (link, reply)));
             }
         }
@@ -123,14 +114,12 @@ impl Sequencer {
 
     /// Puts a reply into its link's next packet, and sees to it that the packet leaves in time.
     fn push_reply(&mut self, link: LinkId, reply: Reply) {
-        let (links, is_rationing) = (self.outflows.len(), self.is_rationing());
+        let (links, rationed_gap_ms) = (self.outflows.len(), self.rationed_gap_ms());
         let outflow = self.outflows.get_mut(&link).expect("only an open link is replied to");
         let gap_ms = match reply {
             // Other nodes wait for as long as this one has the turn.
             Reply::Answer(_, Ok(Answer::Turn(_))) => 0,
-            _ if is_rationing => {
-                (links / RATIONED_PACKETS_PER_MS).clamp(RATIONED_GAP_MS_MIN, RATIONED_GAP_MS_MAX)
-            }
+            _ if rationed_gap_ms > links / FOLLOWER_PACKETS_PER_MS => rationed_gap_ms,
             Reply::Commit(..) | Reply::Durable(_) => links / FOLLOWER_PACKETS_PER_MS,
             Reply::Fresh(_) => links.min(PROOF_GAP_MS_MAX),
             _ => 0,
@@ -142,6 +131,13 @@ impl Sequencer {
         }
     }
 
+    /// Replies wait no longer than starts do, so a short shortage is hardly felt.
+    fn rationed_gap_ms(&self) -> usize {
+        let gap_ms = self.outflows.len() / RATIONED_PACKETS_PER_MS;
+        let wait_ms = self.admission.longest_wait().as_millis() as usize;
+        gap_ms.clamp(RATIONED_GAP_MS_MIN, RATIONED_GAP_MS_MAX).min(wait_ms)
+    }
+
     pub(super) fn receive(&mut self, link: LinkId, receipt: Receipt) {
         let Some(outflow) = self.outflows.get_mut(&link) else { return };
         outflow.receive(receipt, self.now);
@@ -150,16 +146,21 @@ impl Sequencer {
         }
     }
 
-    /// A transaction wants to start, which will write `bytes` if its node knows that already.
-    pub(super) fn ask_for_credit(&mut self, asker: Asker, name: VolumeName, bytes: Option<u32>) {
-        // It would run on a stale state, and then fetch its pages over the link that is full.
-        if !self.bring_up_to_date(asker.link, &name) {
-            return self.answer(asker, Ok(Answer::NotHere));
+    /// A link's node has had starts for a volume.
+    pub(super) fn offer(&mut self, link: LinkId, name: VolumeName, count: u32) {
+        // They would run on a stale state, and then fetch their pages over the link that is full.
+        if !self.bring_up_to_date(link, &name) {
+            self.replies.push((link, Reply::Behind(name.clone())));
+        }
+        if self.is_rationing()
+            && let Some(shard) = self.shards.get_mut(&name.shard())
+        {
+            shard.counts.starts += count as usize;
         }
         let volume = self.volume_mut(&name);
         let (usual, copies) = volume.map_or((0, 1), |v| (v.usual_commit_bytes, v.copies()));
-        let bytes = bytes.map_or(usual, |bytes| bytes as usize).max(Reply::BYTES_MIN) * copies;
-        self.credits.ask(Start { asker, volume: name, bytes });
+        let bytes = usual.max(Reply::BYTES_MIN) * copies;
+        self.admission.offer(name, f64::from(count) * bytes as f64);
     }
 
     /// Sends a link what it has missed of a volume, out of turn, unless that is much. Says whether

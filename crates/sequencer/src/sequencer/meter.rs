@@ -5,7 +5,7 @@ use std::{cmp::Reverse, mem, time::Duration};
 use fencepost_core::{Lsn, Shard, VolumeCommit, VolumeName};
 
 use super::Sequencer;
-use crate::{Load, Question, Request, load::ShardCounts};
+use crate::{Load, Request, load::ShardCounts};
 
 /// How many of its busiest volumes a lane names.
 const HOTTEST: usize = 5;
@@ -22,12 +22,10 @@ impl Sequencer {
         request: Request,
         act: impl FnOnce(&mut Self, Request),
     ) {
-        let (shard, is_start) = match &request {
-            Request::Ask(_, question) => {
-                (question.shard(), matches!(question, Question::Credit(..)))
-            }
+        let shard = match &request {
+            Request::Ask(_, question) => question.shard(),
             Request::Follow(name, ..) | Request::Renew(name, _) | Request::Release(name, _) => {
-                (name.shard(), false)
+                name.shard()
             }
             _ => return act(self, request),
         };
@@ -35,7 +33,6 @@ impl Sequencer {
         act(self, request);
         if let Some(counts) = self.count_replies(shard, before) {
             counts.messages += 1;
-            counts.starts += usize::from(is_start);
         }
     }
 

@@ -19,7 +19,7 @@ use fencepost_history::ShardHistory;
 use rustc_hash::FxHashMap;
 
 use crate::FanOut;
-use crate::flow::{credits::Credits, outflow::Outflow};
+use crate::flow::{admission::Admission, outflow::Outflow};
 use crate::load::{LaneCounts, ShardCounts};
 use crate::pipeline::{Pipeline, Probe, Put};
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
@@ -89,7 +89,9 @@ pub struct Sequencer {
     volumes_made: Vec<VolumeName>,
     replies: Vec<(LinkId, Reply)>,
     scans: Scans,
-    credits: Credits,
+    admission: Admission,
+    /// The links whose next packet is to bring the terms.
+    untold: BTreeSet<LinkId>,
     outflows: BTreeMap<LinkId, Outflow>,
     /// Links that are behind, and have sent a receipt since the replies were last polled.
     links_with_room: Vec<LinkId>,
@@ -150,7 +152,9 @@ impl Sequencer {
             }
             Request::Prove => self.defer(asker(0), 0, Deferred::Proof),
             Request::Received(receipt) => self.receive(link, receipt),
-            Request::Repay(number) => self.credits.repay(link, number, now),
+            Request::Offered(starts) => {
+                starts.into_iter().for_each(|(name, count)| self.offer(link, name, count));
+            }
         }
     }
 
@@ -159,6 +163,7 @@ impl Sequencer {
         self.addresses.remove(&link);
         self.relaying.remove(&link);
         self.outflows.remove(&link);
+        self.untold.remove(&link);
         self.scans.forget_link(link);
         for volume in self.shards.values_mut().flat_map(|shard| shard.volumes.values_mut()) {
             volume.unfollow(link);
@@ -213,7 +218,9 @@ impl Sequencer {
     /// Sets when a put counts as late, so that a slot is started just to carry its batch. With
     /// `None`, no slot is started without a commit.
     pub fn set_late_after(&mut self, late_after: Option<Duration>) {
-        self.pipeline.late_after = late_after;
+        // Copies would only lengthen a queue on this node's own link.
+        let queued = self.admission.delay() * 3;
+        self.pipeline.late_after = late_after.map(|late_after| late_after + queued);
     }
 
     /// The probed slot was missing.
@@ -264,7 +271,6 @@ impl Sequencer {
                 let queued = self.queued(&name, after, tip);
                 self.answer(asker, Ok(queued));
             }
-            Question::Credit(name, bytes) => self.ask_for_credit(asker, name, bytes),
             Question::Tenure(_) => self.answer(asker, Ok(Answer::Tenure(tenure))),
             Question::Writers(name) => self.answer(asker, Ok(self.writers(&name, asker.link))),
             Question::Locate(locate) if !locate.fresh => {

@@ -1,13 +1,11 @@
-//! Send windows, cursors and credits.
+//! Send windows, cursors and terms.
 
 use std::time::Duration;
 
-use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, VolumeName, Write};
+use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Write};
 use fencepost_sequencer::{Question, Reply, Request};
 
 use crate::rig::{Rig, TENURE, sale, shop};
-
-const BIG: u32 = 512 << 10;
 
 /// Saves a commit of 40 KiB on top of `base`.
 fn save_ten_pages(rig: &mut Rig, base: u64) {
@@ -22,6 +20,8 @@ fn news(rig: &mut Rig) -> String {
     let word = |(_, reply)| match reply {
         Reply::Commit(_, commit) => Some(commit.lsn().to_string()),
         Reply::Following(_, from, _) => Some(format!("from-{}", from.lsn)),
+        Reply::Behind(_) => Some("behind".into()),
+        Reply::Terms(..) => Some("terms".into()),
         Reply::Fresh(_) => Some("fresh".into()),
         _ => None,
     };
@@ -38,24 +38,15 @@ fn stalled_follower() -> Rig {
     rig
 }
 
-/// A lane that rations, at its lowest limit: two commits of 512 KiB.
+/// A lane that has just begun to ration.
 fn rationing() -> Rig {
     let mut rig = Rig::new();
     [0, 200].into_iter().for_each(|delay_ms| rig.tick_with_delay(delay_ms));
-    let pages = (0..210).map(|page| Write::whole(page, vec![0; PAGE_BYTES].into()));
+    let pages = (0..500).map(|page| Write::whole(page, vec![0; PAGE_BYTES].into()));
     rig.commit(Proposal { changes: Changes::Inline(pages.collect()), ..sale("heavy", Lsn(1), 0) });
     rig.tick_with_delay(200);
     assert!(rig.sequencer.is_rationing());
     rig
-}
-
-/// What the starts have come to, once the pace and the link's packets have had their time.
-fn dealt<const N: usize>(rig: &mut Rig, starts: [u64; N]) -> [String; N] {
-    for _ in 0..30 {
-        rig.pass(Duration::from_millis(10));
-        rig.answers([]);
-    }
-    rig.answers(starts)
 }
 
 #[test]
@@ -84,10 +75,10 @@ fn a_follower_whose_commits_have_left_memory_starts_afresh() {
 }
 
 #[test]
-fn a_node_that_is_far_behind_on_a_volume_gets_no_credit_for_it() {
+fn a_node_that_is_far_behind_on_a_volume_is_told_so_when_it_has_starts_for_it() {
     let mut rig = stalled_follower();
-    let start = rig.ask(Question::Credit(shop(), None));
-    assert_eq!(rig.answers([start]), ["NotHere"]);
+    rig.request(Request::Offered(vec![(shop(), 1)]));
+    assert_eq!(news(&mut rig), "behind");
 }
 
 #[test]
@@ -110,38 +101,18 @@ fn a_link_that_has_become_longer_is_not_taken_for_a_full_one_for_ever() {
 }
 
 #[test]
-fn starts_wait_for_credits_to_come_back_and_are_refused_if_none_do() {
+fn starts_and_terms_make_no_packets_of_their_own() {
     let mut rig = rationing();
-    let starts = [(); 4].map(|()| rig.ask(Question::Credit(shop(), Some(BIG))));
-    assert_eq!(dealt(&mut rig, starts), ["Credit", "Credit", "waits", "waits"]);
-    rig.request(Request::Repay(starts[0]));
-    assert_eq!(dealt(&mut rig, starts), ["Credit", "Credit", "Credit", "waits"]);
-    rig.wait(Duration::from_millis(1400));
-    assert_eq!(dealt(&mut rig, starts)[3], "overloaded");
-}
-
-#[test]
-fn a_long_backlog_is_refused_within_a_second_and_later_starts_sooner() {
-    let mut rig = rationing();
-    let starts = [(); 200].map(|()| rig.ask(Question::Credit(shop(), Some(BIG))));
-    dealt(&mut rig, []);
-    rig.pass(Duration::from_millis(400));
-    let later = rig.ask(Question::Credit(shop(), Some(BIG)));
-    rig.wait(Duration::from_millis(100));
-    assert_eq!(dealt(&mut rig, [starts[199], later]), ["overloaded", "waits"]);
-    rig.wait(Duration::ZERO);
-    assert_eq!(dealt(&mut rig, [later]), ["overloaded"]);
-}
-
-#[test]
-fn a_quiet_volume_goes_before_the_backlog_of_a_busy_one() {
-    let (mut rig, quiet) = (rationing(), "quiet".parse::<VolumeName>().unwrap());
-    rig.sequencer.carry(quiet.shard(), TENURE, Default::default(), Ok(Vec::new()));
-    let busy = [(); 9].map(|()| rig.ask(Question::Credit(shop(), Some(BIG))));
-    dealt(&mut rig, []);
-    let small = rig.ask(Question::Credit(quiet, Some(400)));
-    rig.request(Request::Repay(busy[0]));
-    assert_eq!(dealt(&mut rig, [small, busy[3]]), ["Credit", "waits"]);
+    for _ in 0..3 {
+        rig.request(Request::Offered(vec![(shop(), 1000)]));
+        rig.wait(Duration::from_millis(100));
+        assert_eq!(rig.sequencer.poll_replies().count(), 0);
+    }
+    for expected in ["terms", ""] {
+        rig.ask(Question::Tenure(shop().shard()));
+        rig.pass(Duration::from_millis(100));
+        assert_eq!(news(&mut rig), expected);
+    }
 }
 
 #[test]
@@ -149,7 +120,7 @@ fn a_sequencer_that_may_not_speak_yet_lets_its_timer_sleep_and_then_answers_on_t
     let mut rig = Rig::new();
     let speaks_at = rig.now + Duration::from_millis(300);
     rig.sequencer.keep_silent_until(speaks_at);
-    let asked = [Question::Credit(shop(), None), Question::Tenure(shop().shard())];
+    let asked = [Question::Writers(shop()), Question::Tenure(shop().shard())];
     let asked = asked.map(|question| rig.ask(question));
     // The driver's timer: it does all that is due, and sleeps until more is.
     while rig.now < speaks_at {
@@ -160,5 +131,5 @@ fn a_sequencer_that_may_not_speak_yet_lets_its_timer_sleep_and_then_answers_on_t
         rig.pass(due_at - rig.now);
     }
     assert_eq!(rig.now, speaks_at);
-    assert_eq!(rig.answers(asked), ["Credit".into(), format!("Tenure({TENURE:?})")]);
+    assert_eq!(rig.answers(asked), ["Writers([])".into(), format!("Tenure({TENURE:?})")]);
 }

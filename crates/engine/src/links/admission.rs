@@ -1,0 +1,109 @@
+//! The one place where a node holds new work back: before a transaction or a commit starts.
+//!
+//! Nearly always a start goes on at once. It waits while its lane has no sequencer, and at the lane's
+//! [`Gate`] while the lane rations (see [`fencepost_sequencer::flow`]). Neither a wait nor a refusal
+//! sends anything.
+
+use std::{sync::Arc, time::Duration};
+
+use fencepost_bucket::Host;
+use fencepost_core::{Error, Result, VolumeName};
+use fencepost_sequencer::flow::{Gate, TICK, Terms, WAIT_MAX};
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, sleep};
+
+use super::{Link, Routes};
+
+/// Starts that have waited for a lane go on this far apart, or other lanes' volumes would queue
+/// behind them. A longer backlog shares the places.
+const BACKLOG_GAP: Duration = Duration::from_micros(1250);
+const BACKLOG_PLACES: u32 = 640;
+
+/// For how long the sequencer's word holds that its lane rations, or that this node is behind.
+const HEARD_FOR: Duration = Duration::from_secs(2);
+
+/// What a link has said about starts.
+#[derive(Default)]
+pub(super) struct Heard {
+    /// With how old they were, and when that was.
+    terms: Option<(Arc<Terms>, Duration, Instant)>,
+    behind_until: FxHashMap<VolumeName, Instant>,
+}
+
+impl Heard {
+    pub fn set(&mut self, terms: Arc<Terms>, age: Duration) {
+        self.terms = Some((terms, age.min(TICK), Instant::now()));
+    }
+
+    pub fn fall_behind(&mut self, volume: VolumeName) {
+        let now = Instant::now();
+        self.behind_until.retain(|_, until| now < *until);
+        self.behind_until.insert(volume, now + HEARD_FOR);
+    }
+}
+
+impl Link {
+    /// Whether its lane has lately said that it rations.
+    pub fn is_rationed(&self) -> bool {
+        self.terms.lock().terms.as_ref().is_some_and(|(.., at)| at.elapsed() < HEARD_FOR)
+    }
+
+    /// A volume's gate as it is by now.
+    fn gate(&self, volume: &VolumeName) -> Gate {
+        let heard = self.terms.lock();
+        if self.is_slow() && heard.behind_until.get(volume).is_some_and(|at| Instant::now() < *at) {
+            return Gate { wait: Duration::MAX, speed: 0.0, share: 0.0 };
+        }
+        heard.terms.as_ref().map_or(Gate::OPEN, |(terms, age, heard_at)| {
+            let gate = terms.gate(volume);
+            Gate { wait: gate.wait_after(*age + heard_at.elapsed()), ..gate }
+        })
+    }
+}
+
+impl Routes {
+    /// Waits until work on a volume may start, and gives the link that serves it.
+    pub async fn admit(&self, volume: &VolumeName, host: &dyn Host) -> Result<Arc<Link>> {
+        let is_open = |gate: Gate| gate.wait.is_zero() && gate.share >= 1.0;
+        match self.link_now(volume.shard()).inspect(|link| link.offer(volume)) {
+            Some(link) if link.is_trusted() && is_open(link.gate(volume)) => Ok(link),
+            _ => Box::pin(self.wait_at_gate(volume, host)).await,
+        }
+    }
+
+    async fn wait_at_gate(&self, volume: &VolumeName, host: &dyn Host) -> Result<Arc<Link>> {
+        let arrived_at = Instant::now();
+        loop {
+            let link = self.await_lane(volume).await?;
+            let Gate { wait, speed, share } = link.gate(volume);
+            let left = wait.saturating_sub(arrived_at.elapsed());
+            if left.is_zero() {
+                let is_drawn = (host.random() as f64) < f64::from(share) * u64::MAX as f64;
+                return if is_drawn { Ok(link) } else { Err(overloaded()) };
+            }
+            // A silent sequencer may have failed, and then its successor will serve.
+            if arrived_at.elapsed() > WAIT_MAX + 5 * TICK && link.is_lively() {
+                return Err(overloaded());
+            }
+            // New terms come once in a tick.
+            let due_in = left.min(WAIT_MAX).div_f32(speed.max(0.01));
+            sleep(due_in.clamp(Duration::from_millis(1), TICK)).await;
+        }
+    }
+
+    /// Holds a start back while its lane is away, as the state here would be stale by the commit.
+    async fn await_lane(&self, volume: &VolumeName) -> Result<Arc<Link>> {
+        if let Some(link) = self.link_now(volume.shard()).filter(|link| link.is_trusted()) {
+            return Ok(link);
+        }
+        let place = self.join_backlog(volume.shard());
+        let link = self.link(volume.shard()).await?;
+        sleep(BACKLOG_GAP * (place % BACKLOG_PLACES)).await;
+        Ok(link)
+    }
+}
+
+fn overloaded() -> Error {
+    let why = "the volume's sequencer is offered more than it can carry; wait, then try again";
+    Error::Overloaded(why.into())
+}
