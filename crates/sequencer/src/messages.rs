@@ -57,6 +57,8 @@ pub enum Question {
         only_copy: bool,
         /// How many commits its node sent in the same turn before it, if later ones may build on it.
         place: Option<u32>,
+        /// If set, `Stale` may come as the answer to a [`Question::Peek`] at its pages, from this state.
+        peek: Option<Head>,
     },
     /// Say when this proposal's reads are durable and current. Nothing is committed.
     Confirm(Arc<Proposal>),
@@ -79,6 +81,9 @@ pub enum Question {
     Locate(Locate),
     /// Queue for a turn on these pages.
     Turn(VolumeName, PageSet, TurnTerms),
+    /// Show the tip of some pages at once, as a grant would, but hold nothing. It is `Stale` if
+    /// these pages are so wanted that the node had better queue for a turn.
+    Peek(VolumeName, Excerpt),
     /// The whole commits after this LSN and up to this tip, of which a grant brought an excerpt.
     Queued(VolumeName, Lsn, Head),
     /// The tenure for which to upload.
@@ -95,6 +100,7 @@ impl Question {
             Self::Head(volume)
             | Self::Writers(volume)
             | Self::Queued(volume, ..)
+            | Self::Peek(volume, _)
             | Self::Turn(volume, ..) => volume.shard(),
             Self::Locate(locate) => locate.volume.shard(),
             Self::List { shard, .. } | Self::Tenure(shard) => *shard,
@@ -109,9 +115,6 @@ pub struct TurnTerms {
     pub id: u64,
     /// The turn ends if it is not renewed for this long.
     pub lapse: Duration,
-    /// Whether the node would rather risk a conflict than keep others waiting. Unless its pages are
-    /// contended, it is then shown the tip and holds nothing.
-    pub may_share: bool,
     /// What a grant must bring if the node follows through a relay. `None` if the node needs whole
     /// commits, and then it is not handed to a relay for a while.
     pub excerpt: Option<Excerpt>,
@@ -188,7 +191,7 @@ pub enum Answer {
     Listed(Vec<(VolumeName, Head)>),
     /// For [`Question::Locate`].
     Located(Located),
-    /// For [`Question::Turn`].
+    /// For [`Question::Turn`] and [`Question::Peek`].
     Turn(Grant),
     /// For [`Question::Queued`], unless that tip is lost or forgotten: then it is `Stale`.
     Queued(Vec<Arc<Commit>>),

@@ -1,15 +1,10 @@
 //! One volume's queue for turns on its pages.
 //!
 //! Turns only save wasted attempts. The conflict check still decides every commit.
-//!
-//! A turn that is held lasts a round trip, and on a busy machine much longer. A page that a quarter
-//! of a hot volume's transactions read would be held most of the time, and each slow holder would
-//! stall the rest. So a quick transaction's first turns hold nothing: they show the tip, which leaves
-//! only a round trip in which to meet a rival. Pages that nearly every commit changes are always held.
 
 use std::{collections::VecDeque, time::Duration};
 
-use fencepost_core::{Lsn, PageSet, Proposal, Resize, Stretch};
+use fencepost_core::{Lsn, PageSet, Proposal, Resize};
 
 use crate::sequencer::{Asker, Submission};
 use crate::{Excerpt, LinkId, TurnTerms};
@@ -17,9 +12,8 @@ use crate::{Excerpt, LinkId, TurnTerms};
 /// A plain commit waits at most this long for other writers' turns.
 const PARKED_MAX: Duration = Duration::from_secs(3);
 
-/// Pages are contended if so many of the volume's last commits changed them.
-const CONTENDED: usize = 12;
-const LAST_COMMITS: usize = 16;
+/// With this many waiting for a turn on some pages, whoever only peeks at them would lose.
+const WAITERS_CONTENDED: usize = 3;
 
 struct Held {
     id: u64,
@@ -58,7 +52,7 @@ impl Turns {
 
     /// Takes the first waiter whose pages are neither held nor wanted by one ahead of it, so that
     /// small requests cannot keep passing a large one. A node then holds its turn.
-    pub fn pop_ready(&mut self, now: Duration, recent: &Stretch) -> Option<Waiter> {
+    pub fn pop_ready(&mut self, now: Duration, tip: Lsn) -> Option<Waiter> {
         let is_ready = |(index, (pages, waiter)): (usize, &(PageSet, Waiter))| {
             let ahead = self.queue.range(..index).map(|(pages, _)| pages);
             let mut rivals = self.held.iter().map(|held| &held.pages).chain(ahead);
@@ -67,9 +61,7 @@ impl Turns {
         };
         let (pages, waiter) =
             self.queue.remove(self.queue.iter().enumerate().position(is_ready)?)?;
-        if let Waiter::Node(asker, TurnTerms { id, lapse, may_share, .. }) = waiter {
-            let is_shared = may_share && !is_contended(&pages, recent);
-            let pages = if is_shared { PageSet::default() } else { pages };
+        if let Waiter::Node(asker, TurnTerms { id, lapse, .. }) = waiter {
             let lapses_at = now + lapse;
             self.held.push(Held {
                 id,
@@ -77,7 +69,7 @@ impl Turns {
                 pages,
                 lapse,
                 lapses_at,
-                base: recent.end().lsn,
+                base: tip,
                 chain: Vec::new(),
             });
         }
@@ -91,6 +83,13 @@ impl Turns {
             Resize::Fit => proposal.changes.overlaps(&held.pages),
             Resize::To(_) | Resize::Delete => !held.pages.is_empty(),
         })
+    }
+
+    /// Whether a transaction on these pages has little chance without a turn.
+    pub fn are_contended(&self, pages: &PageSet) -> bool {
+        let rivals = self.queue.iter().filter(|(wanted, _)| wanted.overlaps(pages));
+        rivals.take(WAITERS_CONTENDED).count() == WAITERS_CONTENDED
+            || self.held.iter().any(|held| held.pages == PageSet::all())
     }
 
     /// The commits accepted in a turn, while it lives.
@@ -153,12 +152,6 @@ impl Turns {
     fn held_mut(&mut self, turn: u64) -> Option<&mut Held> {
         self.held.iter_mut().find(|held| held.id == turn)
     }
-}
-
-/// With few commits to go by, it takes them to be.
-fn is_contended(pages: &PageSet, recent: &Stretch) -> bool {
-    let last = recent.between(recent.start(), recent.end().lsn).rev().take(LAST_COMMITS);
-    last.filter(|commit| !commit.alters(pages)).count() <= LAST_COMMITS - CONTENDED
 }
 
 impl Waiter {

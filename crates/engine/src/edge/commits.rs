@@ -3,8 +3,10 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_core::limits::REQUEST_TIME_MAX;
-use fencepost_core::{Changes, Error, Lsn, Proposal, Result, VolumeName, Write, check_writes};
-use fencepost_sequencer::{Answer, Question};
+use fencepost_core::{
+    Changes, Error, Head, Lsn, Proposal, Result, VolumeName, Write, check_writes,
+};
+use fencepost_sequencer::{Answer, Grant, Question};
 use futures::{StreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -16,16 +18,16 @@ const RESEND_GAP: Duration = Duration::from_millis(50);
 /// What a sequencer made of a proposal, short of an error.
 pub enum Sent {
     Saved(Lsn),
-    /// See [`Answer::Stale`].
-    Stale,
+    /// See [`Answer::Stale`]. It may come with the peek that was asked for.
+    Stale(Option<Box<Grant>>),
 }
 
 /// How a proposal is sent.
 pub enum Sending {
     /// Other copies may exist, so only an LSN or a durable conflict will do.
     Final,
-    /// It has never been sent, so a refusal at the tip is enough.
-    First(Option<Seat>),
+    /// It has never been sent, so a refusal at the tip is enough. That may bring a peek from this state.
+    First(Option<Seat>, Option<Head>),
 }
 
 impl Edge {
@@ -103,7 +105,7 @@ impl Edge {
         let outdated = "the volume's sequencer changed during the upload; send it again";
         match self.try_to_settle(proposal, deadline).await? {
             Sent::Saved(lsn) => Ok(lsn),
-            Sent::Stale => Err(Error::Unavailable(outdated.into())),
+            Sent::Stale(_) => Err(Error::Unavailable(outdated.into())),
         }
     }
 
@@ -127,9 +129,9 @@ impl Edge {
         sending: Sending,
         deadline: Instant,
     ) -> Result<Sent> {
-        let (is_first, mut seat) = match sending {
-            Sending::Final => (false, None),
-            Sending::First(seat) => (true, seat),
+        let (is_first, mut seat, peek) = match sending {
+            Sending::Final => (false, None, None),
+            Sending::First(seat, peek) => (true, seat, peek),
         };
         // Whether a copy is out whose answer we have not seen. It may be saved at any time.
         let mut in_doubt = false;
@@ -145,6 +147,7 @@ impl Edge {
                                 proposal: proposal.clone(),
                                 only_copy,
                                 place,
+                                peek,
                             })
                         };
                         let asked = match seat.take() {
@@ -161,7 +164,8 @@ impl Edge {
                         self.discard_if_twin_won(proposal, lsn);
                         return Ok(Sent::Saved(lsn));
                     }
-                    Some(Ok(Answer::Stale)) => return Ok(Sent::Stale),
+                    Some(Ok(Answer::Stale)) => return Ok(Sent::Stale(None)),
+                    Some(Ok(Answer::Turn(peek))) => return Ok(Sent::Stale(Some(peek.into()))),
                     // Its writer would upload it again, and leave this upload behind.
                     Some(Err(Error::Overloaded(_)))
                         if !is_first && proposal.changes.bulk().is_some() =>

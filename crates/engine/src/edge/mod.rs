@@ -9,6 +9,7 @@ mod eviction;
 mod feed;
 mod foresight;
 mod misses;
+mod peeks;
 mod preview;
 mod reads;
 mod recovery;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::alerts::Alerts;
 use super::foresight::Foresight;
+use super::peeks::Peekers;
 use super::recovery::Recovery;
 use super::relay::Source;
 use super::siblings::Siblings;
@@ -26,6 +27,7 @@ pub struct Replica {
     pub volume: VolumeName,
     pub source: Mutex<Source>,
     pub waiting: Mutex<Waiting>,
+    pub peekers: Peekers,
     pub foresight: Mutex<Foresight>,
     pub siblings: Mutex<Siblings>,
     pub warmth: Mutex<Warmth>,
@@ -114,8 +116,20 @@ impl Replica {
             idle_seconds: 0,
         };
         let state = Mutex::new(state);
-        let (source, waiting, foresight, siblings, warmth, recovery, opening) = Default::default();
-        Self { volume, source, waiting, foresight, siblings, warmth, recovery, opening, state }
+        let (source, waiting, peekers, foresight, siblings, warmth, recovery, opening) =
+            Default::default();
+        Self {
+            volume,
+            source,
+            waiting,
+            peekers,
+            foresight,
+            siblings,
+            warmth,
+            recovery,
+            opening,
+            state,
+        }
     }
 
     /// The latest state known here, which may be behind.

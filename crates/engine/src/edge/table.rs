@@ -23,8 +23,6 @@ pub struct Wish {
     pub writes: PageSet,
     pub hold: Duration,
     pub losses: u32,
-    /// Whether it has run so briefly that it would seldom meet a rival.
-    pub is_quick: bool,
 }
 
 impl Wish {

@@ -9,13 +9,14 @@ use fencepost_core::{
     VolumeName,
 };
 use fencepost_history::Priority;
-use fencepost_sequencer::{Answer, Question};
+use fencepost_sequencer::{Answer, Grant, Question};
 use fencepost_service::{CommitsSince, Outcome, Transaction};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
 use super::commits::{Sending, Sent};
 use super::foresight;
+use super::peeks::Peeks;
 use super::replica::After;
 use super::table::{Seat, Wish};
 use super::view::{View, state_is_gone};
@@ -33,8 +34,7 @@ struct Attempt {
     seat: Option<Seat>,
     /// How many earlier attempts conflicted.
     losses: u32,
-    /// Unless an earlier attempt took long to run.
-    is_quick: bool,
+    peeks: Peeks,
     /// When it could start to run, after any wait.
     began: Instant,
     /// By when the call that began it must be answered.
@@ -69,7 +69,7 @@ impl Edge {
             whole: OnceCell::new(),
             seat: None,
             losses: 0,
-            is_quick: true,
+            peeks: Peeks::default(),
             began: Instant::now(),
             deadline,
             waiter: None,
@@ -77,6 +77,13 @@ impl Edge {
         match turn {
             None if is_doomed => {
                 let pages: PageSet = first_pages.iter().copied().collect();
+                if let Some(after) = attempt.peeks.next_from(&attempt.replica)
+                    && let peek = self.peek(&attempt.replica, pages.clone(), after)
+                    && let Some(grant) =
+                        timeout_at(deadline, peek).await.map_err(|_| out_of_time())??
+                {
+                    return Ok(attempt.after_peek(grant));
+                }
                 attempt.in_turn(pages.clone(), pages, foresight::HOLD, deadline).await
             }
             None => Ok(attempt),
@@ -106,6 +113,13 @@ impl Attempt {
         self.whole.get_or_try_init(fetch).await
     }
 
+    /// The next attempt, on the tip and with no turn.
+    fn after_peek(mut self: Box<Self>, grant: Grant) -> Box<dyn Transaction> {
+        self.view = self.peeks.take(grant, &self.replica, self.edge.env.host.random());
+        (self.whole, self.began) = (OnceCell::new(), Instant::now());
+        self
+    }
+
     /// The next attempt, in a turn on `pages`.
     async fn in_turn(
         mut self: Box<Self>,
@@ -115,8 +129,8 @@ impl Attempt {
         deadline: Instant,
     ) -> Result<Box<dyn Transaction>> {
         self.seat = None;
-        let is_quick = self.is_quick && pages != PageSet::all();
-        let wish = Wish { pages, writes, hold, losses: self.losses, is_quick };
+        self.peeks.stop();
+        let wish = Wish { pages, writes, hold, losses: self.losses };
         let turn = self.edge.await_turn(&self.replica, wish, self.waiter.take(), deadline);
         let (view, seat) = turn.await.ok_or_else(crowded)??;
         (self.view, self.seat, self.losses) = (view, Some(seat), self.losses + 1);
@@ -203,13 +217,16 @@ impl Transaction for Attempt {
         let unuploaded =
             (retry.is_none() && self.edge.must_upload(&proposal)).then(|| proposal.clone());
         let proposal = self.edge.prepare(proposal, deadline).await?;
-        let outcome = self.edge.send(&proposal, Sending::First(seat), deadline).await;
-        if let Some(tip) = proposal.base.tip.filter(|_| !matches!(outcome, Ok(Sent::Saved(_)))) {
+        let is_quick = retry.is_some() && ran_for < foresight::HOLD && !proposal.is_strict();
+        let peek = self.peeks.next_from(&self.replica).filter(|_| is_quick);
+        let turn = proposal.base.tip.filter(|_| seat.is_some());
+        let outcome = self.edge.send(&proposal, Sending::First(seat, peek), deadline).await;
+        if let Some(tip) = turn.filter(|_| !matches!(outcome, Ok(Sent::Saved(_)))) {
             self.replica.waiting.lock().spoil(tip);
         }
         let is_refused = match &outcome {
             // Unless this very copy is about to be settled.
-            Ok(Sent::Stale) => retry.is_some() || unuploaded.is_some(),
+            Ok(Sent::Stale(_)) => retry.is_some() || unuploaded.is_some(),
             other => matches!(
                 other,
                 Err(Error::Conflict { .. } | Error::Identical { .. } | Error::Overloaded(_))
@@ -220,19 +237,22 @@ impl Transaction for Attempt {
         }
         match (outcome, retry) {
             (Ok(Sent::Saved(lsn)), _) => Ok(Outcome::Done(lsn)),
+            (Ok(Sent::Stale(Some(grant))), Some(_)) => {
+                self.replica.foresight.lock().lost(ran_for);
+                Ok(Outcome::Again(self.after_peek(*grant)))
+            }
             // The upload may have outlived its tenure. A plain commit makes as many as it takes.
-            (Ok(Sent::Stale), None) if let Some(unuploaded) = unuploaded => {
+            (Ok(Sent::Stale(_)), None) if let Some(unuploaded) = unuploaded => {
                 Box::pin(self.edge.commit(unuploaded, deadline)).await.map(Outcome::Done)
             }
-            (Ok(Sent::Stale), None) => {
+            (Ok(Sent::Stale(_)), None) => {
                 Box::pin(self.edge.settle(&proposal, deadline)).await.map(Outcome::Done)
             }
             (
-                Ok(Sent::Stale) | Err(Error::Conflict { .. } | Error::Identical { .. }),
+                Ok(Sent::Stale(_)) | Err(Error::Conflict { .. } | Error::Identical { .. }),
                 Some(hold),
             ) => {
                 self.replica.foresight.lock().lost(ran_for);
-                self.is_quick &= ran_for < foresight::HOLD;
                 let writes =
                     if proposal.is_strict() { PageSet::all() } else { proposal.changes.pages() };
                 self.in_turn(proposal.footprint(), writes, hold, deadline).await.map(Outcome::Again)
@@ -271,7 +291,6 @@ impl Transaction for Attempt {
         match (timeout_at(deadline, ask).await.map_err(|_| out_of_time())??, retry) {
             (Answer::Saved(lsn), _) => Ok(Outcome::Done(lsn)),
             (Answer::Stale, Some(hold)) => {
-                self.is_quick &= self.began.elapsed() < foresight::HOLD;
                 self.in_turn(reads, PageSet::default(), hold, deadline).await.map(Outcome::Again)
             }
             (Answer::Stale, None) => {

@@ -13,7 +13,7 @@ use super::table::{Seat, Table, Waiter, Wish};
 use super::{Edge, out_of_time, replica::Replica, view::View};
 use crate::{links::Link, transport::Path};
 
-/// A transaction that has lost more often runs only in a turn that holds its pages.
+/// A transaction that has lost more often runs only in a turn that covers its pages.
 const LOSSES_UNCOVERED_MAX: u32 = 1;
 /// The transactions of one turn. Other nodes wait for all of them.
 const RUNNERS_MAX: usize = 48;
@@ -63,6 +63,15 @@ impl Waiting {
     /// Notes that a turn's commits are not what this node chained, so that nobody builds on them.
     pub fn spoil(&mut self, tip: Tip) {
         self.spoiled_turn = Some(tip.turn);
+    }
+
+    /// Whether no turn is held or awaited here, and an excerpt is likely to do.
+    pub fn is_calm(&self) -> bool {
+        !self.has_task && !self.wants_whole_commits()
+    }
+
+    fn wants_whole_commits(&self) -> bool {
+        self.whole_grants_until.is_some_and(|until| Instant::now() < until)
     }
 
     pub fn want_whole_commits(&mut self) {
@@ -122,7 +131,7 @@ impl Edge {
 
     async fn take_turns(self: Arc<Self>, replica: Arc<Replica>) {
         loop {
-            let (pages, may_share) = {
+            let pages = {
                 let mut waiting = replica.waiting.lock();
                 waiting.widens = None;
                 waiting.forget_abandoned();
@@ -131,20 +140,17 @@ impl Edge {
                     return;
                 }
                 let first = waiting.waiters.iter().take(RUNNERS_MAX);
-                let may_lose =
-                    |(wish, _): &Waiter| wish.is_quick && wish.losses <= LOSSES_UNCOVERED_MAX;
-                let may_share = first.clone().all(may_lose);
-                (first.flat_map(|(wish, _)| wish.pages.runs()).cloned().collect(), may_share)
+                first.flat_map(|(wish, _)| wish.pages.runs()).cloned().collect()
             };
             let outcome = tokio::select! {
                 biased;
-                outcome = self.ask_for_turn(&replica, &pages, may_share) => outcome,
+                outcome = self.ask_for_turn(&replica, &pages) => outcome,
                 () = unwanted(&replica) => continue,
             };
             match outcome {
                 Ok(Some((turn, grant))) => {
                     let path = turn.link.path;
-                    turn.serve(grant, &pages, may_share).await;
+                    turn.serve(grant, &pages).await;
                     if path == Path::Inbox {
                         sleep(INBOX_REST).await;
                     }
@@ -159,7 +165,6 @@ impl Edge {
         &self,
         replica: &Arc<Replica>,
         pages: &PageSet,
-        may_share: bool,
     ) -> Result<Option<(Turn, Grant)>> {
         while replica.source.lock().is_late() {
             sleep(RENEW_GAP).await;
@@ -168,15 +173,14 @@ impl Edge {
         let lapse = if link.path == Path::Inbox { INBOX_LAPSE } else { LAPSE };
         let (id, renew_at) = (self.env.host.random(), Instant::now() + RENEW_GAP);
         let turn = Turn { replica: replica.clone(), link, id, renew_at };
-        let whole_until = replica.waiting.lock().whole_grants_until;
-        let excerpt = excerpt(replica, pages).filter(|_| whole_until < Some(Instant::now()));
+        let excerpt =
+            excerpt(replica, pages).filter(|_| !replica.waiting.lock().wants_whole_commits());
         let is_relayed = replica.source.lock().is_relayed();
         if is_relayed && excerpt.is_none() {
             self.replicas.follow_directly(replica);
         }
         let widens = (is_relayed && excerpt.is_some()).then(|| (turn.link.clone(), id));
-        let terms =
-            TurnTerms { id, lapse, may_share: may_share && turn.link.hears_directly(), excerpt };
+        let terms = TurnTerms { id, lapse, excerpt };
         let asked = turn.link.ask(Question::Turn(replica.volume.clone(), pages.clone(), terms));
         replica.waiting.lock().widens = widens;
         let answer = asked.answer().await;
@@ -190,16 +194,15 @@ impl Edge {
 
 impl Turn {
     /// Runs those who wait now. Later arrivals wait for the next turn, so that other nodes get theirs.
-    async fn serve(self, grant: Grant, covered: &PageSet, may_be_shared: bool) {
+    async fn serve(self, grant: Grant, covered: &PageSet) {
         let may_run = |(wish, _): &mut Waiter| {
             let fits = |pages: &PageSet| pages.union(&wish.pages) == *pages;
-            (wish.losses <= LOSSES_UNCOVERED_MAX || (fits(covered) && !may_be_shared))
+            (wish.losses <= LOSSES_UNCOVERED_MAX || fits(covered))
                 && grant.excerpt.as_ref().is_none_or(|excerpt| fits(&excerpt.pages))
         };
         let replica = self.replica.clone();
         let standing =
             replica.waiting.lock().waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
-        replica.expect(grant.head.lsn);
         if *covered == PageSet::all() {
             replica.waiting.lock().last_grant.set(grant.head, &grant.queued);
         }
@@ -262,9 +265,7 @@ mod tests {
         let join = |_| {
             let (pages, writes, (waiter, seat)) =
                 (PageSet::all(), PageSet::all(), oneshot::channel());
-            waiting
-                .waiters
-                .push((Wish { pages, writes, hold: LAPSE, losses: 0, is_quick: false }, waiter));
+            waiting.waiters.push((Wish { pages, writes, hold: LAPSE, losses: 0 }, waiter));
             seat
         };
         let mut seats: Vec<_> = (0..WAITERS_MAX).map(join).collect();

@@ -28,6 +28,7 @@ impl View {
     /// The tip of a grant.
     pub fn in_turn(grant: Grant, turn: u64, replica: &Replica) -> Self {
         let Grant { tenure, head, tip, mut queued, excerpt, .. } = grant;
+        replica.expect(head.lsn);
         if excerpt.is_some() {
             tracing::debug!(volume = %replica.volume, "was granted an excerpt");
         }

@@ -119,7 +119,12 @@ mod tests {
         };
         let (volume, commit) =
             (proposal.volume.clone(), proposal.clone().into_commit(&Head::default(), Timestamp(1)));
-        let question = Question::Commit { proposal: proposal.into(), only_copy: true, place: None };
+        let question = Question::Commit {
+            proposal: proposal.into(),
+            only_copy: true,
+            place: None,
+            peek: None,
+        };
         let up = [
             ToLane::Request(Request::Ask(1, question)),
             ToLane::Order(Order::Give { moves: vec![(volume.shard(), Lane(1))], homes: [].into() }),

@@ -18,20 +18,14 @@ const UNCOMPACTED_BYTES_MAX: usize = 192 << 20;
 impl Sequencer {
     /// Takes a proposal from a node. A write past its page would be stored for good, and break
     /// every reader of the volume, so the node's own check is not relied on.
-    pub(super) fn propose(
-        &mut self,
-        asker: Asker,
-        proposal: Arc<Proposal>,
-        only_copy: bool,
-        place: Option<u32>,
-    ) {
+    pub(super) fn propose(&mut self, submission: Submission) {
+        let Submission { asker, ref proposal, .. } = submission;
         let check_upload = |bulk| fencepost_history::check_upload(&proposal.volume, bulk);
         let checked = proposal.check().and(proposal.changes.bulk().map_or(Ok(()), check_upload));
         if let Err(flaw) = checked {
             return self.answer(asker, Err(flaw));
         }
-        let scan = Scan::new(&proposal);
-        self.submit(Submission { asker, proposal, only_copy, place, scan, yields: true });
+        self.submit(submission);
     }
 
     /// Accepts, refuses or parks a proposal.
@@ -68,7 +62,7 @@ impl Sequencer {
                 return self.defer_without_lease(asker, invalid(message));
             }
             Verdict::Conflict { .. } | Verdict::Ahead if only_copy => {
-                return self.answer(asker, Ok(Answer::Stale));
+                return self.refuse_as_stale(submission);
             }
             // If the cause were lost, another copy could still be accepted.
             Verdict::Conflict { cause, identical } => (once_durable(cause), conflict(identical)),
@@ -86,7 +80,7 @@ impl Sequencer {
                 return self.defer_without_lease(asker, Deferred::Fixed(Ok(Answer::Stale)));
             }
             Verdict::Clear if uploaded_for < tenure => (0, Deferred::Fixed(Ok(Answer::Stale))),
-            Verdict::Clear if blocked && only_copy => return self.answer(asker, Ok(Answer::Stale)),
+            Verdict::Clear if blocked && only_copy => return self.refuse_as_stale(submission),
             Verdict::Clear if blocked => {
                 return self.enqueue(name, proposal.footprint(), Waiter::Commit(submission));
             }

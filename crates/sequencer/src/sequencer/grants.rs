@@ -28,7 +28,7 @@ impl Sequencer {
     pub(super) fn serve_queue(&mut self, name: &VolumeName) {
         let now = self.now;
         while let Some(volume) = self.volume_mut(name)
-            && let Some(waiter) = volume.turns.pop_ready(now, &volume.recent)
+            && let Some(waiter) = volume.turns.pop_ready(now, volume.recent.end().lsn)
         {
             match waiter {
                 Waiter::Commit(parked) => self.submit(Submission { yields: false, ..parked }),
@@ -40,12 +40,30 @@ impl Sequencer {
         }
     }
 
+    /// Answers [`Question::Peek`](crate::Question::Peek).
+    pub(super) fn peek(&mut self, asker: Asker, name: &VolumeName, wanted: Excerpt) {
+        match self.volume_mut(name).filter(|volume| !volume.turns.are_contended(&wanted.pages)) {
+            Some(_) => self.grant(asker, name, Some(wanted)),
+            None => self.answer(asker, Ok(Answer::Stale)),
+        }
+    }
+
+    /// Refuses the only copy of a proposal, and shows its node the tip if it has asked for that.
+    pub(super) fn refuse_as_stale(&mut self, Submission { asker, proposal, peek, .. }: Submission) {
+        match peek {
+            Some(after) => {
+                self.peek(asker, &proposal.volume, Excerpt { pages: proposal.footprint(), after });
+            }
+            None => self.answer(asker, Ok(Answer::Stale)),
+        }
+    }
+
     fn grant(&mut self, asker: Asker, name: &VolumeName, wanted: Option<Excerpt>) {
         // Without its head the node would read from the bucket, while all other writers wait.
         if let Some(cursor) = self.outflows.get(&asker.link).and_then(|link| link.cursor(name)) {
             self.follow(asker.link, name.clone(), Some(cursor));
         }
-        let shard = self.shards.get_mut(&name.shard()).expect("a turn was just taken in it");
+        let shard = self.shards.get_mut(&name.shard()).expect("the volume was just found in it");
         let (tenure, volume) = (shard.tenure, shard.volume(name));
         let (head, tip) = (volume.head(), volume.tip());
         let (queued, excerpt) = match wanted.filter(|_| volume.followers.is_relayed(asker.link)) {

@@ -14,7 +14,7 @@ mod shards;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Proposal, Result, Shard, Tenure, Timestamp, VolumeName};
+use fencepost_core::{Error, Head, Proposal, Result, Shard, Tenure, Timestamp, VolumeName};
 use fencepost_history::ShardHistory;
 use rustc_hash::FxHashMap;
 
@@ -44,6 +44,7 @@ pub(crate) struct Submission {
     pub proposal: Arc<Proposal>,
     pub only_copy: bool,
     pub place: Option<u32>,
+    pub peek: Option<Head>,
     pub scan: Scan,
     /// Whether it gives way to other writers' turns. Cleared when it has waited for them.
     pub yields: bool,
@@ -260,13 +261,23 @@ impl Sequencer {
             Err(refusal) => return self.refuse(asker, refusal),
         };
         match question {
-            Question::Commit { proposal, only_copy, place } => {
-                self.propose(asker, proposal, only_copy, place);
+            Question::Commit { proposal, only_copy, place, peek } => {
+                let scan = Scan::new(&proposal);
+                self.propose(Submission {
+                    asker,
+                    proposal,
+                    only_copy,
+                    place,
+                    peek,
+                    scan,
+                    yields: true,
+                });
             }
             Question::Confirm(proposal) => self.confirm(asker, &proposal),
             Question::Turn(name, pages, terms) => {
                 self.enqueue(&name, pages, Waiter::Node(asker, terms));
             }
+            Question::Peek(name, wanted) => self.peek(asker, &name, wanted),
             Question::Queued(name, after, tip) => {
                 let queued = self.queued(&name, after, tip);
                 self.answer(asker, Ok(queued));

@@ -108,16 +108,21 @@ impl Rig {
 
     /// Sends a proposal for a final answer.
     pub fn commit(&mut self, proposal: Proposal) -> u64 {
-        self.ask(Question::Commit { proposal: proposal.into(), only_copy: false, place: None })
+        self.ask(Question::Commit {
+            proposal: proposal.into(),
+            only_copy: false,
+            place: None,
+            peek: None,
+        })
     }
 
     /// Sends a proposal for the first time.
     pub fn attempt(&mut self, proposal: Proposal, place: Option<u32>) -> u64 {
-        self.ask(Question::Commit { proposal: proposal.into(), only_copy: true, place })
+        self.ask(Question::Commit { proposal: proposal.into(), only_copy: true, place, peek: None })
     }
 
     pub fn turn(&mut self, id: u64, pages: &[PageNo]) -> u64 {
-        let terms = TurnTerms { id, lapse: LAPSE, may_share: false, excerpt: None };
+        let terms = TurnTerms { id, lapse: LAPSE, excerpt: None };
         self.ask(Question::Turn(shop(), pages.iter().copied().collect(), terms))
     }
 

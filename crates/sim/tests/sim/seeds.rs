@@ -18,6 +18,7 @@ const DEPTHS: &[&str] = &[
     "commit of an upload: ok",
     "read: expired",
     "turn: chained",
+    "peeked",
     "took a relay",
     "left a relay",
     "pulled commits",
