@@ -51,10 +51,6 @@ impl Peer for Engine {
     async fn answer(&self, question: Bytes) -> Bytes {
         match take(&question).map(|(call, _)| call) {
             None => Bytes::new(),
-            Some(Call::Hears(lane)) => {
-                let link = self.routes.link_of(lane).filter(|link| link.hears_directly());
-                encode(&link.map(|link| link.report().sequencer.clone()))
-            }
             Some(Call::Testify(lane)) => {
                 let link = self.routes.link_of(lane).filter(|link| link.hears_directly());
                 encode(&match link.map(|link| link.report()) {

@@ -84,9 +84,14 @@ impl Inquiry {
             && self.who(|_| true).count() * 2 > self.jury().count()
     }
 
-    /// Whether neither the sequencer nor any watcher answers.
+    /// Whether the sequencer cannot be dialled, or has left.
+    pub fn is_missing(&self) -> bool {
+        self.unreached || self.is_abandoned()
+    }
+
+    /// Whether it is missing, and no watcher answers either.
     pub fn is_unanswered(&self) -> bool {
-        self.unreached && self.jury().all(|node| self.is_absent(node))
+        self.is_missing() && self.jury().all(|node| self.is_absent(node))
     }
 
     /// How many heirs come before this node, if it is one.

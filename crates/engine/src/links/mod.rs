@@ -17,7 +17,7 @@ mod serve;
 mod upkeep;
 mod vacancy;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
 use parking_lot::Mutex;
@@ -26,9 +26,6 @@ use crate::{config::Env, lanes::Lanes, transport::Placement};
 use clues::Clues;
 pub use link::Link;
 pub use routes::Routes;
-
-/// All nodes dial a new lane at once, so that may take a while. Then they search as usual.
-const AHEAD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where links deliver the commits of the volumes that this node follows.
 pub trait Followers: Send + Sync {
@@ -98,7 +95,7 @@ impl Linker {
     async fn keep_link(self: Arc<Self>, lane: Lane, home: Option<String>) {
         let (mut clues, mut found) = (Clues::default(), None);
         if let Some(home) = home {
-            found = self.dial(lane, &home, None, AHEAD_PATIENCE).await.ok();
+            found = self.dial(lane, &home, None, dial::DIAL_PATIENCE).await.ok();
         }
         loop {
             while let Some(opened) = found {

@@ -17,7 +17,8 @@ use crate::config::Env;
 use crate::transport::{Call, call};
 use crate::waiting::wait_for;
 
-/// A quick peer's answer is overdue after this long, and a dial after twice that.
+/// A quick peer's answer is overdue after this long, and so is a dial after a link fell silent. Any
+/// other dial gets twice that.
 pub(super) const ANSWER_TIME: Duration = Duration::from_millis(160);
 /// A crowd's dials may take up to this many times as long.
 const DIALS_CROWD_MAX: f64 = 4.0;
@@ -138,13 +139,15 @@ impl Search<'_> {
             let inquiry = self.inquiry.lock();
             (its_epoch(&inquiry), inquiry.clues.silent)
         };
+        let mut time = ANSWER_TIME.mul_f64(self.crowd.min(DIALS_CROWD_MAX));
         if epoch.is_some() && epoch == silent {
             // The link to a slow sequencer is probably only full, and a new one would be too.
             sleep(slack).await;
+        } else {
+            time = time * 2 + slack;
         }
         let unreached = || self.note(|known| known.unreached |= its_epoch(known).is_some());
         let dial = self.linker.dial(self.lane, &node, None, DIAL_PATIENCE + slack);
-        let time = ANSWER_TIME.mul_f64(2.0 * self.crowd.min(DIALS_CROWD_MAX)) + slack;
         match when_late(time, unreached, dial).await {
             Ok(opened) => return Some(opened),
             Err(DialError::Unreachable) => unreached(),

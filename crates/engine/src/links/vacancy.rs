@@ -81,8 +81,7 @@ impl Search<'_> {
 
     /// Returns when no peer answers, or when they have had their time and there is still no link.
     async fn peers_fail(&self) {
-        let is_dropped =
-            |known: &Inquiry| (known.unreached || known.is_abandoned()) && known.is_unclaimed();
+        let is_dropped = |known: &Inquiry| known.is_missing() && known.is_unclaimed();
         loop {
             let since = self.inquiry.lock().since;
             if timeout_at(since + self.lead, self.until(|known| self.is_isolated(known)))
@@ -187,7 +186,8 @@ impl Search<'_> {
             if Instant::now() >= due_at {
                 return;
             }
-            sleep_until(due_at).await;
+            // The hesitation may end sooner.
+            sleep_until(due_at.min(Instant::now() + ANSWER_TIME)).await;
         }
     }
 

@@ -10,7 +10,7 @@ use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::lanes::{Lanes, Running};
-use crate::transport::{Call, FromLane, Order, ToLane, call};
+use crate::transport::{Call, FromLane, Order, Testimony, ToLane, call};
 use crate::{config::Env, links::Routes};
 use stored::StoredPlanner;
 
@@ -60,7 +60,7 @@ pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
 }
 
 async fn answers(env: &Env, node: &str) -> bool {
-    let ask = call::<Option<String>>(env, node, Call::Hears(Lane::FIRST));
+    let ask = call::<Testimony>(env, node, Call::Testify(Lane::FIRST));
     node == env.config.address || matches!(timeout(OPEN_PATIENCE, ask).await, Ok(Some(_)))
 }
 

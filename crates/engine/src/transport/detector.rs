@@ -110,8 +110,10 @@ impl Health {
         silence.is_some_and(|silence| silence >= self.patience())
     }
 
-    pub fn is_slow(&self) -> bool {
-        self.is_silent() || self.slack() >= self.patience_min
+    /// Whether it has lately needed twice a quick peer's patience, or is overdue even now.
+    fn is_slow(&self) -> bool {
+        let silence = self.state.lock().silence(self.now()).unwrap_or_default();
+        self.slack() >= self.patience_min || silence * PATIENCE_DELAYS >= self.patience()
     }
 }
 

@@ -25,6 +25,8 @@ const LETTER_FRAMES_MAX: usize = 64;
 /// A letter is looked for this often, with this many reads under way at most.
 const POLL_GAP: Duration = Duration::from_millis(25);
 const POLLS_MAX: usize = 3;
+/// The gap is also this share of the time for which the letter has been awaited.
+const POLL_BACKOFF_SHARE: u32 = 12;
 /// A reader that is behind asks for up to this many letters after the next. That keeps up with a
 /// store whose reads take as long as this many gaps between letters.
 const READ_AHEAD_MAX: u64 = 7;
@@ -202,7 +204,7 @@ impl Reader {
         self.delete_old_letters();
         let mut ticks = interval(self.mailboxes.poll_gap());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut had_to_wait = false;
+        let (began, mut had_to_wait) = (Instant::now(), false);
         loop {
             if let Some(letter) = self.arrived.remove(&self.next) {
                 self.next += 1;
@@ -223,7 +225,10 @@ impl Reader {
                         None => had_to_wait |= number == self.next,
                     }
                 }
-                _ = ticks.tick() => self.poll(had_to_wait),
+                _ = ticks.tick() => {
+                    self.poll(had_to_wait);
+                    ticks.reset_after(ticks.period().max(began.elapsed() / POLL_BACKOFF_SHARE));
+                }
             }
         }
     }

@@ -156,8 +156,6 @@ pub enum Testimony {
 /// A single question to another node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
-    /// Which sequencer of this lane do you hear right now? Answered by an `Option<String>`.
-    Hears(Lane),
     /// What do you know of this lane? Answered by a [`Testimony`].
     Testify(Lane),
     /// Run this unused lane. Answered by a `bool`.

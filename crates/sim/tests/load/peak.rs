@@ -50,13 +50,18 @@ fn rush_on_thin_hubs() {
 }
 
 #[test]
-#[ignore = "missed today: a takeover can take 3 s, while all nodes search the bucket"]
+fn power_loss_on_four_lanes() {
+    holds("power-loss --warmup 9 --min-lanes 4 --scale 0.01");
+}
+
+#[test]
+#[ignore = "missed at times: on one lane, the log that a successor reads is 5 times the usual reads"]
 fn cut_off() {
     holds("cut-off --warmup 9");
 }
 
 #[test]
-#[ignore = "missed today: a takeover can take 3 s, while all nodes search the bucket"]
+#[ignore = "missed at times: on one lane, the log that a successor reads is 5 times the usual reads"]
 fn power_loss() {
     holds("power-loss --warmup 9");
 }

@@ -17,6 +17,7 @@ mod resends;
 mod retention;
 mod seeds;
 mod stage;
+mod takeovers;
 mod throttling;
 mod uploads;
 mod warming;
