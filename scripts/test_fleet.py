@@ -75,12 +75,16 @@ def test_a_spare_hub_loses_power_and_every_answer_is_still_checked(fleet):
     figures = json.loads(fleet.report("--json"))
     assert [figures[key] for key in ("nodes", "volumes", "unchecked_volumes")] == [6, 57, 0]
     assert figures["wrong_answers"] == 0 < sum(figures["failing_each_second_commits"])
+    for kind in "commit", "ordinary_commit", "contended_commit", "healthy_commit":
+        # A commit takes at least one request to the bucket.
+        assert 2 < figures[f"{kind}_at_till_p50_ms"] < figures[f"{kind}_p50_ms"]
     text = fleet.report("--every-second")
+    assert "-" not in text.split("\n\n")[2].splitlines()[1].split()[-3:], text
     assert "no results from" not in text and "not running" not in text, text
     titles, *rows = (line.split() for line in text.split("\n\n")[4].splitlines()[1:])
     seconds = [dict(zip(titles, row, strict=True)) for row in rows]
     assert [second["second"] for second in seconds] == list("01234")
-    for title in "saved", "F-saved", "writes", "lanes":
+    for title in "saved", "F-saved", "max-unc", "writes", "lanes":
         assert any(second[title] != "0" for second in seconds), text
     saved = fleet.folder / "results/1/power"
     assert b"fencepost_members" in lzma.decompress((saved / "node-1.0.metrics.xz").read_bytes())
@@ -100,6 +104,7 @@ def test_a_part_that_dies_leaves_volumes_unchecked_and_no_answer_wrong(fleet):
     figures = json.loads(fleet.report("--json", code=1))
     assert (figures["wrong_answers"], figures["missing_parts"]) == (0, 2)
     assert figures["failed_with_receipt_lost"] > 0
+    assert figures["commit_at_till_p999_ms"] is None
     assert figures["unchecked_volumes"] > 57 - figures["volumes"] > 0
     assert "no results from machines [3]" in fleet.report(code=1)
 

@@ -19,6 +19,7 @@ from .results import SUMMARY
 
 BUSIEST_SHOWN = 3
 COMPLAINTS_SHOWN = 8
+SHARES = "p50", "p99", "p999"
 CLASSES = {
     "all": "",
     "ordinary": "ordinary_",
@@ -177,15 +178,17 @@ class Run:
             f"withheld   {statistics.fmean(withheld.values()):.1f}% of the CPU; "
             f"{withheld[worst]:.1f}% on machine {worst}"
         )
-        late = (figure(f"generator_lateness_{share}_ms") for share in ("p50", "p99", "p999"))
+        late = (figure(f"generator_lateness_{share}_ms") for share in SHARES)
         yield "generator  late by {} ms at p50, {} at p99, {} at p99.9".format(*late)
 
     def latencies(self) -> Iterator[str]:
         def row(title: str, kind: str, *more: str) -> list[str]:
-            keys = [f"{kind}_{share}_ms" for share in ("p50", "p99", "p999")]
-            return [title, *map(self.figure, [*keys, *more])]
+            keys = [f"{kind}_{share}_ms" for share in SHARES]
+            at_till = [f"{kind}_at_till_{share}_ms" for share in SHARES]
+            return [title, *map(self.figure, [*keys, *more, *at_till])]
 
-        rows = [["ms", "p50", "p99", "p99.9", "failed", "slowest volume/s"]]
+        titles = ["ms", "p50", "p99", "p99.9", "failed", "slowest volume/s"]
+        rows = [[*titles, "at the till: p50", "p99", "p99.9"]]
         for title, key in CLASSES.items():
             if f"{key}failed" in self.figures:
                 rows.append(row(title, f"{key}commit", f"{key}failed", f"{key}min_commits_per_s"))

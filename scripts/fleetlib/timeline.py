@@ -81,10 +81,13 @@ def sales_columns(figures: Facts) -> list[Column]:
             column(f"{mark}max", f"{prefix}each_second_max_ms", max),
         ]
 
-    uncontended = column("p99-unc", "healthy_uncontended_each_second_p99_ms", max)
+    uncontended = [
+        column("p99-unc", "healthy_uncontended_each_second_p99_ms", max),
+        column("max-unc", "healthy_uncontended_each_second_max_ms", max),
+    ]
     if "failing_each_second_commits" not in figures:
-        return [*group("", ""), uncontended]
-    return [*group("healthy_", ""), uncontended, *group("failing_", "F-")]
+        return [*group("", ""), *uncontended]
+    return [*group("healthy_", ""), *uncontended, *group("failing_", "F-")]
 
 
 def rows(columns: list[Column], every_second: bool) -> Iterator[list[str | float]]:

@@ -146,6 +146,7 @@ impl Measured {
             for sample in samples.filter(|sample| timed.contains(&sample.due)) {
                 let class = if failing.contains(&sample.node) { "failing" } else { "healthy" };
                 measured.waits(&format!("{class}_commit")).add(sample.wait);
+                measured.waits(&format!("{class}_commit_at_till")).add(sample.at_till);
             }
         }
         measured
@@ -179,7 +180,11 @@ impl Measured {
             Heat::Hot => &["", "uncontended_", "hot_", "uncontended_hot_"],
             Heat::Contended => &["", "hot_", "contended_"],
         };
-        classes.iter().for_each(|class| self.waits(&format!("{class}commit")).absorb(&waits));
+        let at_till: Latencies = due().map(|sample| sample.at_till).collect();
+        for class in classes {
+            self.waits(&format!("{class}commit")).absorb(&waits);
+            self.waits(&format!("{class}commit_at_till")).absorb(&at_till);
+        }
         self.rank("worst_volume", volume.name.as_str(), &waits);
 
         let in_time =

@@ -17,6 +17,8 @@ pub struct Receipt {
     pub attempts: Vec<(Micros, Attempt, Answer)>,
     /// How often the sale ran.
     pub result: Result<u32>,
+    /// From the sale's start to its last answer, on the till's clock.
+    pub took: Micros,
 }
 
 impl Receipt {
@@ -51,10 +53,11 @@ pub async fn sell(client: &Client, volume: &VolumeName, sale: &Sale, content: Co
         Ok::<_, fencepost_client::Error>(())
     };
     let result = client.transact(volume.as_str(), run).await;
+    let took = clock::now() - began;
     let result = result.map_err(fencepost_client::Error::into_kind);
     settle(Answer::of(&result.as_ref().map(|saved| saved.lsn).map_err(Clone::clone)));
     let attempts = std::mem::take(&mut *attempts.lock());
-    Receipt { attempts, result: result.map(|saved| saved.attempts) }
+    Receipt { attempts, result: result.map(|saved| saved.attempts), took }
 }
 
 pub fn read(sale: &Sale, seen: &[Page]) -> Pages {

@@ -34,6 +34,8 @@ pub struct Sample {
     pub due: Micros,
     /// Until it was acknowledged, or [`NEVER`].
     pub wait: Micros,
+    /// The part of `wait` that passed at its till, or [`NEVER`].
+    pub at_till: Micros,
     /// Until the generator started it.
     pub lateness: u32,
     pub node: u16,
@@ -45,6 +47,19 @@ pub struct Sample {
 impl Sample {
     pub fn acknowledged(&self) -> Option<Micros> {
         (self.wait != NEVER).then(|| self.due + self.wait)
+    }
+}
+
+/// A sale that was acknowledged.
+struct Sold {
+    attempts: u32,
+    /// How long its till took, if the till timed it.
+    took: Option<Micros>,
+}
+
+impl Sold {
+    fn untimed(attempts: u32) -> Self {
+        Self { attempts, took: None }
     }
 }
 
@@ -141,16 +156,17 @@ impl Writers {
 
     /// Tells whether the sale was acknowledged.
     async fn sell(&self, due: Micros, arrival: Arrival, room: bool) -> bool {
-        let lateness = (clock::now() - due).try_into().unwrap_or(u32::MAX);
+        let lateness = clock::now() - due;
         let (result, pages_written) = match &self.chain.stores {
             _ if !room => (Err("not_sent"), 0),
             Some(stores) => {
                 let sale = stores.store(arrival.volume).sell(arrival.seed, due + self.patience);
-                (Box::pin(sale).await, 0)
+                (Box::pin(sale).await.map(Sold::untimed), 0)
             }
             None => self.sell_pages(&arrival).await,
         };
         let wait = if result.is_ok() { clock::now() - due } else { NEVER };
+        let at_till = result.as_ref().map_or(NEVER, |sold| sold.took.unwrap_or(wait - lateness));
         if let Err(code) = result {
             *self.errors.lock().entry(code.into()).or_default() += 1;
             if self.chain.timed().contains(&due) {
@@ -158,39 +174,41 @@ impl Writers {
             }
         }
         self.recent.lock().add(wait);
+        let attempts = result.as_ref().map_or(0, |sold| sold.attempts);
         self.samples[arrival.volume].lock().push(Sample {
             due,
             wait,
-            lateness,
+            at_till,
+            lateness: lateness.try_into().unwrap_or(u32::MAX),
             node: arrival.node as u16,
-            attempts: result.unwrap_or(0).try_into().unwrap_or(u16::MAX),
+            attempts: attempts.try_into().unwrap_or(u16::MAX),
             pages_written,
             broadcast: arrival.broadcast,
         });
         result.is_ok()
     }
 
-    /// Gives the number of attempts or the code of the failure, and how many pages the sale writes.
-    async fn sell_pages(&self, arrival: &Arrival) -> (Result<u32, &'static str>, u8) {
+    /// Gives the outcome, with the code of any failure, and how many pages the sale writes.
+    async fn sell_pages(&self, arrival: &Arrival) -> (Result<Sold, &'static str>, u8) {
         let ledger = &self.chain.ledgers[arrival.volume];
         let sale = Sale::new(&self.chain.plan.volumes[arrival.volume], arrival.seed);
         let result = match &self.http {
             None => self.transact(ledger, &sale, arrival.node).await,
             Some((http, routes)) => {
                 let posted = Box::pin(self.post(http, &routes[arrival.node], ledger, &sale));
-                posted.await.map_err(|error| error.code())
+                posted.await.map(Sold::untimed).map_err(|error| error.code())
             }
         };
         (result, sale.pages_written() as u8)
     }
 
-    /// Runs a sale through the client library, and gives the number of its attempts.
+    /// Runs a sale through the client library.
     async fn transact(
         &self,
         ledger: &Ledger,
         sale: &Sale,
         node: usize,
-    ) -> Result<u32, &'static str> {
+    ) -> Result<Sold, &'static str> {
         let began = clock::now();
         let receipt = match self.neighbours.beside(node) {
             Some(neighbour) => neighbour.sell(&ledger.name, sale.clone()).await,
@@ -200,7 +218,9 @@ impl Writers {
             ledger.lose_receipt(began);
             return Err("receipt_lost");
         };
-        receipt.file(ledger, began).map_err(|error| error.code())
+        let took = Some(receipt.took);
+        let attempts = receipt.file(ledger, began).map_err(|error| error.code())?;
+        Ok(Sold { attempts, took })
     }
 
     /// Runs a sale over HTTP, after a conflict in a turn. It moves to the next node whenever one fails.
