@@ -134,6 +134,11 @@ impl Turns {
             .retain(|(_, waiter)| !matches!(waiter, Waiter::Node(_, terms) if terms.id == turn));
     }
 
+    /// When the first of the turns that are held will end, unless it is renewed.
+    pub fn lapse_at(&self) -> Option<Duration> {
+        self.held.iter().map(|held| held.lapses_at).min()
+    }
+
     pub fn lapse(&mut self, now: Duration) {
         self.held.retain(|held| now < held.lapses_at);
     }

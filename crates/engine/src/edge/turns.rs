@@ -21,7 +21,14 @@ const RUNNERS_MAX: usize = 48;
 const WAITERS_MAX: usize = 256;
 /// A turn that is not renewed for this long is over, so a frozen node holds nobody up for longer.
 const LAPSE: Duration = Duration::from_millis(500);
-const RENEW_GAP: Duration = Duration::from_millis(125);
+/// The same for a first turn on some pages, beside twice the link's round trip. A busy page has a
+/// holder nearly always, so a node that fails holds it, and so does each failed node in the queue.
+/// It doubles with each turn that a transaction has lost.
+const FIRST_LAPSE: Duration = Duration::from_millis(60);
+/// A turn is renewed this often within its lapse.
+const RENEWALS: u32 = 4;
+/// How often a node whose relay is late looks whether it may ask for a turn.
+const LATE_GAP: Duration = Duration::from_millis(125);
 /// Through the bucket a turn holds others up for two store round trips. So it lapses later, and the
 /// node then leaves the pages to others for a while.
 const INBOX_LAPSE: Duration = Duration::from_millis(1200);
@@ -78,6 +85,11 @@ impl Waiting {
         self.whole_grants_until = Some(Instant::now() + WHOLE_GRANTS_FOR);
     }
 
+    /// The most turns that a waiter has lost.
+    fn losses(&self) -> u32 {
+        self.waiters.iter().map(|(wish, _)| wish.losses).max().unwrap_or(0)
+    }
+
     fn forget_abandoned(&mut self) {
         self.waiters.retain(|(_, waiter)| !waiter.is_closed());
     }
@@ -88,6 +100,7 @@ pub struct Turn {
     replica: Arc<Replica>,
     link: Arc<Link>,
     id: u64,
+    renew_gap: Duration,
     renew_at: Instant,
 }
 
@@ -167,12 +180,14 @@ impl Edge {
         pages: &PageSet,
     ) -> Result<Option<(Turn, Grant)>> {
         while replica.source.lock().is_late() {
-            sleep(RENEW_GAP).await;
+            sleep(LATE_GAP).await;
         }
         let link = self.routes.link(replica.volume.shard()).await?;
-        let lapse = if link.path == Path::Inbox { INBOX_LAPSE } else { LAPSE };
-        let (id, renew_at) = (self.env.host.random(), Instant::now() + RENEW_GAP);
-        let turn = Turn { replica: replica.clone(), link, id, renew_at };
+        let losses = replica.waiting.lock().losses();
+        let lapse = lapse(&link, pages, losses);
+        let (id, renew_gap) = (self.env.host.random(), LAPSE.min(lapse) / RENEWALS);
+        let renew_at = Instant::now() + renew_gap;
+        let mut turn = Turn { replica: replica.clone(), link, id, renew_gap, renew_at };
         let excerpt =
             excerpt(replica, pages).filter(|_| !replica.waiting.lock().wants_whole_commits());
         let is_relayed = replica.source.lock().is_relayed();
@@ -185,6 +200,10 @@ impl Edge {
         replica.waiting.lock().widens = widens;
         let answer = asked.answer().await;
         replica.waiting.lock().widens = None;
+        // The way through the bucket has taken much of the lapse already.
+        if turn.link.path != Path::Inbox {
+            turn.renew_at = Instant::now() + renew_gap;
+        }
         Ok(match answer.transpose()? {
             Some(Answer::Turn(grant)) => Some((turn, grant)),
             _ => None,
@@ -215,7 +234,7 @@ impl Turn {
     /// Renews the turn if that is due, and says when it next is.
     pub fn keep_alive(&mut self, now: Instant) -> Instant {
         if now >= self.renew_at {
-            self.renew_at = now + RENEW_GAP;
+            self.renew_at = now + self.renew_gap;
             self.link.request(Request::Renew(self.replica.volume.clone(), self.id));
         }
         self.renew_at
@@ -231,6 +250,17 @@ impl Drop for Turn {
     fn drop(&mut self) {
         self.link.request(Request::Release(self.replica.volume.clone(), self.id));
         self.replica.pin(None);
+    }
+}
+
+/// How long a turn may go without being renewed.
+fn lapse(link: &Link, pages: &PageSet, losses: u32) -> Duration {
+    match link.round_trip() {
+        _ if link.path == Path::Inbox => INBOX_LAPSE,
+        Some(round_trip) if *pages != PageSet::all() => {
+            LAPSE.min(2 * round_trip + FIRST_LAPSE * 2_u32.pow(losses.min(4)))
+        }
+        _ => LAPSE,
     }
 }
 

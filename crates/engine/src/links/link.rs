@@ -125,6 +125,11 @@ impl Link {
         matches!(self.path, Path::Local | Path::Direct) && self.is_lively()
     }
 
+    /// What a question and its answer take now, if that is known.
+    pub fn round_trip(&self) -> Option<std::time::Duration> {
+        self.pings.lock().round_trip()
+    }
+
     pub(super) fn is_lively(&self) -> bool {
         self.is_trusted() && self.pings.lock().is_lively()
     }

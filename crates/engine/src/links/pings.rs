@@ -97,6 +97,11 @@ impl Pings {
         self.out_for() >= HOPELESS
     }
 
+    /// What the last ping took, or the next has taken so far. `None` until one has been answered.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.quickest.map(|quickest| quickest + self.wait())
+    }
+
     /// How much longer than the quickest the last ping took, or the next has taken so far.
     pub fn wait(&self) -> Duration {
         self.quickest.map_or(Duration::ZERO, |quickest| self.out_for().max(self.latest) - quickest)

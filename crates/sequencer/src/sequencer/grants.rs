@@ -35,8 +35,22 @@ impl Sequencer {
                 Waiter::Node(asker, terms) => self.grant(asker, name, terms.excerpt),
             }
         }
-        if self.volume_mut(name).is_none_or(|volume| volume.turns.is_empty()) {
-            self.contended.remove(name);
+        // A turn is held for as long as anybody waits.
+        match self.volume_mut(name).and_then(|volume| volume.turns.lapse_at()) {
+            Some(at) => self.lapse_at = Some(self.lapse_at.map_or(at, |earlier| earlier.min(at))),
+            None => drop(self.contended.remove(name)),
+        }
+    }
+
+    /// Ends the turns that were not renewed.
+    pub(super) fn lapse_turns(&mut self) {
+        let now = self.now;
+        self.lapse_at = None;
+        for name in self.contended.clone() {
+            if let Some(volume) = self.volume_mut(&name) {
+                volume.turns.lapse(now);
+            }
+            self.serve_queue(&name);
         }
     }
 

@@ -82,6 +82,8 @@ pub struct Sequencer {
     relaying: BTreeMap<LinkId, Relaying>,
     /// The volumes that have turns held or waited for.
     contended: BTreeSet<VolumeName>,
+    /// No turn lapses before this.
+    lapse_at: Option<Duration>,
     /// Answers by the number of slots that must be durable first.
     awaiting_slots: BTreeMap<u64, Vec<(Asker, Deferred)>>,
     awaiting_proof: VecDeque<(Asker, Deferred)>,
@@ -111,6 +113,9 @@ impl Sequencer {
     /// of an answer is judged by this time.
     pub fn set_time(&mut self, now: Duration, time_of_day: Timestamp) {
         (self.now, self.time_of_day) = (now, time_of_day);
+        if self.lapse_at.is_some_and(|lapse_at| lapse_at <= now) {
+            self.lapse_turns();
+        }
     }
 
     /// Takes one request from a node.
@@ -173,17 +178,6 @@ impl Sequencer {
         self.lapse_turns();
     }
 
-    /// Ends the turns that were not renewed.
-    fn lapse_turns(&mut self) {
-        let now = self.now;
-        for name in self.contended.clone() {
-            if let Some(volume) = self.volume_mut(&name) {
-                volume.turns.lapse(now);
-            }
-            self.serve_queue(&name);
-        }
-    }
-
     /// The next slot to create.
     pub fn poll_put(&mut self) -> Option<Put> {
         let put = self.pipeline.poll_put(self.now)?;
@@ -199,7 +193,7 @@ impl Sequencer {
 
     /// When there will be a put or a probe to start, or replies to send, if nothing else happens.
     pub fn due_at(&self) -> Option<Duration> {
-        self.pipeline.due_at().into_iter().chain(self.replies_due_at()).min()
+        [self.pipeline.due_at(), self.replies_due_at(), self.lapse_at].into_iter().flatten().min()
     }
 
     /// The slot is in the bucket with our bytes.
