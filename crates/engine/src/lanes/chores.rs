@@ -1,7 +1,7 @@
 //! A keeper's work in the background: merging segments, and deleting what is no longer listed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::Task;
 use fencepost_core::{Result, Shard, Tenure};
@@ -16,6 +16,8 @@ use super::{Retention, Running};
 
 /// No tenure before this one has written anything.
 const FIRST_TENURE: Tenure = Tenure { moves: 0, epoch: 1 };
+/// Garbage is gathered for this many collection delays. A busy lane then nearly fills a bulk delete.
+const GATHER_DELAYS: u32 = 2;
 /// A sweep lists a whole shard, and nothing waits for it.
 const SWEEP_RETRY_GAP: Duration = Duration::from_secs(60);
 
@@ -42,6 +44,8 @@ pub struct Chores {
     /// The shards whose leftovers from earlier tenures have been looked for.
     swept: BTreeSet<Shard>,
     collecting: Vec<Position>,
+    /// The keys for the next bulk delete.
+    garbage: Arc<parking_lot::Mutex<Vec<String>>>,
     report: UnboundedSender<Done>,
     reports: UnboundedReceiver<Done>,
 }
@@ -56,6 +60,7 @@ impl Chores {
             one_at_a_time: Arc::default(),
             swept: BTreeSet::new(),
             collecting: Vec::new(),
+            garbage: Arc::default(),
             report,
             reports,
         }
@@ -65,14 +70,22 @@ impl Chores {
         self.reports.recv().await
     }
 
-    /// Deletes objects a little later. The store repeats a delete that fails, and what a crash
-    /// leaves is found by a later epoch or tenure.
+    /// Deletes objects a little later, together with those of the next few flushes. The store
+    /// repeats a delete that fails, and what a crash leaves is found by a later epoch or tenure.
     pub fn delete(&self, keys: Vec<String>) {
-        let env = self.lane.env.clone();
-        self.lane.env.host.detach(async move {
-            sleep(env.config.tuning.collect_delay).await;
-            drop(env.store.delete(&keys).await);
-        });
+        let mut gathered = self.garbage.lock();
+        let is_first = gathered.is_empty() && !keys.is_empty();
+        gathered.extend(keys);
+        if is_first {
+            let (env, garbage) = (self.lane.env.clone(), self.garbage.clone());
+            self.lane.env.host.detach(async move {
+                let delay = env.config.tuning.collect_delay;
+                sleep(delay * GATHER_DELAYS).await;
+                let keys = mem::take(&mut *garbage.lock());
+                sleep(delay).await;
+                drop(env.store.delete(&keys).await);
+            });
+        }
     }
 
     /// Deletes the epochs that these fences ended. A stored manifest's floor must be past them.

@@ -53,6 +53,9 @@ pub struct Options {
     /// The fewest lanes, to see the engine apart from its planner
     #[arg(long, env = "FENCEPOST_SIM_MIN_LANES", value_parser = RangedU64ValueParser::<usize>::new().range(1..=64))]
     pub min_lanes: Option<usize>,
+    /// One request to the store in a hundred takes 200-800 ms more
+    #[arg(long, env = "FENCEPOST_SIM_TAIL")]
+    pub tail: bool,
     /// Hosts withhold no CPU time
     #[arg(long, env = "FENCEPOST_SIM_QUIET_HOSTS")]
     pub quiet_hosts: bool,

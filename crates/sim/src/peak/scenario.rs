@@ -6,7 +6,7 @@ use tokio::time::sleep;
 
 use super::layout::Machines;
 use super::{Options, Report, shops::Shops};
-use crate::world::{Capacity, Fate, Request, Servers, Way, dice, ms, trace};
+use crate::world::{Capacity, Fate, Request, Servers, Way, Weather, dice, ms, trace};
 use crate::{Clients, Cluster, Meters, Span};
 
 const RUSH_S: u32 = 20;
@@ -55,6 +55,10 @@ struct Stage<'a> {
 pub async fn play(options: &Options, clients: &Rc<Clients>) -> Report {
     let (cluster, machines) = (&clients.cluster, Machines::of(options));
     let servers = machines.limit(cluster, !options.quiet_hosts);
+    if options.tail {
+        let mishaps = vec![(|| Fate::Late(dice::time(200..800))) as fn() -> Fate];
+        cluster.store.set_weather(Weather { mishap_rate: 0.01, mishaps, ..Weather::default() });
+    }
     cluster.start_all().await;
     while cluster.lanes_known_to(0) < options.min_lanes.unwrap_or(1) {
         sleep(ms(1000)).await;
