@@ -23,6 +23,14 @@ const NEEDLESS_AFTER: u32 = 4;
 /// What one put is taken to move on a full link. A copy sent sooner would only fill it further.
 const FULL_LINK_BYTES_PER_S: f64 = 1e6;
 
+fn crawl(body_bytes: usize) -> Duration {
+    Duration::from_secs_f64(body_bytes as f64 / FULL_LINK_BYTES_PER_S)
+}
+
+pub(crate) fn overdue_after(late_after: Duration, body_bytes: usize) -> Duration {
+    OVERDUE_AFTER.max(late_after * 5) + crawl(body_bytes)
+}
+
 pub(crate) struct Schedule {
     began: Instant,
     late_after: Duration,
@@ -41,11 +49,11 @@ impl Schedule {
     /// For a request that is sent now.
     pub fn new(late_after: Duration, body_bytes: usize) -> Self {
         let began = Instant::now();
-        let crawl = Duration::from_secs_f64(body_bytes as f64 / FULL_LINK_BYTES_PER_S);
+        let crawl = crawl(body_bytes);
         Self {
             began,
             late_after,
-            overdue_after: OVERDUE_AFTER.max(late_after * 5) + crawl,
+            overdue_after: overdue_after(late_after, body_bytes),
             needless_at: began + late_after * NEEDLESS_AFTER + crawl,
             give_up_at: began + PATIENCE + late_after * 2 + crawl,
             again_at: began + late_after,

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::{Connections, Permit, Urgency};
-use crate::schedule::{BACKOFF_MAX, PATIENCE, Schedule};
+use crate::schedule::{BACKOFF_MAX, PATIENCE, Schedule, overdue_after};
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Version};
 use crate::{backlog::Backlog, envelope::Stored, lateness::Lateness};
 use crate::{repeats::RepeatBudget, stragglers::Stragglers};
@@ -189,6 +189,11 @@ impl Store {
     /// The time within which nearly all small requests of a kind finish.
     pub fn usual_time(&self, kind: RequestKind) -> Duration {
         self.shared.of(kind).lateness.lock().late_after(0)
+    }
+
+    /// The time after which a put of this size has hung, even if the link is full.
+    pub fn overdue_after(&self, body_bytes: usize) -> Duration {
+        overdue_after(self.usual_time(RequestKind::Put), body_bytes)
     }
 
     /// Whether the store is asking for fewer requests, which proves that the path to it works.

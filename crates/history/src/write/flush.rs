@@ -5,15 +5,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_core::{Changes, Commit, Result, Shard, Tenure, VolumeCommits, VolumeName};
 use itertools::Itertools;
+use tokio::time::timeout;
 
 use super::part::{Draft, PartWriter};
 use crate::format::{Cut, Cuts, Layout, Logged, ObjectId, Role, Row};
 use crate::state::{Change, Segment};
 use crate::{Edit, History, ShardHistory, Tuning};
 
+/// A flush tries at most this many keys.
+const KEYS_MAX: u32 = 4;
+
 impl History {
     /// Writes `commits` with one put and no read. Volumes must be sorted by name, and the commits
     /// of each must follow on from `history`.
+    ///
+    /// If the put hangs, the segment is made again under a new key, which may be on another machine
+    /// of the store. Until it is stored, the log cannot be collected and the shard cannot move.
     pub async fn flush(
         &self,
         shard: Shard,
@@ -26,12 +33,30 @@ impl History {
             return Ok(Edit { change: Change::Nothing, garbage: Vec::new() });
         }
         let time = history.segments.last().map(|segment| segment.time).unwrap_or_default();
-        let draft = Draft { time, ..Draft::default() };
-        let (object, tuning) = (self.new_object(shard, tenure, Role::Young), self.tuning);
-        let work = move || build(object, draft, &commits, tuning);
-        let (bytes, segment) = self.store().host().compute(work).await?;
-        self.put(object, bytes).await?;
-        Ok(Edit { change: Change::Append(segment), garbage: Vec::new() })
+        let (commits, mut tries) = (Arc::new(commits), 0);
+        loop {
+            let (object, tuning) = (self.new_object(shard, tenure, Role::Young), self.tuning);
+            let (draft, commits) = (Draft { time, ..Draft::default() }, commits.clone());
+            let work = move || build(object, draft, &commits, tuning);
+            let (bytes, segment) = self.store().host().compute(work).await?;
+            tries += 1;
+            let patience = self.store().overdue_after(bytes.len()) * tries;
+            let (history, is_last) = (self.clone(), tries == KEYS_MAX);
+            let mut put = Box::pin(async move { history.put(object, bytes).await });
+            let stored =
+                if is_last { Ok((&mut put).await) } else { timeout(patience, &mut put).await };
+            if let Ok(stored) = stored {
+                return stored
+                    .map(|()| Edit { change: Change::Append(segment), garbage: Vec::new() });
+            }
+            // A delete that went first could leave the object behind.
+            let history = self.clone();
+            self.store().host().detach(async move {
+                if put.await.is_ok() {
+                    history.delete_later(vec![object]);
+                }
+            });
+        }
     }
 }
 

@@ -91,7 +91,32 @@ fn segments_that_hang_do_not_hold_up_those_of_other_shards() {
         futures::future::join_all(Vec::from_iter(sales)).await;
         trap.sprung().await;
         sleep(ms(1000)).await;
-        assert!(BTreeSet::from_iter(trap.keys()).len() >= shards.len());
+        let folder = |key: &String| key.split('/').nth(1).map(str::to_owned);
+        assert!(BTreeSet::from_iter(trap.keys().iter().map(folder)).len() >= shards.len());
         trap.release().await;
     });
+}
+
+#[test]
+fn a_segment_whose_key_hangs_is_stored_under_another_and_leaves_nothing_behind() {
+    script(
+        || brisk(3),
+        async |clients| {
+            let (cluster, first) = (&clients.cluster, OnceLock::new());
+            open_shop(&clients).await;
+            let floor = manifest(cluster).await.floor;
+            let trap = Trap::hold(cluster, move |request| {
+                touches_a_segment(Kind::Put, request)
+                    && first.get_or_init(|| request.key.to_owned()) == request.key
+            });
+            sell(&clients, 0).await;
+            let key = trap.sprung().await;
+            sleep(ms(2000)).await;
+            assert!(manifest(cluster).await.floor.slot > floor.slot);
+            trap.release().await;
+            sleep(ms(1000)).await;
+            assert_eq!(cluster.store.read(&key), None);
+            verify(cluster).await;
+        },
+    );
 }
