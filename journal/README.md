@@ -22,6 +22,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Credits and cursors](flow-control.md)
 - [A failure that other volumes do not feel](failover.md)
 - [A throttled store is not a dead one](throttling.md)
+- [A slow or frozen part of the store](frozen-store.md)
 - [What a node does when its store or host is set up wrongly](real-stores-and-hosts.md)
 - [No request takes a node down](bounds.md)
 - [One client or node must not spoil things for the others](neighbours.md)
