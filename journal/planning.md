@@ -37,16 +37,23 @@ A bulk load also gets half of the hubs at most, for its first two minutes. Other
 | Add lanes while any rations | Not built. They are dropped once all is calm, so the overload returns every ten minutes. |
 | Learn one capacity for the cluster | Not built. One weak host would put a lane on every hub. |
 | Learn a capacity for each hub | Not built. Idle hubs stay unknown, and the dealing of shards gets harder. |
-| **A strain on the full lane's shards** | Built. They count as three lanes. One full lane then costs two more, and if all are full their number triples. |
+| **A strain on the full lane's shards** | Built. They count as three lanes. If all lanes are full, their number triples. |
 
-On real machines, single hubs rationed when their hosts withheld 15% of the CPU. Splitting such a lane costs writes and leaves some shards there.
-So a lane that is the exception first tries an idle hub. That is tested on the planner alone.
+That alone was wrong on busy hosts. Hubs there ration by chance, when their host withholds CPU. One run on 400 nodes ended on 22 lanes, and the next
+on 31, with 23 commits a write and no better p99. The likely cause is a strain that was set under a light load, and then multiplied the peak. So now:
+
+- Only rationing counts as full. Slow links did too.
+- While at most a quarter of the lanes are full, refusals do not count as load, and a full lane first tries an idle hub. It is split only under a steady load.
+- Strains are a trial. If the cluster saves no more with them, they are taken back and not tried again for that load.
 
 The first version wanted three full looks in a row. A link near its limit is full only now and then, so the simulator's `tiny` rush with hubs of 20 MB/s
 stayed on 3 lanes, with an ordinary p99 of 913 ms. With a count that fades slowly, a strain of three lanes in place of two, and the quicker moves, it
 ended on 5 lanes with 111 ms.
 
 Hubs that are all capped at once look like hubs that were always thin. Only the past tells them apart: the same lanes have just carried this load steadily.
+Six calm looks were too few for that. One lane on a thin hub was full at each flush, 8 s apart, and was excused each time: its p99 stayed at 825 ms. It now takes ten in a row.
+
+The backlog after a fault looked like a rise, and got 400 nodes three more lanes. Lanes that have fitted their load for 15 s now wait as long before a small change.
 
 ## Moves
 
@@ -77,4 +84,4 @@ Later rushes meet the strains. On the simulator's `tiny` layout with hubs of 20 
 
 Removed: the weight by followers, the factor for rationing with its cap of six lanes, the hold after rationing, and the separate counts of looks for commits and for bytes.
 
-Added: the look ahead, strains, the try on another hub, the hold when all are slow, the cap for bulk loads, and the lanes that a large cluster keeps.
+Added: the look ahead, strains, their trial, the try on another hub, the hold when all are slow, the cap for bulk loads, and the lanes that a large cluster keeps.

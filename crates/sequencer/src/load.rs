@@ -19,7 +19,7 @@ pub struct Load {
     pub commit_bytes_per_s: f64,
     /// What each shard is offered.
     pub shards: Vec<(Shard, Demand)>,
-    /// Whether the lane rations, or its links are slow.
+    /// Whether the lane rations, as it does when its link or its processor is full.
     pub is_full: bool,
     /// How many volumes the lane holds.
     pub volumes: usize,
@@ -27,6 +27,18 @@ pub struct Load {
     pub hottest: Vec<(VolumeName, f64)>,
     /// Memory in durable commits that are not in segments yet.
     pub uncompacted_bytes: usize,
+}
+
+impl Load {
+    /// The commits that it would accept, if it refused none.
+    pub(crate) fn offered_per_s(&self) -> f64 {
+        self.shards.iter().map(|(_, demand)| f64::from(demand.commits)).sum()
+    }
+
+    /// How many times more commits it is offered than it accepts.
+    pub(crate) fn shortfall(&self) -> f64 {
+        (self.offered_per_s() / self.commits_per_s.max(1.0)).max(1.0)
+    }
 }
 
 /// What a shard would cost its sequencer in a second, if nothing were refused.

@@ -3,12 +3,14 @@
 //! A *hub* is a node that may run lanes. Loads are in lanes: 1.0 is what one lane should carry.
 //!
 //! - [`weights`] turns the lanes' reports into a load for each shard and for the cluster.
+//! - [`relief`] deals with lanes that are full although their load is under the aim.
 //! - This module picks the number of lanes. It grows in few large steps, and shrinks only after
 //!   minutes.
 //! - [`spread`] deals the shards out, and moves few.
 //!
 //! A plan affects speed and cost alone. Manifests decide whether a move takes place.
 
+mod relief;
 mod spread;
 mod weights;
 
@@ -18,6 +20,7 @@ use std::time::Duration;
 use fencepost_core::{Lane, Shard};
 
 use crate::Load;
+use relief::{Relief, Verdict};
 use weights::Weights;
 
 /// A load that has settled gets more lanes once it passes them by this factor, and by so much more.
@@ -38,6 +41,9 @@ const SHRINK_AT: f64 = 0.8;
 /// many looks in a row.
 const SKEW_AT: f64 = 1.3;
 const SKEW_LOOKS: u32 = 5;
+/// Once lanes have been left alone under load for so many looks, a small change must be called for
+/// in as many. The backlog after a fault is over by then.
+const ESTABLISHED_LOOKS: u32 = 15;
 /// A cluster keeps a lane for each so many nodes, up to a few, so that a rush does not begin on one
 /// link. A quiet lane costs the bucket only its reads.
 const NODES_PER_KEPT_LANE: usize = 64;
@@ -85,11 +91,16 @@ pub struct Aims {
 #[derive(Default)]
 pub struct Planner {
     weights: Weights,
+    relief: Relief,
     /// The cluster's load at the last few looks since a change.
     trend: VecDeque<f64>,
     /// Since when far fewer lanes would have done, and the most that were wanted in that time.
     surplus: Option<(Duration, usize)>,
     skewed_looks: u32,
+    /// In how many looks in a row the load has passed the lanes.
+    short_looks: u32,
+    /// In how many looks since the last move it has nearly filled them, and not risen.
+    fitting_looks: u32,
 }
 
 impl Planner {
@@ -104,30 +115,38 @@ impl Planner {
         if hubs.is_empty() {
             return None;
         }
-        let weighed = self.weights.look(now, aims.lane_rate, lanes, hubs.len());
+        let (count, bulk_hubs) = (lanes.len(), self.weights.hubs_for_bulk(now, lanes, hubs.len()));
+        let verdict = match bulk_hubs {
+            Some(_) => Verdict::Short,
+            None => self.relief.look(now, aims.lane_rate, lanes, count < hubs.len()),
+        };
+        let (strains, usable) = (&self.relief.strains, bulk_hubs.unwrap_or(hubs.len()));
+        let counts_refusals = matches!(verdict, Verdict::Short | Verdict::Strained);
+        let load = self.weights.look(aims.lane_rate, lanes, usable, strains, counts_refusals);
+        let shards = self.weights.shards(load, strains);
         if self.trend.len() == TREND_LOOKS {
             self.trend.pop_front();
         }
-        self.trend.push_back(weighed.load);
-        let members = lanes.iter().map(|lane| lane.members).max().unwrap_or(0);
-        let kept = (members / NODES_PER_KEPT_LANE).min(KEPT_LANES_MAX).min(hubs.len());
-        let (fewest, count) = (aims.lanes_min.max(kept).clamp(1, Shard::COUNT), lanes.len());
-        let needed = lanes_for(weighed.load).max(fewest);
-        let relieved =
-            if weighed.is_strained { needed.max((count + 1).min(hubs.len())) } else { 0 };
-        let grown = self.growth(count, hubs.len()).max(relieved).max(fewest).min(Shard::COUNT);
+        self.trend.push_back(load);
+        let is_short = load > count as f64 * GROW_AT + GROW_MARGIN;
+        self.short_looks = if is_short { self.short_looks + 1 } else { 0 };
+        let fits = !is_short && !self.is_rising() && load > count as f64 * SHRINK_AT;
+        self.fitting_looks = self.fitting_looks.saturating_add(fits.into());
+        let fewest = fewest(aims, lanes, hubs.len());
+        let needed = lanes_for(load).max(fewest);
+        let relieved = if verdict == Verdict::Strained { needed.max(count + 1) } else { fewest };
+        let grown = self.growth(count, hubs.len()).max(relieved).min(Shard::COUNT);
         let shrunk = self.shrinkage(now, aims.shrink_delay, count, needed);
-        let shards = self.weights.shards(weighed.load);
-        let is_skewed =
-            spread::busiest(lanes, &shards) > SKEW_AT * (weighed.load / count as f64).max(1.0);
+        let is_skewed = spread::busiest(lanes, &shards) > SKEW_AT * (load / count as f64).max(1.0);
         self.skewed_looks = if is_skewed && !self.is_rising() { self.skewed_looks + 1 } else { 0 };
-        let hubs = &self.weights.best_first(hubs);
-        let wanted = match shrunk {
+        let hubs = &self.relief.best_first(hubs);
+        let wanted = match (verdict, shrunk) {
+            (Verdict::Hold, _) if count >= fewest => return None,
             _ if grown > count => grown,
-            _ if weighed.is_slow_everywhere => return None,
-            Some(shrunk) => shrunk,
-            None if self.skewed_looks >= SKEW_LOOKS || weighed.is_strained => count,
-            None => return self.hand_over(now, lanes, hubs, weighed.misplaced),
+            (Verdict::SendAway(lane), _) => return self.send_away(now, lane, lanes, hubs),
+            (_, Some(shrunk)) => shrunk,
+            _ if self.skewed_looks >= self.patience(SKEW_LOOKS) => count,
+            _ => return spread::uncrowd(lanes, hubs),
         };
         let plan = spread::spread(lanes, &shards, hubs, wanted);
         self.skewed_looks = 0;
@@ -135,38 +154,34 @@ impl Planner {
             self.surplus = self.surplus.filter(|_| wanted == count);
             // A move holds commits back, and their burst would look like a rise.
             self.trend.clear();
-            self.weights.lanes_changed();
+            (self.short_looks, self.fitting_looks) = (0, 0);
+            self.relief.lanes_changed();
         }
         plan
     }
 
-    /// Sends the `misplaced` lane to an idle hub, or else a lane from a crowded hub to another.
-    fn hand_over(
-        &mut self,
-        now: Duration,
-        lanes: &[LaneLoad],
-        hubs: &[String],
-        misplaced: Option<Lane>,
-    ) -> Option<Plan> {
-        let idle = hubs.iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub));
-        let Some((lane, idle)) = lanes.iter().find(|lane| Some(lane.lane) == misplaced).zip(idle)
-        else {
-            return spread::uncrowd(lanes, hubs);
-        };
-        self.weights.send_away(now, lane);
-        // As after a move, a burst follows.
-        self.trend.clear();
-        Some(Plan::HandOver(lane.lane, idle.clone()))
-    }
-
     /// By shard, how many times over its load counts since its lane was full, in percent.
     pub fn strains(&self) -> Vec<u16> {
-        self.weights.strains()
+        self.relief.strains.iter().map(|strain| (strain * 100.0) as u16).collect()
     }
 
     /// Takes [`Planner::strains`] as they were `age` ago, and lets them fade by that.
     pub fn set_strains(&mut self, percents: &[u16], age: Duration) {
-        self.weights.set_strains(percents, age);
+        self.relief.set_strains(percents, age);
+    }
+
+    fn send_away(
+        &mut self,
+        now: Duration,
+        lane: Lane,
+        lanes: &[LaneLoad],
+        hubs: &[String],
+    ) -> Option<Plan> {
+        let idle = hubs.iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub))?;
+        self.relief.send_away(now, lanes.iter().find(|known| known.lane == lane)?);
+        // As after a move, a burst follows.
+        self.trend.clear();
+        Some(Plan::HandOver(lane, idle.clone()))
     }
 
     /// How many lanes the trend calls for, if that is enough more than `count`.
@@ -180,11 +195,11 @@ impl Planner {
             _ => 0.0,
         };
         let has_settled = self.ago(2).is_some() && !self.is_rising();
-        let limit =
-            if has_settled { lanes * GROW_AT + GROW_MARGIN } else { lanes * GROW_RISING_AT };
+        let is_short =
+            load > lanes * GROW_RISING_AT || (has_settled && self.short_looks >= self.patience(2));
         // Nobody knows where a rise will end, and lanes that it does not need cost writes.
         let guessed = ahead.min(hubs.div_ceil(2) as f64);
-        if load > limit || (guessed >= lanes * GROW_RISING_AT && last > lanes / 2.0) {
+        if is_short || (guessed >= lanes * GROW_RISING_AT && last > lanes / 2.0) {
             lanes_for(guessed.max(if has_settled { load } else { last }))
         } else {
             count
@@ -205,6 +220,11 @@ impl Planner {
         self.surplus.filter(|_| now >= since + delay).map(|_| most)
     }
 
+    /// In how many looks a small change must be called for.
+    fn patience(&self, usual: u32) -> u32 {
+        if self.fitting_looks >= ESTABLISHED_LOOKS { ESTABLISHED_LOOKS } else { usual }
+    }
+
     fn is_rising(&self) -> bool {
         self.ago(0).zip(self.ago(2)).is_some_and(|(last, before)| last > before * RISING_AT)
     }
@@ -213,6 +233,13 @@ impl Planner {
     fn ago(&self, looks: usize) -> Option<f64> {
         self.trend.iter().rev().nth(looks).copied()
     }
+}
+
+/// The lanes that stay however low the load.
+fn fewest(aims: Aims, lanes: &[LaneLoad], hubs: usize) -> usize {
+    let members = lanes.iter().map(|lane| lane.members).max().unwrap_or(0);
+    let kept = (members / NODES_PER_KEPT_LANE).min(KEPT_LANES_MAX).min(hubs);
+    aims.lanes_min.max(kept).clamp(1, Shard::COUNT)
 }
 
 fn lanes_for(load: f64) -> usize {

@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 
 use fencepost_core::{Lane, Shard};
 
-use super::{LaneLoad, Plan};
+use super::{LaneLoad, Plan, weights::ByShard};
 
-/// Each shard's load.
-type Loads = [f64; Shard::COUNT];
 /// The shards of each lane.
 type Deal = BTreeMap<Lane, Vec<Shard>>;
 
@@ -18,14 +16,14 @@ const EVEN_ENOUGH: f64 = 1.06;
 const WORTH_AT: f64 = 0.85;
 
 /// The load of the busiest lane.
-pub(super) fn busiest(lanes: &[LaneLoad], loads: &Loads) -> f64 {
+pub(super) fn busiest(lanes: &[LaneLoad], loads: &ByShard) -> f64 {
     lanes.iter().map(|lane| sum(&shards_of(lane), loads)).fold(0.0, f64::max)
 }
 
 /// Evens the shards out over `wanted` lanes, and moves few.
 pub(super) fn spread(
     lanes: &[LaneLoad],
-    loads: &Loads,
+    loads: &ByShard,
     hubs: &[String],
     wanted: usize,
 ) -> Option<Plan> {
@@ -85,7 +83,7 @@ fn new_lanes(kept: &[LaneLoad], hubs: &[String], count: usize) -> Vec<(Lane, Str
 
 /// Swaps a shard of the busiest lane for a lighter one or for none, if that lane has more than
 /// `enough` and the swap helps. The first shard of each lane stays.
-fn relieve_busiest(deal: &mut Deal, loads: &Loads, enough: f64) -> Option<()> {
+fn relieve_busiest(deal: &mut Deal, loads: &ByShard, enough: f64) -> Option<()> {
     let sums: Vec<_> = deal.iter().map(|(lane, shards)| (*lane, sum(shards, loads))).collect();
     let (from, most) = sums.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1))?;
     let mut best = (most * 0.99, None);
@@ -128,6 +126,6 @@ fn shards_of(lane: &LaneLoad) -> Vec<Shard> {
     lane.load.shards.iter().map(|(shard, _)| *shard).collect()
 }
 
-fn sum(shards: &[Shard], loads: &Loads) -> f64 {
+fn sum(shards: &[Shard], loads: &ByShard) -> f64 {
     shards.iter().map(|shard| loads[shard.index()]).sum()
 }

@@ -59,7 +59,7 @@ impl Sequencer {
         let seconds = elapsed.as_secs_f64().max(0.001);
         let mut load = Load {
             uncompacted_bytes: self.uncompacted_bytes,
-            is_full: self.is_congested(),
+            is_full: self.is_rationing(),
             ..Load::default()
         };
         let (mut counts, mut busy) = (Vec::new(), Vec::new());

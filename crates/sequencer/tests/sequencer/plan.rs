@@ -8,9 +8,9 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 const AIM: f32 = 8000.0;
-const SHRINK_LOOKS: usize = 120;
+const SHRINK_LOOKS: usize = 30;
 /// More than any change waits for.
-const LOOKS: usize = 3 * SHRINK_LOOKS;
+const LOOKS: usize = 100;
 
 struct Cluster {
     planner: Planner,
@@ -26,6 +26,8 @@ struct Cluster {
     commit_bytes: f32,
     /// The commits a second with which a hub is full.
     capacity: Box<dyn Fn(&str) -> f32>,
+    /// Whether every lane rations, whatever its load.
+    is_slow: bool,
 }
 
 impl Cluster {
@@ -43,6 +45,7 @@ impl Cluster {
             packets: 1.0,
             commit_bytes: 1000.0,
             capacity: Box::new(|_| f32::MAX),
+            is_slow: false,
         }
     }
 
@@ -62,10 +65,11 @@ impl Cluster {
             let shards = Shard::all().filter(|shard| self.lanes[shard.index()] == lane);
             let shards: Vec<_> = shards.map(demand).collect();
             let commits: f32 = shards.iter().map(|(_, demand)| demand.commits).sum();
+            let saved = commits.min((self.capacity)(node));
             let load = Load {
-                commits_per_s: commits.into(),
-                commit_bytes_per_s: (commits * self.commit_bytes).into(),
-                is_full: commits > (self.capacity)(node),
+                commits_per_s: saved.into(),
+                commit_bytes_per_s: (saved * self.commit_bytes).into(),
+                is_full: saved < commits || self.is_slow,
                 shards,
                 ..Load::default()
             };
@@ -199,6 +203,16 @@ fn the_morning_rush_gets_even_lanes_in_two_steps_which_stay_for_minutes() {
 }
 
 #[test]
+fn the_backlog_after_a_fault_adds_no_lane_but_a_lasting_rise_does() {
+    let mut cluster = Cluster::large();
+    cluster.changes(&trade(60_000.0));
+    for (commits, looks) in [(45_000.0, 5), (75_000.0, 8), (60_000.0, 5)] {
+        assert!((0..looks).all(|_| !cluster.look(&trade(commits))));
+    }
+    assert_eq!((cluster.changes(&trade(75_000.0)), cluster.homes.len()), (1, 28));
+}
+
+#[test]
 fn a_few_nodes_get_a_lane_for_each_rate() {
     for (commits, lanes) in [(3000.0, 1), (15_000.0, 2), (60_000.0, 8)] {
         let mut cluster = Cluster::new(8);
@@ -254,6 +268,36 @@ fn a_full_lane_among_many_tries_another_hub_and_sheds_shards_if_that_is_no_bette
 }
 
 #[test]
+fn a_cluster_that_is_slow_everywhere_does_not_split_without_end() {
+    let mut cluster = Cluster { is_slow: true, members: 8, ..Cluster::new(400) };
+    let loads = [AIM * 4.0 / Shard::COUNT as f32; Shard::COUNT];
+    cluster.changes(&loads);
+    assert_eq!(cluster.homes.len(), 4);
+    assert_eq!(cluster.changes(&loads), 0);
+}
+
+#[test]
+fn hosts_that_are_busy_now_and_then_add_no_lane_even_as_the_load_rises() {
+    let mut cluster = Cluster::large();
+    cluster.changes(&trade(0.0));
+    let mut late_changes = 0;
+    for second in 0..200 {
+        // Another hub stalls in each two seconds, and the sales that it refuses are repeated.
+        let busy = cluster
+            .homes
+            .values()
+            .nth(second / 2 % cluster.homes.len())
+            .cloned()
+            .filter(|_| second > 7);
+        cluster.capacity =
+            Box::new(move |hub| if busy.as_deref() == Some(hub) { 500.0 } else { f32::MAX });
+        let has_changed = cluster.look(&trade(3000.0 * second.min(20) as f32));
+        late_changes += usize::from(has_changed && second > 30);
+    }
+    assert!(cluster.homes.len() <= 22 && late_changes == 0, "{}", cluster.homes.len());
+}
+
+#[test]
 fn nothing_changes_when_all_hubs_are_slow_at_once_unless_that_lasts() {
     let mut cluster = Cluster::large();
     cluster.changes(&trade(60_000.0));
@@ -262,6 +306,7 @@ fn nothing_changes_when_all_hubs_are_slow_at_once_unless_that_lasts() {
     assert!((0..35).all(|_| !cluster.look(&trade(90_000.0))));
     cluster.capacity = Box::new(|_| f32::MAX);
     assert_eq!(cluster.changes(&trade(60_000.0)), 0);
+    // Each further lane then saves more.
     cluster.capacity = Box::new(|_| 1500.0);
     cluster.changes(&trade(60_000.0));
     assert_eq!(cluster.homes.len(), 32);
@@ -274,5 +319,5 @@ fn a_bulk_load_gets_no_lane_at_first_then_half_of_the_hubs_and_then_one_on_each(
         (0..looks).for_each(|_| _ = cluster.look(&trade(4000.0)));
         cluster.homes.len()
     };
-    assert_eq!([lanes_after(3), lanes_after(30), lanes_after(LOOKS)], [1, 4, 8]);
+    assert_eq!([lanes_after(3), lanes_after(LOOKS), lanes_after(30)], [1, 4, 8]);
 }

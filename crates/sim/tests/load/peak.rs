@@ -38,13 +38,12 @@ fn rush() {
 }
 
 #[test]
-#[ignore = "missed today: the planner weighs accepted commits, and opens too few lanes"]
+#[ignore = "missed today: a lane that is full only at its flushes gets relief late"]
 fn steady_on_thin_hubs() {
     holds("steady --hub-mb-s 20");
 }
 
 #[test]
-#[ignore = "missed today: the planner weighs accepted commits, and opens too few lanes"]
 fn rush_on_thin_hubs() {
     holds("rush --hub-mb-s 20 --warmup 60 --seconds 5");
 }

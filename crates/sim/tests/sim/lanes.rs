@@ -46,7 +46,8 @@ fn the_buckets_setting_wins_over_the_nodes_and_outlives_the_planner() {
 fn a_move_pauses_a_shop_for_five_round_trips_and_edges_read_no_manifest_for_it() {
     const NODES: usize = 12;
     const HUBS: usize = 8;
-    const ROUND_TRIP_MS: u64 = 100;
+    /// Long enough that the time to compress is small beside it.
+    const ROUND_TRIP_MS: u64 = 200;
     let setup = || Setup::nodes(NODES).configured(|node, config| config.sequences = node < HUBS);
     script(setup, async |clients| {
         let (cluster, edge) = (&clients.cluster, HUBS);
