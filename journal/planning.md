@@ -75,13 +75,14 @@ every sound shard, also of one that had arrived meanwhile and whose commits it h
 |---|---|---|
 | 400 real nodes, the peak, with relays and the new planner but the old moves | 27,000 a second on 6 lanes | 60,001 on 22 lanes, with no move in the timed part. The busiest sent 23 MB/s in 10,650 packets a second. 32.8 commits a write. |
 | 8 nodes on a busy machine, `--scale 0.25 --tail` | 35 shards moved while it was timed | None moved. 4 lanes, and 49 commits a write. The machine was too busy for its times to mean anything. |
+| 100 simulated nodes with hubs of 20 MB/s, with relays | 6 lanes; 19% of sales failed | 13 lanes; none failed once they were there, 13 s after the ramp began. Hot p99 168 ms. |
 | simulated, on a store like S3: the longest sale while one lane splits into eight | | 897 ms |
 
 Still weak: a first rush on hubs that are far thinner than the aim. Nothing shows their limit until a link is full, and relief then takes about 4 s.
-Later rushes meet the strains. On the simulator's `tiny` layout with hubs of 20 MB/s, before relays, no sale failed but the worst second had a p99 of 4 s.
+Later rushes meet the strains. On the simulator's `tiny` layout with hubs of 20 MB/s no sale failed, but the worst second's p99 was 1.0 to 1.4 s on three seeds.
 
 ## Mechanisms
 
 Removed: the weight by followers, the factor for rationing with its cap of six lanes, the hold after rationing, and the separate counts of looks for commits and for bytes.
 
-Added: the look ahead, strains, their trial, the try on another hub, the hold when all are slow, the cap for bulk loads, and the lanes that a large cluster keeps.
+Added: the look ahead, strains, their trial, the try on another hub, the hold when many are slow, the wait after a fault, the cap for bulk loads, and the lanes that a large cluster keeps.
