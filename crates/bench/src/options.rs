@@ -52,7 +52,7 @@ pub struct Options {
     #[arg(long, env = "FENCEPOST_BENCH_PATIENCE", default_value_t = 30.0, value_parser = between(0.1, 45.0))]
     pub patience: f64,
     /// Threads for the clients: half for writers, half for subscribers. [default: of each, 1 + 7 x
-    /// its share of the scale, and at most the nodes or the cores]
+    /// its share of the scale (8 x with --beside), and at most the nodes or the cores]
     #[arg(long, env = "FENCEPOST_BENCH_THREADS", value_parser = clap::value_parser!(u16).range(2..=1024))]
     pub threads: Option<u16>,
     /// Counts the bytes and packets of the nodes on this machine, with `ss`.

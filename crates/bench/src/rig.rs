@@ -146,7 +146,9 @@ impl Rig {
     pub fn threads(&self) -> usize {
         let options = &self.options;
         let load = options.scale() * options.traffic.rate / options.part().count as f64;
-        let pairs = ((1.0 + 7.0 * load).ceil() as usize).min(self.urls.len()).min(cores());
+        // A part that runs beside a node takes cores from it.
+        let pairs = if options.running.beside.is_empty() { 1.0 + 7.0 * load } else { 8.0 * load };
+        let pairs = (pairs.ceil() as usize).clamp(1, self.urls.len().min(cores()));
         options.threads.map_or(2 * pairs, usize::from)
     }
 

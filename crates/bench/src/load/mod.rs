@@ -138,13 +138,14 @@ impl Load {
     /// Loads the volumes and warms up. It returns as the timed part begins.
     pub async fn start(rig: &mut Rig, shape: Shape) -> Result<Self> {
         let (threads, _threads) = Threads::start(rig.threads())?;
-        let counter = Counter::open(rig, &threads).await?;
+        let clients = rig.clients()?;
+        let counter = Counter::open(rig, &threads, &clients).await?;
         let chain = preload(rig, &shape, threads).await?;
         let warmup_s = rig.options.untimed_s();
         if warmup_s == 0.0 && rig.cluster().is_some() {
             rig.cluster_mut().restart_all(Disk::Empty).await?;
         }
-        let writers = Writers::new(rig, chain.clone()).await?;
+        let writers = Writers::new(rig, chain.clone(), clients).await?;
         let mut subscribers = Subscribers::new(rig, &chain, shape.stalling)?;
         subscribers.arrive();
         let unconnected = drain(|| subscribers.unconnected()).await;

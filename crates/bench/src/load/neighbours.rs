@@ -43,8 +43,9 @@ pub struct Counter {
 }
 
 impl Counter {
-    /// Takes orders from the other parts' machines, for this run's volumes alone.
-    pub async fn open(rig: &Rig, threads: &Threads) -> Result<Option<Self>> {
+    /// Takes orders from the other parts' machines, for this run's volumes alone. On the thread
+    /// of this part's own writers, they share that connection, which is among `clients`.
+    pub async fn open(rig: &Rig, threads: &Threads, clients: &[Client]) -> Result<Option<Self>> {
         let (addresses, node) = (&rig.options.running.beside, rig.options.part().index);
         let Some(own) = addresses.get(node) else { return Ok(None) };
         let listener =
@@ -52,7 +53,10 @@ impl Counter {
         let parts = try_join_all(addresses.iter().map(lookup_host)).await;
         let parts = parts.context("cannot look up the addresses of --beside")?.into_iter();
         let parts: BTreeSet<IpAddr> = parts.flatten().map(|address| address.ip()).collect();
-        let clients = threads.all_of_writers().iter().map(|on| Ok((on.clone(), rig.client(node)?)));
+        let clients = threads.all_of_writers().iter().enumerate().map(|(number, thread)| {
+            let is_shared = number == threads.number(node);
+            Ok((thread.clone(), if is_shared { clients[node].clone() } else { rig.client(node)? }))
+        });
         let clients: Vec<(Handle, Client)> = clients.collect::<Result<_>>()?;
         let (customers, seed, content) = (TaskTracker::new(), rig.seed, rig.options.content());
         let tracker = customers.clone();

@@ -82,10 +82,14 @@ pub struct Writers {
 }
 
 impl Writers {
-    pub async fn new(rig: &Rig, chain: Arc<Chain>) -> anyhow::Result<Arc<Self>> {
+    pub async fn new(
+        rig: &Rig,
+        chain: Arc<Chain>,
+        clients: Vec<Client>,
+    ) -> anyhow::Result<Arc<Self>> {
         let routes = || (0..rig.urls.len()).map(|node| rig.route(node)).collect();
         Ok(Arc::new(Self {
-            clients: rig.clients()?,
+            clients,
             neighbours: Neighbours::meet(rig, &chain).await?,
             http: rig.options.traffic.http.then(|| (rig.http.clone(), routes())),
             content: rig.options.content(),
