@@ -39,3 +39,23 @@ and never used it again. Receipts stay as they are. A part's orders go to about 
 delaying sales.
 
 A hot volume's 20 subscribers are still remote, since a feed's delay is measured on its part's clock. Those parts are now on edges.
+
+On 400 real nodes the generator still took 0.22 of a core on each edge machine. A profile on loopback was flat: 38% in the kernel, half of it in going to sleep and
+waking, then Tokio, HTTP/2 and the allocator. The guess was the audit's hashes, but functions of the benchmark and the checker were about 6%. So the changes remove
+wake-ups. Three fleets of 16 parts ran side by side, twice, at 150 sales a second for each part, in debug builds on an overloaded machine:
+
+| | CPU for a sale, ms | lateness at p50, ms |
+|---|---|---|
+| two threads of writers, three connections to the part's node, and a thread that paces | 0.735, 0.737 | 0.25, 0.24 |
+| one thread of writers, with one connection | 0.699, 0.674 | 0.26, 0.27 |
+| and that thread paces itself, with a `timerfd` | 0.603, 0.616 | 0.15, 0.17 |
+
+Tokio's own timer would do without the `timerfd`, but it rounds up to a millisecond, which would count as latency.
+
+## Latency at the till
+
+The order and the receipt cross the network, which no application's sale does. So the receipt now says how long the till took, and both figures are reported.
+The one from the due time stays first, as only it counts the sales that a stalled till had not yet started.
+
+There is no figure without the machines whose hosts withheld CPU. A sale depends on its part's machine, its till's, its sequencer's and those of the writers
+ahead of it, and a part knows only the first two. Such a figure would seem to remove the hosts' share, and would not.

@@ -98,8 +98,10 @@ pub struct Load {
     ended: Option<(Option<StoreUse>, Option<Vec<Lane>>)>,
 }
 
-/// The thread that starts sales. It ends when this is dropped, if not before.
-struct Pacer(Arc<Chain>, JoinHandle<()>);
+/// The tasks that start sales. They end when this is dropped, if not before.
+///
+/// Each thread of writers draws all arrivals and starts its own, as waking another costs more.
+struct Pacer(Arc<Chain>, Vec<JoinHandle<std::io::Result<()>>>);
 
 impl Pacer {
     fn start(rig: &Rig, chain: &Arc<Chain>, writers: &Arc<Writers>, pace: Pace) -> Self {
@@ -114,9 +116,11 @@ impl Pacer {
             }
         }
         let any = paced.iter().any(|volume| volume.per_s > 0.0);
-        let arrivals = any.then(|| Arrivals::new(&paced, pace, seed)).into_iter().flatten();
-        let writers = writers.clone();
-        Self(chain.clone(), tokio::task::spawn_blocking(move || writers.pace(arrivals)))
+        let threads = chain.threads.all_of_writers().iter().enumerate().filter(|_| any);
+        let tasks = threads.map(|(number, thread)| {
+            thread.spawn(writers.clone().pace(number, Arrivals::new(&paced, pace.clone(), seed)))
+        });
+        Self(chain.clone(), tasks.collect())
     }
 }
 
@@ -248,7 +252,9 @@ impl Load {
         let lanes = lanes_now(rig).await;
         let store = store.map(|(start, end)| StoreUse::between(&start, &end, &rig.options));
         self.ended = Some((store, lanes));
-        (&mut self.pacer.1).await?;
+        for task in &mut self.pacer.1 {
+            task.await??;
+        }
         let unanswered = drain(|| self.writers.unanswered.load(Relaxed)).await;
         ensure!(unanswered == 0, "{unanswered} sales got no answer, not even an error");
         self.extras.finish().await;

@@ -15,14 +15,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::till::{self, left, read};
 use super::{Chain, neighbours::Neighbours};
-use crate::clock::{self, Micros};
+use crate::clock::{self, Alarm, Micros};
 use crate::http::Http;
 use crate::latencies::{Latencies, NEVER};
 use crate::ledger::{Ledger, RETRY_GAP};
 use crate::rig::Rig;
 use crate::traffic::{Arrival, Content, Sale};
 
-/// Sales that fall due within this time start together. Tokio's timers are too coarse for it.
+/// Sales that fall due within this time start together.
 const TICK: Duration = Duration::from_micros(400);
 const IDLE_TICK: Duration = Duration::from_millis(50);
 /// Sales past this many unanswered ones fail without being sent, to bound the generator's memory.
@@ -112,35 +112,30 @@ impl Writers {
         AbortOnDropHandle::new(self.chain.threads.of_writers(node).spawn(call))
     }
 
-    /// Starts each sale that is due before the timed part ends, however late. It blocks its thread.
-    pub fn pace(self: Arc<Self>, arrivals: impl Iterator<Item = Arrival>) {
-        let origin = self.chain.timed().start as f64;
+    /// Starts each sale of this thread that is due before the timed part ends, however late.
+    pub async fn pace(
+        self: Arc<Self>,
+        thread: usize,
+        arrivals: impl Iterator<Item = Arrival>,
+    ) -> std::io::Result<()> {
+        let (origin, alarm) = (self.chain.timed().start as f64, Alarm::new()?);
         let due = |arrival: &Arrival| (origin + arrival.due_s * clock::SECOND as f64) as Micros;
-        let mut arrivals = arrivals.map(|arrival| (due(&arrival), arrival)).peekable();
-        while let Some(&(next, _)) =
-            arrivals.peek().filter(|(due, _)| *due < self.chain.timed().end)
+        let mut arrivals = arrivals.peekable();
+        while let Some(next) = arrivals.peek().map(due).filter(|due| *due < self.chain.timed().end)
         {
-            std::thread::sleep(clock::until(next).clamp(TICK, IDLE_TICK));
+            alarm.sleep(clock::until(next).clamp(TICK, IDLE_TICK)).await?;
             let limit = clock::now().min(self.chain.timed().end);
-            let mut batch: Vec<_> =
-                std::iter::from_fn(|| arrivals.next_if(|(due, _)| *due < limit)).collect();
-            let room = self.unanswered.fetch_add(batch.len() as u64, Relaxed) < UNANSWERED_MAX;
-            let thread = |(_, arrival): &(Micros, Arrival)| self.chain.threads.number(arrival.node);
-            batch.sort_by_key(thread);
-            for share in batch.chunk_by(|one, next| thread(one) == thread(next)) {
-                let (writers, share) = (self.clone(), share.to_vec());
-                // One wake-up for all of a thread's sales.
-                self.chain.threads.of_writers(share[0].1.node).spawn(async move {
-                    for (due, arrival) in share {
-                        let writers = writers.clone();
-                        tokio::spawn(async move {
-                            writers.sell(due, arrival, room).await;
-                            writers.unanswered.fetch_sub(1, Relaxed);
-                        });
-                    }
+            let batch = std::iter::from_fn(|| arrivals.next_if(|arrival| due(arrival) < limit));
+            for arrival in batch.filter(|sale| self.chain.threads.number(sale.node) == thread) {
+                let room = self.unanswered.fetch_add(1, Relaxed) < UNANSWERED_MAX;
+                let (writers, due) = (self.clone(), due(&arrival));
+                tokio::spawn(async move {
+                    writers.sell(due, arrival, room).await;
+                    writers.unanswered.fetch_sub(1, Relaxed);
                 });
             }
         }
+        Ok(())
     }
 
     /// Starts one of a volume's writers, which sells without a pause until the timed part ends.
