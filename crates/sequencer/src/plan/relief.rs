@@ -194,7 +194,9 @@ impl Relief {
         if self.calm.len() == STEADY_LOOKS {
             let least = self.calm.iter().copied().fold(f64::MAX, f64::min);
             let is_level = self.calm.iter().all(|rate| *rate <= least * STEADY_FACTOR);
-            (self.steady, self.trial) = (is_level.then_some((now, least)), None);
+            // A dip may be the start of the slowness, before any lane has begun to ration.
+            let dipped_from = self.steady.filter(|(_, rate)| saved_per_s < *rate);
+            (self.steady, self.trial) = (is_level.then_some((now, least)).or(dipped_from), None);
         }
     }
 

@@ -301,6 +301,8 @@ fn hosts_that_are_busy_now_and_then_add_no_lane_even_as_the_load_rises() {
 fn nothing_changes_when_all_hubs_are_slow_at_once_unless_that_lasts() {
     let mut cluster = Cluster::large();
     cluster.changes(&trade(60_000.0));
+    // Commits fall off before any lane rations.
+    cluster.look(&trade(40_000.0));
     cluster.capacity = Box::new(|_| 1500.0);
     // Refused sales are repeated.
     assert!((0..35).all(|_| !cluster.look(&trade(90_000.0))));
