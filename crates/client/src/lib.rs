@@ -35,7 +35,7 @@ mod worker;
 #[doc(hidden)]
 pub mod policy {
     pub use crate::choice::{Choice, PROBE_EVERY, PROBE_TIME_MAX, RETURN_GAP};
-    pub use crate::retries::{Backoff, Reach, RetryBudget};
+    pub use crate::retries::{Backoff, Reach, RetryBudget, Run};
     pub use crate::session::COMMITTING_FOR;
     pub use crate::starts::{Next, Starts};
 }

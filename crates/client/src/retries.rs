@@ -63,11 +63,12 @@ impl Backoff {
     /// Notes that run number `runs` of a transaction has ended, and gives the turn to ask for if it
     /// conflicts. That outlasts the next run, and doubles with each loss, since a loss within a turn
     /// means that the turn was too short.
-    pub fn ran(&mut self, runs: u32, ran_for: Duration, has_read: bool) -> Option<Duration> {
+    pub fn ran(&mut self, runs: u32, run: Run, has_read: bool) -> Option<Duration> {
         if has_read && runs <= FREE_RUNS_MAX {
-            self.extend(ran_for);
+            self.extend(run.took);
         }
-        let turn = (TURN_MIN + 2 * ran_for) * (1 << (runs - 1).min(6));
+        let turn =
+            (TURN_MIN + 2 * run.took.saturating_sub(run.start_took)) * (1 << (runs - 1).min(6));
         (!self.is_over()).then_some(turn)
     }
 
@@ -100,6 +101,14 @@ impl Backoff {
         let due = Instant::now() + pause.mul_f64(0.5 + jitter / 2.0);
         (due < self.deadline).then_some(due)
     }
+}
+
+/// The times of one run of a transaction.
+pub struct Run {
+    /// From its first step to its last.
+    pub took: Duration,
+    /// The part until its node let it start. In an overload that is a wait, which no turn repeats.
+    pub start_took: Duration,
 }
 
 /// What all of a client's calls have in common.
@@ -137,6 +146,13 @@ impl RetryBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_wait_for_a_start_does_not_lengthen_the_turn() {
+        let (second, own) = (Duration::from_secs(1), Duration::from_millis(5));
+        let run = Run { took: second + own, start_took: second };
+        assert_eq!(Backoff::new(second).ran(1, run, true), Some(TURN_MIN + 2 * own));
+    }
 
     #[test]
     fn a_burst_is_retried_and_a_lasting_overload_one_time_in_five() {

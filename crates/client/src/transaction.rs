@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use crate::commit::{check_page, random_id};
 use crate::{Attempt, Bytes, Client, Commit, CommitId, Error, ErrorKind, Lsn, Outcome, Result};
-use crate::{Page, PageNo, Retry, VolumeName, Write, draft::Draft, route::Tries};
+use crate::{Page, PageNo, Retry, VolumeName, Write, draft::Draft, retries::Run, route::Tries};
 
 /// What a transaction returns.
 #[derive(Clone, Debug)]
@@ -34,6 +34,7 @@ pub struct Transaction {
     /// inside the read that needs it, so that the closure does not run again for each refusal.
     is_shed: bool,
     uses_cache: bool,
+    start_took: Duration,
 }
 
 impl Client {
@@ -65,8 +66,8 @@ impl Client {
             let started = Instant::now();
             let result = run.clone()(&mut transaction).await;
             attempts += 1;
-            let turn =
-                tries.backoff.ran(attempts, started.elapsed(), transaction.spoiled.is_none());
+            let run = Run { took: started.elapsed(), start_took: transaction.start_took };
+            let turn = tries.backoff.ran(attempts, run, transaction.spoiled.is_none());
             match transaction.finish(result.is_ok(), turn).await {
                 Ok(Outcome::Done(lsn)) => {
                     return result.map(|value| Committed { value, lsn, attempts });
@@ -94,6 +95,7 @@ impl Transaction {
             spoiled: None,
             is_shed: false,
             uses_cache,
+            start_took: Duration::ZERO,
         }
     }
 
@@ -164,8 +166,9 @@ impl Transaction {
             (None, None) => {
                 let asked = Instant::now();
                 let begun = self.client.begin_on(&self.volume, pages, None, self.uses_cache).await;
+                self.start_took = asked.elapsed();
                 if begun.is_ok() {
-                    self.client.upkeep.note_start(asked.elapsed());
+                    self.client.upkeep.note_start(self.start_took);
                 }
                 self.is_shed = begun.as_ref().is_err_and(Error::is_overloaded);
                 begun

@@ -251,7 +251,8 @@ impl Edge {
                 _ = done.send(fetched.is_ok());
                 if priority == Priority::CatchUp {
                     let link = edge.routes.link_now(replica.volume.shard());
-                    let delays_commits = link.is_some_and(|link| link.is_slow());
+                    let delays_commits =
+                        link.is_some_and(|link| link.is_slow() || link.is_rationed());
                     edge.windows.release(permit, delays_commits || began.elapsed() > SLOW);
                 }
             });

@@ -23,6 +23,9 @@ const PING_GAP: Duration = Duration::from_millis(125);
 const INBOX_PING_GAP: Duration = Duration::from_millis(400);
 /// A link through the bucket may be silent for at least this long.
 const INBOX_SILENCE_MIN: Duration = Duration::from_millis(1500);
+/// A silent link whose sequencer answers a dial has probably lost packets. It gets this long to send
+/// them again before the new link replaces it.
+const RETRANSMIT_WAIT: Duration = Duration::from_millis(1200);
 /// How often a node on a detour tries the direct way.
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -112,7 +115,13 @@ impl Linker {
     async fn doubt(self: &Arc<Self>, link: &Link) -> (Option<Opened>, Clues) {
         tracing::debug!(lane = %link.lane, "the sequencer is silent");
         let mut clues = Clues::after_link(&link.report(), link.path, Ending::Silent);
-        (self.search(link.lane, &mut clues).await, clues)
+        let found = self.search(link.lane, &mut clues).await;
+        let is_same =
+            |new: &Opened| new.path == link.path && new.report.epoch == link.report().epoch;
+        if found.as_ref().is_some_and(is_same) {
+            sleep(RETRANSMIT_WAIT).await;
+        }
+        (found, clues)
     }
 
     /// Returns the goodbye, if there is one.

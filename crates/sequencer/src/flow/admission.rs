@@ -33,8 +33,10 @@ const CALM_TICKS: u32 = 5;
 const HEAVY_SHARE: f64 = 1.0 / 16.0;
 const HEAVY_FOR: Duration = Duration::from_secs(3);
 const HEAVY_MAX: usize = 32;
-/// The share of the capacity that heavy volumes keep, whatever is reserved for the others.
-const HEAVY_KEEP: f64 = 0.1;
+/// While a queue drains, the limit is below what the link carries. So light volumes may go on at up to
+/// this multiple of it, and heavy ones at this share of that.
+const RESERVED_FACTOR_MAX: f64 = 3.0;
+const HEAVY_KEEP: f64 = 0.3;
 /// A volume that costs fewer bytes a second is forgotten.
 const RATE_IDLE: f64 = 1000.0;
 /// The weight of the latest tick in a [`Rate`].
@@ -130,7 +132,10 @@ impl Admission {
                 if is_backed_up {
                     self.share_out(0.0, 0.0);
                 } else {
-                    self.share_out(rate, RATE_MIN.max(rate.max(spent) / 2.0).min(rate * 1.5));
+                    self.share_out(
+                        rate,
+                        RATE_MIN.max(rate.max(spent) / 2.0).min(rate * RESERVED_FACTOR_MAX),
+                    );
                 }
             }
             None => (self.light, self.heavy) = Default::default(),
@@ -195,7 +200,7 @@ impl Admission {
         let allowed = reserved.max(in_proportion).max(capacity - wanted);
         let rate = self.light.wanted().min(allowed / offered);
         self.light.admit(rate);
-        let mut left = (capacity - rate * offered).max(capacity * HEAVY_KEEP);
+        let mut left = (capacity - rate * offered).max(reserved * HEAVY_KEEP);
         for Claim { weight, offered, queue } in heavy {
             let rate = queue.wanted().min(left * weight / weight_left / offered);
             queue.admit(rate);

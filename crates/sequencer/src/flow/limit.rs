@@ -12,19 +12,19 @@ use std::time::Duration;
 const CYCLE: Duration = Duration::from_millis(200);
 /// Enough of a queue to keep the way out busy.
 const DELAY_AIM: Duration = Duration::from_millis(40);
-/// A lighter load is never held back. It is not the commits that make links slow then, but perhaps
-/// machines that are busy with other work.
+/// A lighter load starts no rationing, and no cut goes lower. It is not the commits that make links
+/// slow then, but perhaps machines that are busy with other work.
 pub(super) const RATE_MIN: f64 = 1.5e6;
 /// A cut leaves at least this share.
 const CUT_MIN: f64 = 0.7;
 /// The least and the most that one tick adds, as shares of the limit.
 const RISE_MIN: f64 = 0.02;
-const RISE_MAX: f64 = 0.3;
+const RISE_MAX: f64 = 0.5;
 
 pub(super) struct Limit {
     /// The rate while links delay nothing.
     free_rate: f64,
-    /// What that was before the last run of cuts.
+    /// A running mean of what that was before each run of cuts.
     too_high: f64,
     delay: Duration,
     has_risen: bool,
@@ -32,9 +32,11 @@ pub(super) struct Limit {
 }
 
 impl Limit {
-    /// A limit for links that have just proved slow at this rate.
+    /// A limit for links that have just proved slow at this rate. There is no cut yet: if the delay
+    /// is gone within a cycle, the backlog is let in at once.
     pub fn new(rate: f64, delay: Duration, now: Duration) -> Self {
-        let (free_rate, too_high) = (RATE_MIN.max(rate * CUT_MIN), RATE_MIN.max(rate));
+        let too_high = RATE_MIN.max(rate);
+        let free_rate = too_high * (CYCLE + DELAY_AIM).div_duration_f64(CYCLE);
         Self { free_rate, too_high, delay, has_risen: false, cut_at: now }
     }
 
@@ -56,7 +58,7 @@ impl Limit {
             // What would have kept the delay at its aim.
             let share = (CYCLE + DELAY_AIM).div_duration_f64(CYCLE + delay);
             if std::mem::take(&mut self.has_risen) {
-                self.too_high = self.free_rate;
+                self.too_high = self.too_high.midpoint(self.free_rate);
             }
             self.cut_at = now;
             self.free_rate = RATE_MIN.max(self.free_rate * share.max(CUT_MIN));

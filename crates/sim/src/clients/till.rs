@@ -9,7 +9,7 @@ use std::{rc::Rc, time::Duration};
 use fencepost_bench::traffic::{Content, Sale};
 use fencepost_check::Answer;
 use fencepost_client::policy::{
-    Backoff, Choice, PROBE_EVERY, PROBE_TIME_MAX, RETURN_GAP, Reach, RetryBudget,
+    Backoff, Choice, PROBE_EVERY, PROBE_TIME_MAX, RETURN_GAP, Reach, RetryBudget, Run,
 };
 use fencepost_core::{Changes, CommitId, Error, Page, Proposal, Resize, Result, VolumeName};
 use fencepost_engine::Engine;
@@ -77,7 +77,8 @@ impl Till {
                 None => self.begin(order, None).await,
             };
             runs += 1;
-            let turn = backoff.ran(runs, began.elapsed(), attempt.is_ok());
+            let took = began.elapsed();
+            let turn = backoff.ran(runs, Run { took, start_took: took }, attempt.is_ok());
             let outcome = match attempt {
                 Ok(attempt) => self.commit(order, attempt, turn).await,
                 // A start has had tries of its own.
