@@ -21,6 +21,8 @@ pub struct Shape {
     pub hot: Shops,
     pub ordinary: Shops,
     pub sale_bytes: usize,
+    /// Without relays, hot shops make most of what the sequencer sends.
+    pub has_relays: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -40,6 +42,7 @@ pub const SMALL: Shape = Shape {
     hot: Shops { count: 4, sales_per_s: 50.0, nodes: 16 },
     ordinary: Shops { count: 60, sales_per_s: 3.0, nodes: 2 },
     sale_bytes: 3000,
+    has_relays: true,
 };
 
 pub struct Chain {
@@ -65,6 +68,9 @@ impl Shape {
             config.lanes_min = self.lanes_min;
             config.tuning.lane_aim = self.lane_aim;
             config.disk = None;
+            if !self.has_relays {
+                config.tuning.fan_out.followers = usize::MAX;
+            }
         });
         let seed = std::env::var("FENCEPOST_SIM_FROM").map_or(0, |seed| seed.parse().unwrap());
         trial(seed, setup, async move |clients: Rc<Clients>| {

@@ -13,6 +13,7 @@ const CHAIN: Shape = Shape {
     hot: Shops { count: 5, sales_per_s: 150.0, nodes: 58 },
     ordinary: Shops { count: 700, sales_per_s: 3.2, nodes: 3 },
     sale_bytes: 400,
+    has_relays: true,
 };
 
 /// What one of eight lanes has to carry at the peak.

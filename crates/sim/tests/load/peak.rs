@@ -72,7 +72,6 @@ fn frozen_store() {
 }
 
 #[test]
-#[ignore = "missed at times: hot volumes get too few credits"]
 fn capped_hubs() {
     holds("capped-hubs --warmup 9");
 }
