@@ -19,7 +19,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 
 - [Staying up at the peak, and past it](overload.md)
 - [Thin networks](congestion.md), and the valve that the next entry replaced
-- [Credits and cursors](flow-control.md)
+- [Credits and cursors](flow-control.md), and [admission without asking](admission.md)
 - [A failure that other volumes do not feel](failover.md)
 - [A throttled store is not a dead one](throttling.md)
 - [A slow or frozen part of the store](frozen-store.md)

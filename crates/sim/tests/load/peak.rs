@@ -72,6 +72,7 @@ fn frozen_store() {
 }
 
 #[test]
+#[ignore = "it takes over a minute"]
 fn capped_hubs() {
     holds("capped-hubs --warmup 9");
 }

@@ -1,0 +1,86 @@
+# Admission without asking
+
+With [credits](flow-control.md), every start and every retry asked the sequencer while its lane rationed. On real machines a capped sequencer
+received 8,000-12,000 packets a second for 2,000 commits. Equal shares of bytes left hot volumes almost nothing. And a host that withheld
+CPU for a moment started rationing, which added a round trip to every sale and held answers for 50-200 ms.
+
+All figures below are from the simulator.
+
+## Options
+
+| option | |
+|---|---|
+| Keep credits, and let the questions wait for a shared packet | Not built. Every refusal still costs the sequencer work, and every start a longer round trip. |
+| A rate or a stock of bytes for each link | Not built. At 400 nodes a link has a few starts a second, and a hot volume's are spread unevenly over 40 links. |
+| A share of starts that each node admits at random | Not built alone. It refuses in the first moment of a shortage, and refuses writers who would have slowed down. |
+| **A clock that runs behind** | Built. Three numbers stand for one queue over all nodes: how far its clock is behind, how fast it runs, and what share goes on. |
+
+A start goes on when the clock reaches the moment of its arrival. At half speed, starts go on at half the rate at which they came, on whichever
+nodes. So a short shortage only queues, and writers who wait for their answers slow down. The share falls below 1 only once the wait would pass 2 s.
+A node keeps no queue: each start sleeps.
+
+Volumes that make a sixteenth of the load get a clock of their own, and all others share one. Each keeps the same share of what it is offered, with two
+exceptions. Light volumes together get half of the capacity, and no volume counts as wanting more than that half, or than all light ones if they want more.
+
+| removed | added |
+|---|---|
+| The question for a credit, its answer and its repayment; the lapse of credits; their pacing; the estimate of their cycle; the fair queue | Terms, in packets that go anyway |
+| The news that rationing starts or ends; a slow link's asking unbidden | Counts of starts, beside receipts |
+| Three limits on the wait, by the queue's length | Two: 2 s, and 0.2 s while starts are refused |
+| `NotHere` for a node that is far behind, asked again every 5 ms | `Behind`, which closes that volume on a slow link |
+
+## What it gained
+
+`peak capped-hubs --warmup 9` on `tiny`, seeds 0 and 1. The first two rows are before relays. The planner added a lane in three of their four runs.
+
+| | packets a second into the busiest node (usually 4,100) | hot sales saved | contended | the slowest hot volume |
+|---|---|---|---|---|
+| credits | 7,790; 5,819 | 56%; 81% | 47%; 65% | 46%; 65% |
+| terms, first version | 2,445; 2,039 | 61%; 65% | 65%; 62% | 61%; 61% |
+| terms, with relays and the new planner (seed 0) | 2,755 | 91% | 89% | 89% |
+
+The last row owes much to the planner, which went from one lane to seven.
+
+*Kept* in `tests/load/full_links.rs`, over two to four seeds. Relays cut the test's usual traffic from 12 to 5 MB/s, and its caps with it.
+
+| the sequencer's link | credits, no relays | terms, no relays | terms, relays |
+|---|---|---|---|
+| half the bytes, by delay | 92-93% | 102-103% | 91-101% |
+| half the bytes, by loss | 73-77% | 78-89% | **33-65%** |
+| half the packets, by delay | 104-109% | 118-122% | 121-131% |
+| half the packets, by loss | 94-101% | 105-109% | 97-120% |
+| three times the load | 98-100% | 107-109% | 94-101% |
+
+Under a cap, ordinary volumes' median is 0.3-0.6 s without relays, and 0.5-1.5 s with them. At three times the load with relays it is 2.3 s, and a quarter
+of their sales are refused: they alone would fill the link.
+
+With hosts that withheld about a fifth of the CPU, in stalls of 10-45 ms and at times 250, `tiny` never rationed and no sale failed. Rationing now starts at a delay of 120 ms,
+not 60. It starts with no cut, and answers are held no longer than starts are.
+
+## Loops that showed on the way
+
+| loop | change | what it gained by itself |
+|---|---|---|
+| A queue on the sequencer's link made puts late, and late puts carry all earlier batches. Slots took ten times their commits' bytes. | A put is not late while the links' delay may explain it. | Half the bytes by delay: 48% to 73% |
+| A flush took most of a capped link for 2 s, and the limit was cut for it. | On a full link it is spread over 6 s. | 75-80% to 91-99%, with a bound on what light volumes get |
+| Packets 50 ms apart were most of what a link of 580 a second could send. | 100 ms | Half the packets by delay: 85-89% to 126-132% |
+| A link that waited to retransmit was replaced, and the new one carried every volume again. | The old link gets 1.2 s more if its sequencer answers the dial. | Half the bytes by loss: about 25% to 34-73% |
+| Followers left a relay whose own link was full, and followed the sequencer. | They wait up to 3 s while the lane rations. | None that could be told from noise |
+
+## Wrong guesses
+
+- I first took the offered load from what arrived, divided by how far the gate was open. Work arrives seconds after it was admitted when turns queue, so
+  the estimate ran away, and hot volumes were shut out. Nodes now count their starts.
+- Pacing the sequencer's packets, and taking a late put for delay, did nothing for the link that loses packets.
+- A volume first counted as no more than half of the capacity. Retries multiply what the light volumes are offered, so they took most of it: with eight
+  capped lanes on 100 nodes they saved 81% of their sales, and hot volumes 34%.
+- Light volumes' reserve first ignored the delay. They went on starting while nothing got through, and the delay reached 2.9 s.
+
+## Still open
+
+- **A thin link that loses packets.** At 2.5 MB/s with a buffer of 20 ms, a third to two thirds is kept, and up to 30 sales wait 8 s for a turn and are
+  refused after they have read. In some runs the lane was taken over. A window bounded the work in flight, and a rate does not. `Following` also goes
+  out whole, past the send window. `half_the_bytes_by_loss` fails.
+- **One lane of 400 nodes.** Both of those tests miss. At half the packets it kept 61%, and saved 88% of ordinary sales. At half the bytes by loss it was taken over twice.
+- A client's retries count as offered load, up to eight times. That does not shift the limit, but the planner has to cap it.
+- Clients still leave a node that answers `unavailable`. That happened 6 times in the last run above, and was not measured on 400 nodes.
