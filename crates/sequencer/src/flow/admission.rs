@@ -6,7 +6,7 @@
 //!
 //! Each volume keeps the same share of what it is offered, with two exceptions. The light volumes
 //! together get half of the capacity if they need it. And no heavy one counts as wanting more than
-//! half, so a flood gains nothing by its size.
+//! that half or than all of them, so a flood gains nothing by its size.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -189,9 +189,11 @@ impl Admission {
     fn share_out(&mut self, capacity: f64, reserved: f64) {
         let light = self.offered.iter().filter(|(name, _)| !self.heavy.contains_key(*name));
         let offered = light.map(|(_, rate)| rate.mean).sum::<f64>().max(RATE_IDLE);
+        // Retries multiply what all are offered, so the bound on one volume must grow with the others.
+        let weight_max = offered.max(capacity / 2.0);
         let mut heavy = Vec::from_iter(self.heavy.iter_mut().map(|(name, (queue, _))| {
             let offered = self.offered.get(name).map_or(RATE_IDLE, |rate| rate.mean);
-            Claim { weight: offered.min(capacity / 2.0).max(RATE_IDLE), offered, queue }
+            Claim { weight: offered.min(weight_max), offered, queue }
         }));
         heavy.sort_by(|a, b| a.need().total_cmp(&b.need()));
         let mut weight_left = heavy.iter().map(|claim| claim.weight).sum::<f64>();
