@@ -59,7 +59,7 @@ local network. We imitated it by hiding the links' delay from a lane on a link o
 | **Lengthen the gap** | 232; 1,346 | 0 |
 
 Our first design had this rule alone. It got 0.74 of a full link's commits through, against the test's 0.9. Adding the links' delay to the gap,
-or counting 15 ms of it as congestion, changed the p99 by under 10% on a link of 20 MB/s, and failed more sales on one of 14.
+or counting 15 ms of it as congestion, changed the p99 by about a tenth at most on a link of 20 MB/s, and failed more sales on one of 14.
 
 ## The gap, the flush and the deletes
 
@@ -77,7 +77,8 @@ rhythm of flushes matters much: they are 3% of the writes. With a tail and quiet
 garbage for 10 s. On S3 that saves little.
 
 A flush that starts all its shards at once gave a p99 of 161, and one that spreads them over 0.5 s gave 95. The simulator charges a flush's bytes, but not
-its compression, which real nodes do at a lower priority.
+its compression, which real nodes do at a lower priority. With 0.5 s, the p99 five seconds after a freeze was still over 1.25 times the usual one in two seeds of
+three, on lanes of 32 shards. A quarter of the time between flushes met that in all three. It was not kept, as it also delays small flushes by up to 2 s.
 
 ## One budget for repeats
 
@@ -95,11 +96,15 @@ fenced the log's new end, and deposed a sequencer that was working. It now gives
 | one machine frozen for 10 s | before it | meanwhile | failed |
 |---|---|---|---|
 | one of 4, `peak frozen-store --warmup 9` | 65; 114 | 72; 144 | 0 |
+| one of 4, with `--hub-mb-s 30 --min-lanes 2 --warmup 12`, seeds 0-2 | 60; 95-100 | 64-67; 121-139 | 0 |
 | one of 32, 400 real nodes at 60,000 a second: p99 of all but contended volumes | 337 | 375-383 | 0 |
+
+The second row has the load of the run at the top. Relays have since halved its bytes, so its links are no longer nearly full. With full links,
+it saved 2,250-2,400 a second in two seeds and under 1% failed, but the p99 of ordinary volumes was 1.1-1.9 s.
 
 ## Mechanisms
 
-Removed: `Room`, the budgets for lateness and for throttling, and the three limits on a flush's puts in flight.
+Removed: `Room`, the budgets for lateness and for throttling, and the limits on a flush's puts in flight.
 Added: empty slots, the limit of one pass, the longer gap, the one budget, requests that run on, the spread of a flush, and new keys for segments.
 
 ## What is left
