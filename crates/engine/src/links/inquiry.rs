@@ -15,13 +15,22 @@ pub struct Inquiry {
     pub since: Instant,
     /// Whether a dial to that epoch's sequencer has failed or is overdue.
     pub unreached: bool,
+    /// How often the network has come back since the search began.
+    pub returns: u32,
     /// The last word of each watcher that has been asked. `None` if it does not answer.
     words: BTreeMap<String, Option<Testimony>>,
 }
 
 impl Inquiry {
     pub fn new(clues: Clues, me: String) -> Self {
-        Self { clues, me, since: Instant::now(), unreached: false, words: BTreeMap::new() }
+        Self {
+            clues,
+            me,
+            since: Instant::now(),
+            unreached: false,
+            returns: 0,
+            words: BTreeMap::new(),
+        }
     }
 
     /// Says whether it was news.
@@ -34,10 +43,22 @@ impl Inquiry {
     }
 
     pub fn record(&mut self, watcher: &str, word: Option<Testimony>) {
+        if word.is_some() {
+            self.network_works();
+        }
         if let Some(Testimony::Hears(epoch, sequencer)) = &word {
             self.learn(*epoch, Some(sequencer));
         }
         self.words.insert(watcher.into(), word);
+    }
+
+    /// Something answers. If nothing did until now, what failed meanwhile is no reason for a detour.
+    pub fn network_works(&mut self) {
+        if self.is_unanswered() {
+            (self.since, self.unreached) = (Instant::now(), false);
+            self.returns += 1;
+            self.words.clear();
+        }
     }
 
     pub fn sequencer(&self) -> Option<&String> {

@@ -129,8 +129,18 @@ impl Search<'_> {
         }
     }
 
-    /// Dials a node, and pauses if the lane is not there.
+    /// Dials a node. A dial from before the network came back would wait for TCP to try again.
     async fn dial(&self, node: String) -> Option<Opened> {
+        let returns = self.inquiry.lock().returns;
+        tokio::select! {
+            biased;
+            found = self.dial_once(node) => found,
+            () = self.until(|known| known.returns != returns) => None,
+        }
+    }
+
+    /// Dials a node, and pauses if the lane is not there.
+    async fn dial_once(&self, node: String) -> Option<Opened> {
         let slack = self.env.detector.health(&node).slack();
         // The epoch that it runs, as far as this node knows.
         let its_epoch =

@@ -24,6 +24,8 @@ const RIDE_WAIT: Duration = Duration::from_millis(200);
 const SLOW_WAIT: Duration = Duration::from_millis(100);
 /// After a change of members, nodes fetch the list over this long for each node.
 const MEMBERS_SPREAD_PER_NODE: Duration = Duration::from_millis(10);
+/// Running a lane counts like standing by for this many, so that idle nodes are standbys first.
+const DUTIES_PER_LANE: usize = 3;
 
 /// What is due on one link, and when.
 pub struct Upkeep {
@@ -73,7 +75,7 @@ impl Upkeep {
         let duties = linker.routes.standby_duties(&env.config.address, lane);
         Presence {
             sequences: env.may_sequence(),
-            lanes: running.len() + duties,
+            lanes: running.len() * DUTIES_PER_LANE + duties,
             plans: running.iter().any(|running| running.lane == Lane::FIRST),
             isolated: self.isolated,
         }

@@ -19,6 +19,8 @@ use crate::transport::mailbox::{self, Rung};
 use crate::transport::{Hello, Path, Pipe, placements};
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
+/// A read that takes this long has probably waited for the network to come back.
+const OUTAGE_MIN: Duration = Duration::from_secs(2);
 /// How long an heir waits for each one before it, which may only be late in answering.
 const RANK_LEAD: Duration = Duration::from_millis(300);
 /// How much longer nodes keep away from the bucket while a watcher hears the lane, or is taking it.
@@ -65,8 +67,11 @@ impl Search<'_> {
         if has_other_heirs(&self.inquiry.lock()) {
             self.peers_fail().await;
         }
+        let mut has_failed = false;
         while self.linker.routes.uses(self.lane) {
-            match self.consult_bucket().await {
+            let outcome = self.consult_bucket(has_failed).await;
+            has_failed = outcome.is_err();
+            match outcome {
                 Ok(Some(opened)) => return Some(opened),
                 Ok(None) => {}
                 Err(trouble) => {
@@ -97,8 +102,12 @@ impl Search<'_> {
         }
     }
 
-    async fn consult_bucket(&self) -> Result<Option<Opened>> {
+    async fn consult_bucket(&self, has_failed: bool) -> Result<Option<Opened>> {
+        let began = Instant::now();
         let manifest = Manifest::load(&self.env.store, self.lane).await?;
+        if has_failed || began.elapsed() > OUTAGE_MIN {
+            self.note(Inquiry::network_works);
+        }
         self.linker.routes.set_trouble(self.lane, None);
         self.linker.learn(self.lane, &placements(&manifest));
         self.note(|known| {

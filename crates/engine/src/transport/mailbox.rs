@@ -89,6 +89,7 @@ impl Stored for Ring {
     const KIND: [u8; 4] = *b"FPIN";
 }
 
+/// Some frames. A letter with none ends the connection, so that its reader stops polling.
 #[derive(Serialize, Deserialize)]
 struct Letter(Vec<Bytes>);
 
@@ -149,7 +150,8 @@ fn open(env: &Env, outgoing: String, incoming: String) -> Connection {
     let (sink, frames) = mpsc::channel(LETTER_FRAMES_MAX);
     env.host.detach(write(env.store.clone(), outgoing, frames));
     let letters = stream::unfold(Reader::new(env, incoming), |mut reader| async move {
-        Some((stream::iter(reader.next().await.ok()?.0), reader))
+        let Letter(frames) = reader.next().await.ok()?;
+        (!frames.is_empty()).then(|| (stream::iter(frames), reader))
     });
     Connection {
         sink: Box::pin(sink.sink_map_err(io::Error::other)),
@@ -158,7 +160,8 @@ fn open(env: &Env, outgoing: String, incoming: String) -> Connection {
 }
 
 async fn write(store: Store, folder: String, frames: mpsc::Receiver<Bytes>) {
-    let mut letters = frames.ready_chunks(LETTER_FRAMES_MAX).zip(stream::iter(0..));
+    let letters = frames.ready_chunks(LETTER_FRAMES_MAX).chain(stream::iter([Vec::new()]));
+    let mut letters = letters.zip(stream::iter(0..));
     while let Some((frames, number)) = letters.next().await {
         let (store, key) = (store.clone(), letter_key(&folder, number));
         // A letter that fails leaves a gap, at which the reader stops and the link falls silent.

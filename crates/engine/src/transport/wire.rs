@@ -57,7 +57,7 @@ pub enum ToLane {
 pub struct Presence {
     /// Whether it would run a lane.
     pub sequences: bool,
-    /// How many it runs, or stands by for among the lanes before this one.
+    /// How busy it is with lanes: those that it runs, and those before this one that it stands by for.
     pub lanes: usize,
     /// Whether it runs the planner, which needs each lane's load without delay.
     pub plans: bool,

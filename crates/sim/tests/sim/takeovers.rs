@@ -150,3 +150,42 @@ fn the_list_of_members_travels_only_when_it_has_changed() {
         },
     );
 }
+
+#[test]
+fn nodes_that_were_cut_off_from_everything_come_back_without_detours() {
+    script(
+        || Setup::nodes(20),
+        async |clients| {
+            let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+            sleep(ms(3000)).await;
+            let (lost, all) = (others[..6].to_vec(), Vec::from_iter(cluster.numbers()));
+            let no_store = Trap::hold(cluster, {
+                let lost = lost.clone();
+                move |r| lost.contains(&r.node)
+            });
+            cluster.cut(&lost, &all);
+            sleep(ms(12_000)).await;
+            let rings = Trap::watch(cluster, |r| r.kind == Kind::Put && r.key.contains("/inbox/"));
+            // A real dial waits for TCP's next try, so the store is heard first.
+            no_store.release().await;
+            cluster.mend(&lost, &all);
+            sleep(ms(3000)).await;
+            assert_eq!(rings.keys(), [""; 0]);
+            sell(&clients, lost[0]).await;
+        },
+    );
+}
+
+#[test]
+fn a_mailbox_is_not_polled_once_its_node_has_a_direct_link_again() {
+    script(three_nodes, async |clients| {
+        let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+        cluster.cut(&others[..1], &[sequencer, others[1]]);
+        sell(&clients, others[0]).await;
+        cluster.mend(&others[..1], &[sequencer, others[1]]);
+        sleep(ms(2000)).await;
+        let polls = Trap::watch(cluster, |request| request.key.contains("/mail/"));
+        sleep(ms(2000)).await;
+        assert_eq!(polls.keys(), [""; 0]);
+    });
+}
