@@ -23,6 +23,8 @@ pub struct Clues {
     pub watchers: Vec<String>,
     /// How many nodes the lane had.
     pub members: usize,
+    /// Whether it was last said to be full.
+    pub was_full: bool,
     /// The epoch that this node had a direct link to.
     pub direct: Option<Epoch>,
     /// The epoch whose link fell silent.
@@ -41,6 +43,7 @@ impl Clues {
             heirs: report.standby.iter().chain(&report.deputies).cloned().collect(),
             watchers: report.watchers().cloned().collect(),
             members: report.members,
+            was_full: report.load.is_full,
             direct: epoch.filter(|_| path == Path::Direct),
             silent: epoch.filter(|_| matches!(ending, Ending::Silent)),
             ..Self::default()

@@ -1,12 +1,15 @@
 //! What a search has found out so far, and what follows from it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_log::Epoch;
 use tokio::time::Instant;
 
 use super::Clues;
 use crate::transport::Testimony;
+
+/// What has had no answer for this long was cut off, and not merely late.
+pub const OUTAGE_MIN: Duration = Duration::from_secs(2);
 
 pub struct Inquiry {
     pub clues: Clues,
@@ -52,9 +55,9 @@ impl Inquiry {
         self.words.insert(watcher.into(), word);
     }
 
-    /// Something answers. If nothing did until now, what failed meanwhile is no reason for a detour.
+    /// Something answers. If nothing did for long, what failed meanwhile is no reason for a detour.
     pub fn network_works(&mut self) {
-        if self.is_unanswered() {
+        if self.is_unanswered() && self.since.elapsed() >= OUTAGE_MIN {
             (self.since, self.unreached) = (Instant::now(), false);
             self.returns += 1;
             self.words.clear();

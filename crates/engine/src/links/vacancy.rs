@@ -14,13 +14,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::dial::{DialError, Opened, greet};
 use super::search::{ANSWER_TIME, DIAL_GAP, Search};
-use super::{Linker, inquiry::Inquiry};
+use super::{
+    Linker,
+    inquiry::{Inquiry, OUTAGE_MIN},
+};
 use crate::transport::mailbox::{self, Rung};
 use crate::transport::{Hello, Path, Pipe, placements};
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
-/// A read that takes this long has probably waited for the network to come back.
-const OUTAGE_MIN: Duration = Duration::from_secs(2);
 /// How long an heir waits for each one before it, which may only be late in answering.
 const RANK_LEAD: Duration = Duration::from_millis(300);
 /// How much longer nodes keep away from the bucket while a watcher hears the lane, or is taking it.
@@ -174,26 +175,39 @@ impl Search<'_> {
         };
         tokio::select! {
             biased;
-            () = self.inherit() => {}
+            () = self.inherit(manifest) => {}
             () = left => {}
         }
     }
 
     /// Waits until this node is the first heir of a sequencer that has left, or is lost to most.
-    async fn inherit(&self) {
+    async fn inherit(&self, manifest: &Manifest) {
         let is_due =
             |known: &Inquiry| known.is_next() && (known.is_abandoned() || known.is_lost_to_most());
         loop {
             self.until(is_due).await;
-            let due_at = {
+            let (since, rank, is_in_doubt, is_full) = {
                 let known = self.inquiry.lock();
                 // A connection that was closed leaves no doubt.
                 let is_in_doubt = known.clues.silent.is_some() && !known.is_abandoned();
-                let hesitation = self.env.detector.hesitation(self.lane) * is_in_doubt.into();
-                known.since + RANK_LEAD * known.rank().unwrap_or(0) as u32 + hesitation
+                let is_slow =
+                    known.sequencer().is_some_and(|at| self.env.detector.health(at).was_slow());
+                (
+                    known.since,
+                    known.rank().unwrap_or(0),
+                    is_in_doubt,
+                    is_slow || known.clues.was_full,
+                )
             };
+            let hesitation = self.env.detector.hesitation(self.lane) * is_in_doubt.into();
+            let due_at = since + RANK_LEAD * rank as u32 + hesitation;
             if Instant::now() >= due_at {
-                return;
+                // A full link can lose every watcher's packets at once, and still serve most nodes.
+                if !(is_in_doubt && is_full)
+                    || !self.lives(manifest, INBOX_PATIENCE).await.unwrap_or(false)
+                {
+                    return;
+                }
             }
             // The hesitation may end sooner.
             sleep_until(due_at.min(Instant::now() + ANSWER_TIME)).await;
@@ -225,26 +239,31 @@ impl Search<'_> {
 
     /// Waits for `patience`, and longer if the sequencer then shows life in another way.
     async fn look_for_life(&self, manifest: &Manifest, patience: Duration) -> Result<Ringing> {
-        let (store, mut waited) = (&self.env.store, Duration::ZERO);
         if !self.env.may_sequence() {
             // It could only ring again.
             sleep(patience.max(INBOX_PATIENCE_MAX)).await;
             return Ok(Ringing::Busy);
         }
-        let patience = patience + self.env.detector.hesitation(self.lane);
-        while waited < INBOX_PATIENCE_MAX {
-            let (end, ()) = join(end_of_log(store, manifest), sleep(patience)).await;
-            let is_claimed = {
-                let known = self.inquiry.lock();
-                let is_coming = known.takers().next().is_some() && waited < CLAIMED_LEAD;
-                is_coming || known.hearers().next().is_some()
-            };
-            if !is_claimed && !has_slot(store, manifest, end?).await? {
+        let (began, patience) =
+            (Instant::now(), patience + self.env.detector.hesitation(self.lane));
+        while began.elapsed() < INBOX_PATIENCE_MAX {
+            if !self.lives(manifest, patience).await? {
                 return Ok(Ringing::Gone);
             }
-            waited += patience;
         }
         Ok(Ringing::Busy)
+    }
+
+    /// Whether the log grows within `time`, or a watcher then knows of a sequencer.
+    async fn lives(&self, manifest: &Manifest, time: Duration) -> Result<bool> {
+        let (end, ()) = join(end_of_log(&self.env.store, manifest), sleep(time)).await;
+        let is_claimed = {
+            let known = self.inquiry.lock();
+            let is_coming =
+                known.takers().next().is_some() && known.since.elapsed() < self.lead + CLAIMED_LEAD;
+            is_coming || known.hearers().next().is_some()
+        };
+        Ok(is_claimed || has_slot(&self.env.store, manifest, end?).await?)
     }
 }
 

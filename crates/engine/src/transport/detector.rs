@@ -110,10 +110,15 @@ impl Health {
         silence.is_some_and(|silence| silence >= self.patience())
     }
 
-    /// Whether it has lately needed twice a quick peer's patience, or is overdue even now.
+    /// Whether it has lately needed twice a quick peer's patience.
+    pub fn was_slow(&self) -> bool {
+        self.slack() >= self.patience_min
+    }
+
+    /// The same, or it is overdue even now.
     fn is_slow(&self) -> bool {
         let silence = self.state.lock().silence(self.now()).unwrap_or_default();
-        self.slack() >= self.patience_min || silence * PATIENCE_DELAYS >= self.patience()
+        self.was_slow() || silence * PATIENCE_DELAYS >= self.patience()
     }
 }
 
