@@ -21,6 +21,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Thin networks](congestion.md), and the valve that the next entry replaced
 - [Credits and cursors](flow-control.md), and [admission without asking](admission.md)
 - [A failure that other volumes do not feel](failover.md)
+- [Slow is not dead: failure detection and takeovers](failure-detection.md)
 - [A throttled store is not a dead one](throttling.md)
 - [A slow or frozen part of the store](frozen-store.md)
 - [What a node does when its store or host is set up wrongly](real-stores-and-hosts.md)

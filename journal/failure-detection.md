@@ -1,0 +1,60 @@
+# Slow is not dead
+
+## The problem
+
+On 400 machines one full lane had 17 epochs in two minutes, and store reads rose from 300 to over 10,000 a second. In the simulator,
+power loss on `tiny` cost a takeover of 3 s and a sale of 9.6 s. Logs and code showed these loops.
+
+| loop | how |
+|---|---|
+| Dials | A dial was dropped after 320 ms and made again, so a sequencer that was late with dials got more. |
+| Detours | After 0.9 s any node rang the inbox, whatever its peers knew. Each mailbox costs both ends 40 reads a second. Some rings won the race against a direct dial, and their nodes then read pages from the bucket. |
+| Takeovers | One second of silence in the inbox let any node depose a sequencer. A full one also left by itself after 5 s. |
+| The slow failover | The standby did not get its majority, and the lane was taken 2.5 s after the first suspicion, by way of the inbox. Only three witnesses were asked, and nobody stood in for the standby. |
+| The long sale | A read that had gone to a dead reader waited 4 s, because the node heard the lane's new sequencer. |
+| Upkeep | Each lane sent every node a whole report each second. The status page's sampler made every node fetch the list of members each second. |
+
+## Options
+
+| question | not chosen | chosen |
+|---|---|---|
+| How long may a peer be silent? | A fixed longer time slows every failover. Phi accrual needs steady heartbeats, which are the packets to be saved. Neither was built. | Four times its longest recent delay, which halves in 4 s. |
+| How do nodes learn of a successor? | Dials that the standby holds open need a new state. It already holds them once it has begun to take the lane. | Keep late dials, and ask the watchers. |
+| Is a silent sequencer alive? | The manifest is written only every 2-8 s. A walk of the log costs hundreds of reads. | Find the log's end by doubling and halving, and see whether that slot appears. |
+| Always look at the log first? | It adds a second to each failover, and a sequencer that is cut off still writes for its own clients. | Only if the sequencer was full or slow, or the judge is the inbox. |
+| Who reads young segments for all? | Edges may be far away. Sequencers' links are the scarce ones. | Idle hubs if there are eight, or else all hubs. |
+
+Removed: a link's slack, its tolerance, the list of silent siblings, the growing patience of dials, the mandate, the sequencer as a stand-in reader, the
+list of members on demand, a full sequencer's limit of 5 s, and both switches at 64 nodes. Added: the detector, deputies, the hesitation before a
+takeover, the look at the log, riders for upkeep, a back-off for mailboxes, and a fresh start for a search when the network comes back.
+
+## Figures
+
+All are from the simulator, with one run for each seed. The planner and the relays changed in the same hour, so only the first two columns of a
+row differ in nothing else.
+
+| `peak` | before | detector and upkeep alone | with the new search |
+|---|---|---|---|
+| `power-loss --layout large --scale 0.02 --min-lanes 16`: frames in the run | 928,000 | 784,000 | |
+| the same: longest sale, ms; reads a second, usually 155 | 1,151; 183 | 1,234; 202 | 1,255-1,306; 190-195 |
+| `power-loss` on `tiny`: longest sale, ms | 9,641 | | 1,644-1,786 in five seeds |
+| the same: reads a second, usually 10 | 285 | | 53-59 |
+| `cut-off` on `tiny`: longest sale; reads | 4,598; 151 | | 1,663-1,810; 56 |
+| `steady --scale 0.01 --hub-mb-s 0.1`: epochs, in six seeds | 13-17 | | 5-10 |
+
+On `tiny` the reads still miss five times the usual. About 440 of the 650 come in the second in which the successor reads the log, and one lane usually makes
+only 9 a second. With hubs of 0.1 MB/s, lanes still change hands, as puts fail there.
+
+On 400 real machines, 3 hubs and 18 edge machines were cut off for 12 s. That build lacked the heirs' look at the log, the mailboxes' back-off and
+last letter, and the fresh start. The one lane that failed was taken in about 2.5 s, by a standby that ran a lane already, and the planner
+moved it again 2 s later. After the cut healed there were 149 rings and 490 relayed links, and 4,300-7,000 reads a second for 7 s: dials waited for TCP's next try while the bucket
+already answered, and sequencers polled the dead mailboxes. Those three changes, and standbys on idle nodes first, answer that run.
+
+## What went wrong
+
+- I let any arrival teach the detector. With one direction cut, the lane's reports then raised its patience to 4 s, and a read timed out. Only answers count now.
+- With fewer pings and the old search, hubs of 0.1 MB/s never let their subscribers catch up in two of three seeds. They did once a full sequencer
+  kept its lane and reports were cut down.
+- I took six deaf watchers for proof. On a link that loses half its bytes, they deposed a working sequencer in four of six seeds.
+- A deposed sequencer that was cut off waited for heirs that it could not reach. A test on real processes found that.
+- What sent 35,000 packets a second to one machine of the store was not found. Manifest polls and inbox races are now rarer, but that is no proof.
