@@ -55,6 +55,6 @@ already answered, and sequencers polled the dead mailboxes. Those three changes,
 - I let any arrival teach the detector. With one direction cut, the lane's reports then raised its patience to 4 s, and a read timed out. Only answers count now.
 - With fewer pings and the old search, hubs of 0.1 MB/s never let their subscribers catch up in two of three seeds. They did once a full sequencer
   kept its lane and reports were cut down.
-- I took six deaf watchers for proof. On a link that loses half its bytes, they deposed a working sequencer in four of six seeds.
+- I took six deaf watchers for proof. On a link that loses half its bytes, they deposed a working sequencer in four of six seeds. With the look at the log it is still two of six.
 - A deposed sequencer that was cut off waited for heirs that it could not reach. A test on real processes found that.
 - What sent 35,000 packets a second to one machine of the store was not found. Manifest polls and inbox races are now rarer, but that is no proof.

@@ -68,13 +68,23 @@ impl Inquiry {
         self.clues.sequencer.as_ref().map(|(_, address)| address)
     }
 
+    /// The sequencer of `epoch` says that it has left. It may hear of its successor first.
+    pub fn has_left(&mut self, epoch: Epoch, node: &String) {
+        self.clues.abandoned = Some(epoch);
+        if !self.clues.watchers.contains(node) {
+            self.clues.watchers.push(node.clone());
+        }
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.clues.abandoned.is_some() && self.clues.abandoned == self.clues.epoch()
     }
 
     /// The watchers to ask.
     pub fn jury(&self) -> impl Iterator<Item = &String> {
-        let is_other = |node: &&String| **node != self.me && Some(*node) != self.sequencer();
+        let is_other = |node: &&String| {
+            **node != self.me && (Some(*node) != self.sequencer() || self.is_abandoned())
+        };
         self.clues.watchers.iter().filter(is_other)
     }
 

@@ -162,7 +162,7 @@ impl Search<'_> {
             Ok(opened) => return Some(opened),
             Err(DialError::Unreachable) => unreached(),
             Err(DialError::NotThere) => {
-                self.note(|known| known.clues.abandoned = epoch.or(known.clues.abandoned));
+                epoch.inspect(|epoch| self.note(|known| known.has_left(*epoch, &node)));
             }
         }
         let has_news = self.until(|known| its_epoch(known).is_some_and(|its| Some(its) != epoch));
