@@ -203,9 +203,8 @@ impl Search<'_> {
             let due_at = since + RANK_LEAD * rank as u32 + hesitation;
             if Instant::now() >= due_at {
                 // A full link can lose every watcher's packets at once, and still serve most nodes.
-                if !(is_in_doubt && is_full)
-                    || !self.lives(manifest, INBOX_PATIENCE).await.unwrap_or(false)
-                {
+                let must_look = is_in_doubt && is_full;
+                if !(must_look && self.lives(manifest, INBOX_PATIENCE).await.unwrap_or(false)) {
                     return;
                 }
             }
