@@ -118,6 +118,10 @@ impl Routes {
         self.shards[shard.index()].lock().link.clone()
     }
 
+    pub(super) fn serves(&self, link: &Arc<Link>, shard: Shard) -> bool {
+        self.link_now(shard).is_some_and(|current| Arc::ptr_eq(&current, link))
+    }
+
     pub fn link_of(&self, lane: Lane) -> Option<Arc<Link>> {
         self.links.lock().get(&lane).filter(|link| link.is_trusted()).cloned()
     }

@@ -146,6 +146,9 @@ impl Linker {
                 FromLane::Reply(Reply::Commit(volume, commit)) => {
                     self.followers.push(&volume, commit)
                 }
+                // The shard has moved on, and the replica may be past what this link knew.
+                FromLane::Reply(Reply::Following(volume, ..) | Reply::Relay(volume, _))
+                    if !self.routes.serves(link, volume.shard()) => {}
                 FromLane::Reply(Reply::Following(volume, from, commits)) => {
                     self.followers.resume(&volume, from, commits);
                 }
