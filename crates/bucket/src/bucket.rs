@@ -76,6 +76,17 @@ pub trait Bucket: Send + Sync {
         condition: Condition,
     ) -> Result<Version, BucketError>;
 
+    /// [`Bucket::put`], with the bytes spread over some time. A bucket with no link to spare need not.
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Condition,
+        _pace: crate::Pace,
+    ) -> Result<Version, BucketError> {
+        self.put(key, bytes, condition).await
+    }
+
     /// Every object under a folder, given with its final slash, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError>;
 

@@ -10,14 +10,17 @@ use tokio::{net::lookup_host, sync::Mutex, time::Instant};
 /// The time to live of S3's own records. The system's resolver does not tell us the real one.
 const TIME_TO_LIVE: Duration = Duration::from_secs(5);
 
-/// The library's HTTP client, with the cache as its resolver.
+/// The library's HTTP client, with the cache as its resolver, and paced puts beside it.
 #[derive(Debug)]
 pub(crate) struct CachingConnector;
 
 impl HttpConnector for CachingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let resolver = Arc::new(Resolver::default());
-        ReqwestConnector::default().connect(&options.clone().with_dns_resolver(resolver))
+        let client =
+            ReqwestConnector::default().connect(&options.clone().with_dns_resolver(resolver))?;
+        let invalid = |error| object_store::Error::Generic { store: "S3", source: Box::new(error) };
+        Ok(HttpClient::new(crate::pacing::Pacing::new(client, options).map_err(invalid)?))
     }
 }
 

@@ -5,12 +5,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion};
 use object_store::{aws::AmazonS3, path::Path};
 use url::Url;
 
 use crate::s3_error::Failure;
-use crate::{BucketError, Condition, Listed, Object, S3Bucket, S3Options, Version};
+use crate::{BucketError, Condition, Listed, Object, Pace, S3Bucket, S3Options, Version};
 
 impl S3Bucket {
     /// Checks the options. It sends no request.
@@ -100,6 +100,7 @@ impl Server {
         key: &str,
         bytes: Bytes,
         condition: Condition,
+        pace: Pace,
     ) -> Result<Version, BucketError> {
         let mode = match condition {
             Condition::Absent => PutMode::Create,
@@ -107,7 +108,11 @@ impl Server {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
         };
-        let put = self.client.put_opts(&self.path(key)?, bytes.into(), mode.into()).await;
+        let mut options = PutOptions::from(mode);
+        if !pace.0.is_zero() {
+            options.extensions.insert(pace);
+        }
+        let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
         match put.map_err(Failure::from) {
             Ok(stored) => version(stored.e_tag),
             Err(failure) if failure.is_unmet_condition() => Err(BucketError::Condition),

@@ -1,5 +1,6 @@
 //! From the `AWS_` variables to a configured S3 client.
 
+use std::time::Duration;
 use std::{collections::BTreeMap, sync::Arc};
 
 use fencepost_core::{Error, Result};
@@ -8,6 +9,10 @@ use object_store::{ClientConfigKey, RetryConfig};
 use url::{Host, Url};
 
 use crate::{dns::CachingConnector, role::Role};
+
+pub(crate) const REQUEST_MAX: Duration = Duration::from_secs(60);
+/// Idle connections are given up before a server or a router drops them unannounced.
+pub(crate) const IDLE_CONNECTION_MAX: Duration = Duration::from_secs(15);
 
 /// Where a bucket is, and how to sign in.
 #[derive(Clone, Default)]
@@ -138,14 +143,17 @@ impl S3Options {
                 ));
             }
         }
+        let seconds = |time: Duration| format!("{}s", time.as_secs());
         Ok(builder
             // The library would repeat a conditional put unseen. `Store` owns that policy.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_allow_http(true)
             .with_http_connector(CachingConnector)
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "60s")
-            // Give idle connections up before a server or a router drops them unannounced.
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout), "15s")
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), seconds(REQUEST_MAX))
+            .with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout),
+                seconds(IDLE_CONNECTION_MAX),
+            )
             .with_unsigned_payload(true))
     }
 }

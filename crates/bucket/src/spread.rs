@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Bucket, BucketError, Condition, Listed, Object, Version, s3::Server};
+use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, Version, s3::Server};
 
 /// One prefix of a bucket.
 pub struct S3Bucket {
@@ -41,7 +41,17 @@ impl Bucket for S3Bucket {
         bytes: Bytes,
         condition: Condition,
     ) -> Result<Version, BucketError> {
-        self.servers[self.place(key)].put(key, bytes, condition).await
+        self.put_paced(key, bytes, condition, Pace::default()).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Condition,
+        pace: Pace,
+    ) -> Result<Version, BucketError> {
+        self.servers[self.place(key)].put(key, bytes, condition, pace).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::{Connections, Permit, Urgency};
 use crate::schedule::{BACKOFF_MAX, PATIENCE, Schedule, overdue_after};
-use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Version};
+use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, Version};
 use crate::{backlog::Backlog, envelope::Stored, lateness::Lateness};
 use crate::{repeats::RepeatBudget, stragglers::Stragglers};
 
@@ -73,6 +73,7 @@ struct Call {
     kind: RequestKind,
     urgency: Urgency,
     size_bytes: usize,
+    pace: Pace,
 }
 
 impl Call {
@@ -238,8 +239,21 @@ impl Store {
     /// A repeat can collide with its own first attempt, and is recognised by its bytes. So where
     /// the winner matters, no two writers may send the same bytes.
     pub async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Race> {
+        self.put_within(key, bytes, condition, Duration::ZERO).await
+    }
+
+    /// [`Store::put`], for an object that nothing urgent waits for. It may take `time` longer, in
+    /// which its bytes leave at an even pace, so that commits need not queue behind them.
+    pub async fn put_within(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Condition,
+        time: Duration,
+    ) -> Result<Race> {
+        let pace = Pace::within(time, bytes.len());
         let attempt = || async {
-            match self.bucket.put(key, bytes.clone(), condition.clone()).await {
+            match self.bucket.put_paced(key, bytes.clone(), condition.clone(), pace).await {
                 Err(BucketError::Condition | BucketError::Contended) => {}
                 other => return other.map(Race::Won),
             }
@@ -253,7 +267,8 @@ impl Store {
                 _ => Err(BucketError::Contended),
             }
         };
-        self.insist(self.call(RequestKind::Put, Urgency::Commit, bytes.len()), attempt).await
+        let call = self.call(RequestKind::Put, Urgency::Commit, bytes.len());
+        self.insist(Call { pace, ..call }, attempt).await
     }
 
     /// Every object under a folder, given with its final slash, sorted by key.
@@ -307,7 +322,7 @@ impl Store {
 
     /// A request that moves `size_bytes`, at this handle's urgency if that is the lower.
     fn call(&self, kind: RequestKind, urgency: Urgency, size_bytes: usize) -> Call {
-        Call { kind, urgency: urgency.max(self.urgency_max), size_bytes }
+        Call { kind, urgency: urgency.max(self.urgency_max), size_bytes, pace: Pace::default() }
     }
 
     /// Sends a request again when it fails or is late, as the budget allows, and takes the first answer.
@@ -321,7 +336,7 @@ impl Store {
         let Shared { connections, budget, repaid, repeats, .. } = &*self.shared;
         let lateness = &self.shared.of(call.kind).lateness;
         let _permit = self.connection(call.urgency).await?;
-        let late_after = lateness.lock().late_after(call.size_bytes);
+        let late_after = lateness.lock().late_after(call.size_bytes) + call.pace.0;
         let mut schedule = Schedule::new(late_after, call.body_bytes());
         let attempt = |permit, is_repeat: bool| {
             self.attempt(call, permit, send()).map(move |answer| (answer, is_repeat))
@@ -348,7 +363,10 @@ impl Store {
                     }
                     // Time spent backing off says nothing about how long a request takes.
                     if !was_throttled {
-                        lateness.lock().record(schedule.elapsed(), call.size_bytes);
+                        lateness.lock().record(
+                            schedule.elapsed().saturating_sub(call.pace.0),
+                            call.size_bytes,
+                        );
                     }
                     return Ok(value);
                 }
@@ -412,7 +430,7 @@ impl Store {
             Ok(_) => {
                 kind.answered.fetch_add(1, Relaxed);
                 if let Some(observe) = self.shared.observer.get() {
-                    observe(call.kind, sent_at.elapsed());
+                    observe(call.kind, sent_at.elapsed().saturating_sub(call.pace.0));
                 }
             }
             Err(BucketError::Throttled(_)) => {

@@ -11,7 +11,7 @@ use futures::poll;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Version};
+use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, Version};
 
 /// So many run on at once, beside the connections of the calls that are under way.
 const STRAGGLERS_MAX: usize = 64;
@@ -77,8 +77,21 @@ impl Bucket for Stragglers {
         bytes: Bytes,
         condition: Condition,
     ) -> Result<Version, BucketError> {
+        self.put_paced(key, bytes, condition, Pace::default()).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Condition,
+        pace: Pace,
+    ) -> Result<Version, BucketError> {
         let (bucket, key) = (self.bucket.clone(), key.to_owned());
-        self.send(bytes.len() as u64, async move { bucket.put(&key, bytes, condition).await }).await
+        self.send(bytes.len() as u64, async move {
+            bucket.put_paced(&key, bytes, condition, pace).await
+        })
+        .await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {

@@ -1,6 +1,7 @@
 //! Turns a sequencer's recent commits into a segment of level 0.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fencepost_core::{Changes, Commit, Result, Shard, Tenure, VolumeCommits, VolumeName};
@@ -12,6 +13,8 @@ use crate::format::{Cut, Cuts, Layout, Logged, ObjectId, Role, Row};
 use crate::state::{Change, Segment};
 use crate::{Edit, History, ShardHistory, Tuning};
 
+/// A move waits for its shards' last flush, which is small and so leaves much sooner.
+const SENT_WITHIN: Duration = Duration::from_millis(400);
 /// A flush tries at most this many keys.
 const KEYS_MAX: u32 = 4;
 
@@ -42,7 +45,7 @@ impl History {
             tries += 1;
             let patience = self.store().overdue_after(bytes.len()) * tries;
             let (history, is_last) = (self.clone(), tries == KEYS_MAX);
-            let mut put = Box::pin(async move { history.put(object, bytes).await });
+            let mut put = Box::pin(async move { history.put(object, bytes, SENT_WITHIN).await });
             let stored =
                 if is_last { Ok((&mut put).await) } else { timeout(patience, &mut put).await };
             if let Ok(stored) = stored {

@@ -1,6 +1,7 @@
 //! Merges neighbouring segments, one bounded step and one object at a time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fencepost_core::{Result, Shard, Tenure};
 use futures::future::try_join_all;
@@ -12,6 +13,9 @@ use crate::fetch::Claim;
 use crate::format::{Ledger, ObjectId, Role};
 use crate::state::{Change, Inputs, Merge, Segment};
 use crate::{Edit, History, ShardHistory};
+
+/// Nothing waits for a merge, but it holds its memory meanwhile.
+const SENT_WITHIN: Duration = Duration::from_secs(6);
 
 impl History {
     /// Whether the next step of [`History::merge`] belongs to a pass of retention.
@@ -76,7 +80,7 @@ impl History {
             return Ok(Edit { change, garbage: Vec::new() });
         }
         let (bytes, output) = self.budget().compute(move || writer.finish(object, draft)).await;
-        self.put(object, bytes).await?;
+        self.put(object, bytes, SENT_WITHIN).await?;
 
         if let Some(resume) = stop {
             let change = Change::Advance(Merge { inputs, output, resume });

@@ -14,7 +14,10 @@ mod upload;
 
 pub use retention::Horizon;
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use fencepost_bucket::Condition;
 use fencepost_bucket::Race;
 use fencepost_core::{Error, Result, Shard, Tenure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,8 +30,10 @@ impl History {
         ObjectId { shard, tenure, nonce: self.store().host().random(), role }
     }
 
-    async fn put(&self, object: ObjectId, bytes: Bytes) -> Result<()> {
-        match self.store().create(&object.key(), bytes.clone()).await {
+    /// The bytes may take `within` to leave, so that they leave room for commits.
+    async fn put(&self, object: ObjectId, bytes: Bytes, within: Duration) -> Result<()> {
+        match self.store().put_within(&object.key(), bytes.clone(), Condition::Absent, within).await
+        {
             Ok(Race::Won(_)) => {
                 self.loader.remember(object, bytes).await;
                 Ok(())

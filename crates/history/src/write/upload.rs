@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fencepost_core::{
@@ -145,7 +146,7 @@ impl Upload {
             let block_bytes = history.tuning.long_block_bytes();
             let (bytes, pieces) =
                 history.budget().compute(move || seal(&rows, start, block_bytes)).await;
-            drop(done.send(history.put(object, bytes).await.map(|()| pieces)));
+            drop(done.send(history.put(object, bytes, Duration::ZERO).await.map(|()| pieces)));
             drop(room);
         });
     }

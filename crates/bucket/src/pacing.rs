@@ -1,0 +1,121 @@
+//! Sends the body of a large put at an even pace.
+//!
+//! At full speed a merge of 64 MiB would fill a sequencer's link for most of a second, and every
+//! commit would queue behind it. The S3 library sends bodies only whole, so a put that carries a
+//! [`Pace`] goes through an HTTP client of its own.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use http_body_util::BodyExt;
+use object_store::client::{
+    HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
+};
+use object_store::{ClientConfigKey, ClientOptions};
+use reqwest::{Body, Certificate, Client, NoProxy, Proxy};
+use tokio::time::{Instant, sleep_until};
+
+use crate::s3_options::{IDLE_CONNECTION_MAX, REQUEST_MAX};
+
+/// What leaves at once. A link of 100 Mbit/s takes 4 ms over it.
+const PIECE_BYTES: usize = 48 << 10;
+/// No body is sent more slowly, so a small one is hardly delayed.
+const BYTES_PER_S_MIN: f64 = 3e6;
+
+/// The time over which a request's body is spread.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pace(pub(crate) Duration);
+
+impl Pace {
+    /// The pace for a body that may take up to `time`.
+    pub(crate) fn within(time: Duration, body_bytes: usize) -> Self {
+        let pieces_before_last = body_bytes.saturating_sub(PIECE_BYTES);
+        Self(time.min(Duration::from_secs_f64(pieces_before_last as f64 / BYTES_PER_S_MIN)))
+    }
+
+    fn pieces(self, body: Bytes) -> impl Stream<Item = Bytes> {
+        let (began, length) = (Instant::now(), body.len());
+        stream::iter((0..length).step_by(PIECE_BYTES)).then(move |start| {
+            let piece = body.slice(start..length.min(start + PIECE_BYTES));
+            async move {
+                sleep_until(began + self.0.mul_f64(start as f64 / length as f64)).await;
+                piece
+            }
+        })
+    }
+}
+
+/// Passes all other requests on to the library's client.
+#[derive(Debug)]
+pub(crate) struct Pacing {
+    unpaced: HttpClient,
+    paced: Client,
+}
+
+impl Pacing {
+    /// Reaches the server as `options` say, which `unpaced` was made with.
+    pub fn new(unpaced: HttpClient, options: &ClientOptions) -> reqwest::Result<Self> {
+        let option = |key| options.get_config_value(&key);
+        let trusts_any = option(ClientConfigKey::AllowInvalidCertificates);
+        let mut builder = Client::builder()
+            .http1_only()
+            .timeout(REQUEST_MAX)
+            .pool_idle_timeout(IDLE_CONNECTION_MAX)
+            .danger_accept_invalid_certs(trusts_any.is_some_and(|word| is_true(&word)));
+        if let Some(url) = option(ClientConfigKey::ProxyUrl) {
+            let excluded = option(ClientConfigKey::ProxyExcludes);
+            let excluded = excluded.and_then(|hosts| NoProxy::from_string(&hosts));
+            builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
+            if let Some(pem) = option(ClientConfigKey::ProxyCaCertificate) {
+                builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
+            }
+        }
+        Ok(Self { unpaced, paced: builder.build()? })
+    }
+}
+
+/// The words that the library takes for true.
+fn is_true(word: &str) -> bool {
+    ["1", "true", "on", "yes", "y"].contains(&word.to_ascii_lowercase().as_str())
+}
+
+#[async_trait]
+impl HttpService for Pacing {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Some(&pace) = request.extensions().get::<Pace>() else {
+            return self.unpaced.execute(request).await;
+        };
+        let (head, body) = request.into_parts();
+        let pieces = pace.pieces(body.collect().await?.to_bytes()).map(Ok::<_, HttpError>);
+        let request = self.paced.request(head.method, head.uri.to_string()).headers(head.headers);
+        let failed = |error| HttpError::new(HttpErrorKind::Request, error);
+        let response = request.body(Body::wrap_stream(pieces)).send().await.map_err(failed)?;
+        let response: http::Response<Body> = response.into();
+        Ok(response.map(|body| HttpResponseBody::new(body.map_err(failed))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_arrives_whole_and_evenly() {
+        let body = Bytes::from_iter((0..30_000_001).map(|place| (place % 251) as u8));
+        let (began, pace) = (Instant::now(), Pace::within(Duration::from_secs(4), body.len()));
+        let timed = pace.pieces(body.clone()).map(|piece| (began.elapsed().as_secs(), piece));
+        let (seconds, pieces): (Vec<_>, Vec<_>) = timed.unzip().await;
+        assert_eq!(pieces.concat(), body);
+        for second in 0..4 {
+            assert!((152..=154).contains(&seconds.iter().filter(|at| **at == second).count()));
+        }
+    }
+
+    #[test]
+    fn a_small_body_is_not_held_back() {
+        assert_eq!(Pace::within(Duration::from_secs(4), PIECE_BYTES).0, Duration::ZERO);
+        assert_eq!(Pace::within(Duration::from_secs(4), 349_152).0.as_millis(), 100);
+    }
+}
