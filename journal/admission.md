@@ -78,6 +78,9 @@ not 60. It starts with no cut, and answers are held no longer than starts are.
 
 ## Still open
 
+- **Hot volumes' share when no hub is spare.** In `peak capped-hubs --layout small --hub-mb-s 90 --scale 0.15 --min-lanes 8 --warmup 12`, 72% of all sales are saved,
+  but 44% of uncontended hot ones, and 32% on the slowest hot volume. The aim is 45%. Lanes there are near the least rate that light volumes keep. With `HEAVY_KEEP` at
+  0.6 it was 74%, 52% and 40%, but `half_the_packets_by_loss` then failed.
 - **A thin link that loses packets.** At 2.5 MB/s with a buffer of 20 ms, a third to two thirds is kept, and up to 30 sales wait 8 s for a turn and are
   refused after they have read. In some runs the lane was taken over. A window bounded the work in flight, and a rate does not. `Following` also goes
   out whole, past the send window. `half_the_bytes_by_loss` fails.
