@@ -23,13 +23,11 @@ pub struct FanOut {
     pub followers: usize,
     /// A volume with fewer in half a second needs none either: each relayed follower costs a connection.
     pub commits: u32,
-    /// In place of relays, followers are sent nothing, and pull commits when a transaction begins.
-    pub pulls: bool,
 }
 
 impl Default for FanOut {
     fn default() -> Self {
-        Self { followers: 10, commits: 16, pulls: false }
+        Self { followers: 10, commits: 16 }
     }
 }
 
@@ -130,10 +128,6 @@ impl Followers {
             .collect();
         ranked.sort_unstable();
         let mut assigned = Vec::new();
-        if fan_out.pulls {
-            let free = ranked.drain(..).filter(|(is_free, ..)| *is_free);
-            assigned.extend(free.map(|(.., link, _)| (link, link)));
-        }
         // Relays are taken from the front, and their followers from the back.
         let mut ranked = VecDeque::from(ranked);
         while let Some((_, is_shunned, _, relay, served)) = ranked.pop_front() {

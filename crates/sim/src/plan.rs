@@ -86,8 +86,8 @@ fn any_tuning() -> Tuning {
         link_window_bytes: dice::pick(&[None, None, Some(0), Some(2000)]),
         fan_out: dice::pick(&[
             FanOut::default(),
-            FanOut { followers: 1, commits: 1, pulls: false },
-            FanOut { followers: 2, commits: 2, pulls: false },
+            FanOut { followers: 1, commits: 1 },
+            FanOut { followers: 2, commits: 2 },
         ]),
         undos_max: dice::pick(&[0, 2, 32]),
         chunk_pages: dice::pick(&[2, 8, 1024]),

@@ -126,9 +126,6 @@ impl Cursors {
         let mut starts = stream::iter(starts).buffered(STARTS_AT_ONCE);
         while let Some((replica, cursor)) = starts.try_next().await? {
             replica.watch(&self.alerts, self.volumes.len());
-            if self.edge.env.config.tuning.fan_out.pulls && replica.source.lock().is_relayed() {
-                self.edge.replicas.follow_directly(&replica);
-            }
             self.alerts.raise(self.volumes.len());
             self.shards.insert(replica.volume.shard());
             let is_deleted =

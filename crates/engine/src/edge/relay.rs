@@ -113,11 +113,7 @@ impl Replicas {
         // The task ends itself through this lock, so it must find its own handle there.
         let mut source = replica.source.lock();
         source.relayed = Some(host.start(async move {
-            if !self.env.config.tuning.fan_out.pulls {
-                self.receive(&weak, &relay).await;
-            } else if weak.upgrade().is_some_and(|replica| !replica.is_watched()) {
-                return;
-            }
+            self.receive(&weak, &relay).await;
             if let Some(replica) = weak.upgrade() {
                 tracing::debug!(%volume, relay, "left a relay");
                 self.request(volume.shard(), Request::Complain(volume));
@@ -184,28 +180,6 @@ fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
 }
 
 impl Edge {
-    /// Pulls all that a replica lacks, if nobody sends it commits. Gives its head then.
-    pub(super) async fn pull_to_head(
-        &self,
-        replica: &Arc<Replica>,
-    ) -> Result<Option<fencepost_core::Head>> {
-        if self.env.config.tuning.fan_out.pulls
-            && replica.source.lock().is_relayed()
-            && let Ok(_alone) = replica.opening.try_lock()
-            && let Some(head) = replica.head()
-        {
-            let (volume, after, upto) = (replica.volume.clone(), head.lsn, Lsn(u64::MAX));
-            let locate = Locate { volume, after, upto, pages: None, fresh: false };
-            match self.routes.ask(Question::Locate(locate)).await? {
-                Answer::Located(located) if located.compacted <= after => {
-                    located.commits.into_iter().for_each(|c| self.replicas.push_to(replica, c));
-                }
-                _ => self.replicas.follow_directly(replica),
-            }
-        }
-        Ok(replica.head())
-    }
-
     /// Brings a relayed replica up to `at`, which must be durable, if the sequencer's memory allows.
     pub(super) async fn pull(&self, replica: &Arc<Replica>, at: Lsn) -> Result<()> {
         let _alone = timeout(PULL_PATIENCE, replica.opening.lock()).await;

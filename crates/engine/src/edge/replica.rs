@@ -263,10 +263,6 @@ impl Replica {
         self.state.lock().watchers.push((Arc::downgrade(alerts), number));
     }
 
-    pub fn is_watched(&self) -> bool {
-        !self.state.lock().watchers.is_empty()
-    }
-
     pub fn alert(&self) {
         self.state.lock().alert();
     }

@@ -55,7 +55,6 @@ impl Edge {
             Ok((self.routes.admit(volume, &*self.env.host).await?, self.replica(volume).await?))
         })
         .await?;
-        let head = in_time(self.pull_to_head(&replica)).await?.unwrap_or(head);
         self.keep_warm(&replica);
         if replica.waiting.lock().is_crowded() {
             return Err(crowded());

@@ -136,12 +136,8 @@ impl Sequencer {
                 self.outflows.entry(link).and_modify(|outflow| outflow.forget(&name));
             }
             Request::Complain(name) => {
-                let pulls = self.fan_out.pulls;
                 if let Some(volume) = self.volume_mut(&name) {
                     volume.followers.shun_relay_of(link, now);
-                    if pulls {
-                        volume.followers.keep_direct(link, now);
-                    }
                 }
             }
             Request::Widen(name, turn, more) => {

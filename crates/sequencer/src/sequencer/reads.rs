@@ -38,9 +38,6 @@ impl Sequencer {
         let Some(shard) = self.shards.get(&locate.volume.shard()) else {
             return Answer::NotHere;
         };
-        let head = shard.volumes.get(&locate.volume).map(|volume| volume.durable);
-        let upto = head.filter(|_| locate.upto == Lsn(u64::MAX)).unwrap_or(locate.upto);
-        let locate = &Locate { upto, ..locate.clone() };
         // If the asker knows of an LSN that we do not, we have been deposed.
         let Some(volume) = shard.volumes.get(&locate.volume).filter(|v| locate.upto <= v.durable)
         else {

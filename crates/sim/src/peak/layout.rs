@@ -105,14 +105,7 @@ pub fn setup(options: &Options) -> Setup {
     let (machines, min_lanes) = (Machines::of(options), options.min_lanes);
     // A limited interface holds a frame until the clock's next step, which stands for the wire.
     let setup = Setup { network_latency_ms: 0..1, ..Setup::nodes(machines.nodes()) };
-    let (pull, direct) = (options.pull, options.direct);
     setup.configured(move |node, config| {
-        config.tuning.fan_out.pulls = pull;
-        if direct {
-            config.tuning.fan_out.followers = usize::MAX;
-        }
-        // The lanes stay as they are, so that runs can be compared.
-        config.tuning.lane_aim = f64::MAX;
         config.sequences = node < machines.hubs.count;
         config.lanes_min = min_lanes.unwrap_or(config.lanes_min);
         (config.disk, config.window_bytes) = (None, WINDOW_BYTES);

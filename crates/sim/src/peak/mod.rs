@@ -56,12 +56,6 @@ pub struct Options {
     /// One request to the store in a hundred takes 200-800 ms more
     #[arg(long, env = "FENCEPOST_SIM_TAIL")]
     pub tail: bool,
-    /// Writers of busy volumes pull commits, and there are no relays
-    #[arg(long, env = "FENCEPOST_SIM_PULL")]
-    pub pull: bool,
-    /// Sequencers send every commit to every follower
-    #[arg(long, env = "FENCEPOST_SIM_DIRECT")]
-    pub direct: bool,
     /// Hosts withhold no CPU time
     #[arg(long, env = "FENCEPOST_SIM_QUIET_HOSTS")]
     pub quiet_hosts: bool,
