@@ -10,6 +10,7 @@ mod mixed;
 mod network;
 mod nodes;
 mod record;
+mod relays;
 mod rig;
 mod start;
 mod store;

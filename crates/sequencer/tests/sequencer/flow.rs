@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Write};
-use fencepost_sequencer::{Question, Reply, Request};
+use fencepost_sequencer::{Answer, Question, Reply, Request};
 
 use crate::rig::{Rig, TENURE, sale, shop};
 
@@ -79,6 +79,19 @@ fn a_node_that_is_far_behind_on_a_volume_is_told_so_when_it_has_starts_for_it() 
     let mut rig = stalled_follower();
     rig.request(Request::Offered(vec![(shop(), 1)]));
     assert_eq!(news(&mut rig), "behind");
+}
+
+#[test]
+fn a_turn_for_a_node_that_is_far_behind_comes_with_its_head() {
+    let mut rig = stalled_follower();
+    rig.turn(1, &[0]);
+    let replies = Vec::from_iter(rig.sequencer.poll_replies().map(|(_, reply)| reply));
+    let [Reply::Following(_, from, missed), Reply::Answer(_, Ok(Answer::Turn(grant)))] =
+        &replies[..]
+    else {
+        panic!("the commits do not come before the grant");
+    };
+    assert_eq!((from.lsn, missed.len(), missed[5].head), (Lsn(3), 6, grant.head));
 }
 
 #[test]

@@ -4,8 +4,9 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Store, envelope::Stored};
 use fencepost_consumers::LanePlan;
-use fencepost_core::{Changes, Lane, Lsn, PAGE_BYTES, Proposal, VolumeName, Write};
+use fencepost_core::{Changes, Lane, Lsn, PAGE_BYTES, PageNo, Proposal, VolumeName, Write};
 use fencepost_log::{Content, Manifest, Slot};
+use fencepost_service::{Outcome, Transaction};
 use fencepost_sim::world::{Fate, Kind, Process, Request, SimStore, dice, ms, now};
 use fencepost_sim::{Clients, Cluster, Setup, sale};
 use parking_lot::Mutex;
@@ -57,6 +58,21 @@ pub fn whole_pages(clients: &Clients, pages: std::ops::Range<u32>) -> Proposal {
     let page = bytes::Bytes::from(dice::any().to_le_bytes().repeat(PAGE_BYTES / 8));
     let changes = Changes::Inline(pages.map(|number| Write::whole(number, page.clone())).collect());
     Proposal { changes, ..sale(&shop(), clients.acknowledged(&shop())) }
+}
+
+/// The same commit, as one that has read nothing.
+pub fn blind(proposal: Proposal) -> Proposal {
+    Proposal { reads: Some(Default::default()), ..proposal }
+}
+
+/// Ends an attempt with a commit that has read these pages and must lose. Gives the next attempt.
+pub async fn lose(attempt: Box<dyn Transaction>, reads: &[PageNo]) -> Box<dyn Transaction> {
+    let (base, reads) = (attempt.base(), Some(reads.iter().copied().collect()));
+    let proposal = Proposal { base, reads, ..sale(&shop(), base.lsn) };
+    match attempt.commit(proposal, Some(ms(500))).await.unwrap() {
+        Outcome::Again(next) => next,
+        Outcome::Done(lsn) => panic!("a commit that had to lose was saved at {lsn}"),
+    }
 }
 
 /// Commits until something has come about.
