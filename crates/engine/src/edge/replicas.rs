@@ -159,12 +159,14 @@ impl Followers for Replicas {
 
     fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>) {
         if let Some(replica) = self.get(volume) {
-            *replica.source.lock() = Source::default();
+            replica.source.lock().leave_relay();
             let head = commits.last().map_or(from.lsn, |last| last.lsn());
             match replica.resume(from, head) {
                 Ok(()) => commits.into_iter().for_each(|commit| self.push_to(&replica, commit)),
                 Err(Diverged) => self.follow_anew(&replica),
             }
+            // Any sooner, a feed on another thread could take the replica for current.
+            *replica.source.lock() = Source::default();
         }
     }
 
