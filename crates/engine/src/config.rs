@@ -75,6 +75,8 @@ pub struct Tuning {
     pub link_window_bytes: Option<usize>,
     /// When a volume gets relays.
     pub fan_out: FanOut,
+    /// A relay is late if it takes this long, or up to twice that, over a commit that is known to exist.
+    pub relay_patience: Duration,
     /// How many of its last commits a replica can undo, to read cached pages behind its head.
     pub undos_max: u64,
     /// The pages that warming fetches together.
@@ -103,6 +105,7 @@ impl Default for Tuning {
             inline_bytes_max: INLINE_BYTES_MAX,
             link_window_bytes: None,
             fan_out: FanOut::default(),
+            relay_patience: Duration::from_millis(300),
             undos_max: 1024,
             chunk_pages: 1024,
             small_pages: 256,

@@ -89,6 +89,8 @@ fn any_tuning() -> Tuning {
             FanOut { followers: 1, commits: 1 },
             FanOut { followers: 2, commits: 2 },
         ]),
+        // With a long one, heartbeats fall due while a failed relay is still waited for.
+        relay_patience: dice::pick(&[ms(20), ms(300), ms(3000)]),
         undos_max: dice::pick(&[0, 2, 32]),
         chunk_pages: dice::pick(&[2, 8, 1024]),
         small_pages: dice::pick(&[1, 2]),

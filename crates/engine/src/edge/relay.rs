@@ -24,7 +24,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 
 use super::replica::{After, Replica};
 use super::{Edge, Replicas, alerts::Alerts};
-use crate::transport::{Opening, connect, decode, encode};
+use crate::transport::{Bounded, Opening, ToLane, connect, encode, take};
 
 /// A relay sends a follower at most one frame in this time, as packets cost more than bytes.
 const FRAME_GAP: Duration = Duration::from_millis(20);
@@ -32,12 +32,10 @@ const FRAME_GAP: Duration = Duration::from_millis(20);
 const FRAME_BYTES: usize = 64 << 10;
 /// A relay hangs up on a follower that it has sent nothing for this long, which then follows directly.
 const IDLE_MAX: Duration = Duration::from_secs(30);
-/// A relay is late if it takes this long, or up to twice that, over a commit that is known to exist.
-const PATIENCE: Duration = Duration::from_millis(300);
-/// It may stay late for this many such times while the lane rations. Its own link is probably full,
-/// and more direct followers would only add to that.
+/// A relay may be found late this many times in a row while the lane rations. Its own link is
+/// probably full, and more direct followers would only add to that.
 const RATIONED_LOOKS: u32 = 10;
-/// The same for a frame that the relay has said it has, which a thin link may take long over.
+/// The wait for a frame that the relay has said it has, which a thin link may take long over.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A follower that is catching up rests this many times as long as each frame was queued, which
 /// leaves most of a thin link to its own clients' commits.
@@ -51,6 +49,11 @@ struct Frame {
     commits: Vec<Arc<Commit>>,
     /// Whether the relay has later ones already.
     has_more: bool,
+}
+
+impl Bounded for Frame {
+    /// Its last commit may be as large as a proposal.
+    const BYTES_MAX: usize = FRAME_BYTES + ToLane::BYTES_MAX;
 }
 
 /// Where a replica's commits come from.
@@ -129,8 +132,8 @@ impl Replicas {
         };
         let connection = stream::once(connect(&self.env, relay, opening(replica.upgrade()?)?));
         let mut frames = Box::pin(connection.filter_map(ready).flat_map(frames));
-        let (mut looks, mut due, mut relay_has_more) = (interval(PATIENCE), Lsn::EMPTY, false);
-        let mut late_looks = 0;
+        let (mut due, mut relay_has_more, mut late_looks) = (Lsn::EMPTY, false, 0);
+        let mut looks = interval(self.env.config.tuning.relay_patience);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
@@ -165,7 +168,7 @@ fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
         loop {
             let (asked_at, patience) = (Instant::now(), if is_behind { SILENCE_MAX } else { IDLE_MAX });
             let frame = timeout(patience, relay.stream.next()).await.ok().flatten();
-            let Some(frame) = frame.and_then(|frame| decode::<Frame>(&frame)) else { return };
+            let Some((frame, _)) = frame.as_deref().and_then(take::<Frame>) else { return };
             let (took, was_behind) = (asked_at.elapsed(), is_behind);
             (is_behind, quickest) = (frame.has_more, quickest.min(took));
             yield frame;

@@ -7,7 +7,7 @@ pub mod mailbox;
 mod pipe;
 mod wire;
 
-pub use bounds::take;
+pub use bounds::{Bounded, take};
 pub use calls::{call, connect};
 pub use detector::{Detector, Health, PATIENCE_MIN};
 pub use pipe::{Pipe, decode, encode};
