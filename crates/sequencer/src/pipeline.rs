@@ -19,9 +19,9 @@ pub const LEASE: Duration = Duration::from_millis(300);
 /// An idle sequencer renews its lease this often.
 const PROBE_GAP: Duration = Duration::from_millis(110);
 /// The gap between puts aims at this many commits in a slot, which sets the cost of a commit.
-const SLOT_COMMITS: f64 = 64.0;
+const SLOT_COMMITS: f64 = 42.0;
 /// A lane with more commits than this gap allows for is due to be split, and has no CPU to spare.
-const GAP_MIN: Duration = Duration::from_millis(6);
+const GAP_MIN: Duration = Duration::from_millis(7);
 /// A longer gap would cost more time than it saves money.
 const GAP_MAX: Duration = Duration::from_millis(14);
 /// The gap while most of the lane's commits are on hot volumes. Their writers are few and each
