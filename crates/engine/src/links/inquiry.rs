@@ -38,9 +38,11 @@ impl Inquiry {
 
     /// Says whether it was news.
     pub fn learn(&mut self, epoch: Epoch, sequencer: Option<&String>) -> bool {
+        // A node that reaches no watcher will not reach the new sequencer either.
+        let is_cut_off = self.is_unanswered() && self.jury().next().is_some();
         let is_news = self.clues.learn(epoch, sequencer);
         if is_news {
-            (self.since, self.unreached) = (Instant::now(), false);
+            (self.since, self.unreached) = (Instant::now(), is_cut_off);
         }
         is_news
     }
@@ -49,10 +51,10 @@ impl Inquiry {
         if word.is_some() {
             self.network_works();
         }
-        if let Some(Testimony::Hears(epoch, sequencer)) = &word {
-            self.learn(*epoch, Some(sequencer));
+        self.words.insert(watcher.into(), word.clone());
+        if let Some(Testimony::Hears(epoch, sequencer)) = word {
+            self.learn(epoch, Some(&sequencer));
         }
-        self.words.insert(watcher.into(), word);
     }
 
     /// Something answers. If nothing did for long, what failed meanwhile is no reason for a detour.

@@ -158,7 +158,20 @@ impl Search<'_> {
         }
         let unreached = || self.note(|known| known.unreached |= its_epoch(known).is_some());
         let dial = self.linker.dial(self.lane, &node, None, DIAL_PATIENCE + slack);
-        match when_late(time, unreached, dial).await {
+        // A dial to an heir may become the one to the sequencer while it is out.
+        let watch = async {
+            loop {
+                self.until(|known| its_epoch(known).is_some() && !known.unreached).await;
+                sleep(time).await;
+                unreached();
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = dial => outcome,
+            never = watch => never,
+        };
+        match outcome {
             Ok(opened) => return Some(opened),
             Err(DialError::Unreachable) => unreached(),
             Err(DialError::NotThere) => {

@@ -189,3 +189,20 @@ fn a_mailbox_is_not_polled_once_its_node_has_a_direct_link_again() {
         assert_eq!(polls.keys(), [""; 0]);
     });
 }
+
+#[test]
+fn a_sequencer_that_is_cut_off_and_deposed_soon_sells_through_the_bucket() {
+    script(
+        || Setup::nodes(4),
+        async |clients| {
+            let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+            sleep(ms(3000)).await;
+            cluster.cut(&[sequencer], &others);
+            for _ in 0..30 {
+                let (_, took) = timed(sell(&clients, sequencer)).await;
+                assert!(took < ms(2000), "{took:?}");
+            }
+            assert_eq!(cluster.lanes_seen_by(sequencer)[0].1.route, "inbox");
+        },
+    );
+}
