@@ -3,27 +3,29 @@
 use std::num::{NonZeroU8, NonZeroU32};
 
 use anyhow::Context;
+use clap::builder::BoolishValueParser;
 use fencepost_consumers::LanePlan;
 use fencepost_core::Shard;
 use fencepost_engine::Tuning;
 
 use super::store_options::StoreOptions;
 
+// The variables differ from a node's, or a look at the settings from its shell would change them.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     store: StoreOptions,
 
     /// Keep at least this many lanes, from 1 to 64, however low the load.
-    #[arg(long, value_name = "N|default", value_parser = min_lanes)]
+    #[arg(long, env = "FENCEPOST_LANES_MIN_LANES", value_name = "N|default", value_parser = min_lanes)]
     min_lanes: Option<Setting<NonZeroU8>>,
 
     /// The commits a second for which one lane is planned. A lane's packets and bytes scale with it.
-    #[arg(long, value_name = "N|default", value_parser = lane_rate)]
+    #[arg(long, env = "FENCEPOST_LANES_LANE_RATE", value_name = "N|default", value_parser = lane_rate)]
     lane_rate: Option<Setting<NonZeroU32>>,
 
     /// Forget which lanes have been full, as after a move to stronger machines.
-    #[arg(long)]
+    #[arg(long, env = "FENCEPOST_LANES_FORGET", value_parser = BoolishValueParser::new())]
     forget: bool,
 }
 
