@@ -19,6 +19,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 
 - [Staying up at the peak, and past it](overload.md)
 - [Thin networks](congestion.md), and the valve that the next entry replaced
+- [Relays, excerpts and peeks](relays.md): fan-out and hot pages on 400 nodes
 - [Credits and cursors](flow-control.md), and [admission without asking](admission.md)
 - [A failure that other volumes do not feel](failover.md)
 - [Slow is not dead: failure detection and takeovers](failure-detection.md)

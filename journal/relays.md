@@ -1,0 +1,76 @@
+# Relays, excerpts and peeks
+
+## The problem
+
+On 400 nodes the cluster made 27,000 commits a second of 60,000. A commit of a hot volume left its sequencer once for each of about 58
+followers, so a quarter of the commits made most of the bytes, and the busiest sequencer sent 92 MB/s. On 100 nodes with 8 lanes and no cap
+(f0e1e97's engine, one run) 9% of sales failed, and the busiest sent 35 MB/s.
+
+All real runs below are on virtual machines whose hosts withheld 3-5% of the CPU, and up to 45% on the worst machine. A packet cost 25-60 µs
+of CPU in the tunnel between them. Each figure is one run.
+
+## Who sends a commit to its followers
+
+| option | the busiest sequencer, on 100 simulated nodes with 8 lanes | with hubs of 20 MB/s |
+|---|---|---|
+| The sequencer, to all | 46.9 MB/s; 9,400 packets a second | 10% failed |
+| Writers' nodes pull what they lack when a transaction begins (7e1d3dc, removed in 46cc223) | 48.5; 10,000 | 13% failed |
+| **Ten followers share one relay, and a grant brings only its own pages** | **16.0; 6,100** | none failed |
+
+Pulling saves no bytes, because a replica needs every commit sooner or later. Pulling single pages would, but it needs a version for each
+cached page, and was not built. Relays have a price: where links had room, the p99 of ordinary, hot and contended volumes was 125, 172 and
+389 ms with them, and 113, 155 and 326 without. The cluster as a whole sends about half as many frames again.
+
+Passing all of an edge's traffic through one hub was rejected by arithmetic. A hot commit would still go to 27 of 32 hubs, and each hub would send 22 MB/s
+to its edges on top of that.
+
+On the 100 real nodes, relays took the busiest sequencer from 35 to 21 MB/s, and no sale failed. On 400, together with the [new planner](planning.md),
+the cluster made 60,001 commits a second, and the busiest node sent 23 MB/s.
+
+Relays alone would not have been enough. A grant brought every commit that its node lacked: about 18 queued ones, and those that a relay had not
+delivered yet. At 250 grants a second that is 5 MB/s for each hot volume, a third of the old fan-out. An *excerpt* has only the writes to the
+turn's pages, about 2 KB by estimate. A transaction that reads another page costs one more round trip, and its volume then gets whole grants for 5 s.
+
+### What failed
+
+- **Relays that pushed.** With no window, they filled a thin edge's link, and its own shops' p90 rose to 16 s. Now the follower asks for each frame
+  of 64 KiB. That still failed the test, as four volumes kept 256 KiB in the queue. A follower that is catching up now also rests three times as long as each frame was queued.
+- **A late reply from a shard's old lane** looked like a shorter history, and 11 replicas dropped their caches in one run. It is now ignored.
+- **A planted fault that vouches for commits which a relay has not brought** went unnoticed at first, since a failed relay was left before any heartbeat was due.
+  The seeds now vary that patience. A fault that answers a copy in doubt with a peek was not caught in 1,500 seeds, and only a script covers that rule.
+
+## Turns on hot volumes
+
+With fan-out gone, hot volumes without a contended page still had a p99 of 0.6 s. A round trip to the sequencer took 7 ms on average, with a long tail. A quarter of
+the transactions read the most popular page, so it was held three quarters of the time.
+
+A small model of one volume, with the measured round trips, gave the p99 of the wait for a successful attempt (three seeds):
+
+| rule | model, ms | 400 real nodes: p99 of hot volumes; of all but the contended |
+|---|---|---|
+| Every retry holds a turn | 205-331 | 593; 345, and 1,075; 475 |
+| A turn that others wait for ends after 12 ms | 148-241 | not built |
+| The first two turns hold nothing, but still queue (7140669, removed in b00ec6d) | 136-256 | 908; 402 |
+| Eight such tries, each brought by the refusal of the last | 99-137 | |
+| **Peeks: six such tries, with no queue** | | **358; 223** |
+
+The first guess was that not holding pages would be enough. It gained nothing on real machines: each loss cost two round trips, and the third try
+queued as before. Peeks raised the attempts for a commit from 1.12 to 1.20. In the model, more than six peeks, or another rule for when pages count as contended, changed nothing.
+
+Peeks through the bucket cost two of its round trips each, and five fault tests failed with calls of up to 17 s. A node on a detour now takes a turn at once.
+
+When a tenth of the nodes were cut off, each held the contended pages for its 500 ms in turn. A first turn on some pages now lapses after 60 ms.
+
+**The contended page is not solved.** Its p50 is 330 ms and its p99 about 1 s, against a target of 400. Each of 40 nodes has a waiter, so a round is 40 hand-overs of a
+round trip each, and one slow machine delays all. Passing the turn from node to node would about halve that, and was not built.
+
+## Segments left in bursts
+
+A merge is one put of up to 64 MiB, and answers queued behind it. Such puts are now spread over up to 6 s, and a flush over 0.4 s (`bucket/src/pacing.rs`).
+The median hub's fullest second fell from 33 to 26 MB/s, and the busiest's from 60 to 34. The p99 of all but the contended went from 223 to 205 ms, but
+[admission](admission.md) changed between those runs too. The stand-in now reports a put's p99 of 390 ms, since it counts these.
+
+## Huge pages
+
+The first touch of a huge page stalled a thread for 7 ms on these machines. Two runs without huge pages had 93.5% and 94.2% of commits within 100 ms at the node,
+against 91.2%, but no better p99 at the client. They cost 8% more CPU in [an earlier pair](cpu.md), so the default stays.
