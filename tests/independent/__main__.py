@@ -17,7 +17,7 @@ from .clients import RECOVERY_S
 from .companions import Companions
 from .faults import Faults
 from .model import Model
-from .rig import STORE, Rig
+from .rig import NODES_MIN, STORE, Rig
 from .wire import Target
 
 # Under faults a trim may never come. A lane that is left in peace makes a pass each minute.
@@ -70,7 +70,7 @@ def judge(entries: list[record.Entry]) -> int:
 
 def run_locally(args: argparse.Namespace) -> int:
     args.folder.mkdir(parents=True)
-    with Rig(args.binary.resolve(), args.folder) as rig:
+    with Rig(args.binary.resolve(), args.folder, max(args.nodes, NODES_MIN)) as rig:
         rig.start(args.latency, args.retention)
         urls = [node.url for node in rig.nodes]
         target = Target(urls, args.folder / "record", "promise-", None, None, True, args.retention)
@@ -137,6 +137,7 @@ def main() -> int:
     check.add_argument("--verified", type=Path, help="the output of `fencepost verify --json`")
     binary = os.environ.get("FENCEPOST_BIN", "target/debug/fencepost")
     local.add_argument("--binary", type=Path, default=Path(binary))
+    local.add_argument("--nodes", type=int, default=NODES_MIN, help="relays form with over 10")
     local.add_argument("--latency", default="5-30", help="of the store, in milliseconds")
     local.add_argument("--retention", type=int, metavar="SECONDS", help="drop older history")
     local.add_argument("--bench", type=float, metavar="SCALE", help="run the benchmark beside it")

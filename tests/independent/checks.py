@@ -341,6 +341,7 @@ def tally(model: Model) -> Counter[str]:
     counts.update(cursor_checks.retention_under_load(model))
     counts["events of workers"] = sum(len(es) for e in model.of("workers") for es in e["lives"])
     counts["faults"] = len(model.of("fault"))
+    counts["faults of relays"] = sum(fault["is_relay"] for fault in model.of("fault"))
     counts["most lanes"] = max((int(fault["lanes"]) for fault in model.of("fault")), default=0)
     for state in (state for volume in model.volumes.values() for state in volume.states[1:]):
         counts["history"] += 1

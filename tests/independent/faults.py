@@ -56,11 +56,13 @@ class Faults:
 
     def _deal(self, name: str, fault: Callable[[Node], None]) -> None:
         time.sleep(self.rng.uniform(0.3, 1.5))
-        sequencers = self.rig.sequencers()
+        sequencers, relays = self.rig.sequencers(), self.rig.relays()
         dice, pick = self.rng.random(), self.rng.random()
         choices = sequencers if sequencers and dice < 0.7 else self.rig.nodes
+        choices = relays if relays and dice > 0.5 else choices
         victim = choices[int(pick * len(choices))]
-        with self._noted("fault", name=name, node=victim.url, lanes=len(sequencers)):
+        roles = {"lanes": len(sequencers), "is_relay": victim in relays}
+        with self._noted("fault", name=name, node=victim.url, **roles):
             fault(victim)
         for node in self.rig.nodes:
             if node.process.poll() is not None:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import subprocess
 import time
@@ -13,6 +14,7 @@ from urllib.request import ProxyHandler, Request, build_opener
 from .proxy import Proxy
 
 STORE = "s3://promises/run"
+NODES_MIN = 4
 
 
 def fetch(url: str, put: object = None) -> Any:
@@ -64,17 +66,17 @@ class Node(Server):
 
 
 class Rig(ExitStack):
-    def __init__(self, binary: Path, folder: Path) -> None:
+    def __init__(self, binary: Path, folder: Path, nodes: int) -> None:
         super().__init__()
         self.binary, self.folder = binary, folder
         self.store = Server(self, "store")
         # Small caches and windows send reads and feeds to the disk and to the bucket.
-        self.nodes = [
-            Node(self, "node-0", "--cache-size", "256MiB"),
-            Node(self, "node-1", "--cache-size", "256MiB"),
-            Node(self, "node-2", "--cache-size", "64MiB", "--feed-window", "4MiB"),
-            Node(self, "node-3", "--cache-size", "64MiB", "--feed-window", "4MiB", "--no-lanes"),
-        ]
+        large, small = (
+            ("--cache-size", "256MiB"),
+            ("--cache-size", "64MiB", "--feed-window", "4MiB"),
+        )
+        kinds = [large, large, small] + [(*small, "--no-lanes")] * (nodes - 3)
+        self.nodes = [Node(self, f"node-{number}", *kind) for number, kind in enumerate(kinds)]
 
     def start(self, latency: str, retention: int | None) -> None:
         self.store.launch("/_control/stats", "store", "--memory", "--latency", latency)
@@ -102,6 +104,7 @@ class Rig(ExitStack):
             "AWS_REGION": "us-east-1",
             "AWS_ACCESS_KEY_ID": name,
             "AWS_SECRET_ACCESS_KEY": "any",
+            "FENCEPOST_LOG": "fencepost_engine::edge::relay=debug",
         }
         with (
             (self.folder / f"{name}.out").open("ab") as out,
@@ -119,6 +122,12 @@ class Rig(ExitStack):
 
     def set_store_faults(self, *faults: dict[str, object]) -> None:
         fetch(f"{self.store.url}/_control/faults", faults)
+
+    def relays(self) -> list[Node]:
+        """The one that each node last took, as its log has it."""
+        logs = ((self.folder / f"{node.name}.log").read_text() for node in self.nodes)
+        taken = [at for log in logs for at in re.findall(r'took a relay .*"(.+)"\n', log)[-1:]]
+        return [node for at in taken for node in self.nodes if at.endswith(node.proxy.address)]
 
     def sequencers(self) -> list[Node]:
         """One for each lane, as the thin node sees them."""
