@@ -86,6 +86,17 @@ fn a_short_shortage_refuses_nothing_and_leaves_no_trace() {
 }
 
 #[test]
+fn a_long_backlog_is_refused_within_two_seconds_and_later_starts_sooner() {
+    let (mut lane, offers) = (Lane::default(), beside_light(&[], 3.0));
+    let waits_ms = Vec::from_iter((0..30).map(|_| {
+        lane.run(1, LINK, &offers);
+        lane.admission.longest_wait().as_millis()
+    }));
+    assert!(waits_ms.iter().all(|wait| *wait <= 2000), "{waits_ms:?}");
+    assert!(waits_ms[6..].iter().all(|wait| (1..=200).contains(wait)), "{waits_ms:?}");
+}
+
+#[test]
 fn a_long_shortage_takes_the_same_share_of_hot_and_ordinary_volumes() {
     let fates = lasting(&beside_light(&[Offer::Open(0.45), Offer::Open(0.25)], 1.3));
     assert!(fates.iter().all(|fate| (0.48..0.55).contains(&fate.refused)), "{fates:?}");

@@ -250,7 +250,7 @@ fn a_new_planner_keeps_the_lanes_of_weak_hubs_until_the_strains_have_faded() {
 #[test]
 fn a_full_lane_among_many_tries_another_hub_and_sheds_shards_if_that_is_no_better() {
     let peak = trade(60_000.0);
-    for (are_idle_hubs_weak, lanes) in [(false, 22..=22), (true, 23..=25)] {
+    for (are_idle_hubs_weak, looks, lanes) in [(false, 10, 22..=22), (true, 20, 23..=25)] {
         let mut cluster = Cluster::large();
         cluster.changes(&peak);
         let others = cluster.homes.iter().filter(|(lane, _)| **lane != Lane(3));
@@ -260,7 +260,7 @@ fn a_full_lane_among_many_tries_another_hub_and_sheds_shards_if_that_is_no_bette
             let is_weak = hub == weak || (are_idle_hubs_weak && !strong.contains(&hub.into()));
             if is_weak { 2000.0 } else { f32::MAX }
         });
-        (0..20).for_each(|_| _ = cluster.look(&peak));
+        (0..looks).for_each(|_| _ = cluster.look(&peak));
         assert!(lanes.contains(&cluster.homes.len()), "{}", cluster.homes.len());
         assert!(!cluster.is_any_full(&peak));
         assert_eq!(cluster.changes(&peak), 0);
@@ -321,5 +321,5 @@ fn a_bulk_load_gets_no_lane_at_first_then_half_of_the_hubs_and_then_one_on_each(
         (0..looks).for_each(|_| _ = cluster.look(&trade(4000.0)));
         cluster.homes.len()
     };
-    assert_eq!([lanes_after(3), lanes_after(LOOKS), lanes_after(30)], [1, 4, 8]);
+    assert_eq!([3, 30, 70, 30].map(&mut lanes_after), [1, 4, 4, 8]);
 }

@@ -88,7 +88,7 @@ fn three_times_what_the_link_carries() {
 /// With relays the ordinary shops alone would take about all of the link, so they lose sales too.
 #[test]
 fn three_times_what_the_link_carries_with_relays() {
-    squeeze_shops(SMALL, Limit { bytes: 1.0, packets: 1e3, buffer: BY_DELAY }, 3.0, 0.8, 0.6);
+    squeeze_shops(SMALL, Limit { bytes: 1.0, packets: 1e3, buffer: BY_DELAY }, 3.0, 0.9, 0.6);
 }
 
 /// The test that collapsed on separate machines: one lane at 2,400 sales a second.

@@ -119,6 +119,25 @@ fn a_put_whose_reply_is_lost_is_acknowledged_once() {
 }
 
 #[test]
+fn a_batch_that_later_slots_may_carry_as_well_is_acknowledged_once() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+        for (fate, puts) in [(Fate::ReplyFails, 1), (Fate::ReplyLost, 1), (Fate::Contended, 3)] {
+            let next = clients.acknowledged(&shop()).next();
+            let first = move |_: &_, before| (before < puts).then(|| fate.clone());
+            let trap = Trap::new(cluster, puts_commits, first);
+            assert_eq!(sell(&clients, others[0]).await, next);
+            assert!(trap.keys().len() > puts);
+            sleep(ms(3000)).await;
+            let head = clients.head(&cluster.node(others[1]), &shop(), At::Head).await;
+            assert_eq!(head.unwrap().unwrap().lsn, next);
+        }
+        cluster.restart_cold().await;
+        verify(cluster).await;
+    });
+}
+
+#[test]
 fn a_create_that_gets_409_tries_the_same_slot_again() {
     script(three_nodes, async |clients| {
         let (_, others) = open_shop(&clients).await;
