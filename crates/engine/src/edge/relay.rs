@@ -7,8 +7,8 @@
 //!    that each commit continues its chain.
 //! 2. A proof of freshness names the head of each relayed volume. A feed is current only once it has
 //!    delivered that far, and a relay that does not bring it soon is given up.
-//! 3. Nothing waits for a relay. A read that is ahead of the replica pulls the commits between from
-//!    the sequencer, and a grant brings the changes to its own pages.
+//! 3. A read that is ahead of the replica pulls the commits between from the sequencer, and a grant
+//!    brings the changes to its own pages. A turn waits for a relay only while that is late.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -40,6 +40,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A follower that is catching up rests this many times as long as each frame was queued, which
 /// leaves most of a thin link to its own clients' commits.
 const REST_FACTOR: u32 = 3;
+/// A relay that keeps sending has this many more looks to catch up in, if this node's own link is quick.
+const CATCH_UP_LOOKS: u32 = 3;
 /// Reads that are ahead of the replica share one pull, unless its answer takes this long.
 const PULL_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -133,6 +135,9 @@ impl Replicas {
         let connection = stream::once(connect(&self.env, relay, opening(replica.upgrade()?)?));
         let mut frames = Box::pin(connection.filter_map(ready).flat_map(frames));
         let (mut due, mut relay_has_more, mut late_looks) = (Lsn::EMPTY, false, 0);
+        // Whether the link to the sequencer has been slow since the relay was last on time.
+        let mut was_slow = false;
+        let mut has_sent = false;
         let mut looks = interval(self.env.config.tuning.relay_patience);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -141,7 +146,7 @@ impl Replicas {
                 frame = frames.next() => {
                     let (Frame { commits, has_more }, replica) = (frame?, replica.upgrade()?);
                     commits.into_iter().for_each(|commit| self.push_to(&replica, commit));
-                    relay_has_more = has_more;
+                    (relay_has_more, has_sent) = (has_more, true);
                 }
                 _ = looks.tick() => {
                     let replica = replica.upgrade()?;
@@ -150,7 +155,11 @@ impl Replicas {
                     let link = self.routes.link_now(replica.volume.shard());
                     late_looks = if is_late { late_looks + 1 } else { 0 };
                     let excused = if link.as_ref().is_some_and(|link| link.is_rationed()) { RATIONED_LOOKS } else { 0 };
-                    if late_looks > excused && !relay_has_more && link.is_some_and(|link| !link.is_slow()) {
+                    let is_slow = link.is_none_or(|link| link.is_slow());
+                    was_slow = is_late && (was_slow || is_slow);
+                    let dawdles = has_sent && late_looks > excused + CATCH_UP_LOOKS && !was_slow;
+                    has_sent = false;
+                    if (late_looks > excused && !relay_has_more && !is_slow) || dawdles {
                         return None;
                     }
                     let source = &mut *replica.source.lock();
