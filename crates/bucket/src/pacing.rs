@@ -4,7 +4,7 @@
 //! commit would queue behind it. The S3 library sends bodies only whole, so a put that carries a
 //! [`Pace`] goes through an HTTP client of its own.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -24,26 +24,45 @@ const PIECE_BYTES: usize = 48 << 10;
 /// No body is sent more slowly, so a small one is hardly delayed.
 const BYTES_PER_S_MIN: f64 = 3e6;
 
+/// The same on a link that is full.
+const YIELDING_BYTES_PER_S_MIN: f64 = 2e5;
+
 /// The time over which a request's body is spread.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pace(pub(crate) Duration);
 
 impl Pace {
     /// The pace for a body that may take up to `time`.
-    pub(crate) fn within(time: Duration, body_bytes: usize) -> Self {
+    pub fn within(time: Duration, body_bytes: usize) -> Self {
+        Self::no_slower_than(BYTES_PER_S_MIN, time, body_bytes)
+    }
+
+    /// The same on a link that is full, where even a small body would crowd commits out.
+    pub fn yielding(time: Duration, body_bytes: usize) -> Self {
+        Self::no_slower_than(YIELDING_BYTES_PER_S_MIN, time, body_bytes)
+    }
+
+    fn no_slower_than(bytes_per_s: f64, time: Duration, body_bytes: usize) -> Self {
         let pieces_before_last = body_bytes.saturating_sub(PIECE_BYTES);
-        Self(time.min(Duration::from_secs_f64(pieces_before_last as f64 / BYTES_PER_S_MIN)))
+        Self(time.min(Duration::from_secs_f64(pieces_before_last as f64 / bytes_per_s)))
+    }
+
+    /// How much longer the put takes for it.
+    pub fn time(self) -> Duration {
+        self.0
+    }
+
+    /// The pieces of a body of this length, each when it is due to leave.
+    pub fn ranges(self, length: usize) -> impl Stream<Item = Range<usize>> {
+        let began = Instant::now();
+        stream::iter((0..length).step_by(PIECE_BYTES)).then(move |start| async move {
+            sleep_until(began + self.0.mul_f64(start as f64 / length as f64)).await;
+            start..length.min(start + PIECE_BYTES)
+        })
     }
 
     fn pieces(self, body: Bytes) -> impl Stream<Item = Bytes> {
-        let (began, length) = (Instant::now(), body.len());
-        stream::iter((0..length).step_by(PIECE_BYTES)).then(move |start| {
-            let piece = body.slice(start..length.min(start + PIECE_BYTES));
-            async move {
-                sleep_until(began + self.0.mul_f64(start as f64 / length as f64)).await;
-                piece
-            }
-        })
+        self.ranges(body.len()).map(move |range| body.slice(range))
     }
 }
 

@@ -239,19 +239,18 @@ impl Store {
     /// A repeat can collide with its own first attempt, and is recognised by its bytes. So where
     /// the winner matters, no two writers may send the same bytes.
     pub async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Race> {
-        self.put_within(key, bytes, condition, Duration::ZERO).await
+        self.put_paced(key, bytes, condition, Pace::default()).await
     }
 
-    /// [`Store::put`], for an object that nothing urgent waits for. It may take `time` longer, in
-    /// which its bytes leave at an even pace, so that commits need not queue behind them.
-    pub async fn put_within(
+    /// [`Store::put`], for an object that nothing urgent waits for. Its bytes leave at an even
+    /// pace, so that commits need not queue behind them.
+    pub async fn put_paced(
         &self,
         key: &str,
         bytes: Bytes,
         condition: Condition,
-        time: Duration,
+        pace: Pace,
     ) -> Result<Race> {
-        let pace = Pace::within(time, bytes.len());
         let attempt = || async {
             match self.bucket.put_paced(key, bytes.clone(), condition.clone(), pace).await {
                 Err(BucketError::Condition | BucketError::Contended) => {}

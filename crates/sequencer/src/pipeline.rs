@@ -43,6 +43,8 @@ const CARRIED_BATCH_BYTES_MAX: usize = 256 << 10;
 const PASSES_MAX: usize = 1;
 /// What a full link is taken to move. A put is not late while the bytes in flight may explain its wait.
 const FULL_LINK_BYTES_PER_S: f64 = 2e6;
+/// The puts' share of that once the link is known to be full, when they compete with every reply.
+const CONGESTED_BYTES_PER_S: f64 = 3e5;
 
 /// A slot to create.
 #[derive(Debug)]
@@ -172,7 +174,8 @@ impl Pipeline {
     /// When the oldest batch in flight is late, if the next slot can reach it.
     fn late_at(&self) -> Option<Duration> {
         let oldest = self.flying.front().filter(|_| self.flying.len() <= REACH as usize)?;
-        let crawl = Duration::from_secs_f64(self.flying_bytes as f64 / FULL_LINK_BYTES_PER_S);
+        let rate = if self.is_congested { CONGESTED_BYTES_PER_S } else { FULL_LINK_BYTES_PER_S };
+        let crawl = Duration::from_secs_f64(self.flying_bytes as f64 / rate);
         Some(oldest.sent_at + self.late_after? + crawl)
     }
 

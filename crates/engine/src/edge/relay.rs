@@ -34,7 +34,7 @@ const FRAME_BYTES: usize = 64 << 10;
 const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A relay may be found late this many times in a row while the lane rations. Its own link is
 /// probably full, and more direct followers would only add to that.
-const RATIONED_LOOKS: u32 = 10;
+const RATIONED_LOOKS: u32 = 30;
 /// The wait for a frame that the relay has said it has, which a thin link may take long over.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A follower that is catching up rests this many times as long as each frame was queued, which
@@ -154,7 +154,8 @@ impl Replicas {
                     // If the sequencer's own link is slow too, the relay is not to blame.
                     let link = self.routes.link_now(replica.volume.shard());
                     late_looks = if is_late { late_looks + 1 } else { 0 };
-                    let excused = if link.as_ref().is_some_and(|link| link.is_rationed()) { RATIONED_LOOKS } else { 0 };
+                    let is_rationed = link.as_ref().is_some_and(|link| link.is_rationed());
+                    let excused = if is_rationed { RATIONED_LOOKS } else { 0 };
                     let is_slow = link.is_none_or(|link| link.is_slow());
                     was_slow = is_late && (was_slow || is_slow);
                     let dawdles = has_sent && late_looks > excused + CATCH_UP_LOOKS && !was_slow;
@@ -162,8 +163,9 @@ impl Replicas {
                     if (late_looks > excused && !relay_has_more && !is_slow) || dawdles {
                         return None;
                     }
+                    // An excused relay stays late, so transactions must not wait for it.
                     let source = &mut *replica.source.lock();
-                    (source.is_late, due) = (is_late, source.expected);
+                    (source.is_late, due) = (is_late && !is_rationed, source.expected);
                 }
             }
         }

@@ -38,14 +38,17 @@ impl Flush {
         spread: Duration,
     ) -> Self {
         let (hurry, (report, written)) = (CancellationToken::new(), oneshot::channel());
-        let (env, hurried, count) = (lane.env.clone(), hurry.clone(), shards.len() as u32);
+        let (running, hurried, count) = (lane.clone(), hurry.clone(), shards.len() as u32);
         lane.spawn(async move {
-            let (history, hurried) = (&env.history, &hurried);
+            let (history, hurried) = (&running.env.history, &hurried);
+            let is_full = || !spread.is_zero() && !hurried.is_cancelled() && running.is_congested();
             let put = |(held, runs): (Holding, Vec<VolumeCommits>), place: u32| async move {
                 drop(timeout(spread * place / count, hurried.cancelled()).await);
                 let last = |(name, run): &VolumeCommits| Some((name.clone(), run.last()?.lsn()));
                 let upto = runs.iter().filter_map(last).collect();
-                let edit = history.flush(held.shard, held.tenure, &held.history, runs).await?;
+                let edit = history
+                    .flush_yielding(held.shard, held.tenure, &held.history, runs, is_full)
+                    .await?;
                 Ok((held.shard, edit, upto))
             };
             let segments = join_all(Vec::from_iter(

@@ -27,7 +27,7 @@ const FLUSH_SLOTS: u64 = 600;
 /// node's link and cores for a moment, and commits would wait behind them.
 const FLUSH_SPREAD_DIVISOR: u32 = 4;
 /// On a full link it takes this many gaps.
-const CONGESTED_SPREAD_GAPS: u32 = 3;
+const CONGESTED_SPREAD_GAPS: u32 = 5;
 /// With this much to compact, as in a bulk load, it starts them all at once: commits will soon be refused.
 const BACKLOG_BYTES: usize = 96 << 20;
 /// A lane that cannot write its manifest for this long leaves, if that keeps it from selling.

@@ -26,6 +26,9 @@ const INBOX_SILENCE_MIN: Duration = Duration::from_millis(1500);
 /// A silent link whose sequencer answers a dial has probably lost packets. It gets this long to send
 /// them again before the new link replaces it.
 const RETRANSMIT_WAIT: Duration = Duration::from_millis(1200);
+/// The same if the sequencer says that its link is full. That also explains a direct dial that was
+/// late, so a detour waits too.
+const CONGESTED_WAIT: Duration = Duration::from_secs(3);
 /// How often a node on a detour tries the direct way.
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -116,11 +119,12 @@ impl Linker {
         tracing::debug!(lane = %link.lane, "the sequencer is silent");
         let mut clues = Clues::after_link(&link.report(), link.path, Ending::Silent);
         let found = self.search(link.lane, &mut clues).await;
-        let is_same =
-            |new: &Opened| new.path == link.path && new.report.epoch == link.report().epoch;
-        if found.as_ref().is_some_and(is_same) {
-            sleep(RETRANSMIT_WAIT).await;
-        }
+        let wait = match found.as_ref().filter(|new| new.report.epoch == link.report().epoch) {
+            Some(new) if new.report.is_congested => CONGESTED_WAIT,
+            Some(new) if new.path == link.path => RETRANSMIT_WAIT,
+            _ => return (found, clues),
+        };
+        sleep(wait).await;
         (found, clues)
     }
 

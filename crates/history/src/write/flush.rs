@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use fencepost_bucket::Pace;
 use fencepost_core::{Changes, Commit, Result, Shard, Tenure, VolumeCommits, VolumeName};
 use itertools::Itertools;
 use tokio::time::timeout;
@@ -15,6 +16,8 @@ use crate::{Edit, History, ShardHistory, Tuning};
 
 /// A move waits for its shards' last flush, which is small and so leaves much sooner.
 const SENT_WITHIN: Duration = Duration::from_millis(400);
+/// The same on a full link.
+const YIELDS_FOR: Duration = Duration::from_secs(3);
 /// A flush tries at most this many keys.
 const KEYS_MAX: u32 = 4;
 
@@ -29,7 +32,19 @@ impl History {
         shard: Shard,
         tenure: Tenure,
         history: &ShardHistory,
+        commits: Vec<VolumeCommits>,
+    ) -> Result<Edit> {
+        self.flush_yielding(shard, tenure, history, commits, || false).await
+    }
+
+    /// [`History::flush`], whose bytes leave slowly if the link `is_full` when they are ready.
+    pub async fn flush_yielding(
+        &self,
+        shard: Shard,
+        tenure: Tenure,
+        history: &ShardHistory,
         mut commits: Vec<VolumeCommits>,
+        is_full: impl Fn() -> bool,
     ) -> Result<Edit> {
         commits.retain(|(_, commits)| !commits.is_empty());
         if commits.is_empty() {
@@ -43,9 +58,13 @@ impl History {
             let work = move || build(object, draft, &commits, tuning);
             let (bytes, segment) = self.store().host().compute(work).await?;
             tries += 1;
-            let patience = self.store().overdue_after(bytes.len()) * tries;
+            let pace = match is_full() {
+                true => Pace::yielding(YIELDS_FOR, bytes.len()),
+                false => Pace::within(SENT_WITHIN, bytes.len()),
+            };
+            let patience = (self.store().overdue_after(bytes.len()) + pace.time()) * tries;
             let (history, is_last) = (self.clone(), tries == KEYS_MAX);
-            let mut put = Box::pin(async move { history.put(object, bytes, SENT_WITHIN).await });
+            let mut put = Box::pin(async move { history.put(object, bytes, pace).await });
             let stored =
                 if is_last { Ok((&mut put).await) } else { timeout(patience, &mut put).await };
             if let Ok(stored) = stored {

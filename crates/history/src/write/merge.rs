@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use fencepost_bucket::Pace;
 use fencepost_core::{Result, Shard, Tenure};
 use futures::future::try_join_all;
 
@@ -80,7 +81,8 @@ impl History {
             return Ok(Edit { change, garbage: Vec::new() });
         }
         let (bytes, output) = self.budget().compute(move || writer.finish(object, draft)).await;
-        self.put(object, bytes, SENT_WITHIN).await?;
+        let pace = Pace::within(SENT_WITHIN, bytes.len());
+        self.put(object, bytes, pace).await?;
 
         if let Some(resume) = stop {
             let change = Change::Advance(Merge { inputs, output, resume });

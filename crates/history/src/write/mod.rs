@@ -14,10 +14,9 @@ mod upload;
 
 pub use retention::Horizon;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use fencepost_bucket::Condition;
+use fencepost_bucket::Pace;
 use fencepost_bucket::Race;
 use fencepost_core::{Error, Result, Shard, Tenure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,10 +29,9 @@ impl History {
         ObjectId { shard, tenure, nonce: self.store().host().random(), role }
     }
 
-    /// The bytes may take `within` to leave, so that they leave room for commits.
-    async fn put(&self, object: ObjectId, bytes: Bytes, within: Duration) -> Result<()> {
-        match self.store().put_within(&object.key(), bytes.clone(), Condition::Absent, within).await
-        {
+    /// The bytes leave at a `pace`, so that they leave room for commits.
+    async fn put(&self, object: ObjectId, bytes: Bytes, pace: Pace) -> Result<()> {
+        match self.store().put_paced(&object.key(), bytes.clone(), Condition::Absent, pace).await {
             Ok(Race::Won(_)) => {
                 self.loader.remember(object, bytes).await;
                 Ok(())

@@ -3,8 +3,7 @@
 //! A segment must follow on from the shard's heads, which damage hides. So these commits are stored
 //! as they are, and whoever carries the shard next tries again to replay them.
 
-use std::time::Duration;
-
+use fencepost_bucket::Pace;
 use fencepost_core::{Commit, Result, Shard, Tenure, VolumeCommit, VolumeName};
 
 use crate::format::{Extent, Layout, QuarantineBlock, Role, frame};
@@ -33,7 +32,7 @@ impl History {
             let bytes = self.store().host().compute(seal).await;
             let object = self.new_object(shard, tenure, Role::Quarantine);
             blocks.push(Extent::start_of(object).next(bytes.len() as u32));
-            self.put(object, bytes, Duration::ZERO).await?;
+            self.put(object, bytes, Pace::default()).await?;
         }
         Ok(Edit { change: Change::Quarantine(blocks), garbage: Vec::new() })
     }

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
+use fencepost_bucket::Pace;
 use fencepost_core::{
     Bulk, ContentHasher, Error, Lsn, PageNo, Result, Tenure, VolumeName, Write, check_writes,
 };
@@ -146,7 +146,7 @@ impl Upload {
             let block_bytes = history.tuning.long_block_bytes();
             let (bytes, pieces) =
                 history.budget().compute(move || seal(&rows, start, block_bytes)).await;
-            drop(done.send(history.put(object, bytes, Duration::ZERO).await.map(|()| pieces)));
+            drop(done.send(history.put(object, bytes, Pace::default()).await.map(|()| pieces)));
             drop(room);
         });
     }

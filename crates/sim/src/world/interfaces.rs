@@ -5,8 +5,10 @@
 //! queue, and sends a lost segment again: soon the first time, and then after timeouts that double.
 //! TCP's own acknowledgements are not counted.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
+use fencepost_bucket::Pace;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -173,6 +175,18 @@ impl Sender {
     /// Waits until the last byte has passed the queues.
     pub async fn deliver(mut self, bytes: usize) {
         self.write(bytes).await.wait(Duration::ZERO).await;
+    }
+
+    /// The same, for bytes that leave at a pace.
+    pub async fn deliver_paced(mut self, bytes: usize, pace: Pace) {
+        if pace == Pace::default() {
+            return self.deliver(bytes).await;
+        }
+        let (mut pieces, mut passage) = (pin!(pace.ranges(bytes)), Passage::at_once());
+        while let Some(piece) = pieces.next().await {
+            passage = self.write(piece.len()).await;
+        }
+        passage.wait(Duration::ZERO).await;
     }
 
     async fn write_segment(&self, bytes: usize) -> Passage {

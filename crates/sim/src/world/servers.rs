@@ -6,6 +6,7 @@
 use std::hash::BuildHasher;
 use std::{sync::Arc, time::Duration};
 
+use fencepost_bucket::Pace;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -89,7 +90,7 @@ pub(super) struct Exchange {
 
 impl Exchange {
     /// Waits until the store has taken the request in. That goes on whatever becomes of its sender.
-    pub fn request(&self, bytes: usize) -> impl Future<Output = ()> + use<> {
+    pub fn request(&self, bytes: usize, pace: Pace) -> impl Future<Output = ()> + use<> {
         let (this, bytes) = (self.clone(), bytes / self.connections.len());
         async move {
             let send = async |&(place, is_new): &(usize, bool)| {
@@ -97,7 +98,9 @@ impl Exchange {
                 if is_new {
                     this.open(server).await;
                 }
-                this.carry(this.node, server.interface, bytes).await;
+                let sender =
+                    this.servers.interfaces.sender(Some(this.node), Some(server.interface));
+                sender.deliver_paced(bytes, pace).await;
                 server.work(Cost::request(bytes)).await;
             };
             join_all(this.connections.iter().map(send)).await;

@@ -4,7 +4,9 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use fencepost_bucket::{Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Version};
+use fencepost_bucket::{
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Version,
+};
 use futures::{FutureExt, future::pending};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
@@ -206,6 +208,7 @@ impl Reach {
     async fn send<T: Send + 'static>(
         &self,
         (kind, key, body): (Kind, &str, &[u8]),
+        pace: Pace,
         effect: impl Fn(&SimStore) -> (Result<T, BucketError>, &'static str) + 'static,
         answer_bytes: fn(&T) -> usize,
     ) -> Result<T, BucketError> {
@@ -229,8 +232,13 @@ impl Reach {
         let (reply, answer) = oneshot::channel();
         let bytes = HEADERS_BYTES + body.len();
         let sent = match &exchange {
-            Some(exchange) => exchange.request(bytes).left_future(),
-            None => self.store.interfaces.sender(Some(node), None).deliver(bytes).right_future(),
+            Some(exchange) => exchange.request(bytes, pace).left_future(),
+            None => self
+                .store
+                .interfaces
+                .sender(Some(node), None)
+                .deliver_paced(bytes, pace)
+                .right_future(),
         };
         detach(sent.then(move |()| travel(kind, round_trip, fate, land, reply)));
         let Ok(result) = answer.await else { return pending().await };
@@ -291,7 +299,7 @@ impl Bucket for Reach {
             (Ok(found), word)
         };
         let bytes = |found: &Option<Object>| found.as_ref().map_or(0, |object| object.bytes.len());
-        self.send((Kind::Get, key, &[]), get, bytes).await
+        self.send((Kind::Get, key, &[]), Pace::default(), get, bytes).await
     }
 
     async fn put(
@@ -299,6 +307,16 @@ impl Bucket for Reach {
         key: &str,
         bytes: Bytes,
         condition: Condition,
+    ) -> Result<Version, BucketError> {
+        self.put_paced(key, bytes, condition, Pace::default()).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Condition,
+        pace: Pace,
     ) -> Result<Version, BucketError> {
         let checked_early = self.store.state.lock().ignores_conditions
             && (condition == Condition::Absent) == self.store.read(key).is_none();
@@ -313,7 +331,7 @@ impl Bucket for Reach {
             let word = if result.is_ok() { "stored" } else { "412" };
             (result, word)
         };
-        self.send((Kind::Put, key, &bytes), put, |_| 0).await
+        self.send((Kind::Put, key, &bytes), pace, put, |_| 0).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
@@ -323,7 +341,10 @@ impl Bucket for Reach {
             dice::shuffle(&mut listed);
             (Ok(listed), "listed")
         };
-        self.send((Kind::List, folder, &[]), list, |listed| listed.len() * LISTED_BYTES).await
+        self.send((Kind::List, folder, &[]), Pace::default(), list, |listed| {
+            listed.len() * LISTED_BYTES
+        })
+        .await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
@@ -332,6 +353,6 @@ impl Bucket for Reach {
             at_once(store.objects.delete(&owned));
             (Ok(()), "deleted")
         };
-        self.send((Kind::Delete, &keys.join(" "), &[]), delete, |()| 0).await
+        self.send((Kind::Delete, &keys.join(" "), &[]), Pace::default(), delete, |()| 0).await
     }
 }
