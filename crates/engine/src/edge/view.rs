@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Base, Commit, Error, Head, PageNo, PageSet, Result, Tip};
+use fencepost_core::{Base, Commit, Error, Head, PageNo, PageSet, Result, Tip, VolumeName};
 use fencepost_sequencer::{Answer, Grant, Question};
 
 use super::{Edge, replica::Replica};
@@ -59,19 +59,38 @@ impl Edge {
     /// All the commits on top of a view's durable state, whole. After an excerpt that takes a round
     /// trip within the turn, so the volume's next turns are asked for with whole commits.
     pub(super) async fn whole_commits(
-        &self,
+        self: &Arc<Self>,
         replica: &Replica,
         view: &View,
     ) -> Result<Arc<Vec<Arc<Commit>>>> {
         let Some((tip, _)) = view.excerpt.as_deref() else { return Ok(view.provisional.clone()) };
         tracing::debug!(volume = %replica.volume, "an excerpt was not enough");
         replica.waiting.lock().want_whole_commits();
-        let question = Question::Queued(replica.volume.clone(), view.durable.lsn, *tip);
-        let Answer::Queued(mut commits) = self.routes.ask(question).await? else {
-            return Err(state_is_gone("its sequencer has lost or forgotten it"));
-        };
+        let mut commits = self.commits_to_tip(&replica.volume, view.durable, *tip).await?;
         commits.extend(view.provisional.iter().filter(|own| own.lsn() > tip.lsn).cloned());
         Ok(commits.into())
+    }
+
+    /// The commits from a durable state to a tip. Those that the sequencer has flushed and forgotten
+    /// since it showed the tip come from the volume's history.
+    async fn commits_to_tip(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        mut state: Head,
+        tip: Head,
+    ) -> Result<Vec<Arc<Commit>>> {
+        let lost = || state_is_gone("its sequencer has lost it");
+        let mut commits = Vec::new();
+        while state.lsn < tip.lsn {
+            let next =
+                match self.routes.ask(Question::Queued(volume.clone(), state.lsn, tip)).await? {
+                    Answer::Queued(queued) => queued,
+                    _ => self.commits(volume, state.lsn, tip.lsn.since(state.lsn) as usize).await?,
+                };
+            state = next.last().filter(|_| next[0].follows(&state)).ok_or_else(lost)?.head;
+            commits.extend(next);
+        }
+        if state.is_same(&tip) { Ok(commits) } else { Err(lost()) }
     }
 }
 
