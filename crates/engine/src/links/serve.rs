@@ -27,7 +27,8 @@ const INBOX_SILENCE_MIN: Duration = Duration::from_millis(1500);
 /// them again before the new link replaces it.
 const RETRANSMIT_WAIT: Duration = Duration::from_millis(1200);
 /// The same if the sequencer says that its link is full. That also explains a direct dial that was
-/// late, so a detour waits too.
+/// late, so a way through a watcher waits too. One through the bucket does not: a sequencer that is
+/// cut off takes its links for full as well, and will soon be deposed.
 const CONGESTED_WAIT: Duration = Duration::from_secs(3);
 /// How often a node on a detour tries the direct way.
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
@@ -120,7 +121,7 @@ impl Linker {
         let mut clues = Clues::after_link(&link.report(), link.path, Ending::Silent);
         let found = self.search(link.lane, &mut clues).await;
         let wait = match found.as_ref().filter(|new| new.report.epoch == link.report().epoch) {
-            Some(new) if new.report.is_congested => CONGESTED_WAIT,
+            Some(new) if new.report.is_congested && new.path != Path::Inbox => CONGESTED_WAIT,
             Some(new) if new.path == link.path => RETRANSMIT_WAIT,
             _ => return (found, clues),
         };
