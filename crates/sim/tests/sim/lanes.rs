@@ -75,7 +75,7 @@ fn a_move_pauses_a_shop_for_five_round_trips_and_edges_read_no_manifest_for_it()
         let first = manifest(cluster).await;
         assert!(shops.iter().any(|shop| first.shards[&shop.shard()].lane != Lane::FIRST));
         // The last slot is that of the sale before, and this sale's own put takes its place.
-        assert!(longest < ms(ROUND_TRIP_MS * 11 / 2), "{longest:?}");
+        assert!(longest < ms(ROUND_TRIP_MS * 5 + 50), "{longest:?}");
         assert_eq!(reads.keys(), [""; 0]);
     });
 }
