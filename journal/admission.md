@@ -78,7 +78,7 @@ Each row adds to those above it. Figures are of a few seeds, from 0 on. Runs dif
 
 | change | kept | seeds that pass |
 |---|---|---|
-| A sequencer's greeting says whether its link is full. If so, the old link gets 3 s, even against a detour. | 0.39-0.70 | 1 of 6 |
+| A sequencer's greeting says whether its lane rations. If so, the old link gets 3 s, even against a detour. | 0.39-0.70 | 1 of 6 |
 | On a full link a segment leaves over up to 3 s, and is overdue that much later. | 0.53-0.78 | 0 of 6 |
 | While the lane rations, a late relay is kept for longer, and no turn waits for it. | 0.65-0.76 | 3 of 6 |
 | A congested lane expects its puts to move at 0.3 MB/s, not 2, before it carries them as late. | 0.65-0.74 | 4 of 6 |

@@ -179,7 +179,7 @@ impl Running {
             serving: core.sequencer.open_shards().collect(),
             claims: core.claims.clone(),
             load: core.load.clone(),
-            is_congested: core.sequencer.is_congested(),
+            is_rationing: core.sequencer.is_rationing(),
         })
     }
 }

@@ -26,10 +26,10 @@ const INBOX_SILENCE_MIN: Duration = Duration::from_millis(1500);
 /// A silent link whose sequencer answers a dial has probably lost packets. It gets this long to send
 /// them again before the new link replaces it.
 const RETRANSMIT_WAIT: Duration = Duration::from_millis(1200);
-/// The same if the sequencer says that its link is full. That also explains a direct dial that was
+/// The same if the sequencer says that its lane rations. That also explains a direct dial that was
 /// late, so a way through a watcher waits too. One through the bucket does not: a sequencer that is
 /// cut off takes its links for full as well, and will soon be deposed.
-const CONGESTED_WAIT: Duration = Duration::from_secs(3);
+const RATIONED_WAIT: Duration = Duration::from_secs(3);
 /// How often a node on a detour tries the direct way.
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -121,7 +121,7 @@ impl Linker {
         let mut clues = Clues::after_link(&link.report(), link.path, Ending::Silent);
         let found = self.search(link.lane, &mut clues).await;
         let wait = match found.as_ref().filter(|new| new.report.epoch == link.report().epoch) {
-            Some(new) if new.report.is_congested && new.path != Path::Inbox => CONGESTED_WAIT,
+            Some(new) if new.report.is_rationing && new.path != Path::Inbox => RATIONED_WAIT,
             Some(new) if new.path == link.path => RETRANSMIT_WAIT,
             _ => return (found, clues),
         };

@@ -112,8 +112,8 @@ pub struct Report {
     pub serving: Vec<Shard>,
     pub claims: Vec<Placement>,
     pub load: Load,
-    /// Whether the sequencer's own link is full just now. `load` may be a second old.
-    pub is_congested: bool,
+    /// Whether the lane rations just now. `load` may be a second old.
+    pub is_rationing: bool,
 }
 
 impl Report {
