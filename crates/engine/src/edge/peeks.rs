@@ -58,7 +58,8 @@ impl Peeks {
 }
 
 impl Edge {
-    /// `None` if the sequencer would have the node queue for a turn.
+    /// `None` if the sequencer would have the node queue for a turn, or if the link ends: the next
+    /// may be a detour.
     pub(super) async fn peek(
         &self,
         replica: &Replica,
@@ -66,8 +67,9 @@ impl Edge {
         after: Head,
     ) -> Result<Option<Grant>> {
         let question = Question::Peek(replica.volume.clone(), Excerpt { pages, after });
-        Ok(match self.routes.ask(question).await? {
-            Answer::Turn(grant) => Some(grant),
+        let Some(link) = self.routes.link_now(replica.volume.shard()) else { return Ok(None) };
+        Ok(match link.ask(question).answer().await.transpose()? {
+            Some(Answer::Turn(grant)) => Some(grant),
             _ => None,
         })
     }
