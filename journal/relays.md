@@ -58,10 +58,12 @@ The first guess was that not holding pages would be enough. It gained nothing on
 queued as before. Peeks raised the attempts for a commit from 1.12 to 1.20. In the model, more than six peeks, or another rule for when pages count as contended, changed nothing.
 
 Peeks through the bucket cost two of its round trips each, and five fault tests failed with calls of up to 17 s. A node on a detour now takes a turn at once.
+A peek that was waiting when its link failed was still asked again through the bucket. A cut-off edge's slowest call took 2.3 and 3.7 s in two runs of five, against a limit of 2 s.
+Since 5c0f474 a peek ends with its link, and in eight runs the slowest took 1.1-1.5 s. The two failures were not traced, so this may not be their only cause.
 
 When a tenth of the nodes were cut off, each held the contended pages for its 500 ms in turn. A first turn on some pages now lapses after 60 ms.
 
-**The contended page is not solved.** Its p50 is 330 ms and its p99 about 1 s, against a target of 400. Each of 40 nodes has a waiter, so a round is 40 hand-overs of a
+**The contended page is not solved.** Its p50 is 220-330 ms and its p99 about 1 s, against a target of 400. Each of 40 nodes has a waiter, so a round is 40 hand-overs of a
 round trip each, and one slow machine delays all. Passing the turn from node to node would about halve that, and was not built.
 
 ## Segments left in bursts

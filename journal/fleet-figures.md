@@ -1,0 +1,62 @@
+# The runs on 400 nodes
+
+[Performance](../docs/performance.md) has the current figures. These are the runs that led there, the bad ones too. Each is one run, and none had a wrong answer.
+The hosts withheld 2.5-5% of the CPU, which varied from run to run, so a small difference between two rows proves nothing.
+
+| what had changed | failed | lanes | p99 of all but the contended, ms |
+|---|---|---|---|
+| Release 0.2 | 27,000 saved a second, of 60,000 | 6 | |
+| [Relays](relays.md) and the [new planner](planning.md) (1e19953) | 6 | 22 | 345 |
+| The same build again | 954 | 31 | 475 |
+| Peeks | 0 | 20 | 223 |
+| [Admission](admission.md) and paced puts (e672a46) | 0, and 64 in the warm-up | 20 | 205 |
+| A shorter gap between slots, and relays that dawdle are left (33aa509), for 5 minutes | 0 | 20 | 241 |
+| Links that lose packets are kept (9832281) | 0 | 20 | 208 |
+
+In the third row, hubs on starved hosts rationed, and the planner took that for a lack of lanes.
+
+## The gap between slots
+
+A commit waits for its slot to leave, and each slot is a paid write. 948b6f3 aims at 42 commits a slot, with a gap of 7 to 14 ms. On 400 nodes the p50 of ordinary
+volumes went from 74.6 to 73 and 71.9 ms, and commits for a write from 40.5 to 39.1.
+
+On one machine, three runs each of 948b6f3 and release 0.2, in turns:
+
+| | p99 | p99.9 |
+|---|---|---|
+| `--scale 0.25 --tail`, 0.2 | 96.0, 94.8, 81.6 | 447, 459, 94 |
+| The same, 948b6f3 | 85.9, 86.7, 86.3 | 103, 101, 106 |
+| `--scale 1`, 0.2 | 90.5, 86.1, 86.1 | 162, 100, 95 |
+| The same, 948b6f3 | 115.8, 122.2, 90.9 | 154, 581, 123 |
+
+With the slow tail, 0.2's two bad runs moved shards while they were timed. Its third did not, and beat every new run. So the gain is steadiness only.
+At `--scale 1` the new build is worse in all three runs. The worst of them waited least for its host, and the cause has not been looked for.
+
+## A relay that dawdles
+
+One run had a few failures in most seconds with no fault at all, after waits of 15-22 s. A node asks for no turn while its relay is late, and a relay that kept
+sending without catching up was never left. That cause was inferred, and not traced. Since 33aa509 such a relay is left, and the three runs at the peak after it had no failure.
+
+## Failing machines
+
+When a tenth of the machines were cut off, with two lanes among them, healthy nodes had a p99 of 2.5-3.8 s for 8 s, and 6 sales failed. The second takeover came after 4 s.
+Bucket reads rose from 200 to 7,000 a second, and stayed there for 7 s after the network healed. Shorter first turns and a calmer planner followed. The next run had
+a p99 of 2.1 s and no failure on healthy nodes, but no lane was on its failing hubs, so it does not show what those changes gained.
+
+## The small layout got worse
+
+| build, with hubs capped at 160 Mbit/s | lanes | failed in 30 s | p99 of all but the contended |
+|---|---|---|---|
+| Release 0.2's engine | 6 | 23% | |
+| d41cbd1 | 16 | 20 | 2.1 s |
+| With a calmer planner and paced puts | 9 | 3,360 | 3.4 s |
+| 9832281 | 7 | 382 | 7.5 s |
+
+The planner was calmed because it spread 400 nodes over 31 lanes for nothing. It now leaves hubs idle where links really are full. It counts only rationing as full, and
+takes back a split that saved nothing. Counting a congested link as full again is the next thing to try. That alone will not reach 150 ms, as the run with 16 lanes shows.
+
+## Twice the peak
+
+The edges' median CPU was 1.54 busy and 0.36 withheld, of 2 cores. Their links to sequencers were late, and 263 detours were logged. An edge received 18 MB/s
+where it had received 5, and the bucket was read 12,300 times a second where it had been read 190. So **a shortage of CPU at the edges still makes more work**:
+admission watches the lanes' links, and not the edges' processors. `--scale 4` was not run, as this had already failed.
