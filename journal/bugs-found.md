@@ -40,6 +40,14 @@ checker agreed with each other, and not with the interface. A deletion now only 
 | `outcome_unknown` when a sequencer died while nodes reached it through the bucket. | They waited for it for up to 8 s without reading the manifest. | They read it meanwhile. |
 | `overloaded` on a starved machine, with almost nothing in flight. | One late ping counted as a queue. | A queue must stand for 1.5 s. |
 
+## By tests that failed only at times
+
+Each new test fails every time without its fix.
+
+| what a client saw | cause | fix |
+|---|---|---|
+| In Python, `fencepost_lsn()` after a commit gave a later writer's LSN. `fencepost_error()` failed while no node answered, and a write after `fencepost_note()` could be refused as stale. | Before any `SELECT`, `fencepost.connect` read the volume's head, to guard against lost updates. | It does so only if SQLite's program for the query opens a database. `test_connect.py::test_the_lsn_after_a_commit_is_that_commits_whatever_others_commit` |
+
 ## By reading the code
 
 None of these lost, repeated or reordered a commit. Each test failed before its fix, unless its row says otherwise.

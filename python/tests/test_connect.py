@@ -122,3 +122,44 @@ def test_a_block_that_raises_saves_nothing_and_the_past_is_readable(connect):
         sell_in_a_block(db)
         with connect(lsn=1) as past:
             assert (stock(past), stock(db)) == (100, 99)
+
+
+@pytest.mark.parametrize(
+    "change", ["UPDATE stock SET count = 7", "ALTER TABLE stock ADD COLUMN note", "VACUUM"]
+)
+def test_the_lsn_after_a_commit_is_that_commits_whatever_others_commit(connect, change):
+    with connect() as db, connect(1) as other:
+        db.execute(change)
+        db.commit()
+        sell_in_a_block(other)
+        assert db.execute("SELECT fencepost_lsn(), fencepost_head()").fetchall() == [(2, 3)]
+
+
+def test_a_query_of_no_table_is_no_read_that_a_write_depends_on(connect):
+    with connect() as db, connect(1) as other:
+        db.execute("SELECT fencepost_note(?)", ["sale 193"]).fetchall()
+        sell_in_a_block(other)
+        sell_in_a_block(db)
+        assert stock(other) == 98
+
+
+@pytest.mark.parametrize("text_factory", [str, bytes])
+@pytest.mark.parametrize("read", ["SELECT 100 IN stock", "SELECT * FROM pragma_page_count"])
+def test_a_read_counts_however_it_is_worded(connect, read, text_factory):
+    with connect() as db, connect(1) as other:
+        db.text_factory = text_factory
+        db.execute(read).fetchall()
+        sell_in_a_block(other)
+        with pytest.raises(sqlite3.OperationalError, match="changed since"):
+            sell_in_a_block(db)
+        assert db.text_factory is text_factory
+
+
+def test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers(extension, start_cluster):
+    cluster = start_cluster(nodes=1)
+    with closing(fencepost.connect("shop", cluster.urls, timeout=0.2)) as db:
+        cluster.nodes[0].kill()
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            db.execute("CREATE TABLE stock(count)")
+        [(cause,)] = db.execute("SELECT fencepost_error()")
+        assert cluster.urls[0] in cause

@@ -58,7 +58,7 @@ def sqlite_uri(volume: str, nodes: str | Iterable[str] | None = None, **paramete
 
 class _Cursor(sqlite3.Cursor):
     def execute(self, sql: str, parameters: Any = (), /) -> "_Cursor":
-        cast(Connection, self.connection)._guard(sql)
+        cast(Connection, self.connection)._guard(sql, parameters)
         return super().execute(sql, parameters)
 
     def executemany(self, sql: str, parameters: Iterable[Any], /) -> "_Cursor":
@@ -104,7 +104,7 @@ class Connection(sqlite3.Connection):
         self._version_read = None
         super().rollback()
 
-    def _guard(self, sql: str) -> None:
+    def _guard(self, sql: str, parameters: Any = ()) -> None:
         """Runs before each statement. With `isolation_level = None`, the caller is in charge."""
         if self.isolation_level is None or (self.in_transaction and self._version_read is None):
             return
@@ -118,8 +118,22 @@ class Connection(sqlite3.Connection):
                 raise _stale_read()
         elif _END.match(words):
             self._version_read = None
-        elif self._version_read is None and _READ.match(words):
+        elif self._version_read is None and _READ.match(words) and self._reads(sql, parameters):
             self._version_read = self._version()
+
+    def _reads(self, sql: str, parameters: Any) -> bool:
+        """Whether a query opens a database or a virtual table. `SELECT fencepost_lsn()` does not.
+
+        `_version` reads the volume's head, which would change the answer to such a query.
+        """
+        own_texts, self.text_factory = self.text_factory, bytes
+        try:
+            program = sqlite3.Cursor(self).execute(f"EXPLAIN {sql}", parameters).fetchall()
+        except sqlite3.Error:
+            return True
+        finally:
+            self.text_factory = own_texts
+        return any(opcode in (b"Transaction", b"VOpen") for _, opcode, *_ in program)
 
     def _version(self) -> int:
         [(version,)] = sqlite3.Cursor(self).execute("PRAGMA data_version")
