@@ -47,6 +47,7 @@ Each new test fails every time without its fix.
 | what a client saw | cause | fix |
 |---|---|---|
 | In Python, `fencepost_lsn()` after a commit gave a later writer's LSN. `fencepost_error()` failed while no node answered, and a write after `fencepost_note()` could be refused as stale. | Before any `SELECT`, `fencepost.connect` read the volume's head, to guard against lost updates. | It does so only if SQLite's program for the query opens a database. `test_connect.py::test_the_lsn_after_a_commit_is_that_commits_whatever_others_commit` |
+| All of 64 large reports on a small node got `SQLITE_NOMEM`, and at times a till did too. | Requests under 4 MiB had a higher ceiling than large ones. Reports that had just begun filled the budget to its end, so each that grew past 4 MiB failed at once. | One request at a time may overdraw the budget, and a small one must leave as much free as it has. The test of 64 reports failed 4 times of 24 before and never after. A fixed reserve for one large request would have left a warm node no room for a second. `test_sql_runaways.py::test_a_full_node_finishes_a_large_report_but_opens_no_more_transactions` |
 
 ## By reading the code
 

@@ -18,7 +18,8 @@ use crate::pipeline::Pipeline;
 use crate::recovery::{Saved, Terms, commit_of, tenure_of};
 use crate::session::{Ending, Session};
 use crate::source::{Remote, Source};
-use crate::sqlite::memory::{self, AnswerCharge, Charge};
+use crate::sqlite::memory::{self, AnswerCharge, Charge, Overdraft};
+use crate::sqlite::out_of_memory;
 use crate::streams::{Baton, Stream, Streams};
 use crate::volumes::{Volume, Volumes};
 
@@ -59,6 +60,7 @@ pub struct Reply {
     /// The commit that it made.
     pub saved: Option<Saved>,
     charge: AnswerCharge,
+    _overdraft: Option<Overdraft>,
 }
 
 impl Reply {
@@ -102,6 +104,7 @@ struct Ran {
     texts: Charge,
     results: Vec<StreamResult>,
     charge: AnswerCharge,
+    overdraft: Option<Overdraft>,
     /// The tenure of its turn, if it commits.
     commits: Option<Tenure>,
     /// See [`settle`]. Nothing is sent until it is polled.
@@ -208,7 +211,7 @@ impl Runner {
         };
         let has_source =
             attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
-        let Ran { stream, open, texts, results, charge, commits, mut durable } =
+        let Ran { stream, open, texts, results, charge, overdraft, commits, mut durable } =
             match writes && !has_source {
                 true => self.in_new_turn(attempt).await?,
                 false => timeout_at(deadline, self.apart(attempt, has_source))
@@ -223,7 +226,7 @@ impl Runner {
         };
         let baton = self.streams.suspend(&request.volume, stream, open, texts);
         let saved = lsn.zip(commits).map(|(lsn, tenure)| Saved { lsn, tenure });
-        Ok(Reply { baton, results, lsn, saved, charge })
+        Ok(Reply { baton, results, lsn, saved, charge, _overdraft: overdraft })
     }
 
     /// Runs a writer at its volume's desk.
@@ -267,16 +270,21 @@ impl Attempt {
         let session = open.or_else(|| volume.take_session(in_turn));
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
-        let (mut session, results, ending) = memory::metered(&mut bytes, || {
+        let (outcome, overdraft) = memory::metered(&mut bytes, || {
             let mut session = session.map_or_else(|| Session::open(remote.clone(), runtime), Ok)?;
             session.start(source, deadline)?;
             let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
             let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };
             let results = pipeline.run(&request.requests)?;
             session.finish(&request.id).map(|ending| (session, results, ending))
-        })?;
-        session.bytes = bytes;
+        });
+        let (mut session, results, ending) = outcome?;
+        let grown = bytes.saturating_sub(std::mem::replace(&mut session.bytes, bytes));
         let is_open = !session.connection.is_autocommit();
+        // The overdraft ends with the answer, and an open transaction's memory does not.
+        if is_open && overdraft.is_some() && !memory::has_room_to_keep(grown) {
+            return Err(out_of_memory());
+        }
         let texts = streams.check_room(&stream, is_open)?;
         let open = if is_open {
             Some(session)
@@ -295,6 +303,7 @@ impl Attempt {
             texts,
             results,
             charge,
+            overdraft,
             commits,
             durable: maybe_done(settle(ending, remote).boxed()),
         })

@@ -65,3 +65,22 @@ def test_small_rows_stay_within_a_small_nodes_memory(start_cluster):
     assert node.peak_bytes() - at_rest < 320 << 20
     with pytest.raises(SqlError, match="an answer is at most 8 MiB"):
         till.run(f"{COUNT_TO.format(200_000)} SELECT i FROM n")
+
+
+def test_a_full_node_finishes_a_large_report_but_opens_no_more_transactions(start_cluster):
+    [url] = start_cluster(nodes=1, node_args=["--memory", "1GiB"]).urls
+    till = Stream(url, "shop").script(f"{SHOP}; CREATE TABLE photos(image)")
+    till.run(f"{COUNT_TO.format(2000)} INSERT INTO photos SELECT zeroblob(1000) FROM n")
+
+    def open_another():
+        Stream(url, "shop").run("BEGIN", "SELECT max(image) > 0 FROM photos")
+
+    # Each keeps 2 MiB of pages, and the budget is 96 MiB.
+    with pytest.raises(SqlError, match="memory for SQL is in use"):
+        for _ in range(60):
+            open_another()
+    for _ in range(3):
+        assert len(till.run(f"{COUNT_TO.format(160_000)} SELECT i FROM n")[0]) == 160_000
+        with pytest.raises(SqlError, match="memory for SQL is in use"):
+            open_another()
+    till.run(SELL)

@@ -2,13 +2,16 @@
 //!
 //! SQLite's own limit is for the whole process, so one greedy statement would fail everybody's.
 //!
+//! Requests that grow side by side could all run out of room, and none would finish. So the first
+//! that finds no room takes the [`Overdraft`], with which only its own limits bind it.
+//!
 //! It also keeps the deadline where SQLite looks for no interruption, as in its parser.
 
 use std::alloc::{self, Layout};
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 
 use fencepost_core::PAGE_BYTES;
 use libsqlite3_sys as sys;
@@ -29,6 +32,9 @@ const ALLOCATIONS_PER_LOOK: u32 = 64;
 const PREFIX_BYTES: usize = 8;
 
 static NODE_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// Whether a request has the [`Overdraft`], and how much of `NODE_BYTES` it has taken with that.
+static IS_OVERDRAWN: AtomicBool = AtomicBool::new(false);
+static OVERDRAWN_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// The account of the connection that this thread is running.
 #[derive(Clone, Copy)]
@@ -38,6 +44,28 @@ struct Account {
     stack_start: usize,
     deadline: Option<Instant>,
     allocations: u32,
+    has_overdraft: bool,
+}
+
+impl Account {
+    /// Whether `bytes` more may be had, as the node `has_room` or else by the overdraft.
+    fn draw(&mut self, bytes: usize, has_room: bool) -> bool {
+        self.has_overdraft = self.has_overdraft || (!has_room && !IS_OVERDRAWN.swap(true, SeqCst));
+        if self.has_overdraft {
+            OVERDRAWN_BYTES.fetch_add(bytes, Relaxed);
+        }
+        has_room || self.has_overdraft
+    }
+}
+
+/// One request's right to pass the node's limit. It is kept until that memory has been freed.
+pub struct Overdraft(());
+
+impl Drop for Overdraft {
+    fn drop(&mut self) {
+        OVERDRAWN_BYTES.store(0, Relaxed);
+        IS_OVERDRAWN.store(false, SeqCst);
+    }
 }
 
 thread_local! {
@@ -45,17 +73,19 @@ thread_local! {
 }
 
 /// Runs `work` on a connection that has `bytes`, and keeps that count current.
-pub fn metered<T>(bytes: &mut usize, work: impl FnOnce() -> T) -> T {
+pub fn metered<T>(bytes: &mut usize, work: impl FnOnce() -> T) -> (T, Option<Overdraft>) {
     ACCOUNT.set(Some(Account {
         bytes: *bytes,
         bytes_at_start: *bytes,
         stack_start: stack(),
         deadline: None,
         allocations: 0,
+        has_overdraft: false,
     }));
     let result = work();
-    *bytes = ACCOUNT.take().map_or(0, |account| account.bytes);
-    result
+    let account = ACCOUNT.take().expect("metered work does not nest");
+    *bytes = account.bytes;
+    (result, account.has_overdraft.then(|| Overdraft(())))
 }
 
 /// From then on, the [`metered`] work gets no more memory.
@@ -100,17 +130,35 @@ impl AnswerCharge {
         self.0.0 / Self::MEMORY_PER_BYTE
     }
 
-    /// Says whether the node has room.
+    /// Says whether the node has room, or the [`metered`] work may do without.
     pub fn add(&mut self, bytes: usize) -> bool {
-        self.0.add(bytes * Self::MEMORY_PER_BYTE)
+        let bytes = bytes * Self::MEMORY_PER_BYTE;
+        let has_room = self.0.add(bytes);
+        let Some(mut account) = ACCOUNT.get() else { return has_room };
+        let may_have = account.draw(bytes, has_room);
+        ACCOUNT.set(Some(account));
+        may_have
     }
 }
 
 /// A large request may pass the limit by what it has itself. So when many grow at once, those that
-/// have only begun fail first, and the others finish.
+/// have only begun fail first. A small one must leave as much of the last third free as it has, so
+/// that a smaller one still fits, and the overdraft does not count against it.
 fn has_room(node_bytes: usize, request_bytes: usize) -> bool {
-    let (limit, is_small) = (node_bytes_max(), request_bytes <= SMALL_REQUEST_BYTES);
-    node_bytes <= limit + if is_small { limit / 2 } else { request_bytes.min(limit / 4) }
+    fits(node_bytes, request_bytes, OVERDRAWN_BYTES.load(Relaxed))
+}
+
+/// Whether a request that has the overdraft could keep `bytes` without it.
+pub fn has_room_to_keep(bytes: usize) -> bool {
+    fits(node_bytes(), bytes, 0)
+}
+
+fn fits(node_bytes: usize, request_bytes: usize, overdrawn_bytes: usize) -> bool {
+    let limit = node_bytes_max();
+    if request_bytes > SMALL_REQUEST_BYTES {
+        return node_bytes <= limit + request_bytes.min(limit / 4);
+    }
+    node_bytes + request_bytes <= limit + limit / 2 + overdrawn_bytes
 }
 
 fn stack() -> usize {
@@ -124,10 +172,11 @@ fn take(bytes: usize) -> bool {
         account.allocations = account.allocations.wrapping_add(1);
         let looks =
             account.allocations.is_multiple_of(ALLOCATIONS_PER_LOOK) || bytes > 2 * PAGE_BYTES;
+        let grown = account.bytes.saturating_sub(account.bytes_at_start);
         if account.bytes > connection_bytes_max()
             || (looks && account.deadline.is_some_and(|deadline| Instant::now() >= deadline))
             || account.stack_start.abs_diff(stack()) > STACK_DEPTH_MAX
-            || !has_room(node_bytes() + bytes, account.bytes.saturating_sub(account.bytes_at_start))
+            || !account.draw(bytes, has_room(node_bytes() + bytes, grown))
         {
             return false;
         }
@@ -139,8 +188,12 @@ fn take(bytes: usize) -> bool {
 
 fn give_back(bytes: usize) {
     NODE_BYTES.fetch_sub(bytes, Relaxed);
-    let less = |account: Account| Account { bytes: account.bytes.saturating_sub(bytes), ..account };
-    ACCOUNT.set(ACCOUNT.get().map(less));
+    if let Some(account) = ACCOUNT.get() {
+        if account.has_overdraft {
+            OVERDRAWN_BYTES.store(OVERDRAWN_BYTES.load(Relaxed).saturating_sub(bytes), Relaxed);
+        }
+        ACCOUNT.set(Some(Account { bytes: account.bytes.saturating_sub(bytes), ..account }));
+    }
 }
 
 pub(super) fn install() {
