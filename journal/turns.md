@@ -49,3 +49,32 @@ With clients 3 ms from their nodes, that is below 300 a second. Tills are expect
 
 With 14 writers that each hold a turn for 3 s, one got a conflict in 4 runs of 9. Its node's turn had lasted 15 s, so the base of its chain had been compacted and forgotten.
 The last commit then waited for a scan of segments, the turn was released meanwhile, and its chain was gone. The sequencer now keeps a held turn's base in memory. Twelve runs of twelve passed.
+
+## A queue that drew everybody in
+
+On 400 nodes one hot volume *without* a contended page had a p99 of 6.9 s, while the contended ones had 0.3. Its sales waited for turns for over a second, about 1,800 times.
+One hub's host withheld a third of its CPU just then, and bare TCP took 14 ms there and back, against 2.5 elsewhere. That the volume was on that hub is inferred.
+The simulator showed the same once its frames were delayed by 0-10 or 0-25 ms. There were two causes.
+
+- **Late comers ran in a turn that did not hold their pages.** A node asks for a turn with its first waiter, and seven more come during a round. One of those lost, which
+  broke the chain of all after it, and each loss cost another round.
+- **A long queue names every fairly popular page.** So three waiters wanted almost any page, peeks were refused, and 70% of sales joined the queue where 28% had to.
+  Such a queue drains only if a round trip takes under 5 ms, although it forms only above 12. One slow moment was thus kept for good.
+
+`peak steady` on `tiny`, one seed, p50 and p99 of the hot volume in ms:
+
+| | frames delayed 0-4 ms | 0-10 | 0-25 | a hub stalled half of the time |
+|---|---|---|---|---|
+| before | 69; 118 | 229; 732 | 839; 4,026 | 214; 761 |
+| only: peek while the node awaits a turn | 69; 116 | 253; 805 | 885; 4,353 | 223; 749 |
+| only: a late comer's pages are added to the awaited turn | 69; 115 | 284; 522 | 769; 1,721 | 276; 610 |
+| both | 68; 120 | 262; 492 | 778; 1,793 | 258; 756 |
+| **and pages are contended only if three quarters of the queue want them** | 69; 115 | **108; 360** | **455; 1,525** | **132; 474** |
+| the same with half; with nine tenths | 115; 115 | 438; 369 | 1,494; 1,562 | 489; 534 |
+| the same with 3 peeks; with 12 | 117; 113 | 396; 360 | 1,523; 1,552 | 449; 474 |
+
+The last two rows give two p99s. The contended volume did not change: about 235, 600, 1,600 and 750 ms. The rule that let a transaction run in a turn on other pages is gone.
+
+Foresight was switched off on trial. No p99 got worse, as a refusal brings the same peek in the same round trip. But attempts for a commit rose from 1.20 to 1.44, so it stays.
+
+What is left is arithmetic. The most popular page is wanted 85 times a second, so from a round trip of 12 ms its nodes must queue, and a round is one round trip for each of them.

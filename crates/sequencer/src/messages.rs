@@ -23,7 +23,7 @@ pub enum Request {
     Unfollow(VolumeName),
     /// The relay that was named for this volume is late or cannot be reached. A `Follow` comes next.
     Complain(VolumeName),
-    /// The grant of this turn should bring these pages too, and may start from this later state.
+    /// This turn should hold these pages too, and its excerpt may start from this later state.
     Widen(VolumeName, u64, Excerpt),
     /// The turn is still in use.
     Renew(VolumeName, u64),

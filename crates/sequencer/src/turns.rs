@@ -85,10 +85,12 @@ impl Turns {
         })
     }
 
-    /// Whether a transaction on these pages has little chance without a turn.
+    /// Whether a transaction on these pages has little chance without a turn: nearly all who wait
+    /// want one of them. A long queue names every fairly popular page, and if all of their
+    /// transactions joined it, it would never drain.
     pub fn are_contended(&self, pages: &PageSet) -> bool {
         let rivals = self.queue.iter().filter(|(wanted, _)| wanted.overlaps(pages));
-        rivals.take(WAITERS_CONTENDED).count() == WAITERS_CONTENDED
+        rivals.count() >= WAITERS_CONTENDED.max(self.queue.len() * 3 / 4)
             || self.held.iter().any(|held| held.pages == PageSet::all())
     }
 
@@ -111,13 +113,16 @@ impl Turns {
         }
     }
 
-    /// Adds to what a turn's grant will bring, if that has not been sent yet.
+    /// Adds pages to a turn that has not been granted yet, and to its excerpt. It keeps its place.
     pub fn widen(&mut self, turn: u64, more: &Excerpt) {
-        for (_, waiter) in &mut self.queue {
-            if let Waiter::Node(_, TurnTerms { id, excerpt: Some(excerpt), .. }) = waiter
+        for (pages, waiter) in &mut self.queue {
+            if let Waiter::Node(_, TurnTerms { id, excerpt, .. }) = waiter
                 && *id == turn
             {
-                *excerpt = Excerpt { pages: excerpt.pages.union(&more.pages), after: more.after };
+                *pages = pages.union(&more.pages);
+                if let Some(excerpt) = excerpt {
+                    *excerpt = Excerpt { pages: pages.clone(), after: more.after };
+                }
             }
         }
     }

@@ -31,14 +31,14 @@ pub struct Peeks {
 }
 
 impl Peeks {
-    /// The state to peek from, if the transaction should peek before its next attempt.
-    pub fn next_from(&self, edge: &Edge, replica: &Replica) -> Option<Head> {
+    /// The state to peek from, if the transaction should peek at `pages` before its next attempt.
+    pub fn next_from(&self, edge: &Edge, replica: &Replica, pages: &PageSet) -> Option<Head> {
         // On a detour a round trip is so long that a peek would lose again.
         edge.routes.link_now(replica.volume.shard()).filter(|link| link.hears_directly())?;
         let others = Arc::strong_count(&replica.peekers.0) - 1 - self.counted_as.iter().count();
         let may = self.count < PEEKS_MAX
             && others < PEEKERS_MAX
-            && replica.waiting.lock().is_calm()
+            && replica.waiting.lock().is_calm(pages)
             && !replica.source.lock().is_late();
         replica.head().filter(|_| may)
     }

@@ -77,7 +77,7 @@ impl Edge {
         match turn {
             None if is_doomed => {
                 let pages: PageSet = first_pages.iter().copied().collect();
-                if let Some(after) = attempt.peeks.next_from(self, &attempt.replica)
+                if let Some(after) = attempt.peeks.next_from(self, &attempt.replica, &pages)
                     && let peek = self.peek(&attempt.replica, pages.clone(), after)
                     && let Some(grant) =
                         timeout_at(deadline, peek).await.map_err(|_| out_of_time())??
@@ -218,7 +218,8 @@ impl Transaction for Attempt {
             (retry.is_none() && self.edge.must_upload(&proposal)).then(|| proposal.clone());
         let proposal = self.edge.prepare(proposal, deadline).await?;
         let is_quick = retry.is_some() && ran_for < foresight::HOLD && !proposal.is_strict();
-        let peek = self.peeks.next_from(&self.edge, &self.replica).filter(|_| is_quick);
+        let footprint = proposal.footprint();
+        let peek = self.peeks.next_from(&self.edge, &self.replica, &footprint).filter(|_| is_quick);
         let turn = proposal.base.tip.filter(|_| seat.is_some());
         let outcome = self.edge.send(&proposal, Sending::First(seat, peek), deadline).await;
         if let Some(tip) = turn.filter(|_| !matches!(outcome, Ok(Sent::Saved(_)))) {
@@ -255,7 +256,7 @@ impl Transaction for Attempt {
                 self.replica.foresight.lock().lost(ran_for);
                 let writes =
                     if proposal.is_strict() { PageSet::all() } else { proposal.changes.pages() };
-                self.in_turn(proposal.footprint(), writes, hold, deadline).await.map(Outcome::Again)
+                self.in_turn(footprint, writes, hold, deadline).await.map(Outcome::Again)
             }
             (Err(error), _) => Err(error),
         }

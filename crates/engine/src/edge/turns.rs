@@ -13,8 +13,6 @@ use super::table::{Seat, Table, Waiter, Wish};
 use super::{Edge, out_of_time, replica::Replica, view::View};
 use crate::{links::Link, transport::Path};
 
-/// A transaction that has lost more often runs only in a turn that covers its pages.
-const LOSSES_UNCOVERED_MAX: u32 = 1;
 /// The transactions of one turn. Other nodes wait for all of them.
 const RUNNERS_MAX: usize = 48;
 /// With this many waiting on a volume, new transactions on it are refused.
@@ -52,11 +50,13 @@ pub struct Waiting {
     /// seat, so it must not be dropped under the lock.
     kept: BTreeMap<NonZeroU64, Place>,
     has_task: bool,
+    /// The pages of the turn that is awaited or held.
+    pages: PageSet,
     spoiled_turn: Option<u64>,
     pub last_grant: LastGrant,
     whole_grants_until: Option<Instant>,
-    /// The turn that has been asked for and not granted, if its grant will be an excerpt.
-    widens: Option<(Arc<Link>, u64)>,
+    /// The turn that has been asked for and not granted.
+    awaited: Option<(Arc<Link>, u64)>,
 }
 
 impl Waiting {
@@ -72,9 +72,9 @@ impl Waiting {
         self.spoiled_turn = Some(tip.turn);
     }
 
-    /// Whether no turn is held or awaited here, and an excerpt is likely to do.
-    pub fn is_calm(&self) -> bool {
-        !self.has_task && !self.wants_whole_commits()
+    /// Whether no turn on these pages is held or awaited here, and an excerpt is likely to do.
+    pub fn is_calm(&self, pages: &PageSet) -> bool {
+        !self.pages.overlaps(pages) && !self.wants_whole_commits()
     }
 
     fn wants_whole_commits(&self) -> bool {
@@ -88,6 +88,12 @@ impl Waiting {
     /// The most turns that a waiter has lost.
     fn losses(&self) -> u32 {
         self.waiters.iter().map(|(wish, _)| wish.losses).max().unwrap_or(0)
+    }
+
+    /// The pages of those who would run in the next turn.
+    fn wanted(&self) -> PageSet {
+        let first = self.waiters.iter().take(RUNNERS_MAX);
+        first.flat_map(|(wish, _)| wish.pages.runs()).cloned().collect()
     }
 
     fn forget_abandoned(&mut self) {
@@ -129,11 +135,14 @@ impl Edge {
 
     fn join_queue(self: &Arc<Self>, replica: &Arc<Replica>, wish: Wish) -> Place {
         let ((waiter, place), mut waiting) = (oneshot::channel(), replica.waiting.lock());
-        // It can run in the turn that is awaited, if that brings its pages.
-        if let Some((link, turn)) = &waiting.widens
+        // It can run in the turn that is awaited, if that holds its pages too.
+        if let Some((link, turn)) = &waiting.awaited
+            && waiting.waiters.len() < RUNNERS_MAX
+            && !includes(&waiting.pages, &wish.pages)
             && let Some(more) = excerpt(replica, &wish.pages)
         {
             link.request(Request::Widen(replica.volume.clone(), *turn, more));
+            waiting.pages = waiting.pages.union(&wish.pages);
         }
         waiting.waiters.push((wish, waiter));
         if !mem::replace(&mut waiting.has_task, true) {
@@ -144,26 +153,24 @@ impl Edge {
 
     async fn take_turns(self: Arc<Self>, replica: Arc<Replica>) {
         loop {
-            let pages = {
+            {
                 let mut waiting = replica.waiting.lock();
-                waiting.widens = None;
                 waiting.forget_abandoned();
+                (waiting.awaited, waiting.pages) = (None, waiting.wanted());
                 waiting.has_task = !waiting.waiters.is_empty();
                 if !waiting.has_task {
                     return;
                 }
-                let first = waiting.waiters.iter().take(RUNNERS_MAX);
-                first.flat_map(|(wish, _)| wish.pages.runs()).cloned().collect()
-            };
+            }
             let outcome = tokio::select! {
                 biased;
-                outcome = self.ask_for_turn(&replica, &pages) => outcome,
+                outcome = self.ask_for_turn(&replica) => outcome,
                 () = unwanted(&replica) => continue,
             };
             match outcome {
                 Ok(Some((turn, grant))) => {
                     let path = turn.link.path;
-                    turn.serve(grant, &pages).await;
+                    turn.serve(grant).await;
                     if path == Path::Inbox {
                         sleep(INBOX_REST).await;
                     }
@@ -174,35 +181,36 @@ impl Edge {
         }
     }
 
-    async fn ask_for_turn(
-        &self,
-        replica: &Arc<Replica>,
-        pages: &PageSet,
-    ) -> Result<Option<(Turn, Grant)>> {
+    async fn ask_for_turn(&self, replica: &Arc<Replica>) -> Result<Option<(Turn, Grant)>> {
         while replica.source.lock().is_late() {
             sleep(LATE_GAP).await;
         }
         let link = self.routes.link(replica.volume.shard()).await?;
-        let losses = replica.waiting.lock().losses();
-        let lapse = lapse(&link, pages, losses);
-        let (id, renew_gap) = (self.env.host.random(), LAPSE.min(lapse) / RENEWALS);
-        let renew_at = Instant::now() + renew_gap;
-        let mut turn = Turn { replica: replica.clone(), link, id, renew_gap, renew_at };
-        let excerpt =
-            excerpt(replica, pages).filter(|_| !replica.waiting.lock().wants_whole_commits());
-        let is_relayed = replica.source.lock().is_relayed();
-        if is_relayed && excerpt.is_none() {
+        let is_whole = {
+            let waiting = replica.waiting.lock();
+            waiting.wants_whole_commits() || waiting.wanted() == PageSet::all()
+        };
+        if is_whole && replica.source.lock().is_relayed() {
             self.replicas.follow_directly(replica);
         }
-        let widens = (is_relayed && excerpt.is_some()).then(|| (turn.link.clone(), id));
-        let terms = TurnTerms { id, lapse, excerpt };
-        let asked = turn.link.ask(Question::Turn(replica.volume.clone(), pages.clone(), terms));
-        replica.waiting.lock().widens = widens;
+        let (mut turn, asked) = {
+            // Under one lock, so that each waiter's pages are either asked for or added later.
+            let waiting = &mut *replica.waiting.lock();
+            let pages = waiting.wanted();
+            let lapse = lapse(&link, &pages, waiting.losses());
+            let (id, renew_gap) = (self.env.host.random(), LAPSE.min(lapse) / RENEWALS);
+            let excerpt = excerpt(replica, &pages).filter(|_| !waiting.wants_whole_commits());
+            let terms = TurnTerms { id, lapse, excerpt };
+            let asked = link.ask(Question::Turn(replica.volume.clone(), pages.clone(), terms));
+            (waiting.awaited, waiting.pages) = (Some((link.clone(), id)), pages);
+            let renew_at = Instant::now() + renew_gap;
+            (Turn { replica: replica.clone(), link, id, renew_gap, renew_at }, asked)
+        };
         let answer = asked.answer().await;
-        replica.waiting.lock().widens = None;
+        replica.waiting.lock().awaited = None;
         // The way through the bucket has taken much of the lapse already.
         if turn.link.path != Path::Inbox {
-            turn.renew_at = Instant::now() + renew_gap;
+            turn.renew_at = Instant::now() + turn.renew_gap;
         }
         Ok(match answer.transpose()? {
             Some(Answer::Turn(grant)) => Some((turn, grant)),
@@ -213,16 +221,17 @@ impl Edge {
 
 impl Turn {
     /// Runs those who wait now. Later arrivals wait for the next turn, so that other nodes get theirs.
-    async fn serve(self, grant: Grant, covered: &PageSet) {
-        let may_run = |(wish, _): &mut Waiter| {
-            let fits = |pages: &PageSet| pages.union(&wish.pages) == *pages;
-            (wish.losses <= LOSSES_UNCOVERED_MAX || fits(covered))
-                && grant.excerpt.as_ref().is_none_or(|excerpt| fits(&excerpt.pages))
-        };
+    async fn serve(self, grant: Grant) {
         let replica = self.replica.clone();
+        // An excerpt says which pages had been added by the time of the grant.
+        let held = match &grant.excerpt {
+            Some(excerpt) => excerpt.pages.clone(),
+            None => replica.waiting.lock().pages.clone(),
+        };
+        let may_run = |(wish, _): &mut Waiter| includes(&held, &wish.pages);
         let standing =
             replica.waiting.lock().waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
-        if *covered == PageSet::all() {
+        if held == PageSet::all() {
             replica.waiting.lock().last_grant.set(grant.head, &grant.queued);
         }
         let (tip, view) = (grant.tip, View::in_turn(grant, self.id, &replica));
@@ -268,6 +277,10 @@ fn lapse(link: &Link, pages: &PageSet, losses: u32) -> Duration {
 fn excerpt(replica: &Replica, pages: &PageSet) -> Option<Excerpt> {
     let after = replica.head().filter(|_| *pages != PageSet::all())?;
     Some(Excerpt { pages: pages.clone(), after })
+}
+
+fn includes(pages: &PageSet, some: &PageSet) -> bool {
+    pages.union(some) == *pages
 }
 
 /// Returns once nobody waits any more.

@@ -40,6 +40,15 @@ fn a_peek_is_refused_where_many_queue_and_while_all_pages_are_held() {
 }
 
 #[test]
+fn a_long_queue_for_one_page_does_not_draw_in_those_who_want_another() {
+    let mut rig = Rig::new();
+    (1..=5).for_each(|id| _ = rig.turn(id, &[0]));
+    (6..=9).for_each(|id| _ = rig.turn(id, &[0, 1]));
+    let asked = [peek(&mut rig, 0), peek(&mut rig, 1)];
+    assert_eq!(rig.answers(asked), ["Stale", "turn"]);
+}
+
+#[test]
 fn a_commit_that_is_answered_with_a_peek_never_applies() {
     let mut rig = Rig::new();
     rig.turn(1, &[0]);

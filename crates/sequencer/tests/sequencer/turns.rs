@@ -1,7 +1,7 @@
 //! The queue for turns, and commits that build on each other in one.
 
-use fencepost_core::Lsn;
-use fencepost_sequencer::Request;
+use fencepost_core::{Head, Lsn};
+use fencepost_sequencer::{Excerpt, Request};
 
 use crate::rig::*;
 
@@ -12,6 +12,17 @@ fn a_small_turn_does_not_pass_a_large_one_that_wants_its_pages() {
     assert_eq!(rig.answers(turns), ["turn", "waits", "waits", "turn"]);
     rig.request(Request::Release(shop(), 1));
     assert_eq!(rig.answers(turns), ["turn", "turn", "waits", "turn"]);
+}
+
+#[test]
+fn a_turn_that_is_widened_keeps_its_place_and_holds_the_new_pages() {
+    let mut rig = Rig::new();
+    let [_, widened, behind] = [1, 2, 3].map(|id| rig.turn(id, &[0]));
+    let more = Excerpt { pages: [1].into_iter().collect(), after: Head::default() };
+    rig.request(Request::Widen(shop(), 2, more));
+    rig.request(Request::Release(shop(), 1));
+    let turns = [widened, behind, rig.turn(4, &[1])];
+    assert_eq!(rig.answers(turns), ["turn", "waits", "waits"]);
 }
 
 #[test]
