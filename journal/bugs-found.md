@@ -48,6 +48,7 @@ Each new test fails every time without its fix.
 |---|---|---|
 | In Python, `fencepost_lsn()` after a commit gave a later writer's LSN. `fencepost_error()` failed while no node answered, and a write after `fencepost_note()` could be refused as stale. | Before any `SELECT`, `fencepost.connect` read the volume's head, to guard against lost updates. | It does so only if SQLite's program for the query opens a database. `test_connect.py::test_the_lsn_after_a_commit_is_that_commits_whatever_others_commit` |
 | All of 64 large reports on a small node got `SQLITE_NOMEM`, and at times a till did too. | Requests under 4 MiB had a higher ceiling than large ones. Reports that had just begun filled the budget to its end, so each that grew past 4 MiB failed at once. | One request at a time may overdraw the budget, and a small one must leave as much free as it has. The test of 64 reports failed 4 times of 24 before and never after. A fixed reserve for one large request would have left a warm node no room for a second. `test_sql_runaways.py::test_a_full_node_finishes_a_large_report_but_opens_no_more_transactions` |
+| `SQLITE_BUSY_SNAPSHOT` for a `VACUUM` or `COMMIT` with no other writer and no fault, in 2 of 360 runs of random SQL. An open transaction over HTTP got `SQLITE_BUSY` in the same way. | The load made the planner move the shard. A turn's base names its tenure, so the new sequencer refused the commit. | If the head is still the turn's state, the commit goes again, on that state's checksum. The sequencer could not simply accept the first, as passed-on SQL relies on that refusal. `test_sqlite_moves.py`, `test_sql_faults.py::test_only_a_rival_fails_an_open_transaction_when_its_sequencer_changes` |
 
 ## By reading the code
 

@@ -249,12 +249,26 @@ impl Attempt {
     }
 
     /// Commits only if nothing else has been since the attempt began, whatever it read, and gives
-    /// the state that the commit made.
+    /// the state that the commit made. It does so also if its turn has ended with its sequencer's
+    /// tenure, as when the volume moves to another lane.
     pub async fn commit_alone(self, mut commit: Commit) -> Result<View> {
         let Self { place, ticket, base, mut pages, .. } = self;
         let (client, volume, id) = (place.client.clone(), place.volume.clone(), commit.id.clone());
         commit.reads = None;
-        match (place.commit(ticket, base, &mut pages, commit, None).await?, pages) {
+        let outcome = place.commit(ticket, base, &mut pages, commit.clone(), None).await;
+        let outcome = match (outcome, &mut pages) {
+            (Err(error), Pages::Cached(view)) if matches!(error.kind(), ErrorKind::Conflict { head } if *head == view.head().lsn) =>
+            {
+                // A tip is good for one tenure, and a checksum names the state in any.
+                (commit.volume, commit.base) = (volume.clone(), view.head().into());
+                let proposal = commit.proposal()?;
+                let lsn = Box::pin(client.commit(commit)).await?;
+                view.done(lsn, Some(proposal));
+                Outcome::Done(lsn)
+            }
+            (outcome, _) => outcome?,
+        };
+        match (outcome, pages) {
             (Outcome::Done(lsn), Pages::Cached(view)) if lsn == view.head().lsn => {
                 Ok(client.view_of(volume, view))
             }

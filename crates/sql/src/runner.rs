@@ -2,7 +2,7 @@
 
 use std::{pin::Pin, sync::Arc};
 
-use fencepost_core::{CommitId, Error, Lsn, PageSet, Tenure, VolumeName};
+use fencepost_core::{CommitId, Error, Lsn, PageSet, Proposal, Tenure, VolumeName};
 use fencepost_service::{Outcome, Service};
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -17,7 +17,7 @@ use crate::limits::ANSWER_TIME_MAX;
 use crate::pipeline::Pipeline;
 use crate::recovery::{Saved, Terms, commit_of, tenure_of};
 use crate::session::{Ending, Session};
-use crate::source::{Remote, Source};
+use crate::source::{Remote, Source, Turn};
 use crate::sqlite::memory::{self, AnswerCharge, Charge, Overdraft};
 use crate::sqlite::out_of_memory;
 use crate::streams::{Baton, Stream, Streams};
@@ -267,6 +267,7 @@ impl Attempt {
     fn run(self, source: Option<Source>) -> Result<Ran, Failure> {
         let Self { request, remote, runtime, volume, streams, mut stream, open, deadline } = self;
         let in_turn = source.as_ref().is_some_and(|source| source.turn.is_some());
+        let was_open = open.is_some();
         let session = open.or_else(|| volume.take_session(in_turn));
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
@@ -305,7 +306,7 @@ impl Attempt {
             charge,
             overdraft,
             commits,
-            durable: maybe_done(settle(ending, remote).boxed()),
+            durable: maybe_done(settle(ending, remote, was_open).boxed()),
         })
     }
 }
@@ -333,17 +334,30 @@ impl Drop for Threads {
 }
 
 /// Waits until all that a request saw and wrote is durable. Its turn ends as the question is sent.
-async fn settle(ending: Ending, remote: Remote) -> Result<Option<Lsn>, Error> {
-    let outcome = match ending {
+///
+/// A turn is good for one tenure, which ends when the volume moves to another lane. A transaction
+/// that `was_open` cannot run again, so it outlasts its turn if the volume has not changed since.
+async fn settle(ending: Ending, remote: Remote, was_open: bool) -> Result<Option<Lsn>, Error> {
+    let (state, outcome, again) = match ending {
         Ending::Read(head) => return Ok(Some(head.lsn)),
         Ending::Nothing => return Ok(None),
         Ending::Await(state) => return remote.await_head(state).await.map(|()| None),
-        Ending::Confirm(turn) => turn.transaction.confirm(PageSet::all(), None).await?,
-        Ending::Commit(turn, proposal) => turn.transaction.commit(*proposal, None).await?,
+        Ending::Confirm(Turn { transaction, state, .. }) => {
+            (state, transaction.confirm(PageSet::all(), None).await, None)
+        }
+        Ending::Commit(Turn { transaction, state, .. }, proposal) => {
+            let again = was_open.then(|| Proposal { base: state.into(), ..*proposal.clone() });
+            (state, transaction.commit(*proposal, None).await, again)
+        }
     };
     match outcome {
-        Outcome::Done(lsn) => Ok(Some(lsn)),
-        Outcome::Again(_) => unreachable!("no retry was asked for"),
+        Ok(Outcome::Done(lsn)) => Ok(Some(lsn)),
+        Ok(Outcome::Again(_)) => unreachable!("no retry was asked for"),
+        Err(Error::Conflict { head }) if was_open && head == state.lsn => match again {
+            Some(proposal) => remote.service.commit(proposal).await.map(Some),
+            None => remote.await_head(state).await.map(|()| Some(head)),
+        },
+        Err(error) => Err(error),
     }
 }
 

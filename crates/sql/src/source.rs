@@ -29,6 +29,8 @@ pub struct Source {
 /// A turn on the whole volume. Dropping it lets the next writer run.
 pub struct Turn {
     pub transaction: Box<dyn Transaction>,
+    /// The state at which it began.
+    pub state: Head,
     pub ends_at: Instant,
     /// Whether its state has commits that are still on their way to the store.
     pub is_provisional: bool,
@@ -39,7 +41,7 @@ impl Source {
         let since = transaction.commits_since(Have::default()).await?;
         let head = since.commits.last().map_or(since.from, |commit| commit.head);
         let (ends_at, is_provisional) = (Instant::now() + RUN_TIME_MAX, since.durable < head.lsn);
-        Ok(Self { head, turn: Some(Turn { transaction, ends_at, is_provisional }) })
+        Ok(Self { head, turn: Some(Turn { transaction, state: head, ends_at, is_provisional }) })
     }
 }
 

@@ -10,7 +10,7 @@ from itertools import count
 
 import libsql
 import pytest
-from hrana import ITEMS, RICE, SELL, SHOP, SqlError, sequencer
+from hrana import ITEMS, RICE, SELL, SHOP, TEA, SqlError, sequencer
 
 
 def test_without_the_store_nothing_is_saved_or_shown(own_cluster, stream):
@@ -144,3 +144,24 @@ def test_only_an_open_writer_is_shown_an_unsaved_commit(unsaved_rice, stream, st
 def test_a_reader_sees_no_unsaved_commit_whatever_its_words(unsaved_rice, stream):
     cluster, home = unsaved_rice
     assert stream(home, cluster).run("BEGIN READONLY", ITEMS)[1] == [("tea",)]
+
+
+@pytest.mark.parametrize("has_rival", [False, True])
+@pytest.mark.parametrize("work", [SELL, TEA], ids=["sale", "read"])
+def test_only_a_rival_fails_an_open_transaction_when_its_sequencer_changes(
+    own_cluster, stream, work, has_rival
+):
+    stream(on=own_cluster).script(SHOP)
+    leaving = sequencer(own_cluster)
+    staying = [index for index, node in enumerate(own_cluster.nodes) if node is not leaving]
+    till, rival = (stream(index, own_cluster) for index in staying)
+    till.run("BEGIN IMMEDIATE", work)
+    leaving.stop()
+    if has_rival:
+        rival.run("UPDATE stock SET count = 50")
+        with pytest.raises(SqlError, match="SQLITE_BUSY"):
+            till.run("COMMIT")
+        assert till.one(TEA) == 50
+    else:
+        till.run("COMMIT")
+        assert (till.lsn, rival.one(TEA)) == ((2, 9) if work == SELL else (1, 10))
