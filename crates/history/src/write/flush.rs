@@ -20,6 +20,8 @@ const SENT_WITHIN: Duration = Duration::from_millis(400);
 const YIELDS_FOR: Duration = Duration::from_secs(3);
 /// A flush tries at most this many keys.
 const KEYS_MAX: u32 = 4;
+/// So few commits are packed at once. A move waits for them, and merges may hold every thread.
+const INLINE_BYTES_MAX: usize = 16 << 10;
 
 impl History {
     /// Writes `commits` with one put and no read. Volumes must be sorted by name, and the commits
@@ -51,12 +53,15 @@ impl History {
             return Ok(Edit { change: Change::Nothing, garbage: Vec::new() });
         }
         let time = history.segments.last().map(|segment| segment.time).unwrap_or_default();
+        let weights = commits.iter().flat_map(|(_, run)| run).map(|commit| commit.weight_bytes());
+        let is_small = weights.sum::<usize>() <= INLINE_BYTES_MAX;
         let (commits, mut tries) = (Arc::new(commits), 0);
         loop {
             let (object, tuning) = (self.new_object(shard, tenure, Role::Young), self.tuning);
             let (draft, commits) = (Draft { time, ..Draft::default() }, commits.clone());
             let work = move || build(object, draft, &commits, tuning);
-            let (bytes, segment) = self.store().host().compute(work).await?;
+            let (bytes, segment) =
+                if is_small { work()? } else { self.store().host().compute(work).await? };
             tries += 1;
             let pace = match is_full() {
                 true => Pace::yielding(YIELDS_FOR, bytes.len()),
