@@ -11,7 +11,7 @@
 //!    brings the changes to its own pages. A turn waits for a relay only while that is late.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use fencepost_bucket::Task;
@@ -158,9 +158,11 @@ impl Replicas {
                     let excused = if is_rationed { RATIONED_LOOKS } else { 0 };
                     let is_slow = link.is_none_or(|link| link.is_slow());
                     was_slow = is_late && (was_slow || is_slow);
-                    let dawdles = has_sent && late_looks > excused + CATCH_UP_LOOKS && !was_slow;
-                    has_sent = false;
-                    if (late_looks > excused && !relay_has_more && !is_slow) || dawdles {
+                    let is_catching_up = mem::take(&mut has_sent) && relay_has_more;
+                    let looks_max = excused + CATCH_UP_LOOKS * u32::from(is_catching_up);
+                    // A backlog comes with rests, in which a thin link looks quick.
+                    let has_slow_link = if relay_has_more { was_slow } else { is_slow };
+                    if late_looks > looks_max && !has_slow_link {
                         return None;
                     }
                     // An excused relay stays late, so transactions must not wait for it.

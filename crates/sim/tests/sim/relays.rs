@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use fencepost_core::{Lsn, PageNo};
-use fencepost_engine::FanOut;
+use fencepost_engine::{Config, FanOut};
 use fencepost_service::{At, FeedItem, Service};
 use fencepost_sim::world::{ms, spawn, trace};
 use fencepost_sim::{Clients, Follower, Setup, script};
@@ -13,11 +13,13 @@ use tokio::time::sleep;
 use crate::stage::*;
 
 /// Three followers are many here, and a few commits in a row are a rush.
+fn relay_quickly(config: &mut Config) {
+    config.tuning.fan_out = FanOut { followers: 2, commits: 5 };
+    config.tuning.link_window_bytes = Some(1 << 20);
+}
+
 fn quick_to_relay() -> Setup {
-    three_nodes().configured(|_, config| {
-        config.tuning.fan_out = FanOut { followers: 2, commits: 5 };
-        config.tuning.link_window_bytes = Some(1 << 20);
-    })
+    three_nodes().configured(|_, config| relay_quickly(config))
 }
 
 struct Roles {
@@ -122,8 +124,7 @@ fn a_relay_that_cannot_be_dialled_is_left() {
     });
 }
 
-/// The relay sends the first of several large commits, and freezes. As it has said that it has
-/// more, its follower waits for it through several heartbeats.
+/// The relay sends the first of several large commits, says that it has more, and freezes.
 async fn freeze_with_a_backlog(clients: &Clients, Roles { sequencer, relay, follower }: &Roles) {
     let (cluster, process) = (&clients.cluster, clients.cluster.process(*relay));
     process.pause();
@@ -138,8 +139,26 @@ async fn freeze_with_a_backlog(clients: &Clients, Roles { sequencer, relay, foll
 }
 
 #[test]
-fn no_heartbeat_vouches_for_commits_that_a_frozen_relay_holds_back() {
+fn a_relay_that_freezes_with_a_backlog_is_left_as_soon_as_any_other() {
     script(quick_to_relay, async |clients| {
+        let roles = relayed(&clients).await;
+        let relay = clients.cluster.process(roles.relay);
+        freeze_with_a_backlog(&clients, &roles).await;
+        outlives_the_relay(&clients, roles, 2000).await;
+        relay.resume();
+    });
+}
+
+#[test]
+fn no_heartbeat_vouches_for_commits_that_a_frozen_relay_holds_back() {
+    // The follower waits for its relay through several heartbeats.
+    let patient = || {
+        three_nodes().configured(|_, config| {
+            relay_quickly(config);
+            config.tuning.relay_patience = ms(5000);
+        })
+    };
+    script(patient, async |clients| {
         let roles = relayed(&clients).await;
         freeze_with_a_backlog(&clients, &roles).await;
         let mut subscriber = subscribe(&clients, roles.follower).await;
