@@ -50,7 +50,7 @@ impl Peer for Engine {
 
     async fn answer(&self, question: Bytes) -> Bytes {
         match take(&question).map(|(call, _)| call) {
-            None => Bytes::new(),
+            None | Some(Call::Ping) => Bytes::new(),
             Some(Call::Testify(lane)) => {
                 let link = self.routes.link_of(lane).filter(|link| link.hears_directly());
                 encode(&match link.map(|link| link.report()) {
@@ -80,6 +80,8 @@ impl Peer for Engine {
 
 /// Sequencers are spared the reads if at least so many other nodes can share them.
 const IDLE_READERS_MIN: usize = 8;
+/// A shard's reader and its stand-ins.
+const READERS_PER_SHARD: usize = 3;
 
 /// Sends reads of a shard's young segments to one node, so that a cluster fetches them once.
 ///
@@ -96,21 +98,18 @@ impl Readers {
         Self { address, routes, detector }
     }
 
-    /// The node that reads for a shard.
-    fn reader(&self, shard: Shard) -> Option<String> {
-        let link = self.routes.link_now(shard)?;
-        match link.path {
+    /// The nodes that may read for a shard and are not silent, in order.
+    fn readers(&self, shard: Shard) -> impl Iterator<Item = String> {
+        let readers = match self.routes.link_now(shard).map(|link| link.path) {
             // A commit with an old base waits for this read, so it must not wait for a third node.
-            Path::Local => Some(self.address.clone()),
-            Path::Direct => {
-                self.dealt(shard).into_iter().find(|node| !self.detector.is_silent(node))
-            }
-            Path::Relay | Path::Inbox => None,
-        }
+            Some(Path::Local) => vec![self.address.clone()],
+            Some(Path::Direct | Path::Relay) => self.dealt(shard),
+            Some(Path::Inbox) | None => Vec::new(),
+        };
+        readers.into_iter().filter(|node| !self.detector.is_silent(node))
     }
 
-    /// A shard's reader and its stand-in. Each node draws a lot for each shard, so few shards
-    /// change hands when the members do.
+    /// Each node draws a lot for each shard, so few shards change hands when the members do.
     fn dealt(&self, shard: Shard) -> Vec<String> {
         let links = self.routes.lanes().into_iter().filter_map(|lane| self.routes.link_of(lane));
         let reports: Vec<_> = links.map(|link| link.report()).collect();
@@ -122,22 +121,28 @@ impl Readers {
             .filter(|node| !spares_sequencers || is_idle(node))
             .map(|node| (xxh3_64_with_seed(node.as_bytes(), shard.index() as u64), node))
             .collect();
-        std::iter::from_fn(|| lots.pop()).take(2).map(|(_, node)| node.clone()).collect()
+        let best = std::iter::from_fn(|| lots.pop()).take(READERS_PER_SHARD);
+        best.map(|(_, node)| node.clone()).collect()
     }
 }
 
 #[async_trait]
 impl Relay for Readers {
     fn is_here(&self, shard: Shard) -> bool {
-        self.reader(shard).is_some_and(|reader| reader == self.address)
+        self.readers(shard).next().is_some_and(|reader| reader == self.address)
     }
 
     fn is_heard(&self, shard: Shard) -> bool {
-        // A late call may have gone to either.
-        self.dealt(shard).iter().all(|node| !self.detector.is_silent(node))
+        self.readers(shard).next().is_some()
     }
 
     async fn ask(&self, shard: Shard, question: Bytes) -> Option<Bytes> {
-        self.detector.ask(&self.reader(shard)?, &Call::History(question)).await
+        let call = Call::History(question);
+        for reader in self.readers(shard).take_while(|reader| *reader != self.address) {
+            if let Some(answer) = self.detector.ask(&reader, &call).await {
+                return Some(answer);
+            }
+        }
+        None
     }
 }

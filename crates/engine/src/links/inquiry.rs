@@ -9,7 +9,7 @@ use super::Clues;
 use crate::transport::Testimony;
 
 /// What has had no answer for this long was cut off, and not merely late.
-pub const OUTAGE_MIN: Duration = Duration::from_secs(2);
+const OUTAGE_MIN: Duration = Duration::from_secs(2);
 
 pub struct Inquiry {
     pub clues: Clues,
@@ -20,8 +20,8 @@ pub struct Inquiry {
     pub unreached: bool,
     /// How often the network has come back since the search began.
     pub returns: u32,
-    /// The last word of each watcher that has been asked. `None` if it does not answer.
-    words: BTreeMap<String, Option<Testimony>>,
+    /// The last word of each watcher that has been asked, or since when it has not answered.
+    words: BTreeMap<String, Result<Testimony, Instant>>,
 }
 
 impl Inquiry {
@@ -48,18 +48,22 @@ impl Inquiry {
     }
 
     pub fn record(&mut self, watcher: &str, word: Option<Testimony>) {
-        if word.is_some() {
-            self.network_works();
+        let absent_since = self.words.get(watcher).and_then(|word| word.as_ref().err()).copied();
+        if let Some(since) = absent_since.filter(|_| word.is_some()) {
+            self.is_back(since);
         }
-        self.words.insert(watcher.into(), word.clone());
+        self.words
+            .insert(watcher.into(), word.clone().ok_or(absent_since.unwrap_or(Instant::now())));
         if let Some(Testimony::Hears(epoch, sequencer)) = word {
             self.learn(epoch, Some(&sequencer));
         }
     }
 
-    /// Something answers. If nothing did for long, what failed meanwhile is no reason for a detour.
-    pub fn network_works(&mut self) {
-        if self.is_unanswered() && self.since.elapsed() >= OUTAGE_MIN {
+    /// A watcher or the bucket answers again. After an outage, the sequencer may be back as well,
+    /// so the dials that failed meanwhile are no reason for a detour.
+    pub fn is_back(&mut self, absent_since: Instant) {
+        let has_failed = self.unreached || self.is_unanswered();
+        if has_failed && absent_since.max(self.since).elapsed() >= OUTAGE_MIN {
             (self.since, self.unreached) = (Instant::now(), false);
             self.returns += 1;
             self.words.clear();
@@ -141,11 +145,11 @@ impl Inquiry {
     }
 
     fn is_absent(&self, watcher: &str) -> bool {
-        matches!(self.words.get(watcher), Some(None))
+        matches!(self.words.get(watcher), Some(Err(_)))
     }
 
     fn who(&self, says: impl Fn(&Testimony) -> bool) -> impl Iterator<Item = &String> {
         self.jury()
-            .filter(move |node| self.words.get(*node).and_then(Option::as_ref).is_some_and(&says))
+            .filter(move |node| matches!(self.words.get(*node), Some(Ok(word)) if says(word)))
     }
 }

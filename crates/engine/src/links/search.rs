@@ -147,7 +147,7 @@ impl Search<'_> {
             |known: &Inquiry| known.clues.epoch().filter(|_| known.sequencer() == Some(&node));
         let (epoch, silent) = {
             let inquiry = self.inquiry.lock();
-            (its_epoch(&inquiry), inquiry.clues.silent)
+            (its_epoch(&inquiry), inquiry.clues.silent.filter(|_| inquiry.returns == 0))
         };
         let mut time = ANSWER_TIME.mul_f64(self.crowd.min(DIALS_CROWD_MAX));
         if epoch.is_some() && epoch == silent {

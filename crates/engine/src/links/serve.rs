@@ -64,7 +64,7 @@ impl Linker {
             pin!(self.superseded(lane, link.report().epoch, crowd(link.report().members)));
         let mut pings = interval(if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP });
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut upkeep, mut better) = (Upkeep::new(clues.isolated), None);
+        let (mut upkeep, mut better) = (Upkeep::new(self, clues.isolated), None);
         let mut borrowed = Borrowed::default();
         // A search for a new link runs while this one is in doubt.
         let mut doubt = pin!(Fuse::terminated());

@@ -37,8 +37,10 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(isolated: bool) -> Self {
-        Self { isolated, prove_at: Instant::now(), flush_at: None, members_at: None }
+    pub fn new(linker: &Linker, isolated: bool) -> Self {
+        // A node that has just started knows no shard's reader, so it asks at once.
+        let members_at = linker.routes.members.lock().list.is_empty().then(Instant::now);
+        Self { isolated, prove_at: Instant::now(), flush_at: None, members_at }
     }
 
     /// Call it at a steady pace.

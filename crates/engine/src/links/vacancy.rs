@@ -14,10 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::dial::{DialError, Opened, greet};
 use super::search::{ANSWER_TIME, DIAL_GAP, Search};
-use super::{
-    Linker,
-    inquiry::{Inquiry, OUTAGE_MIN},
-};
+use super::{Linker, inquiry::Inquiry};
 use crate::transport::mailbox::{self, Rung};
 use crate::transport::{Hello, Path, Pipe, placements};
 
@@ -68,10 +65,11 @@ impl Search<'_> {
         if has_other_heirs(&self.inquiry.lock()) {
             self.peers_fail().await;
         }
-        let mut has_failed = false;
+        let mut failed_since = None;
         while self.linker.routes.uses(self.lane) {
-            let outcome = self.consult_bucket(has_failed).await;
-            has_failed = outcome.is_err();
+            let asked_at = failed_since.unwrap_or_else(Instant::now);
+            let outcome = self.consult_bucket(asked_at).await;
+            failed_since = outcome.is_err().then_some(asked_at);
             match outcome {
                 Ok(Some(opened)) => return Some(opened),
                 Ok(None) => {}
@@ -103,12 +101,10 @@ impl Search<'_> {
         }
     }
 
-    async fn consult_bucket(&self, has_failed: bool) -> Result<Option<Opened>> {
-        let began = Instant::now();
+    /// `asked_at` is the first try of those that have had no answer, this one included.
+    async fn consult_bucket(&self, asked_at: Instant) -> Result<Option<Opened>> {
         let manifest = Manifest::load(&self.env.store, self.lane).await?;
-        if has_failed || began.elapsed() > OUTAGE_MIN {
-            self.note(Inquiry::network_works);
-        }
+        self.note(|known| known.is_back(asked_at));
         self.linker.routes.set_trouble(self.lane, None);
         self.linker.learn(self.lane, &placements(&manifest));
         self.note(|known| {

@@ -4,14 +4,15 @@
 //! links and calls to one peer share what is known of it. A lane's sequencer gets longer still
 //! when replacing it is unlikely to help.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use fencepost_bucket::Host;
 use fencepost_core::Lane;
 use fencepost_log::Epoch;
 use fencepost_service::Network;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Call, encode};
 
@@ -23,6 +24,10 @@ const PATIENCE_MAX: Duration = Duration::from_secs(4);
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
 /// A silent peer is tried again after this time.
 const SILENCE_FORGOTTEN: Duration = Duration::from_secs(5);
+/// A peer that owes the answer to a call is looked at this often, and pinged.
+const CALL_LOOK_GAP: Duration = Duration::from_millis(200);
+/// A ping that takes longer was lost, and its time says nothing about the peer.
+const PING_PATIENCE: Duration = Duration::from_secs(1);
 /// After a lane's takeover the next waits this long, and with each further one twice as much more.
 const HESITATION: Duration = Duration::from_millis(250);
 /// So many takeovers count at most, each for this long.
@@ -60,6 +65,7 @@ struct State {
     owes_since: Option<Duration>,
     /// Its longest recent delay, and when that was.
     delay: (Duration, Duration),
+    is_pinged: bool,
 }
 
 impl State {
@@ -124,6 +130,7 @@ impl Health {
 
 pub struct Detector {
     network: Arc<dyn Network>,
+    host: Arc<dyn Host>,
     clock: Arc<Clock>,
     peers: Mutex<BTreeMap<String, Arc<Health>>>,
     /// The last epoch of each lane, and when this node learned of its recent takeovers.
@@ -131,9 +138,9 @@ pub struct Detector {
 }
 
 impl Detector {
-    pub fn new(network: Arc<dyn Network>) -> Self {
+    pub fn new(network: Arc<dyn Network>, host: Arc<dyn Host>) -> Self {
         let clock = Arc::new(Clock(Mutex::new((Instant::now(), Duration::ZERO))));
-        Self { network, clock, peers: Mutex::default(), lanes: Mutex::default() }
+        Self { network, host, clock, peers: Mutex::default(), lanes: Mutex::default() }
     }
 
     pub fn health(&self, address: &str) -> Arc<Health> {
@@ -182,11 +189,36 @@ impl Detector {
         HESITATION * ((1 << recent) - 1) + HESITATION_IF_MOST_ARE_SLOW * most_are_slow.into()
     }
 
-    /// Makes a call, and counts the peer as silent until it is heard. It may hang.
+    /// Makes a call, and gives it up if the peer is silent. An answer may need long work, so a peer
+    /// that owes one is pinged to tell.
     pub async fn ask(&self, address: &str, call: &Call) -> Option<Bytes> {
-        let health = self.health(address);
-        health.asked();
-        self.network.call(address, encode(call)).await.ok().inspect(|_| health.heard())
+        let (health, mut answer) = (self.health(address), self.network.call(address, encode(call)));
+        loop {
+            health.asked();
+            if let Ok(answer) = timeout(CALL_LOOK_GAP, &mut answer).await {
+                return answer.ok().inspect(|_| health.heard());
+            }
+            if health.is_silent() {
+                return None;
+            }
+            self.ping(address, &health);
+        }
+    }
+
+    /// Pings a peer, unless a ping is out. It outlasts the call, as a late answer teaches patience.
+    fn ping(&self, address: &str, health: &Arc<Health>) {
+        if mem::replace(&mut health.state.lock().is_pinged, true) {
+            return;
+        }
+        let (network, address, health) = (self.network.clone(), address.to_owned(), health.clone());
+        self.host.detach(async move {
+            let (sent_at, ping) = (health.now(), network.call(&address, encode(&Call::Ping)));
+            if let Ok(Ok(_)) = timeout(PING_PATIENCE, ping).await {
+                health.took(health.now() - sent_at);
+                health.heard();
+            }
+            health.state.lock().is_pinged = false;
+        });
     }
 }
 

@@ -170,4 +170,6 @@ pub enum Call {
     History(Bytes),
     /// Copy these pages of a volume from your cache, as of this LSN or the last that you have.
     Pages(VolumeName, Lsn, Vec<PageNo>),
+    /// Are you there? Answered at once, by nothing.
+    Ping,
 }

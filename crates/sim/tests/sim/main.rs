@@ -9,6 +9,7 @@ mod feeds;
 mod frozen;
 mod inbox;
 mod lanes;
+mod outages;
 mod overlap;
 mod past;
 mod peeks;
