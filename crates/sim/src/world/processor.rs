@@ -7,9 +7,10 @@
 use std::task::{Context, Poll, Waker};
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 
-use super::{interfaces::PACKET_BYTES, ms, now, scheduler::detach};
+use super::{dice, interfaces::PACKET_BYTES, ms, now, scheduler::detach};
 
 /// Timers have steps of this size, so a processor may run this far ahead of the clock.
 const TIMER_STEP: Duration = ms(1);
@@ -53,6 +54,15 @@ struct State {
     /// How often the queue has been let run.
     round: u64,
     queue: Vec<Waker>,
+    /// The longest that a task that wakes waits for a core, whatever has been charged.
+    wait: Duration,
+}
+
+/// What a task waits for.
+#[derive(Clone, Copy)]
+pub(super) enum Queued {
+    Round(u64),
+    Time(Duration),
 }
 
 impl State {
@@ -87,6 +97,12 @@ impl Processor {
         state.free_at = state.free_at.max(now()) + time;
     }
 
+    /// Makes each task that wakes wait up to this long, as behind other programs' work. The node is then
+    /// never paused, and yet late with everything.
+    pub fn keep_waiting(&self, wait: Duration) {
+        self.0.lock().wait = wait;
+    }
+
     /// For how long all its cores have worked.
     pub fn time_busy(&self) -> Duration {
         self.0.lock().time_busy
@@ -97,11 +113,19 @@ impl Processor {
         self.0.lock().lag()
     }
 
-    /// Whether a task may run. `queued_in` is the task's own note of the round for which it waits.
-    pub(super) fn poll_turn(&self, queued_in: &mut Option<u64>, task: &Context<'_>) -> Poll<()> {
+    /// Whether a task may run. `queued_in` is the task's own note of what it waits for.
+    pub(super) fn poll_turn(&self, queued_in: &mut Option<Queued>, task: &Context<'_>) -> Poll<()> {
         let mut state = self.0.lock();
         match *queued_in {
-            Some(round) if round == state.round => return Poll::Pending,
+            Some(Queued::Round(round)) if round == state.round => return Poll::Pending,
+            Some(Queued::Time(time)) if now() < time => return Poll::Pending,
+            None if !state.wait.is_zero() => {
+                let wait = dice::time(0..state.wait.as_millis() as u64 + 1);
+                let waker = task.waker().clone();
+                detach(tokio::time::sleep(wait).map(|()| waker.wake()));
+                *queued_in = Some(Queued::Time(now() + wait));
+                return Poll::Pending;
+            }
             None if state.cores.is_some() && !state.lag().is_zero() => {}
             _ => {
                 *queued_in = None;
@@ -112,7 +136,7 @@ impl Processor {
             detach(self.clone().run_queue());
         }
         state.queue.push(task.waker().clone());
-        *queued_in = Some(state.round);
+        *queued_in = Some(Queued::Round(state.round));
         Poll::Pending
     }
 
