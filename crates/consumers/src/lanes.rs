@@ -17,10 +17,10 @@ pub struct LanePlan {
     pub lane_rate: Option<NonZeroU32>,
     /// The fewest lanes, however low the load.
     pub min_lanes: Option<NonZeroU8>,
-    /// By shard, how many times over its load counts, in percent. Empty until a lane has been full.
-    pub strains: Vec<u16>,
-    /// When the strains were written. They fade from then on.
-    pub strained_at: Timestamp,
+    /// The bytes a second that have filled the hubs' links, and when.
+    pub link_bytes_per_s: Option<(u64, Timestamp)>,
+    /// The addresses of the hubs that have been slower than the others, each with when.
+    pub shunned: Vec<(String, Timestamp)>,
 }
 
 impl Stored for LanePlan {

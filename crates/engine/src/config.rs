@@ -11,6 +11,7 @@ use fencepost_sequencer::FanOut;
 use fencepost_service::Network;
 
 use crate::edge::Disk;
+use crate::planning::Lateness;
 use crate::transport::{Detector, Path, mailbox::Mailboxes};
 use crate::twins::Twins;
 
@@ -128,6 +129,7 @@ pub(crate) struct Env {
     pub stopping: AtomicBool,
     pub mailboxes: Mailboxes,
     pub twins: Twins,
+    pub lateness: Lateness,
 }
 
 impl Env {

@@ -51,7 +51,7 @@ impl Engine {
         let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(relay))
             .with_tuning(config.tuning.history);
         let host = store.host().clone();
-        let (stopping, mailboxes, twins) = Default::default();
+        let (stopping, mailboxes, twins, lateness) = Default::default();
         let env = Arc::new(Env {
             config,
             host,
@@ -62,6 +62,7 @@ impl Engine {
             stopping,
             mailboxes,
             twins,
+            lateness,
         });
         let lanes = Lanes::new(env.clone());
         let replicas = Replicas::start(env.clone(), routes.clone(), image_bytes);

@@ -23,7 +23,7 @@ pub use load::{Demand, Load};
 pub use loans::Borrowed;
 pub use messages::*;
 pub use pipeline::{LEASE, Probe, Put};
-pub use plan::{Aims, LaneLoad, Plan, Planner};
+pub use plan::{Aims, Hub, LaneLoad, Lessons, Plan, Planner};
 pub use relays::FanOut;
 pub use scan::Wanted;
 pub use sequencer::{Cut, ScanStep, Sequencer};

@@ -21,6 +21,10 @@ pub struct Load {
     pub shards: Vec<(Shard, Demand)>,
     /// Whether the lane rations, as it does when its link or its processor is full.
     pub is_full: bool,
+    /// The bytes that it sent, counted as in [`Demand`].
+    pub sent_bytes_per_s: f64,
+    /// For what share of the time a queue stood in most of its links.
+    pub queued_share: f64,
     /// How many volumes the lane holds.
     pub volumes: usize,
     /// The busiest of them, with their commits a second.
@@ -30,14 +34,10 @@ pub struct Load {
 }
 
 impl Load {
-    /// The commits that it would accept, if it refused none.
-    pub(crate) fn offered_per_s(&self) -> f64 {
-        self.shards.iter().map(|(_, demand)| f64::from(demand.commits)).sum()
-    }
-
     /// How many times more commits it is offered than it accepts.
     pub(crate) fn shortfall(&self) -> f64 {
-        (self.offered_per_s() / self.commits_per_s.max(1.0)).max(1.0)
+        let offered: f64 = self.shards.iter().map(|(_, demand)| f64::from(demand.commits)).sum();
+        (offered / self.commits_per_s.max(1.0)).max(1.0)
     }
 }
 
@@ -71,22 +71,34 @@ pub(crate) struct LaneCounts {
     pub slots: usize,
     /// The batches in those slots, copies included.
     pub batches: usize,
+    pub ticks: usize,
+    /// Those in which most links had a queue.
+    pub queued_ticks: usize,
 }
 
 impl LaneCounts {
+    pub fn queued_share(&self) -> f64 {
+        ratio(self.queued_ticks, self.ticks)
+    }
+
+    /// What a shard sent to nodes and to the bucket.
+    pub fn sent_bytes(&self, shard: &ShardCounts) -> f64 {
+        let copies = ratio(self.batches, self.slots).max(1.0);
+        shard.reply_bytes as f64 + shard.commit_bytes as f64 * copies
+    }
+
     /// Divides the lane's frames among its shards by their messages, and adds what was refused.
     pub fn demands(&self, shards: &[(Shard, ShardCounts)], seconds: f64) -> Vec<(Shard, Demand)> {
         let messages: usize = shards.iter().map(|(_, counts)| counts.messages).sum();
         // An idle lane's frames are pings, which no move would take off it.
         let frames_a_message = ratio(self.frames, messages).min(1.0);
-        let copies = ratio(self.batches, self.slots).max(1.0);
         let demand = |counts: &ShardCounts| {
             let wanted = ratio(counts.starts, counts.commits).clamp(1.0, WANTED_FACTOR_MAX);
             let rate = |count: f64| (count * wanted / seconds) as f32;
             Demand {
                 commits: rate(counts.commits as f64),
                 packets: rate(counts.messages as f64 * frames_a_message),
-                bytes: rate(counts.reply_bytes as f64 + counts.commit_bytes as f64 * copies),
+                bytes: rate(self.sent_bytes(counts)),
             }
         };
         shards.iter().map(|(shard, counts)| (*shard, demand(counts))).collect()

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_bucket::Task;
-use fencepost_sequencer::LinkId;
+use fencepost_sequencer::{Hub, LinkId};
 use fencepost_service::Member;
 use tokio::sync::mpsc::UnboundedSender;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -139,9 +139,13 @@ impl Roster {
     }
 
     /// The nodes on which a lane could run well, this one included.
-    pub fn candidates(&self, now: Duration) -> Vec<String> {
+    pub fn candidates(&self, now: Duration) -> Vec<Hub> {
         let near = self.lively(now, Path::Direct).chain(self.lively(now, Path::Local));
-        near.filter(|linked| linked.presence.sequences).map(|l| l.hello.from.clone()).collect()
+        let hub = |linked: &Linked| Hub {
+            address: linked.hello.from.clone(),
+            late_share: f64::from(linked.presence.late_percent) / 100.0,
+        };
+        near.filter(|linked| linked.presence.sequences).map(hub).collect()
     }
 
     pub fn standby(&self) -> Option<&String> {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_core::Lane;
 use fencepost_log::{Epoch, Manifest};
-use fencepost_sequencer::{LinkId, Load, Request, Sequencer};
+use fencepost_sequencer::{Hub, LinkId, Load, Request, Sequencer};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -118,7 +118,7 @@ impl Running {
     }
 
     /// The nodes on which a lane could run well.
-    pub fn candidates(self: &Arc<Self>) -> Vec<String> {
+    pub fn candidates(self: &Arc<Self>) -> Vec<Hub> {
         self.with(|core| core.roster.candidates(core.now))
     }
 

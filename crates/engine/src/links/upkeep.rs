@@ -80,6 +80,7 @@ impl Upkeep {
             lanes: running.len() * DUTIES_PER_LANE + duties,
             plans: running.iter().any(|running| running.lane == Lane::FIRST),
             isolated: self.isolated,
+            late_percent: env.lateness.percent(),
         }
     }
 

@@ -1,17 +1,19 @@
 //! Carries out the planner's decisions, on the node that runs the first lane.
 
+mod lateness;
 mod stored;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_core::{Lane, Shard};
-use fencepost_sequencer::{LaneLoad, Plan};
+use fencepost_sequencer::{Hub, LaneLoad, Plan};
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::lanes::{Lanes, Running};
 use crate::transport::{Call, FromLane, Order, Testimony, ToLane, call};
 use crate::{config::Env, links::Routes};
+pub use lateness::Lateness;
 use stored::StoredPlanner;
 
 const OPEN_PATIENCE: Duration = Duration::from_secs(3);
@@ -27,6 +29,10 @@ const LEFT_OUT_FOR: Duration = Duration::from_secs(60);
 
 pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
     let tuning = &env.config.tuning;
+    if env.config.sequences {
+        let env = env.clone();
+        env.host.clone().detach(async move { env.lateness.measure().await });
+    }
     let mut planner = StoredPlanner::default();
     let mut unreachable = BTreeMap::<String, Instant>::new();
     loop {
@@ -38,12 +44,13 @@ pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
         };
         planner.sync(&env).await;
         let Some(loads) = loads(&routes) else { continue };
-        let mut nodes = first.candidates();
+        let mut hubs = first.candidates();
         unreachable.retain(|_, since| since.elapsed() < LEFT_OUT_FOR);
-        nodes.retain(|node| !unreachable.contains_key(node));
-        let Some(plan) = planner.look(&env, &loads, &nodes) else { continue };
-        tracing::debug!(?plan, "planned");
+        hubs.retain(|hub| !unreachable.contains_key(&hub.address));
+        let Some(plan) = planner.look(&env, &loads, &hubs) else { continue };
+        log(&plan, &loads, &hubs);
         if !join(carry_out(first, &routes, &loads, plan), planner.sync(&env)).await.0 {
+            let nodes = Vec::from_iter(hubs.into_iter().map(|hub| hub.address));
             // All are tried, or it would take one failed plan for each of them.
             let answers = join_all(nodes.iter().map(|node| answers(&env, node))).await;
             for (node, _) in nodes.into_iter().zip(answers).filter(|(_, answers)| !answers) {
@@ -57,6 +64,19 @@ pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
         }
         sleep(tuning.plan_gap * (SETTLE_GAPS - 1)).await;
     }
+}
+
+/// Tells what a plan was made from, lane by lane.
+fn log(plan: &Plan, loads: &[LaneLoad], hubs: &[Hub]) {
+    let each = |of: &dyn Fn(&LaneLoad) -> f64| Vec::from_iter(loads.iter().map(|l| of(l) as u64));
+    let hub = |lane: &LaneLoad| hubs.iter().find(|hub| hub.address == lane.node);
+    tracing::info!(
+        commits_per_s = ?each(&|lane| lane.load.commits_per_s),
+        queued_percent = ?each(&|lane| lane.load.queued_share * 100.0),
+        late_percent = ?each(&|lane| hub(lane).map_or(0.0, |hub| hub.late_share * 100.0)),
+        "the lanes will change"
+    );
+    tracing::debug!(?plan, "planned");
 }
 
 async fn answers(env: &Env, node: &str) -> bool {

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use fencepost_consumers::LanePlan;
-use fencepost_sequencer::{Aims, LaneLoad, Plan, Planner};
+use fencepost_core::Timestamp;
+use fencepost_sequencer::{Aims, Hub, LaneLoad, Lessons, Plan, Planner};
 use tokio::time::{Instant, timeout};
 
 use crate::config::Env;
@@ -14,6 +15,10 @@ use crate::config::Env;
 const READ_GAP_LOOKS: u32 = 10;
 /// Lanes matter more than their settings, so the planner waits no longer for those.
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
+/// Machines get better, and a bad day should not cost writes for good. So a link's capacity is taken
+/// to double in this time, and a slow hub gets another chance after that one.
+const CAPACITY_DOUBLES_IN: Duration = Duration::from_secs(7 * 24 * 3600);
+const SHUNNED_FOR: Duration = Duration::from_secs(6 * 3600);
 
 /// One node's time as the planner.
 #[derive(Default)]
@@ -21,12 +26,12 @@ pub struct StoredPlanner {
     planner: Planner,
     stored: LanePlan,
     read_at: Option<Instant>,
-    /// Strains that the bucket does not have yet.
-    unsaved: Option<Vec<u16>>,
+    /// What the bucket does not have yet.
+    unsaved: Lessons,
 }
 
 impl StoredPlanner {
-    /// Reads the settings, and saves the strains, if it is time.
+    /// Reads the settings, and saves what has been learned, if it is time.
     pub async fn sync(&mut self, env: &Env) {
         let gap = env.config.tuning.plan_gap * READ_GAP_LOOKS;
         if self.read_at.is_some_and(|at| at.elapsed() < gap) {
@@ -35,15 +40,22 @@ impl StoredPlanner {
         self.read_at = Some(Instant::now());
         let now = env.host.now();
         let save = |plan: &mut LanePlan| {
-            if let Some(strains) = &self.unsaved {
-                (plan.strains, plan.strained_at) = (strains.clone(), now);
-            }
+            let link = self.unsaved.link_bytes_per_s.map(|bytes| (bytes as u64, now));
+            plan.link_bytes_per_s = link.or(plan.link_bytes_per_s);
+            let new = &self.unsaved.shunned;
+            plan.shunned.retain(|(hub, at)| age(*at, now) < SHUNNED_FOR && !new.contains(hub));
+            plan.shunned.extend(new.iter().map(|hub| (hub.clone(), now)));
         };
         match timeout(STORE_PATIENCE, LanePlan::update(&env.store, save)).await {
             Ok(Ok(stored)) => {
-                let age = Duration::from_micros(now.0.saturating_sub(stored.strained_at.0));
-                self.planner.set_strains(&stored.strains, age);
-                (self.stored, self.unsaved) = (stored, None);
+                let faded = |(bytes, at): (u64, Timestamp)| {
+                    bytes as f64 * age(at, now).div_duration_f64(CAPACITY_DOUBLES_IN).exp2()
+                };
+                self.planner.lessons = Lessons {
+                    link_bytes_per_s: stored.link_bytes_per_s.map(faded),
+                    shunned: stored.shunned.iter().map(|(hub, _)| hub.clone()).collect(),
+                };
+                (self.stored, self.unsaved) = (stored, Lessons::default());
             }
             Ok(Err(error)) => tracing::warn!("lanes are planned as before: {error}"),
             Err(_) => {}
@@ -51,18 +63,35 @@ impl StoredPlanner {
     }
 
     /// The next change.
-    pub fn look(&mut self, env: &Env, lanes: &[LaneLoad], hubs: &[String]) -> Option<Plan> {
+    pub fn look(&mut self, env: &Env, lanes: &[LaneLoad], hubs: &[Hub]) -> Option<Plan> {
         let (config, LanePlan { lane_rate, min_lanes, .. }) = (&env.config, &self.stored);
         let aims = Aims {
             lane_rate: lane_rate.map_or(config.tuning.lane_aim, |rate| rate.get().into()),
             lanes_min: min_lanes.map_or(config.lanes_min, |lanes| lanes.get().into()),
             shrink_delay: config.tuning.shrink_delay,
         };
-        let before = self.planner.strains();
+        let before = self.planner.lessons.clone();
         let plan = self.planner.look(env.host.uptime(), aims, lanes, hubs);
-        if self.planner.strains() != before {
-            (self.unsaved, self.read_at) = (Some(self.planner.strains()), None);
+        let Lessons { link_bytes_per_s, shunned } = &self.planner.lessons;
+        if let Some(bytes) =
+            link_bytes_per_s.filter(|_| *link_bytes_per_s != before.link_bytes_per_s)
+        {
+            let mb_per_s = (bytes / 1e6).round();
+            tracing::info!(mb_per_s, "the hubs' links are full, so lanes are planned smaller");
+            (self.unsaved.link_bytes_per_s, self.read_at) = (Some(bytes), None);
+        }
+        for hub in shunned.iter().filter(|hub| !before.shunned.contains(hub)) {
+            tracing::warn!(
+                hub,
+                "a hub is slower than the others, and lanes avoid it; look at its host and its link"
+            );
+            self.unsaved.shunned.push(hub.clone());
+            self.read_at = None;
         }
         plan
     }
+}
+
+fn age(of: Timestamp, now: Timestamp) -> Duration {
+    Duration::from_micros(now.0.saturating_sub(of.0))
 }

@@ -63,6 +63,8 @@ pub struct Presence {
     pub plans: bool,
     /// Whether it found no peer at all when it last looked for this lane.
     pub isolated: bool,
+    /// For what share of the last seconds its tasks could not run.
+    pub late_percent: u8,
 }
 
 /// A change of placement. A lane ignores one that no longer makes sense.

@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_LANES_LANE_RATE", value_name = "N|default", value_parser = lane_rate)]
     lane_rate: Option<Setting<NonZeroU32>>,
 
-    /// Forget which lanes have been full, as after a move to stronger machines.
+    /// Forget which links have been full and which hubs slow, as after a move to stronger machines.
     #[arg(long, env = "FENCEPOST_LANES_FORGET", value_parser = BoolishValueParser::new())]
     forget: bool,
 }
@@ -39,7 +39,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         plan.min_lanes = args.min_lanes.map_or(plan.min_lanes, |setting| setting.0);
         plan.lane_rate = args.lane_rate.map_or(plan.lane_rate, |setting| setting.0);
         if args.forget {
-            plan.strains.clear();
+            (plan.link_bytes_per_s, plan.shunned) = (None, Vec::new());
         }
     };
     let plan = LanePlan::update(&store, change).await?;
@@ -49,11 +49,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     show("min-lanes", plan.min_lanes.map(|lanes| lanes.get().into()), 1.0);
     show("lane-rate", plan.lane_rate.map(NonZeroU32::get), Tuning::default().lane_aim);
-    match plan.strains.iter().filter(|percent| **percent > 100).count() {
-        0 => {}
-        shards => println!(
-            "{shards} shards count for more than their load, as their lanes have been full."
-        ),
+    if let Some((bytes_per_s, _)) = plan.link_bytes_per_s {
+        let mb = bytes_per_s / 1_000_000;
+        println!("Lanes are kept smaller, as their links have been full with {mb} MB a second.");
+    }
+    for (hub, _) in &plan.shunned {
+        println!("{hub} is chosen last, as it has been slower than the other hubs.");
     }
     Ok(())
 }

@@ -3,14 +3,16 @@
 //! A *hub* is a node that may run lanes. Loads are in lanes: 1.0 is what one lane should carry.
 //!
 //! - [`weights`] turns the lanes' reports into a load for each shard and for the cluster.
-//! - [`relief`] deals with lanes that are full although their load is under the aim.
+//! - [`capacity`] lowers the aim when many lanes' links are full below it.
+//! - [`hubs`] finds the few hubs that are slower than the others. Lanes leave those.
 //! - This module picks the number of lanes. It grows in few large steps, and shrinks only after
 //!   minutes.
 //! - [`spread`] deals the shards out, and moves few.
 //!
 //! A plan affects speed and cost alone. Manifests decide whether a move takes place.
 
-mod relief;
+mod capacity;
+mod hubs;
 mod spread;
 mod weights;
 
@@ -20,8 +22,9 @@ use std::time::Duration;
 use fencepost_core::{Lane, Shard};
 
 use crate::Load;
-use relief::{Relief, Verdict};
-use weights::Weights;
+use capacity::Queues;
+use hubs::Suspects;
+use weights::{Aim, ByShard, Weights};
 
 /// A load that has settled gets more lanes once it passes them by this factor, and by so much more.
 const GROW_AT: f64 = 1.1;
@@ -41,9 +44,17 @@ const SHRINK_AT: f64 = 0.8;
 /// many looks in a row.
 const SKEW_AT: f64 = 1.3;
 const SKEW_LOOKS: u32 = 5;
-/// Once lanes have been left alone under load for so many looks, a small change must be called for
-/// in as many. The backlog after a fault is over by then.
-const ESTABLISHED_LOOKS: u32 = 15;
+/// Lanes are added when many have been full in so many looks.
+const FULL_LOOKS: u32 = 2;
+/// Once lanes have fitted their load for so many looks, only a far higher one moves shards at once.
+/// Any other change must be called for in so many looks: moves add work, and a fault or the backlog
+/// after it is over by then.
+const ESTABLISHED_LOOKS: u32 = 10;
+const ESTABLISHED_PATIENCE: u32 = 40;
+/// Refusals are repeated, so they show a higher load only if it is this many times the lanes.
+const REFUSED_AT: f64 = 2.0;
+/// With so many lanes, the others can take on the shards of one that has no hub to go to.
+const SPARES_ONE_FROM: usize = 8;
 /// A cluster keeps a lane for each so many nodes, up to a few, so that a rush does not begin on one
 /// link. A quiet lane costs the bucket only its reads.
 const NODES_PER_KEPT_LANE: usize = 64;
@@ -60,6 +71,30 @@ pub struct LaneLoad {
     pub members: usize,
     /// What it has measured.
     pub load: Load,
+}
+
+/// A node that may run lanes.
+#[derive(Clone, Debug)]
+pub struct Hub {
+    /// Its address.
+    pub address: String,
+    /// For what share of the last seconds its tasks could not run.
+    pub late_share: f64,
+}
+
+impl Hub {
+    fn runs_any(&self, lanes: &[LaneLoad]) -> bool {
+        lanes.iter().any(|lane| lane.node == self.address)
+    }
+}
+
+/// What the planner has learned. The caller keeps it for the next one, and lets it fade.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Lessons {
+    /// The bytes a second, counted as in [`Demand`](crate::Demand), that have filled the hubs' links.
+    pub link_bytes_per_s: Option<f64>,
+    /// The hubs that have been slower than the others.
+    pub shunned: Vec<String>,
 }
 
 /// One change to the cluster.
@@ -90,16 +125,21 @@ pub struct Aims {
 /// Looks at the cluster about once a second.
 #[derive(Default)]
 pub struct Planner {
+    /// What it has learned.
+    pub lessons: Lessons,
     weights: Weights,
-    relief: Relief,
+    queues: Queues,
+    suspects: Suspects,
     /// The cluster's load at the last few looks since a change.
     trend: VecDeque<f64>,
     /// Since when far fewer lanes would have done, and the most that were wanted in that time.
     surplus: Option<(Duration, usize)>,
+    /// In how many looks in a row the lanes have been uneven, and too few for the load.
     skewed_looks: u32,
-    /// In how many looks in a row the load has passed the lanes.
     short_looks: u32,
-    /// In how many looks since the last move it has nearly filled them, and not risen.
+    /// In how many looks many have been full, since they last fitted the load.
+    full_looks: u32,
+    /// In how many looks since the last move the load has nearly filled them, and not risen.
     fitting_looks: u32,
 }
 
@@ -110,78 +150,108 @@ impl Planner {
         now: Duration,
         aims: Aims,
         lanes: &[LaneLoad],
-        hubs: &[String],
+        hubs: &[Hub],
     ) -> Option<Plan> {
         if hubs.is_empty() {
             return None;
         }
-        let (count, bulk_hubs) = (lanes.len(), self.weights.hubs_for_bulk(now, lanes, hubs.len()));
-        let verdict = match bulk_hubs {
-            Some(_) => Verdict::Short,
-            None => self.relief.look(now, aims.lane_rate, lanes, count < hubs.len()),
-        };
-        let (strains, usable) = (&self.relief.strains, bulk_hubs.unwrap_or(hubs.len()));
-        let counts_refusals = matches!(verdict, Verdict::Short | Verdict::Strained);
-        let load = self.weights.look(aims.lane_rate, lanes, usable, strains, counts_refusals);
-        let shards = self.weights.shards(load, strains);
-        if self.trend.len() == TREND_LOOKS {
-            self.trend.pop_front();
+        let count = lanes.len();
+        let bulk_hubs = self.weights.hubs_for_bulk(now, lanes, hubs.len());
+        // A bulk load fills any link and any processor, so it teaches nothing.
+        let are_full = bulk_hubs.is_none() && self.learn_capacity(aims, lanes, hubs);
+        let good = hubs.iter().filter(|hub| !self.is_shunned(&hub.address)).count().max(1);
+        let (aim, usable) = (self.aim(aims), bulk_hubs.unwrap_or(good));
+        let offered = weights::needed(lanes, aim, usable, true);
+        let is_due =
+            self.full_looks >= self.patience(FULL_LOOKS) || offered > count as f64 * REFUSED_AT;
+        let counts_refusals = bulk_hubs.is_some() || (are_full && is_due);
+        let load = weights::needed(lanes, aim, usable, counts_refusals);
+        // What a full lane accepts says little about how its shards compare with others.
+        self.weights.look(lanes.iter().filter(|lane| counts_refusals || !lane.load.is_full));
+        let shards = self.weights.shards(load, aim);
+        if bulk_hubs.is_none() {
+            self.suspects.look(hubs, lanes, &shards, &mut self.lessons.shunned);
         }
-        self.trend.push_back(load);
-        let is_short = load > count as f64 * GROW_AT + GROW_MARGIN;
-        self.short_looks = if is_short { self.short_looks + 1 } else { 0 };
-        let fits = !is_short && !self.is_rising() && load > count as f64 * SHRINK_AT;
-        self.fitting_looks = self.fitting_looks.saturating_add(fits.into());
-        let fewest = fewest(aims, lanes, hubs.len());
+        self.note_load(lanes, load, &shards);
+        let (fewest, order) = (fewest(aims, lanes, hubs.len()), self.best_first(hubs));
         let needed = lanes_for(load).max(fewest);
-        let relieved = if verdict == Verdict::Strained { needed.max(count + 1) } else { fewest };
-        let grown = self.growth(count, hubs.len()).max(relieved).min(Shard::COUNT);
-        let shrunk = self.shrinkage(now, aims.shrink_delay, count, needed);
-        let is_skewed = spread::busiest(lanes, &shards) > SKEW_AT * (load / count as f64).max(1.0);
-        self.skewed_looks = if is_skewed && !self.is_rising() { self.skewed_looks + 1 } else { 0 };
-        let hubs = &self.relief.best_first(hubs);
-        let wanted = match (verdict, shrunk) {
-            (Verdict::Hold, _) if count >= fewest => return None,
+        let at_once = if are_full && is_due { needed } else { fewest };
+        let grown = self.growth(count, usable).max(at_once).min(Shard::COUNT);
+        let shrunk = self.shrinkage(now, aims.shrink_delay, count, lanes_for(offered).max(fewest));
+        let misplaced = lanes.iter().find(|lane| self.is_shunned(&lane.node));
+        let idle = order[..good].iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub));
+        let wanted = match (shrunk, misplaced, idle) {
             _ if grown > count => grown,
-            (Verdict::SendAway(lane), _) => return self.send_away(now, lane, lanes, hubs),
-            (_, Some(shrunk)) => shrunk,
+            (Some(shrunk), ..) => shrunk,
+            (_, Some(lane), Some(idle)) if !self.is_shunned(idle) => {
+                // As after a move, a burst follows.
+                self.trend.clear();
+                return Some(Plan::HandOver(lane.lane, idle.clone()));
+            }
+            // That frees a hub, unless the lane that goes is the misplaced one itself.
+            (_, Some(_), None) if count > needed && count >= SPARES_ONE_FROM => count - 1,
             _ if self.skewed_looks >= self.patience(SKEW_LOOKS) => count,
-            _ => return spread::uncrowd(lanes, hubs),
+            _ => return spread::uncrowd(lanes, &order[..good]),
         };
-        let plan = spread::spread(lanes, &shards, hubs, wanted);
+        let plan = spread::spread(lanes, &shards, &order, wanted);
         self.skewed_looks = 0;
         if plan.is_some() {
             self.surplus = self.surplus.filter(|_| wanted == count);
             // A move holds commits back, and their burst would look like a rise.
             self.trend.clear();
-            (self.short_looks, self.fitting_looks) = (0, 0);
-            self.relief.lanes_changed();
+            (self.short_looks, self.full_looks, self.fitting_looks) = (0, 0, 0);
+            self.queues = Queues::default();
         }
         plan
     }
 
-    /// By shard, how many times over its load counts since its lane was full, in percent.
-    pub fn strains(&self) -> Vec<u16> {
-        self.relief.strains.iter().map(|strain| (strain * 100.0) as u16).collect()
+    fn aim(&self, aims: Aims) -> Aim {
+        Aim::new(aims.lane_rate, self.lessons.link_bytes_per_s)
     }
 
-    /// Takes [`Planner::strains`] as they were `age` ago, and lets them fade by that.
-    pub fn set_strains(&mut self, percents: &[u16], age: Duration) {
-        self.relief.set_strains(percents, age);
+    fn is_shunned(&self, address: &String) -> bool {
+        self.lessons.shunned.contains(address)
     }
 
-    fn send_away(
-        &mut self,
-        now: Duration,
-        lane: Lane,
-        lanes: &[LaneLoad],
-        hubs: &[String],
-    ) -> Option<Plan> {
-        let idle = hubs.iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub))?;
-        self.relief.send_away(now, lanes.iter().find(|known| known.lane == lane)?);
-        // As after a move, a burst follows.
-        self.trend.clear();
-        Some(Plan::HandOver(lane, idle.clone()))
+    fn best_first(&self, hubs: &[Hub]) -> Vec<String> {
+        let mut order = Vec::from_iter(hubs.iter().map(|hub| hub.address.clone()));
+        order.sort_by_key(|hub| (self.is_shunned(hub), self.suspects.has(hub), hub.clone()));
+        order
+    }
+
+    /// Says whether many lanes are full. Once that has lasted, it notes what their links carry.
+    fn learn_capacity(&mut self, aims: Aims, lanes: &[LaneLoad], hubs: &[Hub]) -> bool {
+        self.queues.look(self.aim(aims), lanes, hubs);
+        let are_full = self.queues.are_many_full(lanes);
+        self.full_looks = self.full_looks.saturating_add(are_full.into());
+        let has_room = hubs.iter().any(|hub| !hub.runs_any(lanes));
+        if are_full && has_room && self.full_looks >= self.patience(FULL_LOOKS) {
+            let (known, found) = (self.lessons.link_bytes_per_s, self.queues.capacity());
+            self.lessons.link_bytes_per_s = known.into_iter().chain(found).reduce(f64::min);
+        }
+        are_full
+    }
+
+    fn note_load(&mut self, lanes: &[LaneLoad], load: f64, shards: &ByShard) {
+        let count = lanes.len() as f64;
+        if self.trend.len() == TREND_LOOKS {
+            self.trend.pop_front();
+        }
+        self.trend.push_back(load);
+        let is_short = load > count * GROW_AT + GROW_MARGIN;
+        self.short_looks = if is_short { self.short_looks + 1 } else { 0 };
+        let is_any_full = lanes.iter().any(|lane| self.queues.is_full(lane.lane));
+        if !is_any_full {
+            self.full_looks = 0;
+        }
+        let fits = !is_short
+            && self.queues.are_few(lanes.len())
+            && !self.is_rising()
+            && load > count * SHRINK_AT;
+        self.fitting_looks = self.fitting_looks.saturating_add(fits.into());
+        let enough = if is_any_full { load / count } else { (load / count).max(1.0) };
+        let is_skewed = spread::busiest(lanes, shards) > SKEW_AT * enough;
+        self.skewed_looks = if is_skewed && !self.is_rising() { self.skewed_looks + 1 } else { 0 };
     }
 
     /// How many lanes the trend calls for, if that is enough more than `count`.
@@ -222,7 +292,7 @@ impl Planner {
 
     /// In how many looks a small change must be called for.
     fn patience(&self, usual: u32) -> u32 {
-        if self.fitting_looks >= ESTABLISHED_LOOKS { ESTABLISHED_LOOKS } else { usual }
+        if self.fitting_looks >= ESTABLISHED_LOOKS { ESTABLISHED_PATIENCE } else { usual }
     }
 
     fn is_rising(&self) -> bool {
@@ -244,4 +314,11 @@ fn fewest(aims: Aims, lanes: &[LaneLoad], hubs: usize) -> usize {
 
 fn lanes_for(load: f64) -> usize {
     (load - GROW_MARGIN).ceil() as usize
+}
+
+/// Of an even number, the lower of the two in the middle.
+fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values.get(values.len().checked_sub(1)? / 2).copied()
 }

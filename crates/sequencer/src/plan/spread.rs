@@ -15,9 +15,14 @@ const EVEN_ENOUGH: f64 = 1.06;
 /// share of its load. Otherwise noise would keep them moving.
 const WORTH_AT: f64 = 0.85;
 
-/// The load of the busiest lane.
+/// The load of a lane's shards.
+pub(super) fn share(lane: &LaneLoad, loads: &ByShard) -> f64 {
+    sum(&shards_of(lane), loads)
+}
+
+/// The same of the busiest lane.
 pub(super) fn busiest(lanes: &[LaneLoad], loads: &ByShard) -> f64 {
-    lanes.iter().map(|lane| sum(&shards_of(lane), loads)).fold(0.0, f64::max)
+    lanes.iter().map(|lane| share(lane, loads)).fold(0.0, f64::max)
 }
 
 /// Evens the shards out over `wanted` lanes, and moves few.

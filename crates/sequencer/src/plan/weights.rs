@@ -1,8 +1,8 @@
 //! Turns the lanes' reports into loads.
 //!
 //! A sequencer runs out of processor, packets or bytes, and the cluster's load is the highest of the
-//! three. The aims are a third to a half of what an ordinary machine carries. [`relief`](super::relief)
-//! deals with weaker ones.
+//! three. The aims are a third to a half of what an ordinary machine carries. For thinner links,
+//! [`capacity`](super::capacity) lowers the aim for bytes.
 
 use std::time::Duration;
 
@@ -15,6 +15,10 @@ use crate::Demand;
 /// 10,000 packets and 40 MB, which is about 28 MB on the wire.
 const PACKETS_PER_COMMIT: f64 = 1.25;
 const BYTES_PER_COMMIT: f64 = 5000.0;
+/// On a link whose capacity is known, a lane aims at this share of it: the rest is for compaction,
+/// bursts and uneven shards. But it aims at no less than that share of its usual bytes.
+const CAPACITY_SHARE: f64 = 1.0 / 3.0;
+const BYTES_SHARE_MIN: f64 = 1.0 / 8.0;
 /// A lane makes some 75 writes a second however few its commits, and part of its packets go to
 /// every node however few its shards. So packets call for no lane with less than this share of the
 /// rate, which is 36 commits a write.
@@ -30,7 +34,22 @@ const SMOOTHING: f64 = 0.3;
 /// A number for each shard.
 pub(super) type ByShard = [f64; Shard::COUNT];
 
-/// A [`Demand`] in lanes.
+/// What one lane should carry in a second.
+#[derive(Clone, Copy)]
+pub(super) struct Aim {
+    commits: f64,
+    bytes: f64,
+}
+
+impl Aim {
+    pub fn new(lane_rate: f64, link_bytes_per_s: Option<f64>) -> Self {
+        let usual = lane_rate * BYTES_PER_COMMIT;
+        let bytes = link_bytes_per_s.map_or(usual, |link| link * CAPACITY_SHARE);
+        Self { commits: lane_rate, bytes: bytes.clamp(usual * BYTES_SHARE_MIN, usual) }
+    }
+}
+
+/// A sum or a mean of [`Demand`]s.
 #[derive(Clone, Copy, Default)]
 struct Cost {
     commits: f64,
@@ -39,78 +58,73 @@ struct Cost {
 }
 
 impl Cost {
-    fn of(demand: Demand, lane_rate: f64) -> Self {
+    /// Adds `demand`, which counts `times` over.
+    fn plus(self, demand: Demand, times: f64) -> Self {
         Self {
-            commits: f64::from(demand.commits) / lane_rate,
-            packets: f64::from(demand.packets) / lane_rate / PACKETS_PER_COMMIT,
-            bytes: f64::from(demand.bytes) / lane_rate / BYTES_PER_COMMIT,
+            commits: self.commits + f64::from(demand.commits) * times,
+            packets: self.packets + f64::from(demand.packets) * times,
+            bytes: self.bytes + f64::from(demand.bytes) * times,
         }
     }
 
-    /// Adds `other`, which counts `times` over.
-    fn plus(self, other: Self, times: f64) -> Self {
-        Self {
-            commits: self.commits + other.commits * times,
-            packets: self.packets + other.packets * times,
-            bytes: self.bytes + other.bytes * times,
-        }
+    fn times(self, factor: f64) -> Self {
+        let Self { commits, packets, bytes } = self;
+        Self { commits: commits * factor, packets: packets * factor, bytes: bytes * factor }
     }
 
-    fn load(self) -> f64 {
-        self.commits.max(self.bytes).max(self.packets.min(self.commits / RATE_SHARE_MIN))
+    /// The commits, packets and bytes, in lanes.
+    fn in_lanes(self, aim: Aim) -> [f64; 3] {
+        let packets = self.packets / PACKETS_PER_COMMIT;
+        [self.commits / aim.commits, packets / aim.commits, self.bytes / aim.bytes]
+    }
+
+    fn load(self, aim: Aim) -> f64 {
+        let [commits, packets, bytes] = self.in_lanes(aim);
+        commits.max(bytes).max(packets.min(commits / RATE_SHARE_MIN))
     }
 }
 
 /// What a lane is offered, in lanes.
-pub(super) fn load_of(lane: &LaneLoad, lane_rate: f64) -> f64 {
-    let add =
-        |sum: Cost, &(_, demand): &(Shard, Demand)| sum.plus(Cost::of(demand, lane_rate), 1.0);
-    lane.load.shards.iter().fold(Cost::default(), add).load()
+pub(super) fn load_of(lane: &LaneLoad, aim: Aim) -> f64 {
+    let demands = lane.load.shards.iter().map(|(_, demand)| *demand);
+    demands.fold(Cost::default(), |sum, demand| sum.plus(demand, 1.0)).load(aim)
+}
+
+/// How many lanes the cluster needs. Packets and bytes are a node's limits, so they call for no more
+/// than `hubs`.
+pub(super) fn needed(lanes: &[LaneLoad], aim: Aim, hubs: usize, counts_refusals: bool) -> f64 {
+    let mut sum = Cost::default();
+    for lane in lanes {
+        let share = if counts_refusals { 1.0 } else { 1.0 / lane.load.shortfall() };
+        sum = lane.load.shards.iter().fold(sum, |sum, (_, demand)| sum.plus(*demand, share));
+    }
+    sum.load(aim).min(hubs as f64).max(sum.commits / aim.commits)
 }
 
 pub(super) struct Weights {
-    /// Each shard's running mean, of its three costs together.
-    means: ByShard,
+    /// Each shard's running mean.
+    means: [Cost; Shard::COUNT],
     bulk_since: Option<Duration>,
 }
 
 impl Default for Weights {
     fn default() -> Self {
-        Self { means: [0.0; _], bulk_since: None }
+        Self { means: [Cost::default(); _], bulk_since: None }
     }
 }
 
 impl Weights {
-    /// How many lanes the cluster needs. Packets and bytes are a node's limits, so they call for no
-    /// more than `hubs`.
-    pub fn look(
-        &mut self,
-        lane_rate: f64,
-        lanes: &[LaneLoad],
-        hubs: usize,
-        strains: &ByShard,
-        counts_refusals: bool,
-    ) -> f64 {
-        let (mut strained, mut commits) = (Cost::default(), 0.0);
-        for lane in lanes {
-            let share = if counts_refusals { 1.0 } else { 1.0 / lane.load.shortfall() };
-            // What a full lane accepts says little about how its shards compare with others.
-            let weight = if lane.load.is_full && !counts_refusals { 0.0 } else { SMOOTHING };
-            for (shard, demand) in &lane.load.shards {
-                let cost = Cost::default().plus(Cost::of(*demand, lane_rate), share);
-                let mean = &mut self.means[shard.index()];
-                *mean += (cost.commits + cost.packets + cost.bytes - *mean) * weight;
-                strained = strained.plus(cost, strains[shard.index()]);
-                commits += cost.commits;
-            }
+    /// Takes the reports of one look.
+    pub fn look<'a>(&mut self, lanes: impl Iterator<Item = &'a LaneLoad>) {
+        for (shard, demand) in lanes.flat_map(|lane| &lane.load.shards) {
+            let mean = &mut self.means[shard.index()];
+            *mean = mean.times(1.0 - SMOOTHING).plus(*demand, SMOOTHING);
         }
-        strained.load().min(hubs as f64).max(commits)
     }
 
     /// Each shard's part of the cluster's load. An idle one has a little, so that those spread too.
-    pub fn shards(&self, load: f64, strains: &ByShard) -> ByShard {
-        let weights: ByShard =
-            std::array::from_fn(|shard| self.means[shard] * strains[shard] + 1e-6);
+    pub fn shards(&self, load: f64, aim: Aim) -> ByShard {
+        let weights = self.means.map(|mean| mean.in_lanes(aim).iter().sum::<f64>() + 1e-6);
         let sum: f64 = weights.iter().sum();
         weights.map(|weight| weight / sum * load + 1e-9)
     }

@@ -59,6 +59,7 @@ impl Sequencer {
     pub fn tick(&mut self) {
         self.lapse_turns();
         let (delay, was_rationing) = (self.usual_delay(), self.is_rationing());
+        self.count_tick(delay);
         self.admission.tick(self.now, delay, self.is_backed_up());
         self.pipeline.is_congested = self.is_congested();
         if self.admission.is_blameless() {

@@ -9,8 +9,16 @@ use crate::{Load, Request, load::ShardCounts};
 
 /// How many of its busiest volumes a lane names.
 const HOTTEST: usize = 5;
+/// Links that delay messages by this much have a queue. Busy machines alone seldom reach it.
+const QUEUE_DELAY: Duration = Duration::from_millis(20);
 
 impl Sequencer {
+    /// Counts a tick, given how long most links delayed messages in it.
+    pub(super) fn count_tick(&mut self, delay: Option<Duration>) {
+        self.counts.ticks += 1;
+        self.counts.queued_ticks += usize::from(delay > Some(QUEUE_DELAY));
+    }
+
     /// Counts a frame from a node, whatever is in it.
     pub fn frame_arrived(&mut self) {
         self.counts.frames += 1;
@@ -60,11 +68,13 @@ impl Sequencer {
         let mut load = Load {
             uncompacted_bytes: self.uncompacted_bytes,
             is_full: self.is_rationing(),
+            queued_share: self.counts.queued_share(),
             ..Load::default()
         };
         let (mut counts, mut busy) = (Vec::new(), Vec::new());
         for (shard, carried) in &mut self.shards {
             load.commit_bytes_per_s += carried.counts.commit_bytes as f64 / seconds;
+            load.sent_bytes_per_s += self.counts.sent_bytes(&carried.counts) / seconds;
             counts.push((*shard, mem::take(&mut carried.counts)));
             carried.volumes.retain(|_, volume| !volume.is_unused());
             load.volumes += carried.volumes.values().filter(|v| v.durable > Lsn::EMPTY).count();

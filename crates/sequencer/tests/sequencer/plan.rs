@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_core::{Lane, Shard};
-use fencepost_sequencer::{Aims, Demand, LaneLoad, Load, Plan, Planner};
+use fencepost_sequencer::{Aims, Demand, Hub, LaneLoad, Lessons, Load, Plan, Planner};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -26,8 +26,10 @@ struct Cluster {
     commit_bytes: f32,
     /// The commits a second with which a hub is full.
     capacity: Box<dyn Fn(&str) -> f32>,
-    /// Whether every lane rations, whatever its load.
+    /// Whether every lane rations with a queue in its links, whatever its load.
     is_slow: bool,
+    /// For what share of the time a hub's tasks cannot run.
+    lateness: Box<dyn Fn(&str) -> f64>,
 }
 
 impl Cluster {
@@ -46,12 +48,27 @@ impl Cluster {
             commit_bytes: 1000.0,
             capacity: Box::new(|_| f32::MAX),
             is_slow: false,
+            lateness: Box::new(|_| 0.02),
         }
     }
 
-    /// Four hundred nodes, where few messages share a packet.
+    /// Four hundred nodes, where few messages share a packet. Their sales are the benchmark's.
     fn large() -> Self {
-        Self { members: 400, packets: 5.0, ..Self::new(32) }
+        Self { members: 400, packets: 5.0, commit_bytes: 10e3, ..Self::new(32) }
+    }
+
+    /// Sixteen hubs whose links carry so many commits a second.
+    fn thin(capacity: f32) -> Self {
+        Self { capacity: Box::new(move |_| capacity), commit_bytes: 10e3, ..Self::new(16) }
+    }
+
+    fn starve(&mut self, hubs: &[String]) {
+        let hubs = hubs.to_vec();
+        self.lateness = Box::new(move |hub| if hubs.contains(&hub.into()) { 0.2 } else { 0.02 });
+    }
+
+    fn uses_any(&self, hubs: &[String]) -> bool {
+        self.homes.values().any(|home| hubs.contains(home))
     }
 
     /// Each lane's report, given each shard's commits a second.
@@ -66,10 +83,13 @@ impl Cluster {
             let shards: Vec<_> = shards.map(demand).collect();
             let commits: f32 = shards.iter().map(|(_, demand)| demand.commits).sum();
             let saved = commits.min((self.capacity)(node));
+            let is_full = saved < commits || self.is_slow;
             let load = Load {
                 commits_per_s: saved.into(),
                 commit_bytes_per_s: (saved * self.commit_bytes).into(),
-                is_full: saved < commits || self.is_slow,
+                sent_bytes_per_s: (saved * self.commit_bytes).into(),
+                is_full,
+                queued_share: if is_full { 1.0 } else { (self.lateness)(node) },
                 shards,
                 ..Load::default()
             };
@@ -85,7 +105,9 @@ impl Cluster {
     /// Looks once, and says whether anything changed.
     fn look(&mut self, loads: &[f32]) -> bool {
         self.now += Duration::from_secs(1);
-        match self.planner.look(self.now, self.aims, &self.loads(loads), &self.hubs) {
+        let hub = |hub: &String| Hub { address: hub.clone(), late_share: (self.lateness)(hub) };
+        let hubs = Vec::from_iter(self.hubs.iter().map(hub));
+        match self.planner.look(self.now, self.aims, &self.loads(loads), &hubs) {
             None => return false,
             Some(Plan::HandOver(lane, node)) => drop(self.homes.insert(lane, node)),
             Some(Plan::Move { open, moves }) => {
@@ -223,8 +245,8 @@ fn a_few_nodes_get_a_lane_for_each_rate() {
 
 #[test]
 fn weak_hubs_get_relief_up_to_all_of_them_and_keep_it() {
-    for (capacity, lanes) in [(3000.0, 6..=14), (1200.0, 16..=16)] {
-        let mut cluster = Cluster { capacity: Box::new(move |_| capacity), ..Cluster::new(16) };
+    for (capacity, lanes) in [(3000.0, 6..=15), (1200.0, 16..=16)] {
+        let mut cluster = Cluster::thin(capacity);
         (0..20).for_each(|_| _ = cluster.look(&trade(15_000.0)));
         assert!(lanes.contains(&cluster.homes.len()), "{}", cluster.homes.len());
         assert!(!cluster.is_any_full(&trade(15_000.0)));
@@ -235,36 +257,96 @@ fn weak_hubs_get_relief_up_to_all_of_them_and_keep_it() {
 }
 
 #[test]
-fn a_new_planner_keeps_the_lanes_of_weak_hubs_until_the_strains_have_faded() {
-    let mut cluster = Cluster { capacity: Box::new(|_| 1200.0), ..Cluster::new(16) };
+fn a_new_planner_keeps_the_lanes_of_weak_hubs_if_it_is_told_their_capacity() {
+    let mut cluster = Cluster::thin(1200.0);
     cluster.changes(&trade(15_000.0));
-    let strains = std::mem::take(&mut cluster.planner).strains();
+    let lessons = std::mem::take(&mut cluster.planner).lessons;
+    assert_eq!(lessons, Lessons { link_bytes_per_s: Some(12e6), shunned: Vec::new() });
     cluster.capacity = Box::new(|_| f32::MAX);
-    for (days, lanes) in [(0, 16), (7, 2)] {
-        cluster.planner.set_strains(&strains, Duration::from_secs(days * 24 * 3600));
+    for (lessons, lanes) in [(lessons, 16), (Lessons::default(), 4)] {
+        cluster.planner.lessons = lessons;
         cluster.changes(&trade(15_000.0));
         assert_eq!(cluster.homes.len(), lanes);
     }
 }
 
 #[test]
-fn a_full_lane_among_many_tries_another_hub_and_sheds_shards_if_that_is_no_better() {
-    let peak = trade(60_000.0);
-    for (are_idle_hubs_weak, looks, lanes) in [(false, 10, 22..=22), (true, 20, 23..=25)] {
-        let mut cluster = Cluster::large();
-        cluster.changes(&peak);
-        let others = cluster.homes.iter().filter(|(lane, _)| **lane != Lane(3));
-        let (weak, strong) =
-            (cluster.homes[&Lane(3)].clone(), Vec::from_iter(others.map(|(_, hub)| hub.clone())));
-        cluster.capacity = Box::new(move |hub| {
-            let is_weak = hub == weak || (are_idle_hubs_weak && !strong.contains(&hub.into()));
-            if is_weak { 2000.0 } else { f32::MAX }
-        });
-        (0..looks).for_each(|_| _ = cluster.look(&peak));
-        assert!(lanes.contains(&cluster.homes.len()), "{}", cluster.homes.len());
-        assert!(!cluster.is_any_full(&peak));
-        assert_eq!(cluster.changes(&peak), 0);
+fn links_that_are_full_only_at_times_get_relief_too() {
+    let mut cluster = Cluster::thin(f32::MAX);
+    for second in 0..30 {
+        cluster.is_slow = second % 8 == 7;
+        cluster.look(&trade(15_000.0));
     }
+    assert!(cluster.homes.len() >= 12, "{}", cluster.homes.len());
+}
+
+#[test]
+fn lanes_that_are_too_few_for_a_sudden_load_teach_no_capacity() {
+    let mut cluster = Cluster { capacity: Box::new(|_| 6000.0), ..Cluster::large() };
+    cluster.changes(&trade(0.0));
+    cluster.changes(&trade(60_000.0));
+    assert_eq!((cluster.homes.len(), cluster.planner.lessons), (22, Lessons::default()));
+}
+
+#[test]
+fn a_full_lane_among_many_leaves_its_hub() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let weak = cluster.homes[&Lane(3)].clone();
+    cluster.capacity = Box::new(move |hub| if hub == weak { 2000.0 } else { f32::MAX });
+    assert_eq!((0..10).filter(|_| cluster.look(&peak)).count(), 1);
+    assert!(cluster.homes.len() == 22 && !cluster.is_any_full(&peak));
+    assert_eq!(cluster.changes(&peak), 0);
+}
+
+#[test]
+fn lanes_leave_starved_hubs_and_do_not_come_back() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let starved = Vec::from_iter(cluster.homes.values().step_by(3).cloned());
+    cluster.starve(&starved);
+    assert_eq!(cluster.changes(&peak), starved.len());
+    assert!(cluster.homes.len() == 22 && !cluster.uses_any(&starved));
+    // Without a lane they look as good as any.
+    cluster.starve(&[]);
+    cluster.changes(&trade(0.0));
+    cluster.changes(&peak);
+    assert!(cluster.homes.len() == 22 && !cluster.uses_any(&starved));
+}
+
+#[test]
+fn with_no_idle_hub_the_others_take_on_the_shards_of_a_starved_one() {
+    for lane in [Lane::FIRST, Lane(5), Lane(15)] {
+        let mut cluster = Cluster::thin(2000.0);
+        cluster.changes(&trade(15_000.0));
+        let starved = [cluster.homes[&lane].clone()];
+        cluster.starve(&starved);
+        cluster.changes(&trade(15_000.0));
+        assert!(cluster.homes.len() == 15 && !cluster.uses_any(&starved));
+        assert_eq!(cluster.changes(&trade(15_000.0)), 0);
+    }
+}
+
+#[test]
+fn no_hub_is_left_for_a_short_stall_or_when_all_are_late() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    for second in 0..100 {
+        cluster.starve(&cluster.hubs.clone()[..usize::from(second % 12 < 5)]);
+        assert!(!cluster.look(&peak));
+    }
+    cluster.starve(&Vec::from_iter(cluster.homes.values().cloned()));
+    assert_eq!(cluster.changes(&peak), 0);
+}
+
+#[test]
+fn a_lane_that_makes_any_hub_late_does_not_tour_them_all() {
+    let mut cluster = Cluster::new(9);
+    let mut look = || {
+        cluster.starve(&[cluster.homes[&Lane::FIRST].clone()]);
+        cluster.look(&trade(3000.0))
+    };
+    assert_eq!((0..3 * LOOKS).filter(|_| look()).count(), 3);
 }
 
 #[test]
@@ -272,7 +354,7 @@ fn a_cluster_that_is_slow_everywhere_does_not_split_without_end() {
     let mut cluster = Cluster { is_slow: true, members: 8, ..Cluster::new(400) };
     let loads = [AIM * 4.0 / Shard::COUNT as f32; Shard::COUNT];
     cluster.changes(&loads);
-    assert_eq!(cluster.homes.len(), 4);
+    assert!(cluster.homes.len() <= 7, "{}", cluster.homes.len());
     assert_eq!(cluster.changes(&loads), 0);
 }
 

@@ -14,6 +14,11 @@ pub const LINK: Capacity = Capacity { bytes_per_s: 90e6, packets_per_s: 25e3, bu
 /// 10 ms late at p99.
 const STALL_MS: std::ops::Range<u64> = 5..25;
 const STALL_GAP_MS: std::ops::Range<u64> = 0..1000;
+/// A starved one withholds them for so long, and then lets the machine run for so long.
+const STARVED_MS: std::ops::Range<f64> = 10.0..250.0;
+const STARVED_GAP_MS: std::ops::Range<u64> = 0..300;
+/// It begins once the first lanes have been placed.
+const STARVED_FROM: Duration = Duration::from_secs(5);
 /// All nodes share one process here, so each keeps fewer recent commits than a real one.
 const WINDOW_BYTES: usize = 24 << 20;
 
@@ -45,6 +50,7 @@ pub struct Machines {
     /// The nodes of one machine share its cores and its link evenly.
     nodes_on_an_edge: usize,
     store: Group,
+    starved_hubs: usize,
     pub scale: f64,
 }
 
@@ -59,7 +65,19 @@ impl Machines {
         };
         let hub_link = Capacity { bytes_per_s: options.hub_mb_s.unwrap_or(hub_mb_s) * 1e6, ..LINK };
         let scale = options.scale.unwrap_or(scale);
-        Self { hubs, hub_link, edges, nodes_on_an_edge, store, scale }
+        Self {
+            hubs,
+            hub_link,
+            edges,
+            nodes_on_an_edge,
+            store,
+            starved_hubs: options.starved_hubs,
+            scale,
+        }
+    }
+
+    pub fn is_starved(&self, node: usize) -> bool {
+        node < self.hubs.count.min(2 * self.starved_hubs) && node.is_multiple_of(2)
     }
 
     pub fn nodes(&self) -> usize {
@@ -83,7 +101,9 @@ impl Machines {
             processor.limit(cores);
             cluster.interfaces.limit(node, Way::Out, Some(link));
             cluster.interfaces.limit(node, Way::In, Some(link));
-            if are_hosts_busy {
+            if self.is_starved(node) {
+                spawn(starve(processor)).forget();
+            } else if are_hosts_busy {
                 spawn(stall_at_times(processor)).forget();
             }
         }
@@ -98,6 +118,16 @@ async fn stall_at_times(processor: Processor) {
     loop {
         sleep(ms(dice::within(STALL_GAP_MS))).await;
         processor.withhold(Duration::from_millis(dice::within(STALL_MS)));
+    }
+}
+
+/// Short stalls are the most frequent: each doubling of the length is as likely as the next.
+async fn starve(processor: Processor) {
+    sleep(STARVED_FROM).await;
+    loop {
+        let stall_ms = dice::within(STARVED_MS.start.ln()..STARVED_MS.end.ln()).exp();
+        processor.withhold(ms(stall_ms as u64));
+        sleep(ms(stall_ms as u64 + dice::within(STARVED_GAP_MS))).await;
     }
 }
 

@@ -59,6 +59,10 @@ pub struct Options {
     /// Hosts withhold no CPU time
     #[arg(long, env = "FENCEPOST_SIM_QUIET_HOSTS")]
     pub quiet_hosts: bool,
+    /// So many hubs are on hosts that withhold a third of their CPU time: the first, the third, and so on.
+    /// The sales that begin on them are left out
+    #[arg(long, env = "FENCEPOST_SIM_STARVED_HUBS", default_value_t = 0)]
+    pub starved_hubs: usize,
     /// Print the engine's log to standard error, down to this level
     #[arg(long, env = "FENCEPOST_SIM_LOG")]
     pub log: Option<Level>,

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use fencepost_bench::traffic::{Heat, Plan};
 
+use super::layout::Machines;
 use super::{Options, SHARD_MOVED, TAKEOVER, scenario::Phases, shops::Shops, targets};
 use crate::world::{Way, trace::Counts};
 use crate::{Meters, Receipt, Span, seconds};
@@ -129,7 +130,9 @@ impl Report {
     pub(super) fn new(options: &Options, shops: &Shops, meters: &Meters, phases: &Phases) -> Self {
         let (Phases { usual, during, after, failed }, receipts) = (phases, shops.receipts.borrow());
         let is_healthy = |sale: &&Receipt| sale.span.1 < usual.end || !failed.contains(&sale.node);
+        let machines = Machines::of(options);
         let mut sales: Vec<_> = receipts.iter().filter(is_healthy).collect();
+        sales.retain(|sale| !machines.is_starved(sale.node));
         sales.sort_unstable_by_key(|sale| sale.span.0);
         let figures = |span: &Span| Figures::new(span, &sales, &shops.plan, meters);
         let named =

@@ -1,0 +1,67 @@
+//! Finds the hubs that are lastingly slower than the others.
+//!
+//! A hub is slow while its timers are late, as on a host that withholds its processor, or while its
+//! lane's links have a queue although the lane is no busier than the rest.
+
+use std::collections::BTreeMap;
+
+use super::{Hub, LaneLoad, SKEW_AT, median, spread, weights::ByShard};
+
+/// A hub stands out if it is slow for this share of the time, and so many times the usual share.
+const SLOW_SHARE_MIN: f64 = 0.06;
+const SLOW_FACTOR: f64 = 3.0;
+/// It is shunned after so many more looks in which it did than in which it did not.
+const SLOW_LOOKS: u32 = 8;
+/// At most one hub in so many is shunned. Otherwise a lane that makes any hub slow would tour them all.
+const HUBS_PER_SHUNNED: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Suspects(BTreeMap<String, u32>);
+
+impl Suspects {
+    /// Takes the reports of one look, and adds to `shunned`.
+    pub fn look(
+        &mut self,
+        hubs: &[Hub],
+        lanes: &[LaneLoad],
+        shards: &ByShard,
+        shunned: &mut Vec<String>,
+    ) {
+        let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, slow_share(hub, lanes, shards))));
+        let good = Vec::from_iter(slow.iter().filter(|(hub, _)| !shunned.contains(&hub.address)));
+        let mut room = (slow.len() / HUBS_PER_SHUNNED).saturating_sub(slow.len() - good.len());
+        let mut suspects = BTreeMap::new();
+        for (hub, share) in good {
+            let others = || slow.iter().filter(|(other, _)| other.address != hub.address);
+            // A hub with a lane is later than an idle one, and most hubs may be idle.
+            let busy = others().filter(|(other, _)| other.runs_any(lanes));
+            let usual = [median(others().map(|other| other.1)), median(busy.map(|other| other.1))];
+            let usual = usual.into_iter().flatten().fold(0.0, f64::max);
+            let looks = self.0.get(&hub.address).copied().unwrap_or(0);
+            let stands_out = *share > SLOW_SHARE_MIN.max(usual * SLOW_FACTOR);
+            match if stands_out { looks + 1 } else { looks.saturating_sub(1) } {
+                0 => {}
+                _ if room == 0 => {}
+                SLOW_LOOKS.. => {
+                    shunned.push(hub.address.clone());
+                    room -= 1;
+                }
+                looks => drop(suspects.insert(hub.address.clone(), looks)),
+            }
+        }
+        self.0 = suspects;
+    }
+
+    pub fn has(&self, address: &str) -> bool {
+        self.0.contains_key(address)
+    }
+}
+
+fn slow_share(hub: &Hub, lanes: &[LaneLoad], shards: &ByShard) -> f64 {
+    // A busier lane would have its queue on any hub.
+    let most = SKEW_AT * shards.iter().sum::<f64>() / lanes.len() as f64;
+    let is_own = |lane: &&LaneLoad| lane.node == hub.address && spread::share(lane, shards) <= most;
+    let queued = lanes.iter().filter(is_own).map(|lane| lane.load.queued_share);
+    // One lane's queue has nothing to be compared with.
+    queued.filter(|_| lanes.len() > 1).fold(hub.late_share, f64::max)
+}
