@@ -19,44 +19,33 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::s3_options::{IDLE_CONNECTION_MAX, REQUEST_MAX};
 
-/// What leaves at once. A link of 100 Mbit/s takes 4 ms over it.
-const PIECE_BYTES: usize = 48 << 10;
-/// No body is sent more slowly, so a small one is hardly delayed.
-const BYTES_PER_S_MIN: f64 = 3e6;
-
-/// The same on a link that is full.
-const YIELDING_BYTES_PER_S_MIN: f64 = 2e5;
+/// What leaves at once. A link of 100 Mbit/s takes 1.4 ms over it.
+const PIECE_BYTES: usize = 17 << 10;
 
 /// The time over which a request's body is spread.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pace(pub(crate) Duration);
 
 impl Pace {
-    /// The pace for a body that may take up to `time`.
-    pub fn within(time: Duration, body_bytes: usize) -> Self {
-        Self::no_slower_than(BYTES_PER_S_MIN, time, body_bytes)
-    }
-
-    /// The same on a link that is full, where even a small body would crowd commits out.
-    pub fn yielding(time: Duration, body_bytes: usize) -> Self {
-        Self::no_slower_than(YIELDING_BYTES_PER_S_MIN, time, body_bytes)
-    }
-
-    fn no_slower_than(bytes_per_s: f64, time: Duration, body_bytes: usize) -> Self {
-        let pieces_before_last = body_bytes.saturating_sub(PIECE_BYTES);
-        Self(time.min(Duration::from_secs_f64(pieces_before_last as f64 / bytes_per_s)))
-    }
-
-    /// How much longer the put takes for it.
+    /// The most that it adds to the time of a put.
     pub fn time(self) -> Duration {
         self.0
+    }
+
+    /// When the last piece of a body of this length leaves.
+    pub(crate) fn delay(self, length: usize) -> Duration {
+        self.due(length.saturating_sub(1) / PIECE_BYTES * PIECE_BYTES, length)
+    }
+
+    fn due(self, start: usize, length: usize) -> Duration {
+        self.0.mul_f64(start as f64 / length.max(1) as f64)
     }
 
     /// The pieces of a body of this length, each when it is due to leave.
     pub fn ranges(self, length: usize) -> impl Stream<Item = Range<usize>> {
         let began = Instant::now();
         stream::iter((0..length).step_by(PIECE_BYTES)).then(move |start| async move {
-            sleep_until(began + self.0.mul_f64(start as f64 / length as f64)).await;
+            sleep_until(began + self.due(start, length)).await;
             start..length.min(start + PIECE_BYTES)
         })
     }
@@ -120,21 +109,23 @@ impl HttpService for Pacing {
 mod tests {
     use super::*;
 
+    const FOUR_SECONDS: Pace = Pace(Duration::from_secs(4));
+
     #[tokio::test(start_paused = true)]
     async fn a_body_arrives_whole_and_evenly() {
         let body = Bytes::from_iter((0..30_000_001).map(|place| (place % 251) as u8));
-        let (began, pace) = (Instant::now(), Pace::within(Duration::from_secs(4), body.len()));
+        let (began, pace) = (Instant::now(), FOUR_SECONDS);
         let timed = pace.pieces(body.clone()).map(|piece| (began.elapsed().as_secs(), piece));
         let (seconds, pieces): (Vec<_>, Vec<_>) = timed.unzip().await;
         assert_eq!(pieces.concat(), body);
         for second in 0..4 {
-            assert!((152..=154).contains(&seconds.iter().filter(|at| **at == second).count()));
+            assert!((430..=432).contains(&seconds.iter().filter(|at| **at == second).count()));
         }
     }
 
     #[test]
     fn a_small_body_is_not_held_back() {
-        assert_eq!(Pace::within(Duration::from_secs(4), PIECE_BYTES).0, Duration::ZERO);
-        assert_eq!(Pace::within(Duration::from_secs(4), 349_152).0.as_millis(), 100);
+        assert_eq!(FOUR_SECONDS.delay(PIECE_BYTES), Duration::ZERO);
+        assert_eq!(FOUR_SECONDS.delay(2 * PIECE_BYTES), Duration::from_secs(2));
     }
 }

@@ -109,7 +109,7 @@ impl Server {
             }
         };
         let mut options = PutOptions::from(mode);
-        if !pace.0.is_zero() {
+        if !pace.delay(bytes.len()).is_zero() {
             options.extensions.insert(pace);
         }
         let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;

@@ -25,6 +25,11 @@ const DELETE_RETRY_GAP: Duration = Duration::from_secs(30);
 /// A listing has many pages, so it gets the time of a request of this size.
 const LISTING_BYTES: usize = 1 << 30;
 
+/// For how long the word holds that the link is full.
+const FULL_FOR: Duration = Duration::from_millis(250);
+/// A put up to this size is sent again even then, as it may be waiting to retransmit.
+const SMALL_PUT_BYTES: usize = 40 << 10;
+
 /// Who holds a key after a conditional put.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Race {
@@ -77,6 +82,16 @@ struct Call {
 }
 
 impl Call {
+    /// Whether a copy would cost a full link more than it might gain.
+    fn is_bulky(self) -> bool {
+        self.body_bytes() > SMALL_PUT_BYTES || self.pace != Pace::default()
+    }
+
+    /// The part of the time that it `took` which is not due to its pace.
+    fn unpaced(self, took: Duration) -> Duration {
+        took.saturating_sub(self.pace.delay(self.size_bytes))
+    }
+
     /// What each copy sends to the end, even if it is abandoned.
     fn body_bytes(self) -> usize {
         if self.kind == RequestKind::Put { self.size_bytes } else { 0 }
@@ -110,6 +125,7 @@ struct Shared {
     undeleted: Mutex<Backlog>,
     throttled: AtomicU64,
     throttled_at: Mutex<Option<Instant>>,
+    link_full_at: Mutex<Option<Instant>>,
     budget: Mutex<RepeatBudget>,
     /// Wakes the overdue calls that wait for the budget.
     repaid: Notify,
@@ -201,6 +217,17 @@ impl Store {
     pub fn is_throttled(&self) -> bool {
         // Time for the longest pause before a retry, with its jitter, and for the retry itself.
         self.shared.throttled_at.lock().is_some_and(|at| at.elapsed() <= BACKOFF_MAX * 3)
+    }
+
+    /// Notes that this machine's link is full just now. A large put that is late is then probably only
+    /// slow, and a copy would slow it further.
+    pub fn note_full_link(&self) {
+        *self.shared.link_full_at.lock() = Some(Instant::now());
+    }
+
+    /// Whether that was noted a moment ago.
+    pub fn is_link_full(&self) -> bool {
+        self.shared.link_full_at.lock().is_some_and(|at| at.elapsed() < FULL_FOR)
     }
 
     /// Reads a whole object.
@@ -335,7 +362,8 @@ impl Store {
         let Shared { connections, budget, repaid, repeats, .. } = &*self.shared;
         let lateness = &self.shared.of(call.kind).lateness;
         let _permit = self.connection(call.urgency).await?;
-        let late_after = lateness.lock().late_after(call.size_bytes) + call.pace.0;
+        let late_after =
+            lateness.lock().late_after(call.size_bytes) + call.pace.delay(call.size_bytes);
         let mut schedule = Schedule::new(late_after, call.body_bytes());
         let attempt = |permit, is_repeat: bool| {
             self.attempt(call, permit, send()).map(move |answer| (answer, is_repeat))
@@ -362,10 +390,7 @@ impl Store {
                     }
                     // Time spent backing off says nothing about how long a request takes.
                     if !was_throttled {
-                        lateness.lock().record(
-                            schedule.elapsed().saturating_sub(call.pace.0),
-                            call.size_bytes,
-                        );
+                        lateness.lock().record(call.unpaced(schedule.elapsed()), call.size_bytes);
                     }
                     return Ok(value);
                 }
@@ -387,7 +412,9 @@ impl Store {
             let spare = connections.try_acquire(call.urgency);
             if own.is_terminated() {
                 own.set(attempt(None, true).fuse());
-            } else if (spare.is_none() && schedule.is_early()) || pay(&mut spent, at_risk).is_none()
+            } else if (spare.is_none() && schedule.is_early())
+                || (call.is_bulky() && self.is_link_full())
+                || pay(&mut spent, at_risk).is_none()
             {
                 schedule.put_off();
                 continue;
@@ -429,7 +456,7 @@ impl Store {
             Ok(_) => {
                 kind.answered.fetch_add(1, Relaxed);
                 if let Some(observe) = self.shared.observer.get() {
-                    observe(call.kind, sent_at.elapsed().saturating_sub(call.pace.0));
+                    observe(call.kind, call.unpaced(sent_at.elapsed()));
                 }
             }
             Err(BucketError::Throttled(_)) => {

@@ -45,6 +45,9 @@ const PASSES_MAX: usize = 1;
 const FULL_LINK_BYTES_PER_S: f64 = 2e6;
 /// The puts' share of that once the link is known to be full, when they compete with every reply.
 const CONGESTED_BYTES_PER_S: f64 = 3e5;
+/// On such a link slots carry nothing and pass batches by, at this gap. If they waited for a put that
+/// has lost packets, the next would be large, and lose more.
+const GAP_CONGESTED: Duration = Duration::from_millis(50);
 
 /// A slot to create.
 #[derive(Debug)]
@@ -150,11 +153,12 @@ impl Pipeline {
 
     fn put_due_at(&self) -> Option<Duration> {
         let flying = self.flying.len();
+        let passes_max = if self.is_congested { REACH as usize - 1 } else { PASSES_MAX };
         match self.open_bytes {
             _ if flying >= DEPTH_MAX => None,
             _ if self.open.is_empty() => self.empty_put_due_at(),
             SLOT_FULL_BYTES.. => Some(Duration::ZERO),
-            _ if flying > PASSES_MAX && self.fitting() < flying => {
+            _ if flying > passes_max && self.fitting() < flying => {
                 Some(self.next_put_at.max(self.late_at().unwrap_or_default()))
             }
             _ => Some(self.next_put_at),
@@ -190,12 +194,20 @@ impl Pipeline {
         let (weight_bytes, first) = (mem::take(&mut self.open_bytes), slot - carried as u64);
         self.flying.push_back(Flying { sent_at: now, batch, weight_bytes, first, stored: false });
         self.flying_bytes += weight_bytes;
-        self.next_put_at =
-            now + self.gap.unwrap_or(GAP_MIN) + self.queue.wait().min(GAP_STRETCH_MAX);
+        self.next_put_at = now + self.next_gap(now);
         (self.next_probe_at, self.probing_since) = (now + PROBE_GAP, None);
         let held = self.flying.range((first - self.durable) as usize..);
         let batches = held.map(|flying| flying.batch.clone()).collect();
         Some(Put { slot, durable: self.durable, batches })
+    }
+
+    /// A batch that is overdue and out of reach shows a queue before any put has come through it.
+    fn next_gap(&self, now: Duration) -> Duration {
+        let oldest = self.flying.front().filter(|_| self.flying.len() > REACH as usize);
+        let late_at = oldest.zip(self.late_after).map(|(oldest, after)| oldest.sent_at + after);
+        let wait = self.queue.wait().max(now.saturating_sub(late_at.unwrap_or(now)));
+        let gap = if self.is_congested { GAP_CONGESTED } else { self.gap.unwrap_or(GAP_MIN) };
+        gap + wait.min(GAP_STRETCH_MAX)
     }
 
     /// How many of the batches in flight the next slot has room for.

@@ -7,12 +7,10 @@ use fencepost_bucket::Task;
 use fencepost_core::{Result, Shard, Tenure};
 use fencepost_history::{Edit, ShardHistory};
 use fencepost_log::{Position, collect_epoch};
-use futures::future::OptionFuture;
-use tokio::sync::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
-use super::{Retention, Running};
+use super::{Retention, Running, pacers::Pacers};
 
 /// No tenure before this one has written anything.
 const FIRST_TENURE: Tenure = Tenure { moves: 0, epoch: 1 };
@@ -39,8 +37,7 @@ pub struct Chores {
     lane: Arc<Running>,
     retention: Arc<Retention>,
     merges: BTreeMap<Shard, Task>,
-    /// Held by each merge that starts while the node's link is full.
-    one_at_a_time: Arc<Mutex<()>>,
+    pacers: Arc<Pacers>,
     /// The shards whose leftovers from earlier tenures have been looked for.
     swept: BTreeSet<Shard>,
     collecting: Vec<Position>,
@@ -51,13 +48,13 @@ pub struct Chores {
 }
 
 impl Chores {
-    pub fn new(lane: Arc<Running>, retention: Arc<Retention>) -> Self {
+    pub fn new(lane: Arc<Running>, retention: Arc<Retention>, pacers: Arc<Pacers>) -> Self {
         let (report, reports) = unbounded_channel();
         Self {
             lane,
             retention,
             merges: BTreeMap::new(),
-            one_at_a_time: Arc::default(),
+            pacers,
             swept: BTreeSet::new(),
             collecting: Vec::new(),
             garbage: Arc::default(),
@@ -106,15 +103,12 @@ impl Chores {
     }
 
     /// Starts a merge, unless the shard has one that [`Chores::end_merge`] has not ended.
-    pub fn merge(&mut self, Holding { shard, tenure, history }: Holding, delay: Duration) {
+    pub fn merge(&mut self, Holding { shard, tenure, history }: Holding) {
         self.merges.entry(shard).or_insert_with(|| {
             let (retention, report) = (self.retention.clone(), self.report.clone());
-            let (lane, one_at_a_time) = (self.lane.clone(), self.one_at_a_time.clone());
+            let pacers = self.pacers.clone();
             self.lane.env.host.start(async move {
-                sleep(delay).await;
-                let _alone =
-                    OptionFuture::from(lane.is_congested().then(|| one_at_a_time.lock())).await;
-                let merged = retention.merge(shard, tenure, &history).await;
+                let merged = retention.merge(shard, tenure, &history, &pacers.merges).await;
                 drop(report.send(Done::Merge(shard, tenure, merged.map(|e| e.map(Box::new)))));
             })
         });

@@ -1,14 +1,14 @@
 //! Writes a lane's durable commits into segments, while its keeper goes on with other things.
 
-use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, sync::Arc};
 
 use fencepost_core::{Lsn, Result, Shard, VolumeCommits, VolumeName};
 use fencepost_history::Edit;
 use futures::future::join_all;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use super::{Running, chores::Holding};
+use super::{Running, chores::Holding, pacers::Pacers};
 
 /// The last LSN of each volume that a flush wrote.
 pub type Reached = Vec<(VolumeName, Lsn)>;
@@ -29,38 +29,34 @@ pub struct Flush {
 }
 
 impl Flush {
-    /// Starts to put a segment for each of `shards`. They start evenly over `spread`, by the clock, so
-    /// a put that hangs holds up no other.
+    /// Starts to put a segment for each of `shards`, in the turns that `pacers` give.
     pub fn start(
         lane: &Arc<Running>,
         (slots, held): (u64, BTreeSet<Shard>),
         shards: Vec<(Holding, Vec<VolumeCommits>)>,
-        spread: Duration,
+        pacers: Arc<Pacers>,
     ) -> Self {
         let (hurry, (report, written)) = (CancellationToken::new(), oneshot::channel());
-        let (running, hurried, count) = (lane.clone(), hurry.clone(), shards.len() as u32);
+        let (env, hurried) = (lane.env.clone(), hurry.clone());
         lane.spawn(async move {
-            let (history, hurried) = (&running.env.history, &hurried);
-            let is_full = || !spread.is_zero() && !hurried.is_cancelled() && running.is_congested();
-            let put = |(held, runs): (Holding, Vec<VolumeCommits>), place: u32| async move {
-                drop(timeout(spread * place / count, hurried.cancelled()).await);
+            let (history, hurried, pacer) = (&env.history, &hurried, &pacers.flushes);
+            let put = |(held, runs): (Holding, Vec<VolumeCommits>)| async move {
+                let commits = runs.iter().flat_map(|(_, run)| run);
+                let turn = pacer.turn(commits.map(|commit| commit.weight_bytes()).sum());
+                let pace = hurried.run_until_cancelled(turn).await.unwrap_or_default();
                 let last = |(name, run): &VolumeCommits| Some((name.clone(), run.last()?.lsn()));
                 let upto = runs.iter().filter_map(last).collect();
-                let edit = history
-                    .flush_yielding(held.shard, held.tenure, &held.history, runs, is_full)
-                    .await?;
+                let edit =
+                    history.flush_paced(held.shard, held.tenure, &held.history, runs, pace).await?;
                 Ok((held.shard, edit, upto))
             };
-            let segments = join_all(Vec::from_iter(
-                shards.into_iter().zip(0..).map(|(shard, place)| put(shard, place)),
-            ))
-            .await;
+            let segments = join_all(Vec::from_iter(shards.into_iter().map(put))).await;
             drop(report.send(Written { slots, held, segments }));
         });
         Self { hurry, written }
     }
 
-    /// Starts all the puts that are waiting for their time.
+    /// Starts all the puts that are waiting for their turn, at full speed.
     pub fn hurry(&self) {
         self.hurry.cancel();
     }

@@ -13,6 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::chores::{Chores, Done, Holding};
 use super::flush::{Flush, Reached, Written};
+use super::pacers::{BACKLOG_BYTES, Pacers};
 use super::{Departure, Retention, Running, gifts::Gifts, start::DamagedShards};
 use crate::transport::{Order, placements};
 
@@ -23,20 +24,10 @@ const SAVE_GAP: Duration = Duration::from_secs(1);
 const FLUSH_BYTES: usize = 32 << 20;
 /// The same with this many slots above the floor, which a successor would have to read.
 const FLUSH_SLOTS: u64 = 600;
-/// A routine flush spreads its puts over a flush gap divided by this. All together they would fill the
-/// node's link and cores for a moment, and commits would wait behind them.
-const FLUSH_SPREAD_DIVISOR: u32 = 4;
-/// On a full link it takes this many gaps.
-const CONGESTED_SPREAD_GAPS: u32 = 5;
-/// With this much to compact, as in a bulk load, it starts them all at once: commits will soon be refused.
-const BACKLOG_BYTES: usize = 96 << 20;
 /// A lane that cannot write its manifest for this long leaves, if that keeps it from selling.
 const SAVE_PATIENCE: Duration = Duration::from_secs(20);
 /// The sequencer keeps what a flush wrote until the next one, unless it is more than this.
 const KEPT_BYTES_MAX: usize = 2 * FLUSH_BYTES;
-/// Shards are flushed together, so their merges fall due together. They start at random within this
-/// many flush gaps, or their burst of puts would delay slots.
-const MERGE_SPREAD_GAPS: u32 = 4;
 /// A lane that has had no shard for this long stops.
 const VACANT_MAX: Duration = Duration::from_secs(15);
 
@@ -52,6 +43,7 @@ pub struct Keeper {
     pub(super) chores: Chores,
     pub(super) gifts: Gifts,
     pub(super) flush: Option<Flush>,
+    pacers: Arc<Pacers>,
     /// The manifest as it will next be written. If a write is lost or given up, the lane ends.
     pub(super) manifest: Manifest,
     /// The fences above the floor.
@@ -73,8 +65,10 @@ impl Keeper {
         fences: Vec<Position>,
         damaged: DamagedShards,
     ) -> Self {
+        let pacers = Arc::new(Pacers::new(lane.env.config.tuning.flush_gap));
         Self {
-            chores: Chores::new(lane.clone(), retention),
+            chores: Chores::new(lane.clone(), retention, pacers.clone()),
+            pacers,
             gifts: Gifts::new(lane.clone()),
             flush: None,
             lane,
@@ -91,11 +85,12 @@ impl Keeper {
     pub async fn run(mut self, orders: UnboundedReceiver<Order>) {
         // Whoever we pass a shard or the lane to does not wait for our predecessor's lease.
         sleep(self.lane.speaks_at.saturating_sub(self.lane.env.host.uptime())).await;
-        let lane = self.lane.clone();
+        let (lane, pacers) = (self.lane.clone(), self.pacers.clone());
         let reason = tokio::select! {
             biased;
             Err(reason) = self.keep(orders) => reason,
             never = make_room(&lane) => match never {},
+            never = pacers.give_way(&lane) => match never {},
         };
         self.lane.end(reason);
     }
@@ -123,7 +118,7 @@ impl Keeper {
                     }
                     if retained_at.elapsed() > self.lane.env.config.tuning.retention_gap {
                         retained_at = Instant::now();
-                        Shard::all().for_each(|shard| self.start_merge(shard, Duration::ZERO));
+                        Shard::all().for_each(|shard| self.start_merge(shard));
                     }
                     self.tend().await?;
                 }
@@ -151,7 +146,7 @@ impl Keeper {
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
             self.forget_adopted_gifts().await;
-            self.start_flush(self.flush_spread(waiting_bytes));
+            self.start_flush();
             Ok(())
         } else if self.unsaved || inbox != self.manifest.inbox {
             self.save(BTreeMap::new()).await
@@ -169,14 +164,14 @@ impl Keeper {
     }
 
     /// Starts to write every durable commit into segments. The last flush must have been saved.
-    pub(super) fn start_flush(&mut self, spread: Duration) {
+    pub(super) fn start_flush(&mut self) -> &Flush {
         // Lanes that start together must drift apart, or all compress at once and commits wait.
         let stagger = self.lane.env.host.jitter(self.lane.env.config.tuning.flush_gap / 2);
         self.flushed_at = Instant::now() + stagger;
         let (cut, held) = (self.cut(), self.manifest.held().map(|(shard, ..)| shard).collect());
         let holding = |shard| self.holding(shard).expect("a carried shard is in the manifest");
         let shards = cut.shards.into_iter().map(|(shard, runs)| (holding(shard), runs)).collect();
-        self.flush = Some(Flush::start(&self.lane, (cut.slots, held), shards, spread));
+        self.flush.insert(Flush::start(&self.lane, (cut.slots, held), shards, self.pacers.clone()))
     }
 
     pub(super) async fn save_flush(&mut self, written: Written) -> Result<(), Departure> {
@@ -246,15 +241,6 @@ impl Keeper {
         Ok(())
     }
 
-    fn flush_spread(&self, waiting_bytes: usize) -> Duration {
-        let flush_gap = self.lane.env.config.tuning.flush_gap;
-        match waiting_bytes {
-            BACKLOG_BYTES.. => Duration::ZERO,
-            _ if self.lane.is_congested() => flush_gap * CONGESTED_SPREAD_GAPS,
-            _ => flush_gap / FLUSH_SPREAD_DIVISOR,
-        }
-    }
-
     /// The first slot of this sequencer's own that lies above the floor.
     fn first_uncompacted_slot(&self) -> u64 {
         let floor = self.manifest.floor;
@@ -288,9 +274,8 @@ impl Keeper {
         });
         self.chores.delete(mem::take(&mut self.garbage));
         self.chores.collect_epochs(&self.manifest.ended);
-        let spread = self.lane.env.config.tuning.flush_gap * MERGE_SPREAD_GAPS;
         for shard in reached.into_keys() {
-            self.start_merge(shard, self.lane.env.host.jitter(spread));
+            self.start_merge(shard);
             // Until the floor has passed the fences, the log may hold an earlier tenure's upload.
             if let Some(holding) = self.holding(shard).filter(|_| self.fences.is_empty()) {
                 self.chores.sweep(holding);
@@ -333,9 +318,9 @@ impl Keeper {
         self.lane.env.is_stopping() || (!is_selling && began.elapsed() > SAVE_PATIENCE)
     }
 
-    fn start_merge(&mut self, shard: Shard, delay: Duration) {
+    fn start_merge(&mut self, shard: Shard) {
         if let Some(holding) = self.holding(shard) {
-            self.chores.merge(holding, delay);
+            self.chores.merge(holding);
         }
     }
 
@@ -356,7 +341,7 @@ impl Keeper {
                         // Under load the next flush saves it, at no extra cost.
                         self.unsaved =
                             self.lane.with(|core| core.sequencer.uncompacted_bytes() == 0);
-                        self.start_merge(shard, Duration::ZERO);
+                        self.start_merge(shard);
                     }
                     Err(error @ Error::Damaged { .. }) => {
                         tracing::error!(%shard, "cannot merge: {error}")

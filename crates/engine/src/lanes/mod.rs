@@ -10,6 +10,7 @@ mod flush;
 mod gifts;
 mod keeper;
 mod moves;
+mod pacers;
 mod retention;
 mod roster;
 mod running;

@@ -67,7 +67,7 @@ impl Keeper {
         }
         self.shorten_tail().await?;
         self.lane.drained(self.close(moves.keys().copied(), None)).await;
-        self.start_flush(Duration::ZERO);
+        self.start_flush().hurry();
         let written = Flush::written(&mut self.flush).await;
         let Flushed { reached, failure } = self.list_flush(written).await;
         if let Some(error) = failure {
@@ -95,7 +95,7 @@ impl Keeper {
         let tail_bytes = self.lane.with(|core| core.sequencer.uncompacted_bytes());
         match &self.flush {
             Some(flush) => flush.hurry(),
-            None if tail_bytes > TAIL_BYTES_MAX => self.start_flush(Duration::ZERO),
+            None if tail_bytes > TAIL_BYTES_MAX => self.start_flush().hurry(),
             None => return Ok(()),
         }
         let written = Flush::written(&mut self.flush).await;

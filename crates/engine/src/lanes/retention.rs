@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use fencepost_bucket::Pacer;
 use fencepost_consumers::{Consumers, expire, horizon};
 use fencepost_core::{Result, Shard, Tenure};
 use fencepost_history::{Edit, Horizon, ShardHistory};
@@ -26,9 +27,11 @@ impl Retention {
         shard: Shard,
         tenure: Tenure,
         history: &ShardHistory,
+        pacer: &Pacer,
     ) -> Result<Option<Edit>> {
         let horizon = self.horizon(history).await;
-        let merged = self.env.history.merge(shard, tenure, history, &horizon).await?;
+        let merged =
+            self.env.history.merge_paced(shard, tenure, history, &horizon, Some(pacer)).await?;
         let Some(edit) = merged else { return Ok(None) };
         match self.permits(shard, history, &edit).await {
             Ok(true) => Ok(Some(edit)),

@@ -86,6 +86,9 @@ impl Running {
                 warned_at = Some(Instant::now());
                 tracing::warn!(lane = %self.lane, "the lane is offered more than it can carry, and rations; look at this node's link and processor");
             }
+            if self.is_congested() {
+                self.env.store.note_full_link();
+            }
             // A full link would be as full at a successor, which would also have to read the log.
             let hesitation = self.env.detector.hesitation(self.lane);
             if stall.tick(proof, hesitation, &self.env.store) && !self.is_congested() {

@@ -1,7 +1,6 @@
 //! Turns a sequencer's recent commits into a segment of level 0.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use fencepost_bucket::Pace;
@@ -14,10 +13,6 @@ use crate::format::{Cut, Cuts, Layout, Logged, ObjectId, Role, Row};
 use crate::state::{Change, Segment};
 use crate::{Edit, History, ShardHistory, Tuning};
 
-/// A move waits for its shards' last flush, which is small and so leaves much sooner.
-const SENT_WITHIN: Duration = Duration::from_millis(400);
-/// The same on a full link.
-const YIELDS_FOR: Duration = Duration::from_secs(3);
 /// A flush tries at most this many keys.
 const KEYS_MAX: u32 = 4;
 /// So few commits are packed at once. A move waits for them, and merges may hold every thread.
@@ -36,17 +31,17 @@ impl History {
         history: &ShardHistory,
         commits: Vec<VolumeCommits>,
     ) -> Result<Edit> {
-        self.flush_yielding(shard, tenure, history, commits, || false).await
+        self.flush_paced(shard, tenure, history, commits, Pace::default()).await
     }
 
-    /// [`History::flush`], whose bytes leave slowly if the link `is_full` when they are ready.
-    pub async fn flush_yielding(
+    /// [`History::flush`], whose bytes leave at a `pace`.
+    pub async fn flush_paced(
         &self,
         shard: Shard,
         tenure: Tenure,
         history: &ShardHistory,
         mut commits: Vec<VolumeCommits>,
-        is_full: impl Fn() -> bool,
+        pace: Pace,
     ) -> Result<Edit> {
         commits.retain(|(_, commits)| !commits.is_empty());
         if commits.is_empty() {
@@ -63,15 +58,15 @@ impl History {
             let (bytes, segment) =
                 if is_small { work()? } else { self.store().host().compute(work).await? };
             tries += 1;
-            let pace = match is_full() {
-                true => Pace::yielding(YIELDS_FOR, bytes.len()),
-                false => Pace::within(SENT_WITHIN, bytes.len()),
-            };
             let patience = (self.store().overdue_after(bytes.len()) + pace.time()) * tries;
             let (history, is_last) = (self.clone(), tries == KEYS_MAX);
             let mut put = Box::pin(async move { history.put(object, bytes, pace).await });
-            let stored =
-                if is_last { Ok((&mut put).await) } else { timeout(patience, &mut put).await };
+            let stored = loop {
+                match timeout(patience, &mut put).await {
+                    Err(_) if is_last || self.store().is_link_full() => {}
+                    outcome => break outcome,
+                }
+            };
             if let Ok(stored) = stored {
                 return stored
                     .map(|()| Edit { change: Change::Append(segment), garbage: Vec::new() });

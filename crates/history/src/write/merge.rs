@@ -1,11 +1,10 @@
 //! Merges neighbouring segments, one bounded step and one object at a time.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use fencepost_bucket::Pace;
+use fencepost_bucket::{Pace, Pacer};
 use fencepost_core::{Result, Shard, Tenure};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 
 use super::part::Draft;
 use super::plan::{self, Job, YOUNG_LEVEL_MAX};
@@ -14,9 +13,6 @@ use crate::fetch::Claim;
 use crate::format::{Ledger, ObjectId, Role};
 use crate::state::{Change, Inputs, Merge, Segment};
 use crate::{Edit, History, ShardHistory};
-
-/// Nothing waits for a merge, but it holds its memory meanwhile.
-const SENT_WITHIN: Duration = Duration::from_secs(6);
 
 impl History {
     /// Whether the next step of [`History::merge`] belongs to a pass of retention.
@@ -33,13 +29,27 @@ impl History {
         history: &ShardHistory,
         horizon: &Horizon,
     ) -> Result<Option<Edit>> {
+        self.merge_paced(shard, tenure, history, horizon, None).await
+    }
+
+    /// [`History::merge`], once a `pacer` has given it its turn.
+    pub async fn merge_paced(
+        &self,
+        shard: Shard,
+        tenure: Tenure,
+        history: &ShardHistory,
+        horizon: &Horizon,
+        pacer: Option<&Pacer>,
+    ) -> Result<Option<Edit>> {
         let now = self.store().host().now();
         let Some(job) = plan::next(history, horizon, now, &self.tuning) else { return Ok(None) };
         let role = if job.level <= YOUNG_LEVEL_MAX { Role::Young } else { Role::Old };
         let object = self.new_object(shard, tenure, role);
-        let step = Box::pin(self.advance(history, &job, horizon, object));
         let weight_bytes: u64 =
             history.segments[job.inputs.clone()].iter().map(|s| s.weight_bytes).sum();
+        let turn = pacer.map(|pacer| pacer.turn(self.tuning.step_bytes.min(weight_bytes as usize)));
+        let pace = OptionFuture::from(turn).await.unwrap_or_default();
+        let step = Box::pin(self.advance(history, &job, horizon, object, pace));
         let is_large = weight_bytes > self.tuning.step_bytes as u64 / 2;
         self.budget().merge(is_large, step).await.map(Some)
     }
@@ -50,6 +60,7 @@ impl History {
         job: &Job<'_>,
         horizon: &Horizon,
         object: ObjectId,
+        pace: Pace,
     ) -> Result<Edit> {
         let segments = &history.segments[job.inputs.clone()];
         let inputs = Inputs { first: segments[0].id(), count: segments.len() };
@@ -81,7 +92,6 @@ impl History {
             return Ok(Edit { change, garbage: Vec::new() });
         }
         let (bytes, output) = self.budget().compute(move || writer.finish(object, draft)).await;
-        let pace = Pace::within(SENT_WITHIN, bytes.len());
         self.put(object, bytes, pace).await?;
 
         if let Some(resume) = stop {

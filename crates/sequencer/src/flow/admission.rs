@@ -29,6 +29,8 @@ const WARY_TICKS: u32 = 12;
 const BLAMELESS_TICKS: u32 = 60;
 /// It ends when links have been quick, and no start has had to wait, for this many ticks.
 const CALM_TICKS: u32 = 5;
+/// The weight of the latest tick in the links' own delay.
+const OWN_DELAY_WEIGHT: f64 = 0.02;
 /// A volume is heavy for a while after it has made this share of the offered load.
 const HEAVY_SHARE: f64 = 1.0 / 16.0;
 const HEAVY_FOR: Duration = Duration::from_secs(3);
@@ -70,6 +72,8 @@ pub(crate) struct Admission {
     terms: Arc<Terms>,
     ticked_at: Duration,
     delay: Duration,
+    /// A running mean of that while the link is not full, as busy machines have some delay anyway.
+    own_delay: Duration,
     slow_ticks: u32,
     calm_ticks: u32,
     /// Counts down from when links were last slow.
@@ -94,6 +98,11 @@ impl Admission {
     /// How long most links delay their messages.
     pub fn delay(&self) -> Duration {
         self.delay
+    }
+
+    /// How much of that is more than usual.
+    pub fn queue(&self) -> Duration {
+        self.delay.saturating_sub(self.own_delay)
     }
 
     /// The terms, and how old they are.
@@ -159,12 +168,17 @@ impl Admission {
         let was_reached = !self.longest_wait().is_zero();
         self.calm_ticks =
             if is_slow || is_full || was_reached { 0 } else { self.calm_ticks.saturating_add(1) };
+        if !is_late && !self.is_rationing() && !self.links_were_slow() {
+            self.own_delay = self.own_delay.mul_f64(1.0 - OWN_DELAY_WEIGHT)
+                + self.delay.mul_f64(OWN_DELAY_WEIGHT);
+        }
+        let queue = self.queue();
         match (&mut self.limit, delay) {
             (None, _) if is_full => {
-                self.limit = Some(Limit::new(self.all_offered(), delay.unwrap_or_default(), now));
+                self.limit = Some(Limit::new(self.all_offered(), queue, now));
             }
             _ if self.calm_ticks >= CALM_TICKS => self.limit = None,
-            (Some(limit), Some(delay)) => limit.adjust(now, delay, was_reached && !is_backed_up),
+            (Some(limit), Some(_)) => limit.adjust(now, queue, was_reached && !is_backed_up),
             _ => {}
         }
     }

@@ -3,8 +3,8 @@
 //! This is a congestion controller, and borrows from TCP's. The rate is that of a window which goes
 //! round once in [`CYCLE`] plus the delay, so it gives way to a queue at once. The window falls when
 //! the delay is over its aim, but only once in each cycle, since a cut takes that long to show.
-//! Otherwise it rises: slowly near the size at which it last had to fall, and quickly far from it, as
-//! in CUBIC. So it soon recovers when the queue was not of its own making, or the link has become wider.
+//! Otherwise it rises: slowly while there is any queue, and quickly when there is none, the more so far
+//! from the size at which it last had to fall. So it soon recovers when the link has become wider.
 
 use std::time::Duration;
 
@@ -17,8 +17,10 @@ const DELAY_AIM: Duration = Duration::from_millis(40);
 pub(super) const RATE_MIN: f64 = 1.5e6;
 /// A cut leaves at least this share.
 const CUT_MIN: f64 = 0.7;
-/// The least and the most that one tick adds, as shares of the limit.
-const RISE_MIN: f64 = 0.02;
+/// What one tick adds, as shares of the limit: at least this for each second since the last cut, and
+/// between these two while there is no queue at all.
+const RISE_MIN: f64 = 0.002;
+const RISE_FREE: f64 = 0.15;
 const RISE_MAX: f64 = 0.5;
 
 pub(super) struct Limit {
@@ -51,8 +53,9 @@ impl Limit {
         if delay <= DELAY_AIM && was_reached {
             let distance = (self.free_rate - self.too_high).abs() / self.too_high;
             // A short buffer loses packets long before the delay reaches its aim.
-            let caution = (1.0 - delay.div_duration_f64(DELAY_AIM)).powi(4);
-            self.free_rate *= 1.0 + RISE_MIN.max(distance.min(RISE_MAX) * caution);
+            let caution = (1.0 - delay.div_duration_f64(DELAY_AIM)).powi(16);
+            let least = RISE_MIN * (now - self.cut_at).as_secs_f64();
+            self.free_rate *= 1.0 + least.max((RISE_FREE + distance) * caution).min(RISE_MAX);
             self.has_risen = true;
         } else if delay > DELAY_AIM && !is_draining && now >= self.cut_at + CYCLE + delay {
             // What would have kept the delay at its aim.

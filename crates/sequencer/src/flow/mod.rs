@@ -8,18 +8,20 @@
 //!   cursor for each volume that the node has missed, and reads on from there when receipts make
 //!   room. So a slow node costs no queue, and holds no other node up.
 //! - **The sequencer's own link, or its processor.** Receipts also show how long each link delays
-//!   its messages. When most links are slow at once, the lane rations ([`admission`]). It
+//!   its messages. When many links are slow at once, the lane rations ([`admission`]). It
 //!   adds its [`Terms`] to packets that go anyway, and nodes hold new transactions back by them.
+//!   Its packets then leave evenly ([`shaper`]).
 //!
 //! A transaction that is refused has not read a page, nor sent the sequencer anything. One that has
 //! started is not held back again, since that would waste the work that it has done.
 //!
-//! Both are state machines that are told the time. `sequencer/flow.rs` connects them.
+//! All are state machines that are told the time. `sequencer/flow.rs` connects them.
 
 pub(crate) mod admission;
 mod limit;
 pub(crate) mod outflow;
 mod queue;
+pub(crate) mod shaper;
 mod terms;
 #[cfg(test)]
 mod tests;

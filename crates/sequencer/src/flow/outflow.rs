@@ -108,12 +108,26 @@ impl Outflow {
         self.flushed_at
     }
 
-    /// The replies of the next packet.
-    pub fn flush(&mut self, now: Duration) -> impl Iterator<Item = Reply> {
-        let bytes = mem::take(&mut self.batch_bytes);
-        self.sent(bytes, now);
-        (self.flushed_at, self.due_at) = (now, None);
-        self.batch.drain(..)
+    /// The size of the replies that wait.
+    pub fn batch_bytes(&self) -> usize {
+        self.batch_bytes as usize
+    }
+
+    /// Gives replies to `send` until they reach `bytes_max`, and says what they came to. Those that
+    /// are left are due now.
+    pub fn flush(&mut self, now: Duration, bytes_max: usize, send: impl FnMut(Reply)) -> usize {
+        let (mut count, mut bytes) = (self.batch.len(), self.batch_bytes());
+        if bytes > bytes_max {
+            (count, bytes) = (0, 0);
+            while bytes < bytes_max {
+                (count, bytes) = (count + 1, bytes + self.batch[count].size_bytes());
+            }
+        }
+        self.batch.drain(..count).for_each(send);
+        self.batch_bytes -= bytes as u64;
+        self.sent(bytes as u64, now);
+        (self.flushed_at, self.due_at) = (now, (!self.batch.is_empty()).then_some(now));
+        bytes
     }
 
     pub fn sent(&mut self, bytes: u64, now: Duration) {

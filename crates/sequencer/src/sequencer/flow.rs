@@ -51,7 +51,7 @@ impl Sequencer {
 
     /// Whether this node's link is full, with commits or with anything else, or was just now.
     pub fn is_congested(&self) -> bool {
-        self.is_rationing() || self.admission.links_were_slow()
+        !self.admission.longest_wait().is_zero() || self.admission.links_were_slow()
     }
 
     /// Ends turns that have lapsed, and sets the terms for new transactions. Call it once in
@@ -62,6 +62,8 @@ impl Sequencer {
         self.count_tick(delay);
         self.admission.tick(self.now, delay, self.is_backed_up());
         self.pipeline.is_congested = self.is_congested();
+        let queue = if self.is_congested() { self.admission.queue() } else { Duration::ZERO };
+        self.shaper.tick(self.outflows.values().map(Outflow::batch_bytes).sum(), queue);
         if self.admission.is_blameless() {
             self.outflows.values_mut().for_each(|outflow| outflow.forget_quickest());
         }
@@ -76,7 +78,7 @@ impl Sequencer {
         if self.now < self.speaks_at {
             return Some(self.speaks_at);
         }
-        self.packets_due.first().map(|(due_at, _)| *due_at)
+        self.packets_due.first().map(|(due_at, _)| self.shaper.free_at().max(*due_at))
     }
 
     /// What to send to nodes, in order. Nothing until earlier sequencers' leases are out.
@@ -90,7 +92,7 @@ impl Sequencer {
             if let Some(outflow) = self.outflows.get_mut(&link)
                 && !outflow.holds_back(&reply, window_bytes_min)
             {
-                self.push_reply(link, reply);
+                self.push_in_pieces(link, reply);
             }
         }
         self.replies = replies;
@@ -98,7 +100,7 @@ impl Sequencer {
             self.catch_up(link);
         }
         while let Some(&(due_at, link)) = self.packets_due.first()
-            && due_at <= self.now
+            && self.shaper.free_at().max(due_at) <= self.now
         {
             self.packets_due.pop_first();
             if let Some(outflow) = self.outflows.get_mut(&link) {
@@ -107,10 +109,30 @@ impl Sequencer {
                     let (terms, age) = self.admission.terms(self.now);
                     outflow.push(Reply::Terms(terms, age), due_at);
                 }
-                self.replies.extend(outflow.flush(self.now).map(|reply| (link, reply)));
+                let send = |reply| self.replies.push((link, reply));
+                let bytes = outflow.flush(self.now, self.shaper.packet_bytes(), send);
+                self.shaper.sent(self.now, bytes);
+                if outflow.batch_bytes() > 0 {
+                    self.packets_due.insert((self.now, link));
+                }
             }
         }
         self.replies.drain(..)
+    }
+
+    /// A backlog may be of megabytes, which the shaper must be able to spread. Its commits then go
+    /// one by one, and following starts from the last of them.
+    fn push_in_pieces(&mut self, link: LinkId, reply: Reply) {
+        match reply {
+            Reply::Following(name, _, commits) if commits.len() > 1 && self.shaper.is_active() => {
+                let head = commits[commits.len() - 1].head;
+                for commit in commits {
+                    self.push_reply(link, Reply::Commit(name.clone(), commit));
+                }
+                self.push_reply(link, Reply::Following(name, head, Vec::new()));
+            }
+            reply => self.push_reply(link, reply),
+        }
     }
 
     /// Puts a reply into its link's next packet, and sees to it that the packet leaves in time.
@@ -125,7 +147,8 @@ impl Sequencer {
             Reply::Fresh(_) => links.min(PROOF_GAP_MS_MAX),
             _ => 0,
         };
-        let due_at = outflow.flushed_at() + Duration::from_millis(gap_ms as u64);
+        let due_at = self.now.max(outflow.flushed_at() + Duration::from_millis(gap_ms as u64));
+        self.shaper.add(reply.size_bytes());
         if let Some(before) = outflow.push(reply, due_at) {
             before.inspect(|before| _ = self.packets_due.remove(&(*before, link)));
             self.packets_due.insert((due_at, link));
@@ -177,15 +200,16 @@ impl Sequencer {
         is_near
     }
 
-    /// How long links delayed messages in this tick. It is the median, so no few slow nodes count.
+    /// How long links delayed messages in this tick. It is the upper quartile, so no few slow nodes
+    /// count. The median would not show a link that loses packets until it lost most of them.
     fn usual_delay(&mut self) -> Option<Duration> {
         let delay = |(link, outflow): (&LinkId, &mut Outflow)| {
             // A detour is slow for reasons of its own.
             outflow.tick(self.now).filter(|_| self.addresses.contains_key(link))
         };
         let mut delays: Vec<_> = self.outflows.iter_mut().filter_map(delay).collect();
-        let middle = delays.len().checked_sub(1)? / 2;
-        Some(*delays.select_nth_unstable(middle).1)
+        let quartile = delays.len().checked_sub(1)? * 3 / 4;
+        Some(*delays.select_nth_unstable(quartile).1)
     }
 
     /// Fills a link's window from its cursors.

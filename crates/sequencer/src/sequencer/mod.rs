@@ -19,7 +19,7 @@ use fencepost_history::ShardHistory;
 use rustc_hash::FxHashMap;
 
 use crate::FanOut;
-use crate::flow::{admission::Admission, outflow::Outflow};
+use crate::flow::{admission::Admission, outflow::Outflow, shaper::Shaper};
 use crate::load::{LaneCounts, ShardCounts};
 use crate::pipeline::{Pipeline, Probe, Put};
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
@@ -93,6 +93,7 @@ pub struct Sequencer {
     replies: Vec<(LinkId, Reply)>,
     scans: Scans,
     admission: Admission,
+    shaper: Shaper,
     /// The links whose next packet is to bring the terms.
     untold: BTreeSet<LinkId>,
     outflows: BTreeMap<LinkId, Outflow>,

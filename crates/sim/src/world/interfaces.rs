@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::{dice, ms};
+use super::{dice, ms, trace};
 
 /// A jumbo frame, as between the machines of a cloud.
 pub(super) const PACKET_BYTES: usize = 8934;
@@ -75,6 +75,7 @@ impl Queue {
             let starts_at = self.empty_at.map_or(now, |empty_at| empty_at.max(now));
             if starts_at - now > buffer {
                 self.carried.segments_lost += 1;
+                trace::count("network: lost segment");
                 return None;
             }
             let seconds = (bytes as f64 / bytes_per_s).max(packets as f64 / packets_per_s);

@@ -218,6 +218,9 @@ impl Reach {
         let node = self.process.node;
         let (round_trip, fate) = self.store.fate(Request { node, kind, key, body });
         trace::count(if kind == Kind::Get { "store: read" } else { "store: write" });
+        let folder =
+            if key.starts_with("shards/") { "store: segment byte" } else { "store: log byte" };
+        trace::add(folder, body.len() as u64);
         trace::tell(format_args!("sends {kind:?} {key} {}B {fate:?}", body.len()));
         self.process.processor.spend(Cost::request(body.len()));
         let arrives = !matches!(fate, Some(Fate::Lost));

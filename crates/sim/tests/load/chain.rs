@@ -104,7 +104,7 @@ impl Chain {
     pub async fn close(&self) {
         self.trade.close().await;
         println!(
-            "second   begun   saved  hot p99  others'   MB/s out  packets  reads  writes  dials  takeovers"
+            "second   begun   saved  hot p99  others'   MB/s out    log  segments  packets   lost  reads  writes  dials  takeovers"
         );
         for (second, span) in self.each_second().into_iter().enumerate() {
             let p99 = |receipts: Receipts| match receipts.percentile(0.99) {
@@ -113,13 +113,16 @@ impl Chain {
             };
             let busiest = self.busiest(&span, Way::Out);
             println!(
-                "{second:6} {:7} {:7} {:>8} {:>8} {:10.1} {:8.0} {:6} {:7} {:6} {:10}",
+                "{second:6} {:7} {:7} {:>8} {:>8} {:10.1} {:6.2} {:9.2} {:8.0} {:6} {:6} {:7} {:6} {:10}",
                 self.all(&span).0.len(),
                 self.saved_within(&span).count(),
                 p99(self.hot(&span)),
                 p99(self.ordinary(&span)),
                 busiest.0 / 1e6,
+                self.counted("store: log byte", &span) as f64 / 1e6,
+                self.counted("store: segment byte", &span) as f64 / 1e6,
                 busiest.1,
+                self.counted("network: lost segment", &span),
                 self.counted("store: read", &span),
                 self.counted("store: write", &span),
                 self.dials(&span),
