@@ -46,11 +46,13 @@ const SKEW_AT: f64 = 1.3;
 const SKEW_LOOKS: u32 = 5;
 /// Lanes are added when many have been full in so many looks.
 const FULL_LOOKS: u32 = 2;
-/// Once lanes have fitted their load for so many looks, only a far higher one moves shards at once.
+/// Once lanes have carried a load calmly for so many looks, only a far higher one moves shards at once.
 /// Any other change must be called for in so many looks: moves add work, and a fault or the backlog
 /// after it is over by then.
 const ESTABLISHED_LOOKS: u32 = 10;
 const ESTABLISHED_PATIENCE: u32 = 40;
+/// That load fades by this factor in each look, so that the evening's says nothing of the morning's.
+const CALM_LOAD_KEPT: f64 = 0.995;
 /// Refusals are repeated, so they show a higher load only if it is this many times the lanes.
 const REFUSED_AT: f64 = 2.0;
 /// With so many lanes, the others can take on the shards of one that has no hub to go to.
@@ -139,8 +141,10 @@ pub struct Planner {
     short_looks: u32,
     /// In how many looks many have been full, since they last fitted the load.
     full_looks: u32,
-    /// In how many looks since the last move the load has nearly filled them, and not risen.
-    fitting_looks: u32,
+    /// The highest recent load that they have carried calmly, and in how many looks since the last
+    /// move they have carried one like it.
+    calm_load: f64,
+    calm_looks: u32,
 }
 
 impl Planner {
@@ -199,7 +203,7 @@ impl Planner {
             self.surplus = self.surplus.filter(|_| wanted == count);
             // A move holds commits back, and their burst would look like a rise.
             self.trend.clear();
-            (self.short_looks, self.full_looks, self.fitting_looks) = (0, 0, 0);
+            (self.short_looks, self.full_looks, self.calm_looks) = (0, 0, 0);
             self.queues = Queues::default();
         }
         plan
@@ -244,11 +248,14 @@ impl Planner {
         if !is_any_full {
             self.full_looks = 0;
         }
-        let fits = !is_short
-            && self.queues.are_few(lanes.len())
-            && !self.is_rising()
-            && load > count * SHRINK_AT;
-        self.fitting_looks = self.fitting_looks.saturating_add(fits.into());
+        self.calm_load *= CALM_LOAD_KEPT;
+        if load > self.calm_load * GROW_RISING_AT {
+            self.calm_looks = 0;
+        }
+        if !is_short && self.queues.are_few(lanes.len()) && !self.is_rising() {
+            self.calm_load = self.calm_load.max(load);
+            self.calm_looks = self.calm_looks.saturating_add(1);
+        }
         let enough = if is_any_full { load / count } else { (load / count).max(1.0) };
         let is_skewed = spread::busiest(lanes, shards) > SKEW_AT * enough;
         self.skewed_looks = if is_skewed && !self.is_rising() { self.skewed_looks + 1 } else { 0 };
@@ -292,7 +299,7 @@ impl Planner {
 
     /// In how many looks a small change must be called for.
     fn patience(&self, usual: u32) -> u32 {
-        if self.fitting_looks >= ESTABLISHED_LOOKS { ESTABLISHED_PATIENCE } else { usual }
+        if self.calm_looks >= ESTABLISHED_LOOKS { ESTABLISHED_PATIENCE } else { usual }
     }
 
     fn is_rising(&self) -> bool {

@@ -59,7 +59,7 @@ impl Sequencer {
     pub fn tick(&mut self) {
         self.lapse_turns();
         let (delay, was_rationing) = (self.usual_delay(), self.is_rationing());
-        self.count_tick(delay);
+        self.count_tick();
         self.admission.tick(self.now, delay, self.is_backed_up());
         self.pipeline.is_congested = self.is_congested();
         let queue = if self.is_congested() { self.admission.queue() } else { Duration::ZERO };

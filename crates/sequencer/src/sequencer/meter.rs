@@ -13,10 +13,13 @@ const HOTTEST: usize = 5;
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
 
 impl Sequencer {
-    /// Counts a tick, given how long most links delayed messages in it.
-    pub(super) fn count_tick(&mut self, delay: Option<Duration>) {
+    /// Counts a tick, and whether most direct links had a queue in it.
+    pub(super) fn count_tick(&mut self) {
+        let direct = self.addresses.keys().filter_map(|link| self.outflows.get(link));
+        let delays = direct.filter_map(|outflow| outflow.delay(self.now));
+        let lead: isize = delays.map(|delay| if delay > QUEUE_DELAY { 1 } else { -1 }).sum();
         self.counts.ticks += 1;
-        self.counts.queued_ticks += usize::from(delay > Some(QUEUE_DELAY));
+        self.counts.queued_ticks += usize::from(lead > 0);
     }
 
     /// Counts a frame from a node, whatever is in it.

@@ -397,6 +397,15 @@ fn nothing_changes_when_all_hubs_are_slow_at_once_unless_that_lasts() {
 }
 
 #[test]
+fn a_fault_under_a_light_load_teaches_no_capacity() {
+    let mut cluster = Cluster::large();
+    cluster.changes(&trade(8000.0));
+    cluster.is_slow = true;
+    assert!((0..30).all(|_| !cluster.look(&trade(8000.0))));
+    assert_eq!(cluster.planner.lessons, Lessons::default());
+}
+
+#[test]
 fn a_bulk_load_gets_no_lane_at_first_then_half_of_the_hubs_and_then_one_on_each() {
     let mut cluster = Cluster { commit_bytes: 500e3, ..Cluster::new(8) };
     let mut lanes_after = |looks| {
