@@ -23,7 +23,7 @@ pub struct Load {
     pub is_full: bool,
     /// The bytes that it sent, counted as in [`Demand`].
     pub sent_bytes_per_s: f64,
-    /// For what share of the time a queue stood in most of its links.
+    /// For what share of the time a queue stood in most of its links, or starts waited for room in them.
     pub queued_share: f64,
     /// How many volumes the lane holds.
     pub volumes: usize,
@@ -72,7 +72,7 @@ pub(crate) struct LaneCounts {
     /// The batches in those slots, copies included.
     pub batches: usize,
     pub ticks: usize,
-    /// Those in which most links had a queue.
+    /// Those in which there was a queue.
     pub queued_ticks: usize,
 }
 

@@ -27,7 +27,12 @@ impl Suspects {
         shards: &ByShard,
         shunned: &mut Vec<String>,
     ) {
-        let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, slow_share(hub, lanes, shards))));
+        // One lane's queue has nothing to be compared with. And where no hub is idle, fewer lanes
+        // would only make the other links fuller.
+        let is_idle = |hub: &Hub| !hub.runs_any(lanes) && !shunned.contains(&hub.address);
+        let queues_count = lanes.len() > 1 && hubs.iter().any(is_idle);
+        let queued = |hub| if queues_count { queued_share(hub, lanes, shards) } else { 0.0 };
+        let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, hub.late_share.max(queued(hub)))));
         let good = Vec::from_iter(slow.iter().filter(|(hub, _)| !shunned.contains(&hub.address)));
         let mut room = (slow.len() / HUBS_PER_SHUNNED).saturating_sub(slow.len() - good.len());
         let mut suspects = BTreeMap::new();
@@ -57,11 +62,9 @@ impl Suspects {
     }
 }
 
-fn slow_share(hub: &Hub, lanes: &[LaneLoad], shards: &ByShard) -> f64 {
+fn queued_share(hub: &Hub, lanes: &[LaneLoad], shards: &ByShard) -> f64 {
     // A busier lane would have its queue on any hub.
     let most = SKEW_AT * shards.iter().sum::<f64>() / lanes.len() as f64;
     let is_own = |lane: &&LaneLoad| lane.node == hub.address && spread::share(lane, shards) <= most;
-    let queued = lanes.iter().filter(is_own).map(|lane| lane.load.queued_share);
-    // One lane's queue has nothing to be compared with.
-    queued.filter(|_| lanes.len() > 1).fold(hub.late_share, f64::max)
+    lanes.iter().filter(is_own).map(|lane| lane.load.queued_share).fold(0.0, f64::max)
 }

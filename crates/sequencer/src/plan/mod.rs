@@ -40,10 +40,13 @@ const AHEAD_LOOKS: f64 = 10.0;
 const AHEAD_FACTOR_MAX: f64 = 4.0;
 /// Lanes are dropped when no more than this share of them was wanted for all of the shrink delay.
 const SHRINK_AT: f64 = 0.8;
-/// Shards are spread again when one lane has this many times both its aim and the mean, for so
-/// many looks in a row.
+/// Shards are spread again when one lane has this many times the mean, for so many looks in a row.
+/// A rising load will soon move shards anyway, and needs a higher factor.
 const SKEW_AT: f64 = 1.3;
+const SKEW_RISING_AT: f64 = 2.0;
 const SKEW_LOOKS: u32 = 5;
+/// Not while that lane is this light, though.
+const SKEW_LOAD_MIN: f64 = 0.4;
 /// Lanes are added when many have been full in so many looks.
 const FULL_LOOKS: u32 = 2;
 /// Once lanes have carried a load calmly for so many looks, only a far higher one moves shards at once.
@@ -55,8 +58,8 @@ const ESTABLISHED_PATIENCE: u32 = 40;
 const CALM_LOAD_KEPT: f64 = 0.995;
 /// Refusals are repeated, so they show a higher load only if it is this many times the lanes.
 const REFUSED_AT: f64 = 2.0;
-/// With so many lanes, the others can take on the shards of one that has no hub to go to.
-const SPARES_ONE_FROM: usize = 8;
+/// When the load needs every hub, one in so many may still stay idle because it is shunned.
+const HUBS_PER_SPARED: usize = 8;
 /// A cluster keeps a lane for each so many nodes, up to a few, so that a rush does not begin on one
 /// link. A quiet lane costs the bucket only its reads.
 const NODES_PER_KEPT_LANE: usize = 64;
@@ -163,39 +166,43 @@ impl Planner {
         let bulk_hubs = self.weights.hubs_for_bulk(now, lanes, hubs.len());
         // A bulk load fills any link and any processor, so it teaches nothing.
         let are_full = bulk_hubs.is_none() && self.learn_capacity(aims, lanes, hubs);
-        let good = hubs.iter().filter(|hub| !self.is_shunned(&hub.address)).count().max(1);
-        let (aim, usable) = (self.aim(aims), bulk_hubs.unwrap_or(good));
+        let order = self.best_first(hubs);
+        let good = &order[..order.partition_point(|hub| !self.is_shunned(hub))];
+        let usable = bulk_hubs.unwrap_or(good.len().max(hubs.len() - hubs.len() / HUBS_PER_SPARED));
+        let aim = self.aim(aims);
         let offered = weights::needed(lanes, aim, usable, true);
         let is_due =
             self.full_looks >= self.patience(FULL_LOOKS) || offered > count as f64 * REFUSED_AT;
         let counts_refusals = bulk_hubs.is_some() || (are_full && is_due);
         let load = weights::needed(lanes, aim, usable, counts_refusals);
-        // What a full lane accepts says little about how its shards compare with others.
-        self.weights.look(lanes.iter().filter(|lane| counts_refusals || !lane.load.is_full));
+        self.weights.look(lanes, counts_refusals);
         let shards = self.weights.shards(load, aim);
         if bulk_hubs.is_none() {
             self.suspects.look(hubs, lanes, &shards, &mut self.lessons.shunned);
         }
         self.note_load(lanes, load, &shards);
-        let (fewest, order) = (fewest(aims, lanes, hubs.len()), self.best_first(hubs));
+        if bulk_hubs.is_some() {
+            self.calm_load = 0.0;
+        }
+        let fewest = fewest(aims, lanes, hubs.len());
         let needed = lanes_for(load).max(fewest);
         let at_once = if are_full && is_due { needed } else { fewest };
         let grown = self.growth(count, usable).max(at_once).min(Shard::COUNT);
         let shrunk = self.shrinkage(now, aims.shrink_delay, count, lanes_for(offered).max(fewest));
         let misplaced = lanes.iter().find(|lane| self.is_shunned(&lane.node));
-        let idle = order[..good].iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub));
+        let idle = good.iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub));
         let wanted = match (shrunk, misplaced, idle) {
             _ if grown > count => grown,
             (Some(shrunk), ..) => shrunk,
-            (_, Some(lane), Some(idle)) if !self.is_shunned(idle) => {
+            (_, Some(lane), Some(idle)) => {
                 // As after a move, a burst follows.
                 self.trend.clear();
                 return Some(Plan::HandOver(lane.lane, idle.clone()));
             }
             // That frees a hub, unless the lane that goes is the misplaced one itself.
-            (_, Some(_), None) if count > needed && count >= SPARES_ONE_FROM => count - 1,
+            (_, Some(_), None) if count > needed.max(usable) && bulk_hubs.is_none() => count - 1,
             _ if self.skewed_looks >= self.patience(SKEW_LOOKS) => count,
-            _ => return spread::uncrowd(lanes, &order[..good]),
+            _ => return spread::uncrowd(lanes, &order),
         };
         let plan = spread::spread(lanes, &shards, &order, wanted);
         self.skewed_looks = 0;
@@ -204,7 +211,7 @@ impl Planner {
             // A move holds commits back, and their burst would look like a rise.
             self.trend.clear();
             (self.short_looks, self.full_looks, self.calm_looks) = (0, 0, 0);
-            self.queues = Queues::default();
+            (self.queues, self.calm_load) = (Queues::default(), 0.0);
         }
         plan
     }
@@ -244,8 +251,7 @@ impl Planner {
         self.trend.push_back(load);
         let is_short = load > count * GROW_AT + GROW_MARGIN;
         self.short_looks = if is_short { self.short_looks + 1 } else { 0 };
-        let is_any_full = lanes.iter().any(|lane| self.queues.is_full(lane.lane));
-        if !is_any_full {
+        if !lanes.iter().any(|lane| self.queues.is_full(lane.lane)) {
             self.full_looks = 0;
         }
         self.calm_load *= CALM_LOAD_KEPT;
@@ -256,9 +262,9 @@ impl Planner {
             self.calm_load = self.calm_load.max(load);
             self.calm_looks = self.calm_looks.saturating_add(1);
         }
-        let enough = if is_any_full { load / count } else { (load / count).max(1.0) };
-        let is_skewed = spread::busiest(lanes, shards) > SKEW_AT * enough;
-        self.skewed_looks = if is_skewed && !self.is_rising() { self.skewed_looks + 1 } else { 0 };
+        let skew_at = if self.is_rising() { SKEW_RISING_AT } else { SKEW_AT };
+        let is_skewed = spread::busiest(lanes, shards) > SKEW_LOAD_MIN.max(skew_at * load / count);
+        self.skewed_looks = if is_skewed { self.skewed_looks + 1 } else { 0 };
     }
 
     /// How many lanes the trend calls for, if that is enough more than `count`.

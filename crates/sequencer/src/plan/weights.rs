@@ -95,10 +95,15 @@ pub(super) fn load_of(lane: &LaneLoad, aim: Aim) -> f64 {
 pub(super) fn needed(lanes: &[LaneLoad], aim: Aim, hubs: usize, counts_refusals: bool) -> f64 {
     let mut sum = Cost::default();
     for lane in lanes {
-        let share = if counts_refusals { 1.0 } else { 1.0 / lane.load.shortfall() };
+        let share = counted_share(lane, counts_refusals);
         sum = lane.load.shards.iter().fold(sum, |sum, (_, demand)| sum.plus(*demand, share));
     }
     sum.load(aim).min(hubs as f64).max(sum.commits / aim.commits)
+}
+
+/// How much of what a lane is offered counts.
+fn counted_share(lane: &LaneLoad, counts_refusals: bool) -> f64 {
+    if counts_refusals { 1.0 } else { 1.0 / lane.load.shortfall() }
 }
 
 pub(super) struct Weights {
@@ -115,18 +120,27 @@ impl Default for Weights {
 
 impl Weights {
     /// Takes the reports of one look.
-    pub fn look<'a>(&mut self, lanes: impl Iterator<Item = &'a LaneLoad>) {
-        for (shard, demand) in lanes.flat_map(|lane| &lane.load.shards) {
-            let mean = &mut self.means[shard.index()];
-            *mean = mean.times(1.0 - SMOOTHING).plus(*demand, SMOOTHING);
+    pub fn look(&mut self, lanes: &[LaneLoad], counts_refusals: bool) {
+        for lane in lanes {
+            for (shard, demand) in &lane.load.shards {
+                let mean = &mut self.means[shard.index()];
+                let weight = SMOOTHING * counted_share(lane, counts_refusals);
+                let next = mean.times(1.0 - SMOOTHING).plus(*demand, weight);
+                // A shard whose lane refuses some of its commits has not become any lighter.
+                if !lane.load.is_full || next.commits > mean.commits {
+                    *mean = next;
+                }
+            }
         }
     }
 
     /// Each shard's part of the cluster's load. An idle one has a little, so that those spread too.
+    /// A bulk load wanders from shard to shard, so half of it is shared out evenly.
     pub fn shards(&self, load: f64, aim: Aim) -> ByShard {
         let weights = self.means.map(|mean| mean.in_lanes(aim).iter().sum::<f64>() + 1e-6);
-        let sum: f64 = weights.iter().sum();
-        weights.map(|weight| weight / sum * load + 1e-9)
+        let (sum, even) = (weights.iter().sum::<f64>(), self.bulk_since.map_or(0.0, |_| 0.5));
+        let part = |weight| weight / sum * (1.0 - even) + even / Shard::COUNT as f64;
+        weights.map(|weight| part(weight) * load + 1e-9)
     }
 
     /// How many hubs a bulk load may have, if that is what the load is and it is still young.

@@ -13,13 +13,15 @@ const HOTTEST: usize = 5;
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
 
 impl Sequencer {
-    /// Counts a tick, and whether most direct links had a queue in it.
+    /// Counts a tick, and whether most direct links had a queue in it. Rationing keeps that queue
+    /// short by having starts wait instead, so those count too, unless they wait for the store.
     pub(super) fn count_tick(&mut self) {
         let direct = self.addresses.keys().filter_map(|link| self.outflows.get(link));
         let delays = direct.filter_map(|outflow| outflow.delay(self.now));
         let lead: isize = delays.map(|delay| if delay > QUEUE_DELAY { 1 } else { -1 }).sum();
+        let starts_wait = !self.admission.longest_wait().is_zero() && !self.is_backed_up();
         self.counts.ticks += 1;
-        self.counts.queued_ticks += usize::from(lead > 0);
+        self.counts.queued_ticks += usize::from(lead > 0 || starts_wait);
     }
 
     /// Counts a frame from a node, whatever is in it.

@@ -328,6 +328,15 @@ fn with_no_idle_hub_the_others_take_on_the_shards_of_a_starved_one() {
 }
 
 #[test]
+fn a_load_that_needs_every_hub_does_without_few_of_them() {
+    let mut cluster = Cluster::thin(2000.0);
+    cluster.changes(&trade(15_000.0));
+    cluster.starve(&cluster.hubs.clone()[..5]);
+    cluster.changes(&trade(15_000.0));
+    assert_eq!((cluster.homes.len(), cluster.changes(&trade(15_000.0))), (14, 0));
+}
+
+#[test]
 fn no_hub_is_left_for_a_short_stall_or_when_all_are_late() {
     let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
     cluster.changes(&peak);
@@ -403,6 +412,22 @@ fn a_fault_under_a_light_load_teaches_no_capacity() {
     cluster.is_slow = true;
     assert!((0..30).all(|_| !cluster.look(&trade(8000.0))));
     assert_eq!(cluster.planner.lessons, Lessons::default());
+}
+
+#[test]
+fn lanes_that_a_bulk_load_has_left_uneven_are_evened_out_before_the_trade_fills_one() {
+    let mut cluster = Cluster { commit_bytes: 500e3, ..Cluster::new(16) };
+    cluster.aims.lanes_min = 16;
+    cluster.changes(&[&[50.0; 11][..], &[0.0; Shard::COUNT - 11]].concat());
+    cluster.commit_bytes = 10e3;
+    cluster.capacity = Box::new(|_| 2500.0);
+    for second in 1..=30 {
+        let rates = trade(750.0 * second.min(20) as f32);
+        cluster.look(&rates);
+        assert!(!cluster.is_any_full(&rates), "in second {second}");
+    }
+    let lanes = cluster.loads(&trade(15_000.0));
+    assert!(lanes.iter().all(|lane| lane.load.commits_per_s < 1600.0));
 }
 
 #[test]
