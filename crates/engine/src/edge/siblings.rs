@@ -12,16 +12,15 @@ use fencepost_core::{
 use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Edge, replica::Replica};
 use crate::cache::Cache;
 use crate::transport::{Call, decode};
 
-/// A sibling has about as long as the bucket would take.
-const PATIENCE: Duration = Duration::from_millis(200);
-/// A miss waits this long behind others. Giving up sooner would add to a busy node's work.
-const QUEUE_PATIENCE: Duration = Duration::from_millis(600);
+/// A miss waits this long for a sibling that is not silent, behind other misses too. Giving up
+/// sooner would add to a busy node's work.
+const PATIENCE: Duration = Duration::from_millis(800);
 /// When no sibling had what was wanted, misses go to the bucket for this long.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
 /// Other pages of a small volume come along: this many at first, and twice as many each time up to a limit.
@@ -126,13 +125,15 @@ impl Edge {
         at: Lsn,
         pages: &[PageNo],
     ) -> Option<Vec<Page>> {
-        let _turn = timeout(QUEUE_PATIENCE, self.copying.acquire()).await.ok()?;
-        if self.env.detector.is_silent(address) {
+        let detector = &self.env.detector;
+        let deadline = Instant::now() + PATIENCE + detector.health(address).slack();
+        let _turn = timeout_at(deadline, self.copying.acquire()).await.ok()?;
+        if detector.is_silent(address) {
             return None;
         }
         let asked = [pages, &self.pages_along(replica, pages)].concat();
         let call = Call::Pages(replica.volume.clone(), at, asked.clone());
-        let answer = timeout(PATIENCE, self.env.detector.ask(address, &call)).await.ok()??;
+        let answer = timeout_at(deadline, detector.ask(address, &call)).await.ok()??;
         let copies = decode::<Option<Copies>>(&answer)??;
         let own = replica.state_at(copies.state.lsn).filter(|own| own.lsn <= at);
         let Copies { state, pages: copies, .. } =

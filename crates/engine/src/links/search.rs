@@ -64,13 +64,14 @@ impl Linker {
         let is_watcher = clues.watchers.contains(me);
         let crowd = if is_watcher { 1.0 } else { crowd(nodes) };
         let spread = if self.env.may_sequence() { crowd.min(TAKERS_CROWD_MAX) } else { crowd };
+        let jitter = self.env.host.jitter(HEIRS_LEAD.mul_f64(spread));
         let search = Search {
             linker: self,
             env: &self.env,
             lane,
             inquiry: Mutex::new(Inquiry::new(clues.clone(), me.clone())),
             changed: Notify::new(),
-            lead: HEIRS_LEAD + self.env.host.jitter(HEIRS_LEAD.mul_f64(spread)),
+            lead: HEIRS_LEAD + jitter + self.env.detector.own_slack(),
             crowd,
             is_watcher,
         };
@@ -149,13 +150,8 @@ impl Search<'_> {
             let inquiry = self.inquiry.lock();
             (its_epoch(&inquiry), inquiry.clues.silent.filter(|_| inquiry.returns == 0))
         };
-        let mut time = ANSWER_TIME.mul_f64(self.crowd.min(DIALS_CROWD_MAX));
-        if epoch.is_some() && epoch == silent {
-            // The link to a slow sequencer is probably only full, and a new one would be too.
-            sleep(slack).await;
-        } else {
-            time = time * 2 + slack;
-        }
+        let answer_times = if epoch.is_some() && epoch == silent { 1 } else { 2 };
+        let time = ANSWER_TIME.mul_f64(self.crowd.min(DIALS_CROWD_MAX)) * answer_times + slack;
         let unreached = || self.note(|known| known.unreached |= its_epoch(known).is_some());
         let dial = self.linker.dial(self.lane, &node, None, DIAL_PATIENCE + slack);
         // A dial to an heir may become the one to the sequencer while it is out.

@@ -23,13 +23,6 @@ const PING_GAP: Duration = Duration::from_millis(125);
 const INBOX_PING_GAP: Duration = Duration::from_millis(400);
 /// A link through the bucket may be silent for at least this long.
 const INBOX_SILENCE_MIN: Duration = Duration::from_millis(1500);
-/// A silent link whose sequencer answers a dial has probably lost packets. It gets this long to send
-/// them again before the new link replaces it.
-const RETRANSMIT_WAIT: Duration = Duration::from_millis(1200);
-/// The same if the sequencer says that its lane rations. That also explains a direct dial that was
-/// late, so a way through a watcher waits too. One through the bucket does not: a sequencer that is
-/// cut off takes its links for full as well, and will soon be deposed.
-const RATIONED_WAIT: Duration = Duration::from_secs(3);
 /// How often a node on a detour tries the direct way.
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -51,10 +44,6 @@ impl Linker {
         };
         health.heard();
         self.env.detector.note_epoch(lane, report.epoch);
-        if clues.silent == Some(report.epoch) && path == Path::Direct {
-            // The silence of the last link was a false alarm.
-            health.took(health.patience() / 2);
-        }
         let link = Arc::new(Link::new(lane, path, pipe.outbox, report.clone(), Pings::new(health)));
         tracing::debug!(%lane, ?path, sequencer, "linked");
         self.env.check_for_twin(path, &sequencer);
@@ -120,12 +109,21 @@ impl Linker {
         tracing::debug!(lane = %link.lane, "the sequencer is silent");
         let mut clues = Clues::after_link(&link.report(), link.path, Ending::Silent);
         let found = self.search(link.lane, &mut clues).await;
-        let wait = match found.as_ref().filter(|new| new.report.epoch == link.report().epoch) {
-            Some(new) if new.report.is_rationing && new.path != Path::Inbox => RATIONED_WAIT,
-            Some(new) if new.path == link.path => RETRANSMIT_WAIT,
-            _ => return (found, clues),
-        };
-        sleep(wait).await;
+        // A sequencer that only the bucket reaches takes its links for full, and may be deposed soon.
+        if let Some(Opened { path, report, .. }) = &found
+            && report.epoch == link.report().epoch
+            && *path != Path::Inbox
+        {
+            // It lives, so the link has probably lost packets, and may yet send them again.
+            let health = self.env.detector.health(&report.sequencer);
+            if report.is_rationing {
+                health.took(Duration::MAX);
+            } else if *path == Path::Direct {
+                // The silence was a false alarm.
+                health.took(health.patience() / 2);
+            }
+            sleep(health.patience()).await;
+        }
         (found, clues)
     }
 

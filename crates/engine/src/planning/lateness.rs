@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use crate::transport::Detector;
+
 /// A stall that is shorter than this may pass unseen.
 const TIMER_GAP: Duration = Duration::from_millis(20);
 /// A timer may fire this late on a node that has time to spare.
@@ -24,13 +26,16 @@ impl Lateness {
         self.percent.load(Relaxed)
     }
 
-    /// Never returns.
-    pub(super) async fn measure(&self) {
-        let mut share = 0.0;
+    /// Also tells the failure detector. Never returns.
+    pub(super) async fn measure(&self, detector: &Detector) {
+        let (mut share, mut before) = (0.0, Duration::ZERO);
         loop {
             let began = Instant::now();
             sleep(TIMER_GAP).await;
-            let late = began.elapsed().saturating_sub(TIMER_GAP + SLACK).min(STALL_MAX);
+            let late = began.elapsed().saturating_sub(TIMER_GAP + SLACK);
+            // One late timer was a pause, which is over.
+            detector.note_lateness(late.min(std::mem::replace(&mut before, late)));
+            let late = late.min(STALL_MAX);
             share *= 1.0 - (TIMER_GAP + late).div_duration_f64(MEMORY);
             share += late.div_duration_f64(MEMORY);
             self.percent.store((share * 100.0_f64).round() as u8, Relaxed);

@@ -29,10 +29,8 @@ const LEFT_OUT_FOR: Duration = Duration::from_secs(60);
 
 pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
     let tuning = &env.config.tuning;
-    if env.config.sequences {
-        let env = env.clone();
-        env.host.clone().detach(async move { env.lateness.measure().await });
-    }
+    let timed = env.clone();
+    env.host.detach(async move { timed.lateness.measure(&timed.detector).await });
     let mut planner = StoredPlanner::default();
     let mut unreachable = BTreeMap::<String, Instant>::new();
     loop {

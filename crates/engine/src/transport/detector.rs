@@ -1,8 +1,8 @@
 //! The failure detector: how long each peer may stay silent before this node suspects it.
 //!
 //! A peer that has lately been slow to answer is more likely full than dead, so it gets longer. All
-//! links and calls to one peer share what is known of it. A lane's sequencer gets longer still
-//! when replacing it is unlikely to help.
+//! links and calls to one peer share what is known of it. While this node is late itself, all peers
+//! get longer. So does a lane's sequencer when replacing it is unlikely to help.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -20,6 +20,8 @@ use super::{Call, encode};
 const PATIENCE_DELAYS: u32 = 4;
 pub const PATIENCE_MIN: Duration = Duration::from_millis(400);
 const PATIENCE_MAX: Duration = Duration::from_secs(4);
+/// A late node wakes several times for one call, so its lateness counts as a delay this many times as long.
+const DELAY_LATENESSES: u32 = 3;
 /// A delay counts half as much after this time.
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
 /// A silent peer is tried again after this time.
@@ -39,13 +41,37 @@ const MOST_OF_AT_LEAST: usize = 4;
 /// Every link looks at the clock more often than this. A longer step was a pause of this node.
 const CLOCK_STEP_MAX: Duration = Duration::from_millis(250);
 
-/// The time for which this node has been running. It stands still in a pause, so that a node does
-/// not blame others for its own silence.
-struct Clock(Mutex<(Instant, Duration)>);
+/// The longest of some recent delays, and when that was.
+#[derive(Clone, Copy, Default)]
+struct Delay(Duration, Duration);
 
-impl Clock {
+impl Delay {
+    fn at(self, now: Duration) -> Duration {
+        self.0.mul_f64(0.5f64.powf(now.saturating_sub(self.1).div_duration_f64(DELAY_HALF_LIFE)))
+    }
+
+    fn note(&mut self, delay: Duration, now: Duration) {
+        *self = Self(delay.max(self.at(now)).min(PATIENCE_MAX / PATIENCE_DELAYS), now);
+    }
+}
+
+/// This node's own part in what it sees, which it must not blame on others.
+struct Own {
+    /// When the clock was last read, and for how long the node had been running by then.
+    clock: Mutex<(Instant, Duration)>,
+    /// What its own lateness adds to every answer.
+    delay: Mutex<Delay>,
+}
+
+impl Own {
+    fn new() -> Arc<Self> {
+        let clock = Mutex::new((Instant::now(), Duration::ZERO));
+        Arc::new(Self { clock, delay: Mutex::default() })
+    }
+
+    /// The time for which this node has been running. It stands still in a pause.
     fn now(&self) -> Duration {
-        let (now, (read_at, awake)) = (Instant::now(), &mut *self.0.lock());
+        let (now, (read_at, awake)) = (Instant::now(), &mut *self.clock.lock());
         *awake += now.saturating_duration_since(*read_at).min(CLOCK_STEP_MAX);
         *read_at = now.max(*read_at);
         *awake
@@ -54,7 +80,7 @@ impl Clock {
 
 /// What this node knows of one peer's answers.
 pub struct Health {
-    clock: Arc<Clock>,
+    own: Arc<Own>,
     patience_min: Duration,
     state: Mutex<State>,
 }
@@ -63,17 +89,11 @@ pub struct Health {
 struct State {
     /// When it was first asked, of the times since it was last heard.
     owes_since: Option<Duration>,
-    /// Its longest recent delay, and when that was.
-    delay: (Duration, Duration),
+    delay: Delay,
     is_pinged: bool,
 }
 
 impl State {
-    fn recent_delay(&self, now: Duration) -> Duration {
-        let (delay, at) = self.delay;
-        delay.mul_f64(0.5f64.powf(now.saturating_sub(at).div_duration_f64(DELAY_HALF_LIFE)))
-    }
-
     fn silence(&self, now: Duration) -> Option<Duration> {
         let silence = self.owes_since.map(|since| now.saturating_sub(since));
         silence.filter(|silence| *silence < SILENCE_FORGOTTEN)
@@ -81,9 +101,9 @@ impl State {
 }
 
 impl Health {
-    /// The time on this node's [`Clock`].
+    /// The time for which this node has been running.
     pub fn now(&self) -> Duration {
-        self.clock.now()
+        self.own.now()
     }
 
     pub fn asked(&self) {
@@ -97,13 +117,13 @@ impl Health {
 
     /// Notes how long an answer took that needed no work.
     pub fn took(&self, delay: Duration) {
-        let (now, mut state) = (self.now(), self.state.lock());
-        state.delay = (delay.max(state.recent_delay(now)).min(PATIENCE_MAX / PATIENCE_DELAYS), now);
+        self.state.lock().delay.note(delay, self.now());
     }
 
     /// For how long it may be silent.
     pub fn patience(&self) -> Duration {
-        (self.state.lock().recent_delay(self.now()) * PATIENCE_DELAYS).max(self.patience_min)
+        let (now, its, own) = (self.now(), self.state.lock().delay, *self.own.delay.lock());
+        (its.at(now).max(own.at(now)) * PATIENCE_DELAYS).max(self.patience_min)
     }
 
     /// How much more that is than a quick peer gets.
@@ -131,7 +151,7 @@ impl Health {
 pub struct Detector {
     network: Arc<dyn Network>,
     host: Arc<dyn Host>,
-    clock: Arc<Clock>,
+    own: Arc<Own>,
     peers: Mutex<BTreeMap<String, Arc<Health>>>,
     /// The last epoch of each lane, and when this node learned of its recent takeovers.
     lanes: Mutex<BTreeMap<Lane, (Epoch, Vec<Instant>)>>,
@@ -139,8 +159,7 @@ pub struct Detector {
 
 impl Detector {
     pub fn new(network: Arc<dyn Network>, host: Arc<dyn Host>) -> Self {
-        let clock = Arc::new(Clock(Mutex::new((Instant::now(), Duration::ZERO))));
-        Self { network, host, clock, peers: Mutex::default(), lanes: Mutex::default() }
+        Self { network, host, own: Own::new(), peers: Mutex::default(), lanes: Mutex::default() }
     }
 
     pub fn health(&self, address: &str) -> Arc<Health> {
@@ -148,21 +167,32 @@ impl Detector {
         if let Some(health) = peers.get(address) {
             return health.clone();
         }
-        let now = self.clock.now();
+        let now = self.own.now();
         peers.retain(|_, health| {
-            let owes = health.state.lock().silence(now).is_some();
-            owes || Arc::strong_count(health) > 1 || !health.slack().is_zero()
+            let state = health.state.lock();
+            let was_slow = state.delay.at(now) * PATIENCE_DELAYS > PATIENCE_MIN;
+            state.silence(now).is_some() || was_slow || Arc::strong_count(health) > 1
         });
         peers.entry(address.into()).or_insert(self.of_detour(PATIENCE_MIN)).clone()
     }
 
     /// The health of a way through a third party, whose delays say nothing about the peer.
     pub fn of_detour(&self, patience_min: Duration) -> Arc<Health> {
-        Arc::new(Health { clock: self.clock.clone(), patience_min, state: Mutex::default() })
+        Arc::new(Health { own: self.own.clone(), patience_min, state: Mutex::default() })
     }
 
     pub fn is_silent(&self, address: &str) -> bool {
         self.peers.lock().get(address).is_some_and(|health| health.is_silent())
+    }
+
+    /// Notes how late this node's timers keep firing.
+    pub fn note_lateness(&self, lateness: Duration) {
+        self.own.delay.lock().note(lateness * DELAY_LATENESSES, self.own.now());
+    }
+
+    /// How much longer than usual any exchange may take, because this node is late.
+    pub fn own_slack(&self) -> Duration {
+        self.of_detour(PATIENCE_MIN).slack()
     }
 
     /// Notes the epoch that a new link leads to.
@@ -225,13 +255,12 @@ impl Detector {
 #[cfg(test)]
 impl Health {
     pub fn new() -> Arc<Self> {
-        let clock = Arc::new(Clock(Mutex::new((Instant::now(), Duration::ZERO))));
-        Arc::new(Self { clock, patience_min: PATIENCE_MIN, state: Mutex::default() })
+        Arc::new(Self { own: Own::new(), patience_min: PATIENCE_MIN, state: Mutex::default() })
     }
 
     /// Lets time pass in which this node runs.
     pub fn pass(&self, ms: u64) {
-        self.clock.0.lock().1 += Duration::from_millis(ms);
+        self.own.clock.lock().1 += Duration::from_millis(ms);
     }
 }
 

@@ -3,8 +3,9 @@
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 use fencepost_core::Lsn;
-use fencepost_sim::world::{Kind, ms, trace};
+use fencepost_sim::world::{Kind, ms, now, trace};
 use fencepost_sim::{Clients, Follower, Setup, script};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -86,7 +87,7 @@ fn a_reader_that_waits_for_the_bucket_is_not_passed_over() {
                 sleep(ms(100 * place)).await;
                 replay(&clients, *node).await
             });
-            futures::join!(futures::future::join_all(one_by_one), later);
+            futures::join!(join_all(one_by_one), later);
             readers.lock().dedup();
             assert_eq!(readers.lock().len(), 1, "{readers:?}");
         },
@@ -145,4 +146,49 @@ fn nodes_that_were_cut_off_together_come_back_without_detours() {
             },
         );
     }
+}
+
+#[test]
+fn a_full_sequencer_that_only_the_bucket_reaches_passes_its_lane_on() {
+    script(
+        || Setup::nodes(8),
+        async |clients| {
+            let (cluster, (old, others)) = (&clients.cluster, open_shop(&clients).await);
+            // It has been slow, and its log grows. So its heirs leave it alone.
+            for _ in 0..10 {
+                cluster.cut(&[old], &others);
+                sleep(ms(300)).await;
+                cluster.mend(&[old], &others);
+                sleep(ms(5)).await;
+            }
+            cluster.cut(&[old], &others);
+            let until = now() + ms(12_000);
+            sell_until(&clients, old, "the time is over", || now() > until).await;
+            assert_ne!(sequencer(cluster).await, old);
+            assert_eq!(cluster.lanes_seen_by(others[0])[0].1.route, "direct");
+        },
+    );
+}
+
+#[test]
+fn nodes_that_are_late_themselves_blame_no_sequencer_and_no_reader() {
+    script(
+        || Setup::nodes(24),
+        async |clients| {
+            let (cluster, (_, cold, readers)) = (&clients.cluster, known_reader(&clients).await);
+            let keep_waiting = |wait| {
+                cold.iter().for_each(|node| cluster.process(*node).processor.keep_waiting(wait));
+            };
+            for wait_ms in [100, 200, 300] {
+                keep_waiting(ms(wait_ms));
+                sleep(ms(3000)).await;
+            }
+            let doubts = trace::counted("the sequencer is silent");
+            join_all(cold.iter().map(|node| replay(&clients, *node))).await;
+            sleep(ms(20_000)).await;
+            assert_eq!(trace::counted("the sequencer is silent"), doubts);
+            assert_eq!(*readers.lock(), [0; 0]);
+            keep_waiting(Duration::ZERO);
+        },
+    );
 }
