@@ -63,7 +63,7 @@ Since 5c0f474 a peek ends with its link, and in eight runs the slowest took 1.1-
 
 When a tenth of the nodes were cut off, each held the contended pages for its 500 ms in turn. A first turn on some pages now lapses after 60 ms.
 
-**The contended page is not solved.** Its p50 is 220-330 ms and its p99 about 1 s, against a target of 400. Each of 40 nodes has a waiter, so a round is 40 hand-overs of a
+**The contended page depends on the hosts.** With round trips of 7 ms its p50 was 220-330 ms and its p99 about 1 s. With 3.4 ms, on a quieter day, they were 127 and 337. Each of 40 nodes has a waiter, so a round is 40 hand-overs of a
 round trip each, and one slow machine delays all. Passing the turn from node to node would about halve that, and was not built.
 
 ## Segments left in bursts
@@ -72,7 +72,25 @@ A merge is one put of up to 64 MiB, and answers queued behind it. Such puts are 
 The median hub's fullest second fell from 33 to 26 MB/s, and the busiest's from 60 to 34. The p99 of all but the contended went from 223 to 205 ms, but
 [admission](admission.md) changed between those runs too. The stand-in now reports a put's p99 of 390 ms, since it counts these.
 
-## Huge pages
+## Excerpts grew with the wait
 
-The first touch of a huge page stalled a thread for 7 ms on these machines. Two runs without huge pages had 93.5% and 94.2% of commits within 100 ms at the node,
-against 91.2%, but no better p99 at the client. They cost 8% more CPU in [an earlier pair](cpu.md), so the default stays.
+Counting a capped hub's bytes by kind showed excerpts of 100 KB, and 3-6 MB/s of them on a link of 20. An excerpt starts at the state that its node last named, and a
+node names one only when a waiter joins. So a node that waits now names its head every 200 ms. In `peak capped-hubs` on `tiny`, seeds 0 and 1, the hot volume's p50 under the cap
+went from 689 and 895 ms to 413 and 295, and its p99 from 11.3 and 10.8 s to 9.9 and 7.3. With slow round trips and no cap, the hub sent 3% less.
+
+## Fewer frames, huge pages and threads
+
+Relays' frames and the requests for them were about half of an edge's packets. Four runs of 20 s followed each other on 100 nodes that were laid out like a quarter of the 400.
+The worst host withheld 9-14% of its machine's CPU, and that machine set the tail, so the p99s prove little.
+
+| | an edge's packets a second; busy cores | p50; p99 of all but the contended, ms | feeds' p50; p99 |
+|---|---|---|---|
+| a frame every 20 ms | 2,396; 0.92 | 63.6; 112 | 8.5; 36 |
+| and no huge pages | 2,560; 0.89 | 63.5; 110 | 8.9; 39 |
+| and one thread for each edge node | 2,599; 0.93 | 61.6; 104 | 8.3; 36 |
+| and a frame every 40 ms | 2,061; 0.83 | 61.8; 97.5 | 18.3; 50 |
+
+The longer gap is kept: it saves a fifth of the packets and a tenth of the CPU where CPU gives way first, and feeds of hot volumes pay 10-14 ms for that.
+
+The first touch of a huge page stalled a thread for 7 ms on these machines, and took a tenth of the nodes' CPU while their memory grew. Two earlier runs without huge pages had 93.5% and 94.2% of commits within 100 ms at the node,
+against 91.2%. But the client's p99 did not clearly gain in either trial, and doing without cost 8% more CPU in [a pair on one machine](cpu.md). So that default stays, and so does the number of threads.

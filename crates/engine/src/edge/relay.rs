@@ -27,7 +27,7 @@ use super::{Edge, Replicas, alerts::Alerts};
 use crate::transport::{Bounded, Opening, ToLane, connect, encode, take};
 
 /// A relay sends a follower at most one frame in this time, as packets cost more than bytes.
-const FRAME_GAP: Duration = Duration::from_millis(20);
+const FRAME_GAP: Duration = Duration::from_millis(40);
 /// The follower asks for each next frame, so a thin link never has more than one waiting on it.
 const FRAME_BYTES: usize = 64 << 10;
 /// A relay hangs up on a follower that it has sent nothing for this long, which then follows directly.

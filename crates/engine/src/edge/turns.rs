@@ -31,8 +31,9 @@ const LATE_GAP: Duration = Duration::from_millis(125);
 /// node then leaves the pages to others for a while.
 const INBOX_LAPSE: Duration = Duration::from_millis(1200);
 const INBOX_REST: Duration = Duration::from_millis(350);
-/// How often a node that waits for a turn checks that somebody still wants it.
-const INTEREST_GAP: Duration = Duration::from_secs(1);
+/// How often a node that waits for a turn checks that somebody still wants it, and says which
+/// commits it has got meanwhile. Its excerpt would otherwise grow with the wait.
+const INTEREST_GAP: Duration = Duration::from_millis(200);
 /// How long a waiter that has run out of time has to ask again. Its seat may idle for that long.
 const PLACE_KEPT: Duration = Duration::from_millis(500);
 
@@ -96,6 +97,14 @@ impl Waiting {
         first.flat_map(|(wish, _)| wish.pages.runs()).cloned().collect()
     }
 
+    /// Adds pages to the turn that is awaited, and lets its excerpt start at the replica's head.
+    fn widen(&mut self, replica: &Replica, pages: &PageSet) {
+        if let Some(((link, turn), more)) = self.awaited.as_ref().zip(excerpt(replica, pages)) {
+            link.request(Request::Widen(replica.volume.clone(), *turn, more));
+            self.pages = self.pages.union(pages);
+        }
+    }
+
     fn forget_abandoned(&mut self) {
         self.waiters.retain(|(_, waiter)| !waiter.is_closed());
     }
@@ -136,13 +145,8 @@ impl Edge {
     fn join_queue(self: &Arc<Self>, replica: &Arc<Replica>, wish: Wish) -> Place {
         let ((waiter, place), mut waiting) = (oneshot::channel(), replica.waiting.lock());
         // It can run in the turn that is awaited, if that holds its pages too.
-        if let Some((link, turn)) = &waiting.awaited
-            && waiting.waiters.len() < RUNNERS_MAX
-            && !includes(&waiting.pages, &wish.pages)
-            && let Some(more) = excerpt(replica, &wish.pages)
-        {
-            link.request(Request::Widen(replica.volume.clone(), *turn, more));
-            waiting.pages = waiting.pages.union(&wish.pages);
+        if waiting.waiters.len() < RUNNERS_MAX && !includes(&waiting.pages, &wish.pages) {
+            waiting.widen(replica, &wish.pages);
         }
         waiting.waiters.push((wish, waiter));
         if !mem::replace(&mut waiting.has_task, true) {
@@ -283,12 +287,17 @@ fn includes(pages: &PageSet, some: &PageSet) -> bool {
     pages.union(some) == *pages
 }
 
-/// Returns once nobody waits any more.
+/// Returns once nobody waits any more, and keeps the excerpt short until then.
 async fn unwanted(replica: &Replica) {
     loop {
         sleep(INTEREST_GAP).await;
-        if replica.waiting.lock().waiters.iter().all(|(_, waiter)| waiter.is_closed()) {
+        let is_relayed = replica.source.lock().is_relayed();
+        let waiting = &mut *replica.waiting.lock();
+        if waiting.waiters.iter().all(|(_, waiter)| waiter.is_closed()) {
             return;
+        }
+        if is_relayed {
+            waiting.widen(replica, &PageSet::default());
         }
     }
 }
