@@ -79,3 +79,9 @@ None of these lost, repeated or reordered a commit. Each test failed before its 
 | A resent deletion got "this id and other content". | It was first sent as a body with a note and no id. The check resent it, with the node's id, by `DELETE`, which has no note. The node was right. | The resend repeats the body. |
 | Seed 9301 ended before any fault. | Its set-up got a documented 429 while the benchmark loaded its volumes. | The set-up waits and tries again. The seed then passed, without meeting a 429. |
 | Seed 9103 ended when a worker exited. | A command that no node has ever answered exits at once, and all nodes had just been killed. | All nodes are killed only once each worker has said that it has joined, and any exit fails the run. Starting such a worker again, as at first, would have excused one that gave up after an answer. |
+
+## A full lane left for a put that it could have passed
+
+`full_links::half_the_packets_by_loss` saw a takeover. One slot's put waited to retransmit, and the six after it were stored. The next slot would have carried the missing batch once that was late,
+but the time allowed counted the bytes of the stored slots too. So the lane sent nothing for a second, its link no longer looked full, and it left as if the bucket had gone.
+Stored slots no longer count. The first guess, that an heir had looked at the log for too short a time, changed nothing.

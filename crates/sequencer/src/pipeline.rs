@@ -179,7 +179,9 @@ impl Pipeline {
     fn late_at(&self) -> Option<Duration> {
         let oldest = self.flying.front().filter(|_| self.flying.len() <= REACH as usize)?;
         let rate = if self.is_congested { CONGESTED_BYTES_PER_S } else { FULL_LINK_BYTES_PER_S };
-        let crawl = Duration::from_secs_f64(self.flying_bytes as f64 / rate);
+        // Slots that have been stored explain no wait.
+        let unstored = self.flying.iter().filter(|slot| !slot.stored).map(|slot| slot.weight_bytes);
+        let crawl = Duration::from_secs_f64(unstored.sum::<usize>() as f64 / rate);
         Some(oldest.sent_at + self.late_after? + crawl)
     }
 
