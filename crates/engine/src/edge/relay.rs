@@ -79,8 +79,10 @@ impl Source {
         self.is_relayed() && self.is_late
     }
 
-    pub fn leave_relay(&mut self) {
-        self.relayed = None;
+    pub fn leave_relay(&mut self, volume: &VolumeName) {
+        if self.relayed.take().is_some() {
+            tracing::debug!(%volume, "follows directly");
+        }
     }
 }
 

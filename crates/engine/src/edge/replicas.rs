@@ -159,7 +159,7 @@ impl Followers for Replicas {
 
     fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>) {
         if let Some(replica) = self.get(volume) {
-            replica.source.lock().leave_relay();
+            replica.source.lock().leave_relay(&replica.volume);
             let head = commits.last().map_or(from.lsn, |last| last.lsn());
             match replica.resume(from, head) {
                 Ok(()) => commits.into_iter().for_each(|commit| self.push_to(&replica, commit)),
@@ -190,7 +190,7 @@ impl Followers for Replicas {
 /// Leaves the replica's relay first. That could take it past the head in the sequencer's reply, and
 /// it would take the sequencer for one with a shorter history.
 fn follow_from_head(replica: &Replica) -> Request {
-    replica.source.lock().leave_relay();
+    replica.source.lock().leave_relay(&replica.volume);
     Request::Follow(replica.volume.clone(), replica.head().map(|head| head.lsn))
 }
 
