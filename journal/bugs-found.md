@@ -42,13 +42,13 @@ checker agreed with each other, and not with the interface. A deletion now only 
 
 ## By tests that failed only at times
 
-Each new test fails every time without its fix.
-
 | what a client saw | cause | fix |
 |---|---|---|
 | In Python, `fencepost_lsn()` after a commit gave a later writer's LSN. `fencepost_error()` failed while no node answered, and a write after `fencepost_note()` could be refused as stale. | Before any `SELECT`, `fencepost.connect` read the volume's head, to guard against lost updates. | It does so only if SQLite's program for the query opens a database. `test_connect.py::test_the_lsn_after_a_commit_is_that_commits_whatever_others_commit` |
 | All of 64 large reports on a small node got `SQLITE_NOMEM`, and at times a till did too. | Requests under 4 MiB had a higher ceiling than large ones. Reports that had just begun filled the budget to its end, so each that grew past 4 MiB failed at once. | One request at a time may overdraw the budget, and a small one must leave as much free as it has. The test of 64 reports failed 4 times of 24 before and never after. A fixed reserve for one large request would have left a warm node no room for a second. `test_sql_runaways.py::test_a_full_node_finishes_a_large_report_but_opens_no_more_transactions` |
 | `SQLITE_BUSY_SNAPSHOT` for a `VACUUM` or `COMMIT` with no other writer and no fault, in 2 of 360 runs of random SQL. An open transaction over HTTP got `SQLITE_BUSY` in the same way. | The load made the planner move the shard. A turn's base names its tenure, so the new sequencer refused the commit. | If the head is still the turn's state, the commit goes again, on that state's checksum. The sequencer could not simply accept the first, as passed-on SQL relies on that refusal. `test_sqlite_moves.py`, `test_sql_faults.py::test_only_a_rival_fails_an_open_transaction_when_its_sequencer_changes` |
+| A contended transaction took up to 2.3 s when its node lost every peer, against a limit of 2 s. On a busy machine that was 1 run in 13. | After a second to find the way through the bucket, it made three round trips there: the resend, the turn, the commit. A letter also left with the first frame of a burst, and the rest waited 60 ms. | It queues for the turn as it resends, and a letter gathers frames for 10 ms. Over 300 simulated cuts, the p99 of the slowest transaction was 1,679 ms before, 1,523 with the first change, 1,548 with the second and 1,453 with both. Dropping the rest between turns gained nothing. On real processes, 80 runs of each side by side, the slowest fell from 1.98 s to 1.47 s. `inbox::a_transaction_that_a_cut_has_made_lose_gets_its_turn_with_the_refusal` |
+| None. `a_killed_relay_costs_its_followers_no_error_and_no_commit` waited in vain for a follower to leave the killed relay. | The test was wrong. Followers that go back to the sequencer for whole commits logged nothing, so it could kill a relay that had none left. | They log it. The test picks by current followers, demands that all of them leave, and kills another relay, three at most, if all had left just before. |
 
 ## By reading the code
 

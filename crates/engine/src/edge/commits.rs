@@ -11,6 +11,7 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Edge, in_time, out_of_time, table::Seat, unexpected};
+use crate::transport::Path;
 
 /// The pause after a refusal that does not settle an earlier copy.
 const RESEND_GAP: Duration = Duration::from_millis(50);
@@ -23,11 +24,12 @@ pub enum Sent {
 }
 
 /// How a proposal is sent.
-pub enum Sending {
+pub enum Sending<'a> {
     /// Other copies may exist, so only an LSN or a durable conflict will do.
     Final,
     /// It has never been sent, so a refusal at the tip is enough. That may bring a peek from this state.
-    First(Option<Seat>, Option<Head>),
+    /// The function is called when a copy follows through the bucket, after a link has broken.
+    First(Option<Seat>, Option<Head>, &'a mut (dyn FnMut() + Send)),
 }
 
 impl Edge {
@@ -126,12 +128,12 @@ impl Edge {
     pub(super) async fn send(
         self: &Arc<Self>,
         proposal: &Arc<Proposal>,
-        sending: Sending,
+        sending: Sending<'_>,
         deadline: Instant,
     ) -> Result<Sent> {
-        let (is_first, mut seat, peek) = match sending {
-            Sending::Final => (false, None, None),
-            Sending::First(seat, peek) => (true, seat, peek),
+        let (is_first, mut seat, peek, mut on_slow_resend) = match sending {
+            Sending::Final => (false, None, None, None),
+            Sending::First(seat, peek, notice) => (true, seat, peek, Some(notice)),
         };
         // Whether a copy is out whose answer we have not seen. It may be saved at any time.
         let mut in_doubt = false;
@@ -154,6 +156,12 @@ impl Edge {
                             Some(seat) => seat.pass_on(proposal, |place| ask(Some(place))),
                             None => ask(None),
                         };
+                        if in_doubt
+                            && link.path == Path::Inbox
+                            && let Some(notice) = on_slow_resend.take()
+                        {
+                            notice();
+                        }
                         in_doubt = true;
                         asked.answer().await
                     }

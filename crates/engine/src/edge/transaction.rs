@@ -19,6 +19,7 @@ use super::foresight;
 use super::peeks::Peeks;
 use super::replica::After;
 use super::table::{Seat, Wish};
+use super::turns::leave_queue;
 use super::view::{View, state_is_gone};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
 
@@ -221,7 +222,20 @@ impl Transaction for Attempt {
         let footprint = proposal.footprint();
         let peek = self.peeks.next_from(&self.edge, &self.replica, &footprint).filter(|_| is_quick);
         let turn = proposal.base.tip.filter(|_| seat.is_some());
-        let outcome = self.edge.send(&proposal, Sending::First(seat, peek), deadline).await;
+        let writes =
+            || if proposal.is_strict() { PageSet::all() } else { proposal.changes.pages() };
+        // Others have committed while the link was down, so the copy will probably conflict. Asking
+        // for the turn only then would cost another round trip through the bucket.
+        let mut queue_early = || {
+            let (pages, losses) = (footprint.clone(), self.losses);
+            let wish = retry.map(|hold| Wish { pages, writes: writes(), hold, losses });
+            self.waiter = wish.map(|wish| self.edge.queue_early(&self.replica, wish));
+        };
+        let sending = Sending::First(seat, peek, &mut queue_early);
+        let outcome = self.edge.send(&proposal, sending, deadline).await;
+        if let (Ok(Sent::Saved(_)), Some(waiter)) = (&outcome, self.waiter) {
+            leave_queue(&self.replica, waiter);
+        }
         if let Some(tip) = turn.filter(|_| !matches!(outcome, Ok(Sent::Saved(_)))) {
             self.replica.waiting.lock().spoil(tip);
         }
@@ -254,9 +268,7 @@ impl Transaction for Attempt {
                 Some(hold),
             ) => {
                 self.replica.foresight.lock().lost(ran_for);
-                let writes =
-                    if proposal.is_strict() { PageSet::all() } else { proposal.changes.pages() };
-                self.in_turn(footprint, writes, hold, deadline).await.map(Outcome::Again)
+                self.in_turn(footprint, writes(), hold, deadline).await.map(Outcome::Again)
             }
             (Err(error), _) => Err(error),
         }

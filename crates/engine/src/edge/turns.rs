@@ -133,13 +133,25 @@ impl Edge {
         if let Ok(seated) = timeout_at(deadline, &mut place).await {
             return Some(seated.unwrap_or_else(|_| Err(out_of_time())));
         }
-        let (waiter, replica) = (waiter?, replica.clone());
+        self.keep_place(replica.clone(), waiter?, place);
+        None
+    }
+
+    /// Joins the queue for a transaction that may soon want a turn, and gives its `waiter`.
+    pub(super) fn queue_early(self: &Arc<Self>, replica: &Arc<Replica>, wish: Wish) -> NonZeroU64 {
+        let waiter = NonZeroU64::MIN | self.env.host.random();
+        // Its seat may idle until it knows.
+        let wish = Wish { hold: wish.hold + PLACE_KEPT, ..wish };
+        self.keep_place(replica.clone(), waiter, self.join_queue(replica, wish));
+        waiter
+    }
+
+    fn keep_place(&self, replica: Arc<Replica>, waiter: NonZeroU64, place: Place) {
         let _replaced = replica.waiting.lock().kept.insert(waiter, place);
         self.env.host.detach(async move {
             sleep(PLACE_KEPT).await;
-            let _unclaimed = replica.waiting.lock().kept.remove(&waiter);
+            leave_queue(&replica, waiter);
         });
-        None
     }
 
     fn join_queue(self: &Arc<Self>, replica: &Arc<Replica>, wish: Wish) -> Place {
@@ -264,6 +276,11 @@ impl Drop for Turn {
         self.link.request(Request::Release(self.replica.volume.clone(), self.id));
         self.replica.pin(None);
     }
+}
+
+/// Gives up a place that was kept.
+pub(super) fn leave_queue(replica: &Replica, waiter: NonZeroU64) {
+    let _unclaimed = replica.waiting.lock().kept.remove(&waiter);
 }
 
 /// How long a turn may go without being renewed.

@@ -21,6 +21,8 @@ use crate::config::Env;
 
 /// Letters leave at most this often, as each costs a put.
 const LETTER_GAP: Duration = Duration::from_millis(60);
+/// A letter waits this long for more frames. They come in bursts, and the next letter is a gap away.
+const GATHER_TIME: Duration = Duration::from_millis(10);
 const LETTER_FRAMES_MAX: usize = 64;
 /// A letter is looked for this often, with this many reads under way at most.
 const POLL_GAP: Duration = Duration::from_millis(25);
@@ -159,17 +161,20 @@ fn open(env: &Env, outgoing: String, incoming: String) -> Connection {
     }
 }
 
-async fn write(store: Store, folder: String, frames: mpsc::Receiver<Bytes>) {
-    let letters = frames.ready_chunks(LETTER_FRAMES_MAX).chain(stream::iter([Vec::new()]));
-    let mut letters = letters.zip(stream::iter(0..));
-    while let Some((frames, number)) = letters.next().await {
+async fn write(store: Store, folder: String, mut frames: mpsc::Receiver<Bytes>) {
+    for number in 0.. {
+        let first = frames.next().await;
+        sleep(GATHER_TIME).await;
+        let more = std::iter::from_fn(|| frames.next().now_or_never().flatten());
+        let letter = Letter(first.into_iter().chain(more).take(LETTER_FRAMES_MAX).collect());
+        let is_last = letter.0.is_empty();
         let (store, key) = (store.clone(), letter_key(&folder, number));
         // A letter that fails leaves a gap, at which the reader stops and the link falls silent.
-        store
-            .host()
-            .clone()
-            .detach(async move { drop(store.create(&key, Letter(frames).seal()).await) });
-        sleep(LETTER_GAP).await;
+        store.host().clone().detach(async move { drop(store.create(&key, letter.seal()).await) });
+        if is_last {
+            return;
+        }
+        sleep(LETTER_GAP - GATHER_TIME).await;
     }
 }
 

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use fencepost_core::Error;
+use fencepost_service::Service;
 use fencepost_sim::world::{Fate, Kind, Request, Weather, ms};
-use fencepost_sim::{Setup, script};
-use futures::future::join_all;
+use fencepost_sim::{Setup, sale, script};
+use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -70,5 +72,26 @@ fn the_path_through_the_bucket_keeps_up_when_reads_are_slower_than_letters() {
         times.sort_unstable();
         let median = times[times.len() / 2];
         assert!(median < ms(700), "the median commit took {median:?}");
+    });
+}
+
+#[test]
+fn a_transaction_that_a_cut_has_made_lose_gets_its_turn_with_the_refusal() {
+    script(three_nodes, async |clients| {
+        let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+        cluster.store.set_weather(Weather { latency_ms: 50..51, ..Weather::default() });
+        let node = cluster.node(others[0]);
+        let attempt = node.engine.begin(&shop(), None, &[]).await.unwrap();
+        let outdated = sale(&shop(), attempt.base().lsn);
+        cluster.cut(&others[..1], &[sequencer, others[1]]);
+        clients.commit(&cluster.node(sequencer), &whole_pages(&clients, 0..8)).await;
+
+        let (refusal, next) = (clients.commit(&node, &outdated), lose(attempt, &[0]));
+        let ((refusal, refused_after), (next, seated_after)) =
+            join(timed(refusal), timed(next)).await;
+        assert!(matches!(refusal, Some(Err(Error::Conflict { .. }))), "{refusal:?}");
+        assert!(next.base().tip.is_some());
+        // Another round trip would take at least a put and a read each way.
+        assert!(seated_after < refused_after + ms(100), "{seated_after:?}, {refused_after:?}");
     });
 }
