@@ -13,6 +13,9 @@ const EARNED_BY_SUCCESS: f64 = 0.05;
 const EARNED_PER_S: f64 = 4.0;
 /// A repeat counts once more for each this many bytes that it may send in vain.
 const BYTES_PER_REPEAT: usize = 128 << 10;
+/// Its first bytes cost more, or a link that has just filled would get a copy of every slot in flight.
+const FIRST_BYTES_PER_REPEAT: usize = 6 << 10;
+const FIRST_REPEATS_MAX: usize = 7;
 
 pub(crate) struct RepeatBudget {
     saved: f64,
@@ -30,7 +33,8 @@ impl RepeatBudget {
     pub fn spend(&mut self, body_bytes: usize) -> Option<f64> {
         let since = self.counted_at.replace(Instant::now());
         self.earn(since.map_or(0.0, |since| since.elapsed().as_secs_f64() * EARNED_PER_S));
-        let price = (1 + body_bytes / BYTES_PER_REPEAT) as f64;
+        let first = FIRST_REPEATS_MAX.min(body_bytes / FIRST_BYTES_PER_REPEAT);
+        let price = (1 + first.max(body_bytes / BYTES_PER_REPEAT)) as f64;
         (self.saved >= price).then(|| self.saved -= price).map(|()| price)
     }
 

@@ -14,10 +14,10 @@ pub(super) const BACKLOG_BYTES: usize = 96 << 20;
 const MERGE_FACTOR: u32 = 8;
 /// On a full link both take up to this many times as long. Less so, the nearer the backlog is to its limit.
 const STRETCH_MAX: f64 = 30.0;
-/// That factor changes by these in each tick. It halves in a second, so a link that has room again is
-/// first left to the commits that have waited.
+/// That factor changes by these in each tick. It falls over a quarter of a minute, or what has piled
+/// up would leave in a burst just as the commits that have waited do.
 const STRETCH_RISES: f64 = 2.0;
-const STRETCH_FALLS: f64 = 0.93;
+const STRETCH_FALLS: f64 = 0.98;
 
 /// Merges have a queue of their own, or a flush would wait behind them.
 pub struct Pacers {

@@ -108,6 +108,16 @@ impl Outflow {
         self.flushed_at
     }
 
+    /// Lets the next packet wait until `due_at`.
+    pub fn put_off(&mut self, due_at: Duration) {
+        self.due_at = Some(due_at);
+    }
+
+    /// The bytes that have got their receipts in this tick.
+    pub fn delivered_now(&self) -> u64 {
+        self.delivered_now
+    }
+
     /// The size of the replies that wait.
     pub fn batch_bytes(&self) -> usize {
         self.batch_bytes as usize

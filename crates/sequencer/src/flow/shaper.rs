@@ -3,28 +3,32 @@
 //! One stored slot makes replies for many links at once. A short buffer would lose most of them. Each
 //! loss stalls a connection, whose bytes then come in the next burst. So that queue is kept here.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use super::TICK;
 
 /// A packet takes no further reply once it has this size, so that none fills a buffer by itself.
-const PACKET_BYTES: usize = 14 << 10;
+/// On a thin link that is less: what usually leaves in this time.
+const PACKET_BYTES: RangeInclusive<usize> = 1 << 10..=14 << 10;
+const PACKET_TIME: Duration = Duration::from_millis(6);
 /// Packets leave at least at this multiple of the usual rate.
 const HEADROOM: f64 = 1.15;
-/// The weight of the latest tick in that rate. It is low, so that a burst does not count as usual.
+/// The weight of the latest tick in that rate. It is low, so that a stall or a burst hardly counts.
 const WEIGHT: f64 = 0.04;
-/// A burst is spread over this many times the links' queue, up to a limit. With no queue it is not.
+/// They leave faster if what waits would take over this many times the links' queue.
 const SPREAD_FACTOR: u32 = 30;
+/// While the lane rations, they may take at most this.
 const SPREAD_MAX: Duration = Duration::from_millis(600);
 /// Packets may leave this much before their time, as timers are no finer.
 const LEAD: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Shaper {
-    /// What has joined the links' next packets in this tick, and the running mean a second.
-    bytes_now: usize,
+    /// What has joined the links' next packets in this tick.
+    added_bytes: usize,
+    /// A running mean of bytes a second.
     usual_rate: f64,
-    /// What is in those packets.
+    /// The size of the replies that could leave.
     waiting_bytes: usize,
     /// Zero while the link is not full.
     spread: Duration,
@@ -33,10 +37,17 @@ pub(crate) struct Shaper {
 
 impl Shaper {
     /// Ends a tick. `queue` is how long packets wait on their way out.
-    pub fn tick(&mut self, waiting_bytes: usize, queue: Duration) {
-        let latest = std::mem::take(&mut self.bytes_now) as f64 / TICK.as_secs_f64();
-        self.usual_rate += (latest - self.usual_rate) * WEIGHT;
-        (self.waiting_bytes, self.spread) = (waiting_bytes, SPREAD_MAX.min(queue * SPREAD_FACTOR));
+    ///
+    /// Rationing does not see what waits here, so while it sets the load the shaper keeps up with that.
+    /// Otherwise the load is a backlog that nothing else holds back, and it goes by what is delivered.
+    pub fn tick(&mut self, delivered: u64, waiting: usize, queue: Duration, is_rationing: bool) {
+        let (added, spread) = (std::mem::take(&mut self.added_bytes), queue * SPREAD_FACTOR);
+        let (bytes, spread) = match is_rationing {
+            true => (added as f64, spread.min(SPREAD_MAX)),
+            false => (delivered as f64, spread),
+        };
+        self.usual_rate += (bytes / TICK.as_secs_f64() - self.usual_rate) * WEIGHT;
+        (self.waiting_bytes, self.spread) = (waiting, spread);
     }
 
     pub fn is_active(&self) -> bool {
@@ -44,12 +55,14 @@ impl Shaper {
     }
 
     pub fn packet_bytes(&self) -> usize {
-        if self.is_active() { PACKET_BYTES } else { usize::MAX }
+        let bytes = (self.usual_rate * PACKET_TIME.as_secs_f64()) as usize;
+        let bytes = bytes.clamp(*PACKET_BYTES.start(), *PACKET_BYTES.end());
+        if self.is_active() { bytes } else { usize::MAX }
     }
 
     /// A reply has joined a link's next packet.
     pub fn add(&mut self, bytes: usize) {
-        self.bytes_now += bytes;
+        self.added_bytes += bytes;
         self.waiting_bytes += bytes;
     }
 
@@ -58,13 +71,13 @@ impl Shaper {
         self.free_at.saturating_sub(LEAD)
     }
 
-    /// A packet has left, and the next waits until its bytes have had their time.
+    /// A packet has left, and the next waits until its bytes have had their time, or for a tick.
     pub fn sent(&mut self, now: Duration, bytes: usize) {
         if self.is_active() && bytes > 0 {
             let least = self.waiting_bytes.max(bytes) as f64 / self.spread.as_secs_f64();
-            let time =
-                Duration::from_secs_f64(bytes as f64 / least.max(self.usual_rate * HEADROOM));
-            self.free_at = self.free_at.max(now) + time;
+            let rate = least.max(self.usual_rate * HEADROOM);
+            let time = Duration::from_secs_f64(bytes as f64 / rate);
+            self.free_at = self.free_at.max(now) + time.min(TICK);
         }
         self.waiting_bytes = self.waiting_bytes.saturating_sub(bytes);
     }

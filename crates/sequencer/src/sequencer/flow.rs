@@ -20,6 +20,8 @@ const PROOF_GAP_MS_MAX: usize = 250;
 const RATIONED_PACKETS_PER_MS: usize = 3;
 const RATIONED_GAP_MS_MIN: usize = 100;
 const RATIONED_GAP_MS_MAX: usize = 200;
+/// How often a packet that waits for room in its link's window is looked at.
+const STALLED_GAP: Duration = Duration::from_millis(20);
 
 impl Sequencer {
     /// Takes a new link. `address` is its node's, if other nodes can probably reach it there too.
@@ -58,12 +60,15 @@ impl Sequencer {
     /// each [`TICK`](crate::flow::TICK).
     pub fn tick(&mut self) {
         self.lapse_turns();
+        let delivered = self.outflows.values().map(Outflow::delivered_now).sum();
         let (delay, was_rationing) = (self.usual_delay(), self.is_rationing());
         self.count_tick();
         self.admission.tick(self.now, delay, self.is_backed_up());
         self.pipeline.is_congested = self.is_congested();
         let queue = if self.is_congested() { self.admission.queue() } else { Duration::ZERO };
-        self.shaper.tick(self.outflows.values().map(Outflow::batch_bytes).sum(), queue);
+        let open = self.outflows.values().filter(|outflow| outflow.has_room(WINDOW_BYTES_MIN));
+        let waiting = open.map(Outflow::batch_bytes).sum();
+        self.shaper.tick(delivered, waiting, queue, self.is_rationing());
         if self.admission.is_blameless() {
             self.outflows.values_mut().for_each(|outflow| outflow.forget_quickest());
         }
@@ -103,21 +108,30 @@ impl Sequencer {
             && self.shaper.free_at().max(due_at) <= self.now
         {
             self.packets_due.pop_first();
-            if let Some(outflow) = self.outflows.get_mut(&link) {
-                self.counts.frames += 1;
-                if self.untold.remove(&link) {
-                    let (terms, age) = self.admission.terms(self.now);
-                    outflow.push(Reply::Terms(terms, age), due_at);
-                }
-                let send = |reply| self.replies.push((link, reply));
-                let bytes = outflow.flush(self.now, self.shaper.packet_bytes(), send);
-                self.shaper.sent(self.now, bytes);
-                if outflow.batch_bytes() > 0 {
-                    self.packets_due.insert((self.now, link));
-                }
-            }
+            self.send_packet(link);
         }
         self.replies.drain(..)
+    }
+
+    fn send_packet(&mut self, link: LinkId) {
+        let Some(outflow) = self.outflows.get_mut(&link) else { return };
+        // A connection that waits to retransmit would later send all that it was given in one burst.
+        if self.shaper.is_active() && !outflow.has_room(WINDOW_BYTES_MIN) {
+            outflow.put_off(self.now + STALLED_GAP);
+            self.packets_due.insert((self.now + STALLED_GAP, link));
+            return;
+        }
+        self.counts.frames += 1;
+        if self.untold.remove(&link) {
+            let (terms, age) = self.admission.terms(self.now);
+            outflow.push(Reply::Terms(terms, age), self.now);
+        }
+        let send = |reply| self.replies.push((link, reply));
+        let bytes = outflow.flush(self.now, self.shaper.packet_bytes(), send);
+        self.shaper.sent(self.now, bytes);
+        if outflow.batch_bytes() > 0 {
+            self.packets_due.insert((self.now, link));
+        }
     }
 
     /// A backlog may be of megabytes, which the shaper must be able to spread. Its commits then go
@@ -200,16 +214,16 @@ impl Sequencer {
         is_near
     }
 
-    /// How long links delayed messages in this tick. It is the upper quartile, so no few slow nodes
-    /// count. The median would not show a link that loses packets until it lost most of them.
+    /// How long links delayed messages in this tick. The slowest fifth are left out, so no few slow
+    /// nodes count. The median would not show a link that loses packets until it lost most of them.
     fn usual_delay(&mut self) -> Option<Duration> {
         let delay = |(link, outflow): (&LinkId, &mut Outflow)| {
             // A detour is slow for reasons of its own.
             outflow.tick(self.now).filter(|_| self.addresses.contains_key(link))
         };
         let mut delays: Vec<_> = self.outflows.iter_mut().filter_map(delay).collect();
-        let quartile = delays.len().checked_sub(1)? * 3 / 4;
-        Some(*delays.select_nth_unstable(quartile).1)
+        let place = delays.len().checked_sub(1)? * 4 / 5;
+        Some(*delays.select_nth_unstable(place).1)
     }
 
     /// Fills a link's window from its cursors.
