@@ -98,6 +98,40 @@ The simulated bucket now sends a paced put at its pace. The slower flush only pu
 | Take the links' delay at the third quartile | Ordinary volumes lost up to 13% of their sales |
 | Let light volumes have twice the limit, not three times | Late refusals on 2 seeds of 16, but a slow recovery on 4 |
 
+## Keeping a short buffer from overflowing
+
+Those tests still passed by the luck of their seeds. The link lost over 100 segments a second while it was only 80% used, so the cause was bursts.
+One stored slot makes replies for all links at once. A put that lost packets held up later slots, so the next slot was large, and so was its burst of replies. The median
+delay showed nothing until most links were stalled.
+
+All figures are of `half_the_bytes_by_loss`. Each row adds to those above it. With 18 to 36 seeds a row, differences of one or two seeds are chance.
+
+| change | kept, mean | segments lost | seeds that pass |
+|---|---|---|---|
+| before | 0.72 | 1,570 | 4 of 6 |
+| One rate for compaction, stretched up to 30 times on a full link | 0.82 | 1,430 | 1 of 6: the limit took what was freed |
+| The links' delay at the upper quartile | 0.83-0.91 | 1,140 | 11 of 18 |
+| A shaper that spaces packets | 1.00 | 910 | 7 of 18: slow to recover |
+| It spreads a burst only as far as the links show a queue. The limit rises fast with no queue, and slowly with any. No large put is repeated. | 1.05 | 690 | 15 of 18 |
+| Slots pass a stalled put by, every 50 ms. Packets of 14 KiB. A backlog goes commit by commit. The gap grows when a batch is overdue. This is d70a2756. | 1.00 | 720 | 45 of 48 |
+| A link whose window is full is given no packet. A repeat costs more by its bytes. The delay is taken at the 80th percentile. | 1.13 | 590 | 33 of 36 |
+
+Three kinds of pacing went: spread flushes, staggered merges (one at a time on a full link), and a time for each put. `Pacer` does all of that.
+
+| tried, and not kept | result |
+|---|---|
+| The shaper goes by the delivered rate even while the lane rations, with no limit on the spread | 48 of 48, but `three_times_what_the_link_carries_with_relays` passed 2 of 6. Rationing did not see the shaper's queue. |
+| The shaper finds the link's rate by itself, and its queue counts as delay | The fewest losses, 390-500, but recovery took 4 s or more |
+| Pace the slots' bodies | 13-16 of 30, against 23 |
+| Carry one batch in each slot; carry late ones sooner | No gain; 5 of 18 |
+| Never carry on a full link | 36 of 36, but a key that hangs would stop the lane |
+| Replace a silent link after 1.2 s; after 0.3 s | No gain; 14 of 36 |
+| Hand a follower with a backlog to a relay; refuse starts that have waited long for their link | No gain |
+| Start rationing under a lighter load if the delay is long | No gain on hubs of 0.1 MB/s |
+
+On `small` with 16 lanes and seed 0, d70a2756 and the changes to turns and plans before it took the steady p99 of hot volumes from 531 to 326 ms. Ordinary ones stayed at 138.
+So bursts of flushes are not what holds that layout back. With all 16 hubs capped it saved 93% of the sales, and 45% on the slowest hot volume.
+
 ## Wrong guesses
 
 - I first took the offered load from what arrived, divided by how far the gate was open. Work arrives seconds after it was admitted when turns queue, so
@@ -109,12 +143,11 @@ The simulated bucket now sends a paced put at its pace. The slower flush only pu
 
 ## Still open
 
-- **Hot volumes' share when no hub is spare.** In `peak capped-hubs --layout small --hub-mb-s 90 --scale 0.15 --min-lanes 8 --warmup 12`, 72% of all sales are saved,
-  but 44% of uncontended hot ones, and 32% on the slowest hot volume. The aim is 45%. Lanes there are near the least rate that light volumes keep. With `HEAVY_KEEP` at
-  0.6 it was 74%, 52% and 40%, but `half_the_packets_by_loss` then failed.
-- **A thin link that loses packets.** `half_the_bytes_by_loss` holds on 9 seeds of 16. Six of the others, among them seeds 1 and 2, refuse 1 to 26 sales after they have read,
-  and one recovers late. The link still loses over 100 segments a second, so now and then one connection backs off for 4 to 7 s. Its node's transactions then run out of time
-  while they wait for a turn. The limit stands at its floor throughout, since ordinary volumes and the flush alone need most of that link.
-- **One lane of 400 nodes.** Both of those tests miss. At half the packets it kept 61%, and saved 88% of ordinary sales. At half the bytes by loss it was taken over twice.
+- **Hot volumes' share when no hub is spare** is at its aim of 45% with no margin. Light volumes keep all that they need up to half of a lane, so a hot one gets less than the cap's share.
+- **A thin link that loses packets.** `half_the_bytes_by_loss` fails on about one seed in twelve. Either the lane is taken in the cap's first second, when slots that carry
+  seven batches crowd out every pong, or one connection backs off twice and its node's transactions run out of time.
+- **Hubs of 0.1 MB/s.** On about one seed in ten, against one in three before, the lane stays down after the load ends. Each successor gives 40 followers their backlogs
+  before it knows that its link is full, and its own puts then fail.
+- **One lane of 400 nodes.** Both of those tests missed, and were not run with the shaper. At half the packets it kept 61%, and saved 88% of ordinary sales. At half the bytes by loss it was taken over twice.
 - A client's retries count as offered load, up to eight times. That does not shift the limit, but the planner has to cap it.
 - Clients still leave a node that answers `unavailable`. That happened 6 times in the last run above, and was not measured on 400 nodes.
