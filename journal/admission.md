@@ -131,6 +131,7 @@ Three kinds of pacing went: spread flushes, staggered merges (one at a time on a
 
 On `small` with 16 lanes and seed 0, d70a2756 and the changes to turns and plans before it took the steady p99 of hot volumes from 531 to 326 ms. Ordinary ones stayed at 138.
 So bursts of flushes are not what holds that layout back. With all 16 hubs capped it saved 93% of the sales, and 45% on the slowest hot volume.
+At 5cd2117e those were 96% and 61%, and the p99 was usual again after 5 s. The planner had changed too.
 
 ## Wrong guesses
 
@@ -143,7 +144,7 @@ So bursts of flushes are not what holds that layout back. With all 16 hubs cappe
 
 ## Still open
 
-- **Hot volumes' share when no hub is spare** is at its aim of 45% with no margin. Light volumes keep all that they need up to half of a lane, so a hot one gets less than the cap's share.
+- **Hot volumes' share when no hub is spare** was measured on one seed only, and not on real machines. Light volumes keep all that they need up to half of a lane, so a hot one gets less than the cap's share.
 - **A thin link that loses packets.** `half_the_bytes_by_loss` fails on about one seed in twelve. Either the lane is taken in the cap's first second, when slots that carry
   seven batches crowd out every pong, or one connection backs off twice and its node's transactions run out of time.
 - **Hubs of 0.1 MB/s.** On about one seed in ten, against one in three before, the lane stays down after the load ends. Each successor gives 40 followers their backlogs
