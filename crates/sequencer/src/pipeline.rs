@@ -19,11 +19,11 @@ pub const LEASE: Duration = Duration::from_millis(300);
 /// An idle sequencer renews its lease this often.
 const PROBE_GAP: Duration = Duration::from_millis(110);
 /// The gap between puts aims at this many commits in a slot, which sets the cost of a commit.
-const SLOT_COMMITS: f64 = 42.0;
+const SLOT_COMMITS: f64 = 39.0;
 /// A lane with more commits than this gap allows for is due to be split, and has no CPU to spare.
 const GAP_MIN: Duration = Duration::from_millis(7);
 /// A longer gap would cost more time than it saves money.
-const GAP_MAX: Duration = Duration::from_millis(14);
+const GAP_MAX: Duration = Duration::from_millis(13);
 /// The gap while most of the lane's commits are on hot volumes. Their writers are few and each
 /// waits for its commit, so the time to durable bounds their rate. journal/overlap.md has the cost.
 const GAP_HOT: Duration = Duration::from_millis(3);
@@ -36,9 +36,11 @@ const SLOT_FULL_BYTES: usize = 2 << 20;
 /// With this many puts unacknowledged, the open slot waits.
 const DEPTH_MAX: usize = 64;
 /// The most that a slot carries of earlier batches, unless they are late. More would make its own put slow.
-const CARRIED_BYTES_MAX: usize = 512 << 10;
-/// A larger batch is carried only once it is late.
-const CARRIED_BATCH_BYTES_MAX: usize = 256 << 10;
+/// It must be well over what a busy lane commits during one put: a lane that has to wait for room
+/// gathers a larger batch meanwhile, for which it then has to wait again.
+const CARRIED_BYTES_MAX: usize = 1 << 20;
+/// A batch with a larger commit is carried only once it is late.
+const CARRIED_COMMIT_BYTES_MAX: usize = 256 << 10;
 /// At most this many slots pass a batch by, as any may hang. The others in its reach wait until it is durable or late.
 const PASSES_MAX: usize = 1;
 /// What a full link is taken to move. A put is not late while the bytes in flight may explain its wait.
@@ -73,6 +75,7 @@ struct Flying {
     sent_at: Duration,
     batch: Arc<Batch>,
     weight_bytes: usize,
+    has_large_commit: bool,
     /// The first batch that the slot holds.
     first: u64,
     stored: bool,
@@ -82,6 +85,7 @@ struct Flying {
 pub(crate) struct Pipeline {
     open: Vec<VolumeCommit>,
     open_bytes: usize,
+    open_has_large_commit: bool,
     /// The slots from `durable` on that have been started.
     flying: VecDeque<Flying>,
     flying_bytes: usize,
@@ -105,7 +109,9 @@ pub(crate) struct Pipeline {
 impl Pipeline {
     /// Adds a commit to the open slot, and returns that slot's number.
     pub fn push(&mut self, commit: VolumeCommit) -> u64 {
-        self.open_bytes += commit.1.weight_bytes();
+        let weight_bytes = commit.1.weight_bytes();
+        self.open_bytes += weight_bytes;
+        self.open_has_large_commit |= weight_bytes > CARRIED_COMMIT_BYTES_MAX;
         self.open.push(commit);
         self.next_slot()
     }
@@ -194,7 +200,14 @@ impl Pipeline {
         let slot = self.next_slot();
         let batch = Arc::new(Batch::new(mem::take(&mut self.open)));
         let (weight_bytes, first) = (mem::take(&mut self.open_bytes), slot - carried as u64);
-        self.flying.push_back(Flying { sent_at: now, batch, weight_bytes, first, stored: false });
+        self.flying.push_back(Flying {
+            sent_at: now,
+            batch,
+            weight_bytes,
+            has_large_commit: mem::take(&mut self.open_has_large_commit),
+            first,
+            stored: false,
+        });
         self.flying_bytes += weight_bytes;
         self.next_put_at = now + self.next_gap(now);
         (self.next_probe_at, self.probing_since) = (now + PROBE_GAP, None);
@@ -217,7 +230,7 @@ impl Pipeline {
         let mut bytes = 0;
         let fits = |earlier: &&Flying| {
             bytes += earlier.weight_bytes;
-            earlier.weight_bytes <= CARRIED_BATCH_BYTES_MAX && bytes <= CARRIED_BYTES_MAX
+            !earlier.has_large_commit && bytes <= CARRIED_BYTES_MAX
         };
         if self.is_congested {
             return 0;

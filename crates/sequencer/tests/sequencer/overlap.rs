@@ -134,6 +134,21 @@ fn a_large_commit_is_sent_once() {
 }
 
 #[test]
+fn a_busy_lane_carries_the_backlog_of_a_pause_and_does_not_wait_for_it() {
+    let mut rig = Rig::new();
+    rig.sequencer.set_late_after(Some(LATE_AFTER * 10));
+    let mut pages = 10..;
+    let carries = [120, 14, 14, 14, 14, 14].map(|commits| {
+        for page in pages.by_ref().take(commits) {
+            let changes = Changes::Inline(vec![Write::whole(page, vec![7; PAGE_BYTES].into())]);
+            rig.commit(Proposal { changes, ..sale(&page.to_string(), Lsn(1), page) });
+        }
+        carried(&mut rig)
+    });
+    assert_eq!(carries, [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
 fn puts_follow_each_other_closely_only_while_a_hot_volume_fills_the_lane() {
     let gap_ms = |measured_over_ms| {
         let mut rig = Rig::new();
@@ -145,5 +160,5 @@ fn puts_follow_each_other_closely_only_while_a_hot_volume_fills_the_lane() {
         rig.sequencer.due_at().unwrap().subsec_millis()
     };
     // The rig's one commit so far counts as 100 a second, and as 500.
-    assert_eq!([10, 2].map(gap_ms), [14, 3]);
+    assert_eq!([10, 2].map(gap_ms), [13, 3]);
 }
