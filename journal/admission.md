@@ -133,6 +133,12 @@ On `small` with 16 lanes and seed 0, d70a2756 and the changes to turns and plans
 So bursts of flushes are not what holds that layout back. With all 16 hubs capped it saved 93% of the sales, and 45% on the slowest hot volume.
 At 5cd2117e those were 96% and 61%, and the p99 was usual again after 5 s. The planner had changed too.
 
+## A successor that floods its link
+
+With hubs of 0.1 MB/s the lane stayed down after the load had ended, on 3 seeds of 30. Each successor gave 40 followers their backlogs before it knew that its link was full.
+Its own puts then failed, and it was deposed after 10-20 s. So a successor starts slowly if the lane was taken lately or most peers are slow. With that, no seed of 30 failed.
+By arithmetic it costs a wide link about 2 s at such a takeover. A first takeover among quick peers, and a hand-over, are not slowed. It has not run on real machines.
+
 ## Wrong guesses
 
 - I first took the offered load from what arrived, divided by how far the gate was open. Work arrives seconds after it was admitted when turns queue, so
@@ -147,8 +153,6 @@ At 5cd2117e those were 96% and 61%, and the p99 was usual again after 5 s. The p
 - **Hot volumes' share when no hub is spare** was measured on one seed only, and not on real machines. Light volumes keep all that they need up to half of a lane, so a hot one gets less than the cap's share.
 - **A thin link that loses packets.** `half_the_bytes_by_loss` fails on about one seed in twelve. Either the lane is taken in the cap's first second, when slots that carry
   seven batches crowd out every pong, or one connection backs off twice and its node's transactions run out of time.
-- **Hubs of 0.1 MB/s.** On about one seed in ten, against one in three before, the lane stays down after the load ends. Each successor gives 40 followers their backlogs
-  before it knows that its link is full, and its own puts then fail.
 - **One lane of 400 nodes.** Both of those tests missed, and were not run with the shaper. At half the packets it kept 61%, and saved 88% of ordinary sales. At half the bytes by loss it was taken over twice.
 - A client's retries count as offered load, up to eight times. That does not shift the limit, but the planner has to cap it.
 - Clients still leave a node that answers `unavailable`. That happened 6 times in the last run above, and was not measured on 400 nodes.

@@ -109,6 +109,9 @@ pub async fn start(
     let (lane, epoch, recovered) = (manifest.lane, manifest.epoch, commits.len());
     let mut sequencer = Sequencer::default();
     sequencer.shrink_windows(env.config.tuning.link_window_bytes);
+    if leases_began_before.is_some() && !env.detector.hesitation(lane).is_zero() {
+        sequencer.start_slowly();
+    }
     sequencer.set_fan_out(env.config.tuning.fan_out);
     let mut damaged = DamagedShards::new();
     for arrival in Arrival::load_rest(&env, manifest.held().collect(), early).await? {

@@ -21,6 +21,11 @@ const SPREAD_FACTOR: u32 = 30;
 const SPREAD_MAX: Duration = Duration::from_millis(600);
 /// Packets may leave this much before their time, as timers are no finer.
 const LEAD: Duration = Duration::from_millis(2);
+/// A slow start begins at this rate. That grows by this factor in each tick in which packets waited
+/// and the links had no queue, and it ends after so many ticks without one.
+const SLOW_START_BYTES_PER_S: f64 = 40e3;
+const SLOW_START_GROWTH: f64 = 1.4;
+const SLOW_START_TICKS: u32 = 50;
 
 #[derive(Default)]
 pub(crate) struct Shaper {
@@ -33,9 +38,17 @@ pub(crate) struct Shaper {
     /// Zero while the link is not full.
     spread: Duration,
     free_at: Duration,
+    /// The most bytes a second in a slow start, and the ticks that are left of it.
+    slow_start: Option<(f64, u32)>,
 }
 
 impl Shaper {
+    /// For a link that may be too thin for its followers' backlogs. If those left at once, nothing
+    /// would get through to show that it is full.
+    pub fn start_slowly(&mut self) {
+        self.slow_start = Some((SLOW_START_BYTES_PER_S, SLOW_START_TICKS));
+    }
+
     /// Ends a tick. `queue` is how long packets wait on their way out.
     ///
     /// Rationing does not see what waits here, so while it sets the load the shaper keeps up with that.
@@ -48,10 +61,15 @@ impl Shaper {
         };
         self.usual_rate += (bytes / TICK.as_secs_f64() - self.usual_rate) * WEIGHT;
         (self.waiting_bytes, self.spread) = (waiting, spread);
+        if let Some((rate, ticks)) = self.slow_start.as_mut().filter(|_| queue.is_zero()) {
+            *rate *= if waiting > 0 { SLOW_START_GROWTH } else { 1.0 };
+            *ticks -= 1;
+        }
+        self.slow_start.take_if(|(_, ticks)| *ticks == 0 || is_rationing);
     }
 
     pub fn is_active(&self) -> bool {
-        !self.spread.is_zero()
+        !self.spread.is_zero() || self.slow_start.is_some()
     }
 
     pub fn packet_bytes(&self) -> usize {
@@ -75,7 +93,8 @@ impl Shaper {
     pub fn sent(&mut self, now: Duration, bytes: usize) {
         if self.is_active() && bytes > 0 {
             let least = self.waiting_bytes.max(bytes) as f64 / self.spread.as_secs_f64();
-            let rate = least.max(self.usual_rate * HEADROOM);
+            let most = self.slow_start.map_or(f64::INFINITY, |(rate, _)| rate);
+            let rate = least.max(self.usual_rate * HEADROOM).min(most);
             let time = Duration::from_secs_f64(bytes as f64 / rate);
             self.free_at = self.free_at.max(now) + time.min(TICK);
         }

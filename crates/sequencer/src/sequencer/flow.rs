@@ -46,6 +46,11 @@ impl Sequencer {
         self.window_bytes_min = bytes;
     }
 
+    /// Sends little at first, for a lane whose last sequencers may have been lost to full links.
+    pub fn start_slowly(&mut self) {
+        self.shaper.start_slowly();
+    }
+
     /// Whether transactions may be held back, because the lane cannot carry all that is wanted of it.
     pub fn is_rationing(&self) -> bool {
         self.admission.is_rationing()
