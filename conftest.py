@@ -127,6 +127,11 @@ class Cluster(ExitStack):
         request = Request(url, json.dumps(faults).encode(), method="PUT")
         HTTP.open(request).close()
 
+    def store_puts(self) -> int:
+        """How many puts have reached the store, those that a fault hit too."""
+        with HTTP.open(f"{self.store.url}/_control/stats") as answer:
+            return int(json.load(answer)["puts"])
+
     def _spawn(self, name: str, command: Sequence[str]) -> Process:
         process = Process(command, dict(self.env), self.folder / f"{name}.log")
         self.callback(process.close)

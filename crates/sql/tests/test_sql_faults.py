@@ -16,14 +16,15 @@ from hrana import ITEMS, RICE, SELL, SHOP, TEA, SqlError, sequencer
 def test_without_the_store_nothing_is_saved_or_shown(own_cluster, stream):
     stream(on=own_cluster).script(SHOP)
     own_cluster.set_store_faults({"kind": "hang"})
-    # Whichever come later run on top of the sale: one fails on it, and one only reads it.
-    requests = [
-        ["INSERT INTO stock VALUES ('rice', 1)"],
-        ["INSERT INTO stock VALUES ('rice', 1)"],
-        ["BEGIN IMMEDIATE", "SELECT count(*) FROM stock", "COMMIT"],
-    ]
+    puts = own_cluster.store_puts()
+    # Two requests run on top of the first sale: one fails on it, and one only reads it.
+    reader = ["BEGIN IMMEDIATE", "SELECT count(*) FROM stock", "COMMIT"]
     with ThreadPoolExecutor(3) as pool:
-        sent = [pool.submit(stream(on=own_cluster).run, *request) for request in requests]
+        sent = [pool.submit(stream(on=own_cluster).run, RICE) for _ in range(2)]
+        # A reader that came before the sale would rightly be shown the saved state.
+        while own_cluster.store_puts() == puts and not sent[0].done():
+            time.sleep(0.002)
+        sent.append(pool.submit(stream(on=own_cluster).run, *reader))
     failures = [(done.exception().status, done.exception().code) for done in sent]
     assert set(failures) <= {(503, "UNAVAILABLE"), (504, "OUTCOME_UNKNOWN")}, failures
     assert failures[2][0] == 503
