@@ -58,3 +58,17 @@ already answered, and sequencers polled the dead mailboxes. Those three changes,
 - I took six deaf watchers for proof. On a link that loses half its bytes, they deposed a working sequencer in four of six seeds. With the look at the log it is still two of six.
 - A deposed sequencer that was cut off waited for heirs that it could not reach. A test on real processes found that.
 - What sent 35,000 packets a second to one machine of the store was not found. Manifest polls and inbox races are now rarer, but that is no proof.
+
+## Waits for dead peers, and nodes that are late themselves
+
+When a tenth of 400 nodes failed, healthy ones waited for up to 11.5 s, and the bucket was read 36 times as often as usual. At twice the peak, edges that were short of CPU took detours to sequencers that were sound.
+
+| change | |
+|---|---|
+| A relay that falls silent with a backlog is left as soon as any other (34515b5e) | It had 5 s. |
+| A peer that owes an answer is pinged, and the call ends when it is silent (99477f7c) | A dead reader of a shard is passed over. |
+| A search starts again when any watcher is back, and new nodes use the readers at once (99477f7c) | Fewer detours and reads after an outage. |
+| A node's own lateness counts as a delay of every peer (ef46c911) | It replaces the two fixed waits for a silent link. |
+
+What each gained by itself was not recorded. Together, on 400 real nodes, a loss of power cost a longest wait of 0.9 s where it had cost 10.7, though that earlier loss was spread over 8 s.
+The cut did not improve much: 11.2 s, and 23 times the reads. Twice the peak was not run again.

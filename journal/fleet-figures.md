@@ -1,7 +1,7 @@
 # The runs on 400 nodes
 
 [Performance](../docs/performance.md) has the current figures. These are the runs that led there, the bad ones too. Each is one run, and none had a wrong answer.
-The hosts withheld 2.5-5% of the CPU, which varied from run to run, so a small difference between two rows proves nothing.
+Unless a row says otherwise, the hosts withheld 2.5-5% of the CPU. That varied from run to run, so a small difference between two rows proves nothing.
 
 | what had changed | failed | lanes | p99 of all but the contended, ms |
 |---|---|---|---|
@@ -12,8 +12,18 @@ The hosts withheld 2.5-5% of the CPU, which varied from run to run, so a small d
 | [Admission](admission.md) and paced puts (e672a46) | 0, and 64 in the warm-up | 20 | 205 |
 | A shorter gap between slots, and relays that dawdle are left (33aa509), for 5 minutes | 0 | 20 | 241 |
 | Links that lose packets are kept (9832281) | 0 | 20 | 208 |
+| d174cdd, on a quiet day: 1.8% withheld, but 22% from one hub | 0 | 20 | 248 |
+| [A shorter queue for turns](turns.md#a-queue-that-drew-everybody-in), a planner that leaves slow hubs, one pacer, and a gap of 13 ms (62e382f9): 1.0%, and 13% from one hub | 0 | 20 | 125 |
 
 In the third row, hubs on starved hosts rationed, and the planner took that for a lack of lanes.
+
+The last two rows differ in their hosts too, so they do not show what the changes gained, and none was run by itself on 400 nodes.
+
+## What the machines allow
+
+A program that only echoes 300 bytes over TCP ran beside the run of d174cdd. From edges to hubs its round trip was 2.1 ms at p50, 21 at p99 and 53 at p99.9. To the worst hub it was 9 and 82 ms.
+A commit makes two such trips, to its hub and to the bucket, on top of about 82 ms at p99 for the wait and the overlapping puts. So a p99 of 100 leaves no room for one busy host among the 20 with lanes.
+Hot volumes' p99 at the till was 104-136 ms for two thirds of them, and 177 or more for the rest. On a quarter of that layout, with the echo at 1.7 and 6.9 ms, the same build had a p99 of 98, and 218 on contended volumes.
 
 ## The gap between slots
 
@@ -43,7 +53,10 @@ When a tenth of the machines were cut off, with two lanes among them, healthy no
 Bucket reads rose from 200 to 7,000 a second, and stayed there for 7 s after the network healed. Shorter first turns and a calmer planner followed. The next run had
 a p99 of 2.1 s and no failure on healthy nodes, but no lane was on its failing hubs, so it does not show what those changes gained.
 
-## The small layout got worse
+With 62e382f9 and two lanes among the machines that were cut off, one sale failed on healthy nodes. A few waited until the network healed, for up to 11.2 s, and the cause was not found.
+Reads peaked at 4,700 a second twice: 4 s after the cut began, and at the healing. On a quarter of that layout (145577d3), with one lane cut off, none failed and the longest wait was 1.9 s.
+
+## The small layout
 
 | build, with hubs capped at 160 Mbit/s | lanes | failed in 30 s | p99 of all but the contended |
 |---|---|---|---|
@@ -51,9 +64,15 @@ a p99 of 2.1 s and no failure on healthy nodes, but no lane was on its failing h
 | d41cbd1 | 16 | 20 | 2.1 s |
 | With a calmer planner and paced puts | 9 | 3,360 | 3.4 s |
 | 9832281 | 7 | 382 | 7.5 s |
+| The same planner with `--min-lanes 16`, and the shorter queue for turns; two runs | 16 | 7,183; 27,396 | infinite |
+| [A learned capacity](planning.md#a-learned-capacity-and-shunned-hubs) (36103820), with the changes of 9d754654 | 16 | 0, and 68 in the warm-up | 124 ms |
+| fc6e5746 | 16 | 0, and 882 in the warm-up | 224 ms |
 
-The planner was calmed because it spread 400 nodes over 31 lanes for nothing. It now leaves hubs idle where links really are full. It counts only rationing as full, and
-takes back a split that saved nothing. Counting a congested link as full again is the next thing to try. That alone will not reach 150 ms, as the run with 16 lanes shows.
+With `--min-lanes 16` the lanes were there, but the shards were dealt unevenly: three hubs sent 21-25 MB/s, and the median one 4. The first guess was that followers had left
+their relays. Counting bytes by kind showed that they had not.
+
+The last run had busier hosts than the one before: 1.3% withheld against 0.8%, and a generator that was 6.7 ms late against 3.3. It also had the new pacer and shaper.
+Which of those made it worse was not separated.
 
 ## Twice the peak
 

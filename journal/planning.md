@@ -55,6 +55,20 @@ Six calm looks were too few for that. One lane on a thin hub was full at each fl
 
 The backlog after a fault looked like a rise, and got 400 nodes three more lanes. Lanes that have fitted their load for 15 s now wait as long before a small change.
 
+## A learned capacity, and shunned hubs
+
+Strains, their trial and the try on another hub were removed in 36103820. On thin links they left 9 of 16 hubs idle, since only rationing counted as full, and a split that saved
+nothing at once was taken back. They were meant to tell a thin link from a busy host, and the two are now measured apart:
+
+- Queues that stand in the links of over a quarter of the lanes show a capacity, which holds for all hubs. This is the option rejected above. One weak host no longer sets it, as that takes many lanes.
+- Every hub measures how late its timers fire. One that stands out is shunned.
+
+On the real small layout that gave 16 even lanes and no failure after the warm-up, where there had been 7 lanes and 382 failures ([the runs](fleet-figures.md#the-small-layout)).
+Finding the capacity took about 30 s of the warm-up, and sales failed meanwhile.
+
+Shunning has not shown a gain on real machines. In two runs a hub from which its host withheld 10% and 13% kept its lane. Stalls of under 2 ms do not make a timer late, which may be why.
+The links' round trips may be the better signal. No start from the fewest lanes has been run on 400 real nodes.
+
 ## Moves
 
 | option | |
