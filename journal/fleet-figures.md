@@ -40,7 +40,19 @@ On one machine, three runs each of 948b6f3 and release 0.2, in turns:
 | The same, 948b6f3 | 115.8, 122.2, 90.9 | 154, 581, 123 |
 
 With the slow tail, 0.2's two bad runs moved shards while they were timed. Its third did not, and beat every new run. So the gain is steadiness only.
-At `--scale 1` the new build is worse in all three runs. The worst of them waited least for its host, and the cause has not been looked for.
+At `--scale 1` the new build is worse in all three runs. The worst of them waited least for its host, so the host was not to blame.
+
+The cause was the limit on what a slot carries, then 512 KiB. A busy lane's large batch did not fit, so the next slot waited for it, and meanwhile gathered a batch
+that was larger still. 62e382f carries 1 MiB and aims at 39 commits a slot. Three more runs each, in turns with 0.2:
+
+| | p99 | p99.9 | commits a write |
+|---|---|---|---|
+| `--scale 0.25 --tail`, 0.2 | 92-95 | 448-489 | |
+| The same, 62e382f | 84.2, 84.6, 84.6 | 93, 122, 107 | 37 |
+| `--scale 1`, 0.2 | 85.7, 91.6, 84.2 | | 63 |
+| The same, 62e382f | 3,967, 86.5, 83.3 | 9,429, 121, 96 | 53 |
+
+In the first run at `--scale 1`, 510 sales failed. It waited longest for its host, and nothing else is known of its cause.
 
 ## A relay that dawdles
 
