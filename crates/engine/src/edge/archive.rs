@@ -11,7 +11,8 @@ use fencepost_core::{
 use fencepost_history::{History, Priority, ShardHistory};
 use fencepost_sequencer::{Answer, Locate, Located, Question};
 
-use super::{Edge, in_time, replica::Replica, unexpected};
+use super::replica::{After, Replica};
+use super::{Edge, in_time, unexpected};
 
 /// The commits asked for at once for a feed that is behind.
 const MISSED_COMMITS_MAX: u64 = 16_384;
@@ -93,16 +94,20 @@ impl Edge {
     }
 
     /// Some commits that follow `after` and have left the window, when the feed's turn comes.
+    /// `None` if there is no gap by then, because the replica has started afresh.
     pub(super) async fn missed_commits(
         self: &Arc<Self>,
         replica: &Replica,
         after: Lsn,
-    ) -> Result<Vec<Arc<Commit>>> {
-        let upto = move || replica.well_inside_window().min(Lsn(after.0 + MISSED_COMMITS_MAX));
-        let (history, volume, wanted) = (self.env.history.clone(), replica.volume.clone(), upto());
+    ) -> Option<Result<Vec<Arc<Commit>>>> {
+        let upto = || match replica.after(after, 0, 0) {
+            After::Gap(inside) => Some(inside.min(Lsn(after.0 + MISSED_COMMITS_MAX))),
+            After::Commits(..) => None,
+        };
+        let (history, volume, wanted) = (self.env.history.clone(), replica.volume.clone(), upto()?);
         self.env.host.run(async move { history.pace(&volume, after, wanted).await }).await;
         // The window has moved on meanwhile.
-        self.archived_log(&replica.volume, after, upto()).await
+        Some(self.archived_log(&replica.volume, after, upto()?).await)
     }
 
     /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.
@@ -112,6 +117,7 @@ impl Edge {
         after: Lsn,
         upto: Lsn,
     ) -> Result<Vec<Arc<Commit>>> {
+        debug_assert!(after < upto, "no commit could be given, which would look like damage");
         let read = |Segments { history, listed, volume, compacted }| async move {
             let count = upto.min(compacted).since(after) as usize;
             history.commits(&listed, &volume, after, count, Priority::CatchUp).await

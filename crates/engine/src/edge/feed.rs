@@ -42,7 +42,7 @@ struct Followed {
     is_deleted: bool,
 }
 
-type Fetched = (usize, Result<Vec<Arc<Commit>>>);
+type Fetched = (usize, Option<Result<Vec<Arc<Commit>>>>);
 
 struct Cursors {
     edge: Arc<Edge>,
@@ -149,7 +149,7 @@ impl Cursors {
     /// Lets a single volume's feed fail before it starts, when it can still have a status code.
     async fn refuse_if_lost(&mut self) -> Result<()> {
         let [Followed { replica, cursor, .. }] = &self.volumes[..] else { return Ok(()) };
-        let After::Gap = replica.after(cursor.lsn, 0, 0) else { return Ok(()) };
+        let After::Gap(_) = replica.after(cursor.lsn, 0, 0) else { return Ok(()) };
         let first = self.edge.archived_log(&replica.volume, cursor.lsn, cursor.lsn.next());
         match timeout(FIRST_COMMIT_PATIENCE, first).await {
             Ok(Err(expired @ Error::Expired { .. })) => Err(expired),
@@ -173,7 +173,10 @@ impl Cursors {
                 _ = self.ticks.tick() => Box::pin(self.tick()).await?,
                 Some((number, fetched)) = self.fetches.next() => {
                     self.volumes[number].is_behind = false;
-                    Some(self.deliver(number, fetched?, false)?)
+                    match fetched {
+                        Some(commits) => Some(self.deliver(number, commits?, false)?),
+                        None => self.look(number)?,
+                    }
                 }
                 number = alerts.next() => self.look(number)?,
             };
@@ -194,7 +197,7 @@ impl Cursors {
             After::Commits(commits, reaches_head) => {
                 self.deliver(number, commits, reaches_head).map(Some)
             }
-            After::Gap => {
+            After::Gap(_) => {
                 volume.is_behind = true;
                 self.behind.push_back(number);
                 Ok(None)
@@ -241,7 +244,7 @@ impl Cursors {
             let (edge, replica, after) = (self.edge.clone(), replica.clone(), cursor.lsn);
             let fetch = async move {
                 let fetched = timeout(FETCH_PATIENCE, edge.missed_commits(&replica, after)).await;
-                (number, fetched.unwrap_or_else(|_| Err(super::out_of_time())))
+                (number, fetched.unwrap_or_else(|_| Some(Err(super::out_of_time()))))
             };
             self.fetches.push(fetch.boxed());
         }

@@ -88,8 +88,7 @@ impl Edge {
             let after = behind.at.lsn;
             let commits = match replica.after(after, usize::MAX, STEP_BYTES) {
                 After::Commits(commits, _) => commits,
-                After::Gap => {
-                    let upto = replica.well_inside_window().max(after.next());
+                After::Gap(upto) => {
                     match in_time(self.archived_log(&replica.volume, after, upto)).await {
                         Ok(commits) => commits,
                         Err(Error::Unavailable(_)) => sleep(TICK).map(|()| Vec::new()).await,

@@ -97,7 +97,7 @@ impl Replicas {
                 match replica.after(cursor, usize::MAX, FRAME_BYTES) {
                     After::Commits(commits, _) if commits.is_empty() => alerts.next().await,
                     After::Commits(commits, reaches_head) => break (commits, reaches_head),
-                    After::Gap => return None,
+                    After::Gap(_) => return None,
                 };
             };
             let next_at = Instant::now() + FRAME_GAP;

@@ -71,8 +71,9 @@ struct State {
 pub enum After {
     /// The next commits, and whether they reach the replica's head. Empty if the cursor does.
     Commits(Vec<Arc<Commit>>, bool),
-    /// Nothing: its window starts later.
-    Gap,
+    /// Nothing: its window starts later. This LSN is past the cursor, and so far inside the window
+    /// that it should still be there after a read of the archive.
+    Gap(Lsn),
 }
 
 /// What a replica made of a commit.
@@ -231,10 +232,10 @@ impl Replica {
     pub fn after(&self, cursor: Lsn, limit: usize, limit_bytes: usize) -> After {
         let state = self.state.lock();
         let Some(window) = &state.window else { return After::Commits(Vec::new(), false) };
-        if cursor < window.start() {
-            return After::Gap;
+        let (start, head, mut bytes) = (window.start(), window.end().lsn, 0);
+        if cursor < start {
+            return After::Gap(Lsn(start.0 + head.since(start).div_ceil(4)));
         }
-        let (head, mut bytes) = (window.end().lsn, 0);
         let has_room = |commit: &&Arc<Commit>| {
             let before = bytes;
             bytes += commit.weight_bytes();
@@ -251,12 +252,6 @@ impl Replica {
         let state = self.state.lock();
         let covers = |window: &&Stretch| window.start() <= after && upto <= window.end().lsn;
         Some(state.window.as_ref().filter(covers)?.between(after, upto).cloned().collect())
-    }
-
-    /// An LSN that the window has now, and should still have after a read of the archive.
-    pub fn well_inside_window(&self) -> Lsn {
-        let inside = |w: &Stretch| Lsn(w.start().0 + w.end().lsn.since(w.start()).div_ceil(4));
-        self.state.lock().window.as_ref().map(inside).unwrap_or_default()
     }
 
     pub fn watch(&self, alerts: &Arc<Alerts>, number: usize) {
