@@ -22,6 +22,7 @@ None of these lost, repeated or reordered a commit.
 | `recovery::with_the_store_unreachable_no_commit_is_acknowledged`, `compaction::a_node_backs_off_from_503_at_start_up_and_goes_on` | `unavailable` after the store was back. | The last failure was remembered and given to new requests, while repeats of a hung request had slowed to several seconds apart. | A remembered failure is given only after 1.5 s, and a small request is repeated at least every second. |
 | `recovery::a_sequencer_that_is_cut_off_from_the_store_hands_its_lane_on` | Commits paused for 2.3 s, against a limit of 2 s. | The sequencer waited 1.5 s or more for the store before it let go. | It waits 1 s. |
 | `uploads::an_upload_that_has_expired_is_not_damage` | Retention dropped nothing on a quiet lane. | All 64 shards ask for the horizon at once, and all but the first were told to keep everything. | They wait for the one lookup. |
+| Seed 508, on a branch that changed how often relays send | `damaged` in a feed: "its segments lack LSN 35". | [A replica was ahead of a deposed sequencer](#a-replica-that-was-ahead-of-its-sequencer), and was emptied under a feed's read. | Only a sequencer with a lease can call a replica diverged, and the read looks for its gap again. |
 
 ## By the outside check
 
@@ -85,3 +86,21 @@ None of these lost, repeated or reordered a commit. Each test failed before its 
 `full_links::half_the_packets_by_loss` saw a takeover. One slot's put waited to retransmit, and the six after it were stored. The next slot would have carried the missing batch once that was late,
 but the time allowed counted the bytes of the stored slots too. So the lane sent nothing for a second, its link no longer looked full, and it left as if the bucket had gone.
 Stored slots no longer count. The first guess, that an heir had looked at the log for too short a time, changed nothing.
+
+## A replica that was ahead of its sequencer
+
+In seed 508 a sequencer's own edge followed a volume through a relay. The node was paused at LSN 34. Its successor made 35 durable, and the relay sent that on.
+The node woke, took 35, lost the relay, and asked its own sequencer for what followed. That one did not know yet that it was deposed, and answered with its head, 34.
+No history had diverged, and the relay had sent only what was durable. Two mistakes followed.
+
+1. **The replica took a lower head for a bucket that was put back**, and emptied itself. But the reply to a request to follow needs no lease, and a relay can overtake it.
+   A replica now ignores a lower head. A sequencer that is asked to go on from past its head answers `Diverged`, and only with the proof that a read of the head needs.
+   `relays::a_replica_that_is_ahead_of_a_deposed_sequencer_is_kept`
+2. **A feed had seen a gap before the window, and asked where the window was only after a wait.** An empty window gave LSN 0, the read of the commits from 34 up to 0 gave none,
+   and the feed took that for damage. The gap and its end now come from one look at the window, and a feed whose gap has gone looks again.
+   `relays::a_feed_that_is_behind_outlives_a_replica_that_starts_afresh`
+
+Both stories ended with the seed's error before the fix. The simulator now also fails any seed in which a replica is dropped as diverged.
+
+A proof that needs no lease would also cover a clock that stands still during a pause. But heads would then pass it, and a node could read a lost state for a round trip to the bucket.
+With such a clock the replica is still dropped, which costs only its cache.

@@ -223,6 +223,9 @@ pub enum Reply {
     Behind(VolumeName),
     /// The answer to a ping. It has a receipt like any reply, so an idle link is measured too.
     Pong,
+    /// In place of [`Reply::Following`]: the node has an LSN that the volume has not reached, and no
+    /// successor can have made it. So the bucket was put back from a copy.
+    Diverged(VolumeName),
 }
 
 impl Reply {

@@ -21,6 +21,9 @@ const RECOVERY: Duration = Duration::from_secs(10);
 /// How long a healthy cluster has to bring a subscriber up to date.
 const CATCH_UP: Duration = Duration::from_secs(15);
 
+/// What a node logs when it drops a replica as being of another history.
+pub const STARTED_AFRESH: &str = "the sequencer's history is not the cached one; starting afresh";
+
 /// Runs one seed.
 pub fn run_seed(seed: u64, tells_story: bool) -> Trace {
     simulate(seed, tells_story, async {
@@ -186,6 +189,9 @@ impl Run {
             async |_| self.clients.read_any(&cluster.any_node().await, &self.plan.volumes).await;
         join_all((0..12).map(read)).await;
         self.clients.audit().await;
+        if trace::counted(STARTED_AFRESH) > 0 {
+            trace::violation("a replica was dropped, though the bucket has had only one history");
+        }
         cluster.numbers().for_each(|node| cluster.kill(node));
         if let Err(error) = fencepost_log::verify(&cluster.operator()).await {
             trace::violation(format_args!("verify: {error}"));

@@ -173,18 +173,21 @@ impl Replica {
         self.state.lock().window.as_ref()?.state_at(lsn)
     }
 
-    /// Starts the window anew at `from`, unless it already reaches that far. The sequencer's head
-    /// is at `head`.
-    pub fn resume(&self, from: Head, head: Lsn) -> Result<(), Diverged> {
+    /// Starts the window anew at `from`, unless it already reaches that far. To be ahead of the
+    /// sequencer is no sign of another history: a relay can be quicker, or follow a successor.
+    pub fn resume(&self, from: Head) -> Result<(), Diverged> {
         let state = &mut *self.state.lock();
         match &state.window {
-            Some(window) if head < window.end().lsn || contradicts(window, from) => {
-                return Err(state.diverge());
-            }
+            Some(window) if contradicts(window, from) => return Err(state.diverge()),
             Some(window) if from.lsn <= window.end().lsn => {}
             _ => state.restart(Some(from)),
         }
         Ok(())
+    }
+
+    /// Drops all that it has. It must be followed anew.
+    pub fn clear(&self) {
+        self.state.lock().restart(None);
     }
 
     /// Adds a commit if it is the next one.
@@ -428,7 +431,7 @@ mod tests {
     /// A replica with two commits and page 0 cached, and its states from LSN 0 on.
     fn replica() -> (Replica, [Head; 3]) {
         let replica = Replica::new("shop".parse().unwrap(), Budget::new(usize::MAX));
-        replica.resume(Head::default(), Lsn::EMPTY).unwrap();
+        replica.resume(Head::default()).unwrap();
         replica.read(Lsn::EMPTY, &[]);
         let first = commit(Head::default(), 1);
         let second = commit(first.head, 2);
@@ -458,9 +461,9 @@ mod tests {
     }
 
     #[test]
-    fn a_repeat_changes_nothing() {
-        let (replica, [_, first, second]) = replica();
-        replica.resume(first, second.lsn).unwrap();
+    fn a_repeat_or_a_sequencer_that_is_behind_changes_nothing() {
+        let (replica, [_, first, _]) = replica();
+        replica.resume(first).unwrap();
         assert!(matches!(replica.push(Arc::new(commit(first, 2)), 8), Ok(Pushed::Ignored)));
         assert!(replica.read(Lsn(2), &[0])[0].is_some());
     }
@@ -469,10 +472,14 @@ mod tests {
     fn a_sequencer_with_a_shorter_or_another_history_empties_the_replica() {
         let (_, [_, first, second]) = replica();
         let other = commit(first, 9).head;
-        for from in [first, other] {
+        for is_shorter in [true, false] {
             let (replica, _) = replica();
-            assert!(replica.resume(from, from.lsn).is_err());
-            replica.resume(other, other.lsn).unwrap();
+            match is_shorter {
+                true => replica.clear(),
+                false => assert!(replica.resume(other).is_err()),
+            }
+            assert_eq!(replica.head(), None);
+            replica.resume(other).unwrap();
             // A read of the lost history ends late.
             let lost = vec![(0, vec![2; PAGE_BYTES].into())];
             replica.change_cache(second, |cache, window| cache.images.admit(window, Lsn(2), lost));

@@ -160,13 +160,19 @@ impl Followers for Replicas {
     fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>) {
         if let Some(replica) = self.get(volume) {
             replica.source.lock().leave_relay(&replica.volume);
-            let head = commits.last().map_or(from.lsn, |last| last.lsn());
-            match replica.resume(from, head) {
+            match replica.resume(from) {
                 Ok(()) => commits.into_iter().for_each(|commit| self.push_to(&replica, commit)),
                 Err(Diverged) => self.follow_anew(&replica),
             }
             // Any sooner, a feed on another thread could take the replica for current.
             *replica.source.lock() = Source::default();
+        }
+    }
+
+    fn start_afresh(&self, volume: &VolumeName) {
+        if let Some(replica) = self.get(volume) {
+            replica.clear();
+            self.follow_anew(&replica);
         }
     }
 
@@ -187,8 +193,7 @@ impl Followers for Replicas {
     }
 }
 
-/// Leaves the replica's relay first. That could take it past the head in the sequencer's reply, and
-/// it would take the sequencer for one with a shorter history.
+/// Leaves the replica's relay, as the sequencer will send the commits itself.
 fn follow_from_head(replica: &Replica) -> Request {
     replica.source.lock().leave_relay(&replica.volume);
     Request::Follow(replica.volume.clone(), replica.head().map(|head| head.lsn))

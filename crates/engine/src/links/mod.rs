@@ -35,6 +35,9 @@ pub trait Followers: Send + Sync {
     /// Following starts from this state, with these commits after it.
     fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>);
 
+    /// What this node has of the volume is not of the bucket's history.
+    fn start_afresh(&self, volume: &VolumeName);
+
     /// The next durable commit, or a repeat.
     fn push(&self, volume: &VolumeName, commit: Arc<Commit>);
 

@@ -150,11 +150,15 @@ impl Linker {
                     self.followers.push(&volume, commit)
                 }
                 // The shard has moved on, and the replica may be past what this link knew.
-                FromLane::Reply(Reply::Following(volume, ..) | Reply::Relay(volume, _))
-                    if !self.routes.serves(link, volume.shard()) => {}
+                FromLane::Reply(
+                    Reply::Following(volume, ..)
+                    | Reply::Relay(volume, _)
+                    | Reply::Diverged(volume),
+                ) if !self.routes.serves(link, volume.shard()) => {}
                 FromLane::Reply(Reply::Following(volume, from, commits)) => {
                     self.followers.resume(&volume, from, commits);
                 }
+                FromLane::Reply(Reply::Diverged(volume)) => self.followers.start_afresh(&volume),
                 // It names a commit that was never sent, so the two ends disagree.
                 FromLane::Reply(Reply::Durable(_)) => return Some(Ending::Closed),
                 FromLane::Reply(Reply::Relay(volume, relay)) => {

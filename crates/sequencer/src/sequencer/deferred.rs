@@ -3,7 +3,7 @@
 use fencepost_core::{Error, Lsn, Result, VolumeName};
 
 use super::{Asker, Sequencer};
-use crate::{Answer, LEASE, Locate};
+use crate::{Answer, LEASE, Locate, Reply};
 
 pub(super) enum Deferred {
     /// The only answer that needs no proof: a durable slot is true whoever sequences now.
@@ -16,6 +16,7 @@ pub(super) enum Deferred {
     Head(VolumeName),
     Locate(Locate),
     Proof,
+    Diverged(VolumeName),
 }
 
 impl Sequencer {
@@ -68,6 +69,9 @@ impl Sequencer {
             Deferred::Proof => {
                 let proof = self.proof(asker.link);
                 return self.replies.push((asker.link, proof));
+            }
+            Deferred::Diverged(name) => {
+                return self.replies.push((asker.link, Reply::Diverged(name)));
             }
         };
         self.answer(asker, answer);

@@ -129,7 +129,7 @@ impl Sequencer {
         let asker = |number| Asker { link, number, asked_at: now };
         match request {
             Request::Ask(number, question) => self.handle_question(asker(number), question),
-            Request::Follow(name, have) => self.follow(link, name, have),
+            Request::Follow(name, have) => self.handle_follow(asker(0), name, have),
             Request::Unfollow(name) => {
                 if let Some(volume) = self.volume_mut(&name) {
                     volume.unfollow(link);

@@ -2,7 +2,7 @@
 
 use fencepost_core::{Head, Lsn, Shard, VolumeName};
 
-use super::Sequencer;
+use super::{Asker, Sequencer, deferred::Deferred};
 use crate::{Answer, LinkId, Locate, Located, Reply, volume::Volume};
 
 /// The commits in one answer to [`Locate`], which shares a link with commits.
@@ -64,6 +64,16 @@ impl Sequencer {
         let links = volume.into_iter().flat_map(|volume| &volume.writers);
         let others = links.filter(|link| **link != except);
         Answer::Writers(others.filter_map(|link| self.addresses.get(link).cloned()).collect())
+    }
+
+    /// A node that is ahead has most likely had a successor's commits, as through a relay. So it is
+    /// told that they are lost only with the proof that a head needs, and before any later head.
+    pub(super) fn handle_follow(&mut self, asker: Asker, name: VolumeName, have: Option<Lsn>) {
+        if self.open_shard(name.shard()).is_ok() && have > self.head(&name).map(|head| head.lsn) {
+            self.defer(asker, 0, Deferred::Diverged(name));
+        } else {
+            self.follow(asker.link, name, have);
+        }
     }
 
     pub(super) fn follow(&mut self, link: LinkId, name: VolumeName, have: Option<Lsn>) {

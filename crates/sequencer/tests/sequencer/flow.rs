@@ -20,6 +20,7 @@ fn news(rig: &mut Rig) -> String {
     let word = |(_, reply)| match reply {
         Reply::Commit(_, commit) => Some(commit.lsn().to_string()),
         Reply::Following(_, from, _) => Some(format!("from-{}", from.lsn)),
+        Reply::Diverged(_) => Some("diverged".into()),
         Reply::Behind(_) => Some("behind".into()),
         Reply::Terms(..) => Some("terms".into()),
         Reply::Fresh(_) => Some("fresh".into()),
@@ -145,4 +146,17 @@ fn a_sequencer_that_may_not_speak_yet_lets_its_timer_sleep_and_then_answers_on_t
     }
     assert_eq!(rig.now, speaks_at);
     assert_eq!(rig.answers(asked), ["Writers([])".into(), format!("Tenure({TENURE:?})")]);
+}
+
+#[test]
+fn a_node_that_is_ahead_is_told_so_only_with_a_proof_and_before_any_later_one() {
+    let mut rig = Rig::new();
+    rig.wait(Duration::from_secs(1));
+    rig.request(Request::Follow(shop(), Some(Lsn(2))));
+    rig.request(Request::Prove);
+    assert_eq!(news(&mut rig), "", "a successor may have made LSN 2");
+
+    let probe = rig.sequencer.poll_probe().unwrap();
+    rig.sequencer.probe_found_nothing(probe);
+    assert_eq!(news(&mut rig), "diverged fresh");
 }

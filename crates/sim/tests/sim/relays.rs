@@ -4,10 +4,10 @@ use std::{cell::Cell, rc::Rc};
 
 use fencepost_core::{Lsn, PageNo};
 use fencepost_engine::{Config, FanOut};
-use fencepost_service::{At, FeedItem, Service};
-use fencepost_sim::world::{ms, spawn, trace};
-use fencepost_sim::{Clients, Follower, Setup, script};
-use futures::future::join_all;
+use fencepost_service::{At, FeedItem, Follow, Service};
+use fencepost_sim::world::{Process, ms, spawn, trace};
+use fencepost_sim::{Clients, Follower, STARTED_AFRESH, Setup, script};
+use futures::{FutureExt, StreamExt, future::join_all};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -238,5 +238,72 @@ fn a_turn_on_the_whole_volume_takes_its_node_off_the_relay() {
         assert_eq!(trace::counted("was granted an excerpt"), 0);
         subscriber.record(&clients, true);
         clients.cluster.process(relay).resume();
+    });
+}
+
+/// Node 0 keeps no commit in its windows, so its feeds read them all from the archive.
+fn without_a_window_on_node_0() -> Setup {
+    three_nodes().configured(|node, config| {
+        relay_quickly(config);
+        if node == 0 {
+            config.window_bytes = 0;
+        }
+    })
+}
+
+/// The sequencer's own edge follows through a relay, and is paused. It wakes to its successor's
+/// commit, loses the relay, and asks itself for what follows. A feed is about to fetch that commit.
+async fn overtake_a_paused_sequencer(clients: &Rc<Clients>, pause: fn(&Process)) {
+    let cluster = &clients.cluster;
+    cluster.start(0).await.unwrap();
+    sell(clients, 0).await;
+    let Roles { sequencer: old, relay, follower } = relayed(clients).await;
+    assert_eq!((old, trace::counted("took a relay")), (0, 2));
+    let (node, cursors) = (cluster.node(old), vec![(shop(), None)]);
+    let feed = node.wait(node.engine.follow(Follow { cursors, ..Follow::default() })).await;
+    let mut feed = feed.unwrap().unwrap();
+
+    pause(&node.process);
+    let sold = sell(clients, relay).await;
+    sleep(ms(50)).await;
+    // It must not learn of its successor yet.
+    let trap = Trap::hold(cluster, move |request| request.node == old);
+    [relay, follower].into_iter().for_each(|peer| cluster.wires.cut(old, peer));
+    node.process.resume();
+    sleep(ms(5)).await;
+    while let Some(item) = node.process.run(feed.next()).now_or_never() {
+        assert!(!matches!(item.flatten().unwrap().unwrap(), FeedItem::Commits(..)));
+    }
+    let left = trace::counted("left a relay");
+    cluster.wires.reset(old);
+    sleep(ms(20)).await;
+    assert!(trace::counted("left a relay") > left);
+
+    let next_commit = async {
+        loop {
+            if let FeedItem::Commits(_, commits) = feed.next().await.unwrap().unwrap() {
+                return commits[0].lsn();
+            }
+        }
+    };
+    [relay, follower].into_iter().for_each(|peer| cluster.wires.mend(old, peer));
+    let (fed, ()) = futures::join!(node.wait(next_commit), trap.release());
+    assert_eq!(fed, Some(sold));
+}
+
+#[test]
+fn a_replica_that_is_ahead_of_a_deposed_sequencer_is_kept() {
+    script(without_a_window_on_node_0, async |clients| {
+        overtake_a_paused_sequencer(&clients, Process::pause).await;
+        assert_eq!(trace::counted(STARTED_AFRESH), 0);
+    });
+}
+
+#[test]
+fn a_feed_that_is_behind_outlives_a_replica_that_starts_afresh() {
+    script(without_a_window_on_node_0, async |clients| {
+        // The sequencer still trusts its lease, and so takes the later commit for a lost one.
+        overtake_a_paused_sequencer(&clients, Process::pause_with_its_clock).await;
+        assert_eq!(trace::counted(STARTED_AFRESH), 1);
     });
 }
