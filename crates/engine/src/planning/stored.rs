@@ -27,7 +27,8 @@ pub struct StoredPlanner {
     stored: LanePlan,
     read_at: Option<Instant>,
     /// What the bucket does not have yet.
-    unsaved: Lessons,
+    is_capacity_unsaved: bool,
+    unsaved_shunned: Vec<String>,
 }
 
 impl StoredPlanner {
@@ -40,9 +41,11 @@ impl StoredPlanner {
         self.read_at = Some(Instant::now());
         let now = env.host.now();
         let save = |plan: &mut LanePlan| {
-            let link = self.unsaved.link_bytes_per_s.map(|bytes| (bytes as u64, now));
-            plan.link_bytes_per_s = link.or(plan.link_bytes_per_s);
-            let new = &self.unsaved.shunned;
+            if self.is_capacity_unsaved {
+                let link = self.planner.lessons.link_bytes_per_s;
+                plan.link_bytes_per_s = link.map(|bytes| (bytes as u64, now));
+            }
+            let new = &self.unsaved_shunned;
             plan.shunned.retain(|(hub, at)| age(*at, now) < SHUNNED_FOR && !new.contains(hub));
             plan.shunned.extend(new.iter().map(|hub| (hub.clone(), now)));
         };
@@ -55,7 +58,8 @@ impl StoredPlanner {
                     link_bytes_per_s: stored.link_bytes_per_s.map(faded),
                     shunned: stored.shunned.iter().map(|(hub, _)| hub.clone()).collect(),
                 };
-                (self.stored, self.unsaved) = (stored, Lessons::default());
+                (self.stored, self.is_capacity_unsaved) = (stored, false);
+                self.unsaved_shunned.clear();
             }
             Ok(Err(error)) => tracing::warn!("lanes are planned as before: {error}"),
             Err(_) => {}
@@ -73,19 +77,27 @@ impl StoredPlanner {
         let before = self.planner.lessons.clone();
         let plan = self.planner.look(env.host.uptime(), aims, lanes, hubs);
         let Lessons { link_bytes_per_s, shunned } = &self.planner.lessons;
-        if let Some(bytes) =
-            link_bytes_per_s.filter(|_| *link_bytes_per_s != before.link_bytes_per_s)
-        {
-            let mb_per_s = (bytes / 1e6).round();
-            tracing::info!(mb_per_s, "the hubs' links are full, so lanes are planned smaller");
-            (self.unsaved.link_bytes_per_s, self.read_at) = (Some(bytes), None);
+        if *link_bytes_per_s != before.link_bytes_per_s {
+            let is_lower = |bytes: &f64| before.link_bytes_per_s.is_none_or(|known| *bytes < known);
+            match link_bytes_per_s.filter(is_lower).map(|bytes| (bytes / 1e6).round()) {
+                Some(mb_per_s) => {
+                    tracing::info!(
+                        mb_per_s,
+                        "the hubs' links are full, so lanes are planned smaller"
+                    );
+                }
+                None => {
+                    tracing::warn!("links are slow however small the lanes; look at the network")
+                }
+            }
+            (self.is_capacity_unsaved, self.read_at) = (true, None);
         }
         for hub in shunned.iter().filter(|hub| !before.shunned.contains(hub)) {
             tracing::warn!(
                 hub,
                 "a hub is slower than the others, and lanes avoid it; look at its host and its link"
             );
-            self.unsaved.shunned.push(hub.clone());
+            self.unsaved_shunned.push(hub.clone());
             self.read_at = None;
         }
         plan

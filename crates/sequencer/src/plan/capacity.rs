@@ -1,7 +1,8 @@
 //! Learns how many bytes a second the hubs' links carry, if that is less than the aim assumes.
 //!
 //! Nothing shows a link's limit until a queue stands in it. When that happens to many lanes that are
-//! not overloaded, what they send meanwhile is taken for the capacity of every hub.
+//! not overloaded, what they send meanwhile is taken for the capacity of every hub. It is taken back
+//! if the queues go on standing in the smaller lanes, which refuse nothing.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,11 @@ const FORGOTTEN_LOOKS: f64 = 0.15;
 const LATE_FACTOR: f64 = 2.0;
 /// With less load than this, it is not the load that makes a queue.
 const FULL_LOAD_MIN: f64 = 0.1;
+/// Nor is it, if lanes that send at most this share of what filled them have a queue for that share
+/// of the time, and are offered no more than so many times what they accept.
+const RELIEVED_SHARE: f64 = 2.0 / 3.0;
+const STANDING_SHARE: f64 = 0.9;
+const SHORTFALL_NONE: f64 = 1.05;
 
 /// One lane's recent queues.
 #[derive(Clone, Copy)]
@@ -72,5 +78,31 @@ impl Queues {
         let full = || self.0.values().filter(|queue| queue.looks > FULL_LOOKS);
         let were_overloaded = median(full().map(|queue| queue.first_load))? > GROW_RISING_AT;
         median(full().map(|queue| queue.bytes_per_s)).filter(|_| !were_overloaded)
+    }
+}
+
+/// A capacity that has been learned from queues which have not gone yet.
+pub(super) struct Trial {
+    /// What was known before it.
+    pub before: Option<f64>,
+    found: f64,
+    has_failed: bool,
+}
+
+impl Trial {
+    pub fn new(before: Option<f64>, found: f64) -> Self {
+        Self { before, found, has_failed: false }
+    }
+
+    /// Takes the reports of lanes that are still full, and says whether their queues have another cause.
+    pub fn fails(&mut self, lanes: &[LaneLoad]) -> bool {
+        let is_in_vain = |lane: &&LaneLoad| {
+            lane.load.queued_share > STANDING_SHARE
+                && lane.load.sent_bytes_per_s < self.found * RELIEVED_SHARE
+        };
+        let is_refuted = lanes.iter().filter(is_in_vain).count() * 2 > lanes.len();
+        let refuse_nothing = lanes.iter().all(|lane| lane.load.shortfall() < SHORTFALL_NONE);
+        self.has_failed = refuse_nothing && (self.has_failed || is_refuted);
+        self.has_failed
     }
 }

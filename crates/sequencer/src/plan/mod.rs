@@ -22,7 +22,7 @@ use std::time::Duration;
 use fencepost_core::{Lane, Shard};
 
 use crate::Load;
-use capacity::Queues;
+use capacity::{Queues, Trial};
 use hubs::Suspects;
 use weights::{Aim, ByShard, Weights};
 
@@ -134,7 +134,10 @@ pub struct Planner {
     pub lessons: Lessons,
     weights: Weights,
     queues: Queues,
+    trial: Option<Trial>,
     suspects: Suspects,
+    /// The hubs that have taken a shunned one's lane since shards last moved.
+    second_homes: Vec<String>,
     /// The cluster's load at the last few looks since a change.
     trend: VecDeque<f64>,
     /// Since when far fewer lanes would have done, and the most that were wanted in that time.
@@ -191,10 +194,14 @@ impl Planner {
         let shrunk = self.shrinkage(now, aims.shrink_delay, count, lanes_for(offered).max(fewest));
         let misplaced = lanes.iter().find(|lane| self.is_shunned(&lane.node));
         let idle = good.iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub));
+        let can_spare = count > fewest && !is_short(load, count - 1);
         let wanted = match (shrunk, misplaced, idle) {
             _ if grown > count => grown,
             (Some(shrunk), ..) => shrunk,
+            // The idle hubs may all be as slow. One lane fewer frees a hub that is not.
+            (_, Some(lane), _) if self.second_homes.contains(&lane.node) && can_spare => count - 1,
             (_, Some(lane), Some(idle)) => {
+                self.second_homes.push(idle.clone());
                 // As after a move, a burst follows.
                 self.trend.clear();
                 return Some(Plan::HandOver(lane.lane, idle.clone()));
@@ -210,6 +217,7 @@ impl Planner {
             self.surplus = self.surplus.filter(|_| wanted == count);
             // A move holds commits back, and their burst would look like a rise.
             self.trend.clear();
+            self.second_homes.clear();
             (self.short_looks, self.full_looks, self.calm_looks) = (0, 0, 0);
             (self.queues, self.calm_load) = (Queues::default(), 0.0);
         }
@@ -235,10 +243,18 @@ impl Planner {
         self.queues.look(self.aim(aims), lanes, hubs);
         let are_full = self.queues.are_many_full(lanes);
         self.full_looks = self.full_looks.saturating_add(are_full.into());
+        self.trial.take_if(|_| self.queues.are_few(lanes.len()));
         let has_room = hubs.iter().any(|hub| !hub.runs_any(lanes));
-        if are_full && has_room && self.full_looks >= self.patience(FULL_LOOKS) {
-            let (known, found) = (self.lessons.link_bytes_per_s, self.queues.capacity());
-            self.lessons.link_bytes_per_s = known.into_iter().chain(found).reduce(f64::min);
+        if are_full && self.full_looks >= self.patience(FULL_LOOKS) {
+            let known = &mut self.lessons.link_bytes_per_s;
+            if let Some(trial) = &mut self.trial
+                && trial.fails(lanes)
+            {
+                *known = trial.before;
+            } else if let Some(found) = self.queues.capacity().filter(|_| has_room) {
+                self.trial.get_or_insert(Trial::new(*known, found));
+                *known = Some(known.map_or(found, |known| known.min(found)));
+            }
         }
         are_full
     }
@@ -249,7 +265,7 @@ impl Planner {
             self.trend.pop_front();
         }
         self.trend.push_back(load);
-        let is_short = load > count * GROW_AT + GROW_MARGIN;
+        let is_short = is_short(load, lanes.len());
         self.short_looks = if is_short { self.short_looks + 1 } else { 0 };
         if !lanes.iter().any(|lane| self.queues.is_full(lane.lane)) {
             self.full_looks = 0;
@@ -325,12 +341,16 @@ fn fewest(aims: Aims, lanes: &[LaneLoad], hubs: usize) -> usize {
     aims.lanes_min.max(kept).clamp(1, Shard::COUNT)
 }
 
+fn is_short(load: f64, lanes: usize) -> bool {
+    load > lanes as f64 * GROW_AT + GROW_MARGIN
+}
+
 fn lanes_for(load: f64) -> usize {
     (load - GROW_MARGIN).ceil() as usize
 }
 
 /// Of an even number, the lower of the two in the middle.
-fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+pub(crate) fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
     values.get(values.len().checked_sub(1)? / 2).copied()

@@ -245,10 +245,11 @@ fn a_few_nodes_get_a_lane_for_each_rate() {
 
 #[test]
 fn weak_hubs_get_relief_up_to_all_of_them_and_keep_it() {
-    for (capacity, lanes) in [(3000.0, 6..=15), (1200.0, 16..=16)] {
+    // The trade is 150 MB a second, and a lane is planned for a third of 30 MB, or of 12.
+    for (capacity, lanes) in [(3000.0, 15), (1200.0, 16)] {
         let mut cluster = Cluster::thin(capacity);
         (0..20).for_each(|_| _ = cluster.look(&trade(15_000.0)));
-        assert!(lanes.contains(&cluster.homes.len()), "{}", cluster.homes.len());
+        assert_eq!(cluster.homes.len(), lanes);
         assert!(!cluster.is_any_full(&trade(15_000.0)));
         assert_eq!(cluster.changes(&trade(15_000.0)), 0);
         cluster.changes(&trade(0.0));
@@ -263,11 +264,16 @@ fn a_new_planner_keeps_the_lanes_of_weak_hubs_if_it_is_told_their_capacity() {
     let lessons = std::mem::take(&mut cluster.planner).lessons;
     assert_eq!(lessons, Lessons { link_bytes_per_s: Some(12e6), shunned: Vec::new() });
     cluster.capacity = Box::new(|_| f32::MAX);
-    for (lessons, lanes) in [(lessons, 16), (Lessons::default(), 4)] {
-        cluster.planner.lessons = lessons;
+    // The trade is 150 MB a second. A lane is planned for a third of a link, and for 40 MB at most.
+    for (link, lanes) in [(Some(12e6), 16), (Some(48e6), 10), (None, 4), (Some(192e6), 4)] {
+        cluster.planner.lessons.link_bytes_per_s = link;
         cluster.changes(&trade(15_000.0));
         assert_eq!(cluster.homes.len(), lanes);
     }
+    // With small commits, only their number counts.
+    cluster.commit_bytes = 1000.0;
+    cluster.changes(&trade(15_000.0));
+    assert_eq!(cluster.homes.len(), 2);
 }
 
 #[test]
@@ -297,6 +303,21 @@ fn a_full_lane_among_many_leaves_its_hub() {
     assert_eq!((0..10).filter(|_| cluster.look(&peak)).count(), 1);
     assert!(cluster.homes.len() == 22 && !cluster.is_any_full(&peak));
     assert_eq!(cluster.changes(&peak), 0);
+}
+
+#[test]
+fn a_full_lane_whose_next_hub_is_no_better_leaves_its_shards_to_the_others() {
+    for lane in [Lane::FIRST, Lane(3), Lane(21)] {
+        let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+        cluster.changes(&peak);
+        let mut strong = cluster.homes.clone();
+        strong.remove(&lane);
+        let is_strong = move |hub: &str| strong.values().any(|home| home == hub);
+        cluster.capacity = Box::new(move |hub| if is_strong(hub) { f32::MAX } else { 2000.0 });
+        (0..20).for_each(|_| _ = cluster.look(&peak));
+        assert!(!cluster.is_any_full(&peak), "{lane:?}");
+        assert_eq!((cluster.homes.len(), cluster.changes(&peak)), (21, 0));
+    }
 }
 
 #[test]
@@ -360,11 +381,25 @@ fn a_lane_that_makes_any_hub_late_does_not_tour_them_all() {
 
 #[test]
 fn a_cluster_that_is_slow_everywhere_does_not_split_without_end() {
-    let mut cluster = Cluster { is_slow: true, members: 8, ..Cluster::new(400) };
-    let loads = [AIM * 4.0 / Shard::COUNT as f32; Shard::COUNT];
-    cluster.changes(&loads);
-    assert!(cluster.homes.len() <= 7, "{}", cluster.homes.len());
-    assert_eq!(cluster.changes(&loads), 0);
+    for (hubs, commit_bytes) in [(400, 1000.0), (400, 5000.0), (8, 5000.0)] {
+        let mut cluster = Cluster { is_slow: true, members: 8, commit_bytes, ..Cluster::new(hubs) };
+        let loads = [AIM * 4.0 / Shard::COUNT as f32; Shard::COUNT];
+        cluster.changes(&loads);
+        assert_eq!(cluster.homes.len(), 4);
+        assert_eq!(cluster.changes(&loads), 0);
+        assert_eq!(cluster.planner.lessons, Lessons::default());
+    }
+}
+
+#[test]
+fn a_long_spell_of_slow_links_leaves_the_known_capacity_as_it_was() {
+    let (mut cluster, peak) = (Cluster::thin(3000.0), trade(6000.0));
+    cluster.changes(&peak);
+    let (lanes, lessons) = (cluster.homes.len(), cluster.planner.lessons.clone());
+    assert_eq!((lanes, lessons.link_bytes_per_s), (6, Some(30e6)));
+    cluster.is_slow = true;
+    cluster.changes(&peak);
+    assert_eq!((cluster.homes.len(), cluster.planner.lessons), (lanes, lessons));
 }
 
 #[test]
