@@ -2,13 +2,20 @@
 //!
 //! Everything is counted where it happens, so the figures stay true whatever the fan-out is.
 
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use fencepost_core::{Shard, VolumeName};
 
+use crate::{LinkId, plan::median};
+
 /// While a lane rations, its shards are taken to want at most this many times what they get. Each
 /// refusal brings a repeat, so a higher figure would mostly count those.
 const WANTED_FACTOR_MAX: f64 = 3.0;
+/// A round trip is late if it takes this much longer than its link's quickest.
+const LATE_TRIP: Duration = Duration::from_millis(10);
 
 /// A lane's recent load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +32,8 @@ pub struct Load {
     pub sent_bytes_per_s: f64,
     /// For what share of the time a queue stood in most of its links, or starts waited for room in them.
     pub queued_share: f64,
+    /// What share of the round trips were late on its median direct link. So no few slow nodes count.
+    pub late_trips_share: f64,
     /// How many volumes the lane holds.
     pub volumes: usize,
     /// The busiest of them, with their commits a second.
@@ -74,9 +83,20 @@ pub(crate) struct LaneCounts {
     pub ticks: usize,
     /// Those in which there was a queue.
     pub queued_ticks: usize,
+    /// Each link's late round trips, and all of them.
+    trips: FxHashMap<LinkId, (usize, usize)>,
 }
 
 impl LaneCounts {
+    pub fn count_round_trip(&mut self, link: LinkId, delay: Duration) {
+        let (late, all) = self.trips.entry(link).or_default();
+        (*late, *all) = (*late + usize::from(delay > LATE_TRIP), *all + 1);
+    }
+
+    pub fn late_trips_share(&self) -> f64 {
+        median(self.trips.values().map(|(late, all)| ratio(*late, *all))).unwrap_or(0.0)
+    }
+
     pub fn queued_share(&self) -> f64 {
         ratio(self.queued_ticks, self.ticks)
     }
@@ -107,4 +127,21 @@ impl LaneCounts {
 
 fn ratio(count: usize, of: usize) -> f64 {
     count as f64 / of.max(1) as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_slow_node_makes_no_lane_late_however_busy_it_is() {
+        let mut counts = LaneCounts::default();
+        let mut share_after = |link, trips, delay_ms| {
+            let delay = Duration::from_millis(delay_ms);
+            (0..trips).for_each(|_| counts.count_round_trip(LinkId(link), delay));
+            counts.late_trips_share()
+        };
+        assert_eq!([share_after(1, 3, 2), share_after(2, 1000, 50)], [0.0; 2]);
+        assert_eq!(share_after(1, 1, 50), 0.25);
+    }
 }

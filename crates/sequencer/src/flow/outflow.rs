@@ -145,7 +145,8 @@ impl Outflow {
         self.sent_at.push_back((self.sent_bytes, now));
     }
 
-    pub fn receive(&mut self, Receipt { bytes, held }: Receipt, now: Duration) {
+    /// If the receipt ends a round trip, says how much longer that took than the quickest.
+    pub fn receive(&mut self, Receipt { bytes, held }: Receipt, now: Duration) -> Option<Duration> {
         let bytes = bytes.clamp(self.received_bytes, self.sent_bytes);
         self.delivered_now += bytes - mem::replace(&mut self.received_bytes, bytes);
         let arrived = self.sent_at.partition_point(|(sent_bytes, _)| *sent_bytes <= bytes);
@@ -154,6 +155,7 @@ impl Outflow {
         self.quickest = self.quickest.into_iter().chain(round_trip).min();
         self.quickest_now = self.quickest_now.into_iter().chain(round_trip).min();
         self.overdue = self.sent_at.front().map(|(_, sent_at)| now - *sent_at);
+        Some(round_trip? - self.quickest?)
     }
 
     /// Ends a tick, and says how long the link delays messages, unless its node has fallen silent.

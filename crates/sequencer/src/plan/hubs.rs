@@ -1,7 +1,8 @@
 //! Finds the hubs that are lastingly slower than the others.
 //!
-//! A hub is slow while its timers are late, as on a host that withholds its processor, or while its
-//! lane's links have a queue although the lane is no busier than the rest.
+//! A hub is slow while its timers are late, as on a host that withholds its processor, or while the
+//! round trips on its lane's links are, although the lane is no busier than the rest. Round trips
+//! also show a slow network, and timers also show a hub that has no lane.
 
 use std::collections::BTreeMap;
 
@@ -27,12 +28,12 @@ impl Suspects {
         shards: &ByShard,
         shunned: &mut Vec<String>,
     ) {
-        // One lane's queue has nothing to be compared with. And where no hub is idle, fewer lanes
+        // One lane's links have nothing to be compared with. And where no hub is idle, fewer lanes
         // would only make the other links fuller.
         let is_idle = |hub: &Hub| !hub.runs_any(lanes) && !shunned.contains(&hub.address);
-        let queues_count = lanes.len() > 1 && hubs.iter().any(is_idle);
-        let queued = |hub| if queues_count { queued_share(hub, lanes, shards) } else { 0.0 };
-        let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, hub.late_share.max(queued(hub)))));
+        let trips_count = lanes.len() > 1 && hubs.iter().any(is_idle);
+        let trips = |hub| if trips_count { late_trips_share(hub, lanes, shards) } else { 0.0 };
+        let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, hub.late_share.max(trips(hub)))));
         let good = Vec::from_iter(slow.iter().filter(|(hub, _)| !shunned.contains(&hub.address)));
         let mut room = (slow.len() / HUBS_PER_SHUNNED).saturating_sub(slow.len() - good.len());
         let mut suspects = BTreeMap::new();
@@ -62,9 +63,9 @@ impl Suspects {
     }
 }
 
-fn queued_share(hub: &Hub, lanes: &[LaneLoad], shards: &ByShard) -> f64 {
-    // A busier lane would have its queue on any hub.
+fn late_trips_share(hub: &Hub, lanes: &[LaneLoad], shards: &ByShard) -> f64 {
+    // A busier lane might be late on any hub.
     let most = SKEW_AT * shards.iter().sum::<f64>() / lanes.len() as f64;
     let is_own = |lane: &&LaneLoad| lane.node == hub.address && spread::share(lane, shards) <= most;
-    lanes.iter().filter(is_own).map(|lane| lane.load.queued_share).fold(0.0, f64::max)
+    lanes.iter().filter(is_own).map(|lane| lane.load.late_trips_share).fold(0.0, f64::max)
 }

@@ -183,7 +183,11 @@ impl Sequencer {
 
     pub(super) fn receive(&mut self, link: LinkId, receipt: Receipt) {
         let Some(outflow) = self.outflows.get_mut(&link) else { return };
-        outflow.receive(receipt, self.now);
+        if let Some(delay) = outflow.receive(receipt, self.now)
+            && self.addresses.contains_key(&link)
+        {
+            self.counts.count_round_trip(link, delay);
+        }
         if outflow.is_behind() {
             self.links_with_room.push(link);
         }

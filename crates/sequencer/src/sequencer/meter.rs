@@ -74,6 +74,7 @@ impl Sequencer {
             uncompacted_bytes: self.uncompacted_bytes,
             is_full: self.is_rationing(),
             queued_share: self.counts.queued_share(),
+            late_trips_share: self.counts.late_trips_share(),
             ..Load::default()
         };
         let (mut counts, mut busy) = (Vec::new(), Vec::new());

@@ -90,6 +90,7 @@ impl Cluster {
                 sent_bytes_per_s: (saved * self.commit_bytes).into(),
                 is_full,
                 queued_share: if is_full { 1.0 } else { (self.lateness)(node) },
+                late_trips_share: if is_full { 1.0 } else { (self.lateness)(node) },
                 shards,
                 ..Load::default()
             };

@@ -19,6 +19,9 @@ const STARVED_MS: std::ops::Range<f64> = 10.0..250.0;
 const STARVED_GAP_MS: std::ops::Range<u64> = 0..300;
 /// It begins once the first lanes have been placed.
 const STARVED_FROM: Duration = Duration::from_secs(5);
+/// With late links, the median delay of what a node sends, and of what a starved hub does.
+const JITTER: Duration = ms(1);
+const STARVED_JITTER: Duration = ms(8);
 /// All nodes share one process here, so each keeps fewer recent commits than a real one.
 const WINDOW_BYTES: usize = 24 << 20;
 
@@ -51,6 +54,7 @@ pub struct Machines {
     nodes_on_an_edge: usize,
     store: Group,
     starved_hubs: usize,
+    late_links: bool,
     pub scale: f64,
 }
 
@@ -72,6 +76,7 @@ impl Machines {
             nodes_on_an_edge,
             store,
             starved_hubs: options.starved_hubs,
+            late_links: options.late_links,
             scale,
         }
     }
@@ -101,7 +106,11 @@ impl Machines {
             processor.limit(cores);
             cluster.interfaces.limit(node, Way::Out, Some(link));
             cluster.interfaces.limit(node, Way::In, Some(link));
-            if self.is_starved(node) {
+            if self.late_links {
+                let median = if self.is_starved(node) { STARVED_JITTER } else { JITTER };
+                cluster.interfaces.jitter(node, median);
+            }
+            if self.is_starved(node) && !self.late_links {
                 spawn(starve(processor)).forget();
             } else if are_hosts_busy {
                 spawn(stall_at_times(processor)).forget();

@@ -63,6 +63,9 @@ pub struct Options {
     /// The sales that begin on them are left out
     #[arg(long, env = "FENCEPOST_SIM_STARVED_HUBS", default_value_t = 0)]
     pub starved_hubs: usize,
+    /// Round trips take about 2 ms, and 20 at p99. Starved hubs keep their CPU time, and theirs take 9 and 80
+    #[arg(long, env = "FENCEPOST_SIM_LATE_LINKS")]
+    pub late_links: bool,
     /// Print the engine's log to standard error, down to this level
     #[arg(long, env = "FENCEPOST_SIM_LOG")]
     pub log: Option<Level>,

@@ -58,6 +58,8 @@ pub enum Way {
 #[derive(Default)]
 struct Queue {
     capacity: Option<Capacity>,
+    /// The median of a random delay, which is ten times as long for one segment in a hundred.
+    jitter: Duration,
     empty_at: Option<Instant>,
     lifted: CancellationToken,
     carried: Carried,
@@ -84,6 +86,10 @@ impl Queue {
                 passage = Passage { at, lifted: Some(self.lifted.clone()) };
             }
         }
+        if !self.jitter.is_zero() {
+            let quantile: f64 = dice::within(0.0..0.999);
+            passage.at += self.jitter.mul_f64((quantile / (1.0 - quantile)).sqrt());
+        }
         self.carried.bytes += bytes as u64;
         self.carried.packets += packets as u64;
         Some(passage)
@@ -106,6 +112,11 @@ impl Interfaces {
             queue.empty_at = None;
             std::mem::take(&mut queue.lifted).cancel();
         }
+    }
+
+    /// Delays all that a node sends by a random time with this median, as a busy host's network does.
+    pub fn jitter(&self, node: usize, median: Duration) {
+        self.queues.lock().entry((node, Way::Out)).or_default().jitter = median;
     }
 
     /// What has passed since the simulation began.

@@ -38,13 +38,24 @@ fn rush() {
 }
 
 #[test]
-#[ignore = "missed today: a lane that is full only at its flushes gets relief late"]
+fn steady_with_starved_hubs() {
+    holds("steady --starved-hubs 3 --min-lanes 4 --scale 0.02 --warmup 24 --seconds 8");
+}
+
+#[test]
+fn steady_with_a_hub_whose_links_are_late() {
+    let trade = "--min-lanes 4 --scale 0.02 --warmup 24 --seconds 8 --seed 1";
+    holds(&format!("steady --late-links --starved-hubs 1 {trade}"));
+}
+
+#[test]
+#[ignore = "missed on 1 seed of 5: two lanes stay, and one is full at its flushes"]
 fn steady_on_thin_hubs() {
     holds("steady --hub-mb-s 20");
 }
 
 #[test]
-#[ignore = "missed on most seeds: nothing shows a thin link's limit until it is full"]
+#[ignore = "missed on 3 seeds of 8: nothing shows a thin link's limit until it is full"]
 fn rush_on_thin_hubs() {
     holds("rush --hub-mb-s 20 --warmup 60 --seconds 5");
 }
@@ -55,13 +66,13 @@ fn power_loss_on_four_lanes() {
 }
 
 #[test]
-#[ignore = "missed at times: on one lane, the log that a successor reads is 5 times the usual reads"]
+#[ignore = "missed on 2 seeds of 6: on one lane, a successor reads over 5 times the usual"]
 fn cut_off() {
     holds("cut-off --warmup 9");
 }
 
 #[test]
-#[ignore = "missed at times: on one lane, the log that a successor reads is 5 times the usual reads"]
+#[ignore = "missed on 2 seeds of 6: on one lane, a successor reads over 5 times the usual"]
 fn power_loss() {
     holds("power-loss --warmup 9");
 }
@@ -78,13 +89,13 @@ fn capped_hubs() {
 }
 
 #[test]
-#[ignore = "it takes minutes, and is missed today: too few lanes, too late"]
+#[ignore = "it takes ten minutes, and on 16 lanes the p99 of hot volumes is near its limit"]
 fn steady_on_100_nodes() {
     holds("steady --layout small --warmup 60");
 }
 
 #[test]
-#[ignore = "it takes many minutes, and is missed today: too few lanes, too late"]
+#[ignore = "it takes hours"]
 fn every_scenario_on_400_nodes() {
     let scenarios = ["steady", "rush", "cut-off", "power-loss", "frozen-store", "capped-hubs"];
     let misses =
