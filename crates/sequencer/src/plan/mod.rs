@@ -296,16 +296,9 @@ impl Planner {
         let has_settled = self.ago(2).is_some() && !self.is_rising();
         let is_short =
             load > lanes * GROW_RISING_AT || (has_settled && self.short_looks >= self.patience(2));
-        // Links that queue in a rise will be full before their capacity is known, so they count as
-        // the thinnest.
-        let is_tight = self.lessons.link_bytes_per_s.is_none()
-            && self.is_rising()
-            && !self.queues.are_few(count)
-            && !self.is_established();
-        let ahead = if is_tight { last / weights::BYTES_SHARE_MIN } else { ahead };
         // Nobody knows where a rise will end, and lanes that it does not need cost writes.
         let guessed = ahead.min(hubs.div_ceil(2) as f64);
-        if is_short || (guessed >= lanes * GROW_RISING_AT && (is_tight || last > lanes / 2.0)) {
+        if is_short || (guessed >= lanes * GROW_RISING_AT && last > lanes / 2.0) {
             lanes_for(guessed.max(if has_settled { load } else { last }))
         } else {
             count
@@ -328,11 +321,7 @@ impl Planner {
 
     /// In how many looks a small change must be called for.
     fn patience(&self, usual: u32) -> u32 {
-        if self.is_established() { ESTABLISHED_PATIENCE } else { usual }
-    }
-
-    fn is_established(&self) -> bool {
-        self.calm_looks >= ESTABLISHED_LOOKS
+        if self.calm_looks >= ESTABLISHED_LOOKS { ESTABLISHED_PATIENCE } else { usual }
     }
 
     fn is_rising(&self) -> bool {

@@ -18,7 +18,7 @@ const BYTES_PER_COMMIT: f64 = 5000.0;
 /// On a link whose capacity is known, a lane aims at this share of it: the rest is for compaction,
 /// bursts and uneven shards. But it aims at no less than that share of its usual bytes.
 const CAPACITY_SHARE: f64 = 1.0 / 3.0;
-pub(super) const BYTES_SHARE_MIN: f64 = 1.0 / 8.0;
+const BYTES_SHARE_MIN: f64 = 1.0 / 8.0;
 /// A lane makes some 75 writes a second however few its commits, and part of its packets go to
 /// every node however few its shards. So packets call for no lane with less than this share of the
 /// rate, which is 36 commits a write.

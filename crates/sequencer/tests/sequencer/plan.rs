@@ -288,16 +288,6 @@ fn links_that_are_full_only_at_times_get_relief_too() {
 }
 
 #[test]
-fn a_first_queue_in_a_rise_gets_lanes_at_once_and_teaches_no_capacity() {
-    let mut cluster = Cluster::thin(f32::MAX);
-    assert!([500.0, 1000.0, 1500.0].iter().all(|commits| !cluster.look(&trade(*commits))));
-    cluster.is_slow = true;
-    cluster.look(&trade(2000.0));
-    // That is half of a lane's bytes, and four times those of a lane on the thinnest link.
-    assert_eq!((cluster.homes.len(), cluster.planner.lessons), (4, Lessons::default()));
-}
-
-#[test]
 fn lanes_that_are_too_few_for_a_sudden_load_teach_no_capacity() {
     let mut cluster = Cluster { capacity: Box::new(|_| 6000.0), ..Cluster::large() };
     cluster.changes(&trade(0.0));
