@@ -23,6 +23,7 @@ None of these lost, repeated or reordered a commit.
 | `recovery::a_sequencer_that_is_cut_off_from_the_store_hands_its_lane_on` | Commits paused for 2.3 s, against a limit of 2 s. | The sequencer waited 1.5 s or more for the store before it let go. | It waits 1 s. |
 | `uploads::an_upload_that_has_expired_is_not_damage` | Retention dropped nothing on a quiet lane. | All 64 shards ask for the horizon at once, and all but the first were told to keep everything. | They wait for the one lookup. |
 | Seed 508, on a branch that changed how often relays send | `damaged` in a feed: "its segments lack LSN 35". | [A replica was ahead of a deposed sequencer](#a-replica-that-was-ahead-of-its-sequencer), and was emptied under a feed's read. | Only a sequencer with a lease can call a replica diverged, and the read looks for its gap again. |
+| Seeds 7129065 and 7134946, the two failures in 40,000 at ad767fe | `outcome_unknown` from a healthy cluster, for a resend whose base was hundreds of commits behind. | A step of its scan read whole pages for over a second. The newest segment had been merged away by then, so the step failed at its very end and started over, each time. | A read returns the commits that it has. `damage::a_read_keeps_the_commits_before_a_segment_that_goes_under_it` |
 
 ## By the outside check
 

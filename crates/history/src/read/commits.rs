@@ -144,7 +144,12 @@ impl Reader<'_> {
         let mut commits = Vec::with_capacity(reads.len());
         for (_, logged) in reads {
             match logged.paged {
-                Some(_) => commits.extend(paged.try_next().await?),
+                Some(_) => match paged.try_next().await {
+                    // The newest segments are read last and merged away first, so a long read that
+                    // started over might never end. The next one meets any real damage at once.
+                    Err(Error::Damaged { .. }) if !commits.is_empty() => break,
+                    commit => commits.extend(commit?),
+                },
                 None => commits.push(logged.commit.clone()),
             }
         }

@@ -85,3 +85,23 @@ async fn verify_finds_a_gap_and_a_wrong_checksum_between_segments() {
         assert!(matches!(world.cold().verify(&world.state).await, Err(Error::Damaged { .. })));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_keeps_the_commits_before_a_segment_that_goes_under_it() {
+    let (mut world, mut older) = (World::new(3, 1, Tuning::tiny()), Vec::new());
+    for _ in 0..2 {
+        older = world.keys().await;
+        let writes = (0..100).map(|page| world.whole(page)).collect();
+        world.commit(0, writes, Resize::Fit);
+        world.flush().await;
+    }
+    // The node has read the newest segment's log, and not yet its pages.
+    let (node, name) = (world.cold(), &world.names[0]);
+    node.head(&world.state, name, Lsn(2)).await.unwrap();
+    let newest = world.keys().await.into_iter().find(|key| !older.contains(key)).unwrap();
+    replace(&world, &newest, None).await;
+
+    let read = |after| node.commits(&world.state, name, Lsn(after), 2, Priority::Live);
+    assert_eq!(read(0).await.unwrap(), world.volumes[name].commits[..1]);
+    assert!(matches!(read(1).await, Err(Error::Damaged { object, .. }) if object == newest));
+}
