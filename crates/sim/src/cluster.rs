@@ -117,8 +117,12 @@ impl Cluster {
     /// The lanes as a node sees them, each with the number of its sequencer.
     pub fn lanes_seen_by(&self, node: usize) -> Vec<(usize, LaneStatus)> {
         let lanes = self.serving(node).into_iter().flat_map(|node| node.engine.status().lanes);
-        let number = |lane: &LaneStatus| self.numbers().find(|n| address(*n) == lane.sequencer);
-        lanes.filter_map(|lane| Some((number(&lane)?, lane))).collect()
+        lanes.filter_map(|lane| Some((self.number_of(&lane.sequencer)?, lane))).collect()
+    }
+
+    /// The number of the node at an address.
+    pub fn number_of(&self, at: &str) -> Option<usize> {
+        self.numbers().find(|node| address(*node) == at)
     }
 
     /// How many lanes have shards, as far as a node knows.

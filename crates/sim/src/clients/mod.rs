@@ -3,6 +3,7 @@
 mod archive;
 mod cache;
 mod feeds;
+mod paths;
 mod reads;
 mod session;
 mod till;
@@ -18,6 +19,7 @@ use fencepost_core::{Commit, Error, Lsn, Proposal, Result, VolumeName, Write};
 use fencepost_service::Service;
 
 pub use feeds::Follower;
+pub use paths::Paths;
 pub use till::Till;
 pub use trade::{Receipt, Receipts, Shop, Trade};
 pub use writes::sale;
@@ -55,6 +57,8 @@ struct Volume {
 pub struct Clients {
     /// What they are clients of.
     pub cluster: Rc<Cluster>,
+    /// How tills reach its nodes.
+    pub paths: Paths,
     /// Whether history may expire.
     pub retains: Cell<bool>,
     /// Whether nothing is wrong with the cluster, so that no call may fail for want of it.
@@ -77,6 +81,7 @@ impl Clients {
     pub fn new(cluster: Rc<Cluster>) -> Rc<Self> {
         Rc::new(Self {
             cluster,
+            paths: Paths::default(),
             retains: Cell::new(false),
             demanding: Cell::new(false),
             quitting: Cell::new(0.0),

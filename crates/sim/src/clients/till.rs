@@ -216,7 +216,8 @@ impl Till {
             node.process.processor.spend(Cost::CALL);
             call(&node.engine).await
         });
-        let answer = timeout_at(by, work).await.ok()??;
+        let answer =
+            timeout_at(by, self.clients.paths.call(node.number(), work)).await.ok()???;
         self.route[place].1.heard();
         if let Some(error) = answer.as_ref().err().filter(|error| !self.is_fair(error)) {
             trace::violation(format_args!("n{} answered a sale with {error:?}", node.number()));

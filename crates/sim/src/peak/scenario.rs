@@ -25,7 +25,9 @@ pub enum Scenario {
     Rush,
     /// A tenth of the hubs and edges reach neither the others nor the store for 12 s
     CutOff,
-    /// The same ones have no power for 12 s
+    /// The same, but their clients lose them too, and they include two sequencers and the standby of one
+    Partition,
+    /// As in `cut-off`, but they have no power for 12 s
     PowerLoss,
     /// One machine of the store is frozen for 10 s
     FrozenStore,
@@ -119,6 +121,13 @@ impl Stage<'_> {
                 failed = self.a_tenth();
                 (self.cut_off(&failed, options.scenario == Scenario::PowerLoss).await, 2)
             }
+            Scenario::Partition => {
+                failed = self.with_a_standby(self.a_tenth());
+                failed.iter().for_each(|node| shops.clients.paths.cut(*node));
+                let during = self.cut_off(&failed, false).await;
+                shops.clients.paths.mend();
+                (during, 2)
+            }
             Scenario::FrozenStore => {
                 let _thaws = self.servers.freeze(0).drop_guard();
                 (self.pass(FREEZE_S).await, 5)
@@ -144,6 +153,19 @@ impl Stage<'_> {
         }
         // The last node tells the meters how many lanes there are.
         failed.extend(tenth(hubs..nodes - 1));
+        failed
+    }
+
+    /// Puts two sequencers, and the standby of one, in the place of the first hubs that fail.
+    fn with_a_standby(&self, mut failed: Vec<usize>) -> Vec<usize> {
+        let mut lanes = self.cluster.lanes_seen_by(0);
+        dice::shuffle(&mut lanes);
+        let standby = lanes[0].1.standby.as_ref().and_then(|at| self.cluster.number_of(at));
+        let hubs = Vec::from_iter(lanes.iter().take(2).map(|(node, _)| *node).chain(standby));
+        let tenth = failed.iter().filter(|node| **node < self.machines.hubs.count).count();
+        failed.splice(..hubs.len().min(tenth), hubs);
+        failed.sort_unstable();
+        failed.dedup();
         failed
     }
 

@@ -22,7 +22,7 @@ const MADE_TOGETHER: usize = 512;
 const CATCH_UP: Duration = Duration::from_secs(120);
 
 pub struct Shops {
-    clients: Rc<Clients>,
+    pub clients: Rc<Clients>,
     pub plan: Plan,
     /// One beside each node.
     tills: Vec<Rc<Till>>,

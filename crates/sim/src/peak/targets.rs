@@ -25,7 +25,7 @@ pub fn judge(options: &Options, report: &Report) -> Vec<(String, bool)> {
                 1000,
             );
         }
-        Scenario::CutOff | Scenario::PowerLoss => {
+        Scenario::CutOff | Scenario::Partition | Scenario::PowerLoss => {
             let met_it = report.seconds_in(usual.span.end..during.span.end);
             targets.within("the longest sale on a healthy node", worst(met_it, 1.0), 2500);
             let reads = |phase: &Figures| phase.reads_per_s.round();
