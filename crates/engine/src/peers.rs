@@ -100,7 +100,9 @@ impl Readers {
 
     /// The nodes that may read for a shard and are not silent, in order.
     fn readers(&self, shard: Shard) -> impl Iterator<Item = String> {
-        let readers = match self.routes.link_now(shard).map(|link| link.path) {
+        // While the sequencer is silent, it is its successor that reads, and all writers wait for that.
+        let link = self.routes.link_now(shard).filter(|link| link.is_trusted());
+        let readers = match link.map(|link| link.path) {
             // A commit with an old base waits for this read, so it must not wait for a third node.
             Some(Path::Local) => vec![self.address.clone()],
             Some(Path::Direct | Path::Relay) => self.dealt(shard),

@@ -161,12 +161,12 @@ impl Roster {
         std::mem::replace(&mut self.standby, chosen) != self.standby
     }
 
-    /// The deputies and the witnesses.
+    /// The deputies and the witnesses. Idle nodes come first, as a second lane may fill a hub's link.
     pub fn watchers(&self, now: Duration) -> (Vec<String>, Vec<String>) {
         let others =
             self.lively(now, Path::Direct).filter(|l| Some(&l.hello.from) != self.standby());
         let mut others: Vec<_> = others.collect();
-        others.sort_unstable_by_key(|linked| linked.lot);
+        others.sort_unstable_by_key(|linked| (linked.presence.lanes, linked.lot));
         let (mut deputies, mut witnesses) = (Vec::new(), Vec::new());
         for Linked { hello: Hello { from, .. }, presence, .. } in others {
             // A node that has dialled again has two links for a while.

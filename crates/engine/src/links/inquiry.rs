@@ -96,8 +96,8 @@ impl Inquiry {
 
     /// The nodes that may run the lane now, or soon.
     pub fn likely_homes(&self) -> Vec<String> {
-        let known = [Some(&self.me), self.sequencer(), self.clues.heirs.first()];
-        known.into_iter().flatten().chain(self.takers()).cloned().collect()
+        let known = [&self.me].into_iter().chain(self.sequencer()).chain(&self.clues.heirs);
+        known.chain(self.takers()).cloned().collect()
     }
 
     /// The watchers that hear the sequencer.
@@ -144,7 +144,7 @@ impl Inquiry {
         self.rank().is_some_and(|rank| self.clues.heirs[..rank].iter().all(|h| self.is_absent(h)))
     }
 
-    fn is_absent(&self, watcher: &str) -> bool {
+    pub fn is_absent(&self, watcher: &str) -> bool {
         matches!(self.words.get(watcher), Some(Err(_)))
     }
 

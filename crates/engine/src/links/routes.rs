@@ -132,6 +132,13 @@ impl Routes {
         links.values().filter(|link| link.hears_directly()).count() * 2 > links.len()
     }
 
+    /// The sequencers that this node hears, without a detour.
+    pub(super) fn sequencers_heard(&self) -> Vec<String> {
+        let links = self.links.lock();
+        let heard = links.values().filter(|link| link.hears_directly());
+        heard.map(|link| link.report().sequencer.clone()).collect()
+    }
+
     /// For how many of the lanes before `lane` a node is the standby.
     pub(super) fn standby_duties(&self, address: &str, lane: Lane) -> usize {
         let is_its = |link: &&Arc<Link>| link.report().standby.as_deref() == Some(address);

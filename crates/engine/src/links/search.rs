@@ -75,11 +75,14 @@ impl Linker {
             crowd,
             is_watcher,
         };
-        let jury = |inquiry: &Inquiry| inquiry.jury().cloned().collect();
+        let lot = self.env.host.random();
+        let informed = |inquiry: &Inquiry| {
+            inquiry.jury().cloned().chain(search.bystander(inquiry, lot)).collect()
+        };
         let found = tokio::select! {
             biased;
             opened = search.with_each(Inquiry::likely_homes, |at| search.dial(at)) => Some(opened),
-            opened = search.with_each(jury, |at| search.question(at)) => Some(opened),
+            opened = search.with_each(informed, |at| search.question(at)) => Some(opened),
             opened = search.through_a_watcher() => Some(opened),
             opened = search.in_bucket() => opened,
         };
@@ -104,6 +107,15 @@ impl Search<'_> {
     pub fn is_isolated(&self, inquiry: &Inquiry) -> bool {
         // If other sequencers are heard, the watchers may only be busy.
         inquiry.is_unanswered() && !self.linker.routes.hears_most()
+    }
+
+    /// Another lane's sequencer that this node hears. It has no vote, but it links to this lane too,
+    /// and can name the successor if the watchers have failed with the sequencer.
+    fn bystander(&self, inquiry: &Inquiry, lot: u64) -> Option<String> {
+        let mut heard = self.linker.routes.sequencers_heard();
+        heard.retain(|node| !inquiry.is_absent(node) && !inquiry.clues.watchers.contains(node));
+        let drawn = (lot as usize).checked_rem(heard.len()).filter(|_| !self.is_watcher)?;
+        Some(heard.swap_remove(drawn))
     }
 
     /// Keeps one attempt going for each of the nodes that `pick` names, until one finds a link.
@@ -179,10 +191,11 @@ impl Search<'_> {
         None
     }
 
-    /// Asks a watcher what it knows. A node that is none asks each as seldom as makes one question
-    /// in a gap.
+    /// Asks a watcher or a bystander what it knows. A node that is no watcher asks each watcher as
+    /// seldom as makes one question to them in a gap.
     async fn question(&self, watcher: String) -> Option<Opened> {
-        let share = if self.is_watcher { 1 } else { self.inquiry.lock().jury().count() };
+        let jury = Vec::from_iter(self.inquiry.lock().jury().cloned());
+        let share = if !self.is_watcher && jury.contains(&watcher) { jury.len() } else { 1 };
         let gap = QUESTION_GAP.mul_f64(self.crowd * share as f64);
         let before = self.env.host.jitter(gap.saturating_sub(QUESTION_GAP));
         sleep(before).await;

@@ -1,10 +1,12 @@
 //! What a large cluster must not do to its sequencers and its store.
 
+use std::{rc::Rc, time::Duration};
+
 use fencepost_core::Lsn;
 use fencepost_service::At;
 use fencepost_sim::world::{Fate, Kind, ms, trace};
-use fencepost_sim::{Setup, script};
-use tokio::time::sleep;
+use fencepost_sim::{Cluster, Setup, script, trial};
+use tokio::time::{sleep, timeout};
 
 use crate::stage::*;
 
@@ -107,6 +109,101 @@ fn a_large_cluster_pings_little_and_still_replaces_a_frozen_sequencer() {
             let calls = trace::counted("network: call") - calls;
             assert!(calls < 15 * NODES, "{calls} calls to witnesses");
             clients.cluster.process(sequencer).resume();
+        },
+    );
+}
+
+const HUBS: usize = 12;
+
+fn four_hundred_nodes(lanes: usize) -> Setup {
+    Setup::nodes(400).configured(move |node, config| {
+        (config.sequences, config.lanes_min) = (node < HUBS, lanes);
+    })
+}
+
+/// Starts the cluster, and waits until its lanes have their heirs and every node knows them.
+async fn settle(cluster: &Rc<Cluster>, lanes: usize) {
+    cluster.start_all().await;
+    while cluster.numbers().any(|node| cluster.lanes_known_to(node) < lanes) {
+        sleep(ms(500)).await;
+    }
+    sleep(ms(3000)).await;
+}
+
+/// Cuts nodes off from each other, from the rest and from the bucket.
+fn isolate(cluster: &Cluster, nodes: &[usize]) -> Trap {
+    cluster.cut(nodes, &Vec::from_iter(cluster.numbers()));
+    let nodes = nodes.to_vec();
+    Trap::new(cluster, move |request| nodes.contains(&request.node), |_, _| Some(Fate::Lost))
+}
+
+/// How long it takes until each of `nodes` has links to so many lanes that are not on `lost` nodes.
+async fn time_to_link(
+    cluster: &Cluster,
+    nodes: impl Iterator<Item = usize>,
+    lanes: usize,
+    lost: &[usize],
+) -> Duration {
+    let found = |node| cluster.lanes_seen_by(node).into_iter().filter(|(at, _)| !lost.contains(at));
+    let link = async {
+        for node in nodes {
+            while found(node).count() < lanes {
+                sleep(ms(20)).await;
+            }
+        }
+    };
+    let (linked, took) = timed(timeout(ms(30_000), link)).await;
+    linked.expect("every node finds the successor");
+    assert!(!took.is_zero(), "no lane was missing");
+    println!("linked after {took:?}");
+    took
+}
+
+#[test]
+fn a_crowd_finds_a_deputy_as_soon_as_a_standby() {
+    trial(0, four_hundred_nodes(1), async |clients| {
+        let cluster = &clients.cluster;
+        settle(cluster, 1).await;
+        let lanes = cluster.lanes_seen_by(0);
+        let (sequencer, lane) = &lanes[0];
+        let lost = [*sequencer, cluster.number_of(lane.standby.as_ref().unwrap()).unwrap()];
+        let _cut = isolate(cluster, &lost);
+        let took = time_to_link(cluster, HUBS..400, lanes.len(), &lost).await;
+        assert!(took < ms(2500), "{took:?}");
+    });
+}
+
+#[test]
+fn a_crowd_that_reaches_no_watcher_hears_of_the_successor_from_another_lane() {
+    trial(0, four_hundred_nodes(3), async |clients| {
+        let cluster = &clients.cluster;
+        settle(cluster, 3).await;
+        let (lanes, edges) = (cluster.lanes_seen_by(0), Vec::from_iter(HUBS..400));
+        let left = [lanes[0].0, lanes[1].0];
+        let lost = Vec::from_iter((0..HUBS).filter(|hub| !left.contains(hub)));
+        // The witnesses are edges too.
+        cluster.cut(&edges, &edges);
+        let _cut = isolate(cluster, &lost);
+        time_to_link(cluster, left.into_iter(), lanes.len(), &lost).await;
+        let took = time_to_link(cluster, HUBS..400, lanes.len(), &lost).await;
+        assert!(took < ms(1500), "{took:?}");
+    });
+}
+
+#[test]
+fn a_lane_that_loses_its_standby_too_goes_to_an_idle_hub() {
+    script(
+        || Setup::nodes(9).configured(|_, config| config.lanes_min = 5),
+        async |clients| {
+            let cluster = &clients.cluster;
+            settle(cluster, 5).await;
+            let lanes = cluster.lanes_seen_by(0);
+            let (sequencer, lane) = &lanes[4];
+            let lost = [*sequencer, cluster.number_of(lane.standby.as_ref().unwrap()).unwrap()];
+            let (_cut, witness) = (isolate(cluster, &lost), lanes[0].0);
+            time_to_link(cluster, witness..witness + 1, 5, &lost).await;
+            let (successor, _) = cluster.lanes_seen_by(witness).remove(4);
+            assert!(lanes.iter().all(|(busy, _)| *busy != successor), "n{successor} had a lane");
         },
     );
 }
