@@ -155,7 +155,6 @@ async fn time_to_link(
     let (linked, took) = timed(timeout(ms(30_000), link)).await;
     linked.expect("every node finds the successor");
     assert!(!took.is_zero(), "no lane was missing");
-    println!("linked after {took:?}");
     took
 }
 
