@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fencepost_bucket::Store;
-use fencepost_core::{Result, Shard};
+use fencepost_core::Result;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
@@ -27,9 +27,9 @@ const SLICE_BYTES: u32 = 252 << 10;
 /// A lone live read fetches just its own bytes: of one segment, a leaf and a block each of the log,
 /// the cuts and the rows. Past this many misses, the chunk is worth having.
 const LONE_READS_MAX: u32 = 4;
-/// A lone read keeps to one shard. Live misses on another within this time mean that many volumes
-/// are cold, and their chunks will be read anyway.
-const RUSH_TIME: Duration = Duration::from_secs(1);
+/// With more live misses than this in a rush, on any chunks, the cluster is cold and no read is lone.
+const RUSH_MISSES: u32 = 128;
+const RUSH_TIME: Duration = Duration::from_secs(5);
 /// Misses on a chunk belong to one crowd for this long.
 const CROWD_TIME: Duration = Duration::from_secs(30);
 const CROWDS_MAX: usize = 8192;
@@ -61,8 +61,8 @@ pub struct Young {
     aside_bytes: Arc<AtomicU64>,
     chunks: Semaphore,
     crowds: Memo<Extent, Arc<Crowd>>,
-    /// When each shard last had a live miss.
-    missed_at: Mutex<[Option<Duration>; Shard::COUNT]>,
+    /// When the count of live misses began, and the count.
+    rush: Mutex<(Duration, u32)>,
 }
 
 impl Young {
@@ -76,7 +76,7 @@ impl Young {
             aside_bytes: Arc::default(),
             chunks: Semaphore::new(CHUNKS_MAX),
             crowds: cache::memo(CROWDS_MAX),
-            missed_at: Mutex::new([None; Shard::COUNT]),
+            rush: Mutex::default(),
         }
     }
 
@@ -135,7 +135,7 @@ impl Young {
         }
         let lone = |chunk| self.crowd(chunk).live_misses.fetch_add(1, Relaxed) < LONE_READS_MAX;
         if priority == Priority::Live
-            && !self.joins_rush(extent.object.shard)
+            && !self.joins_rush()
             && aligned(extent, CHUNK_BYTES).all(lone)
         {
             return Ok(None);
@@ -168,11 +168,14 @@ impl Young {
         self.budget.reads.run(Claim::new(priority, &slice), slice, read).await
     }
 
-    /// Notes a live miss, and says whether another shard has just had one.
-    fn joins_rush(&self, shard: Shard) -> bool {
-        let (now, mut missed_at) = (self.store.host().uptime(), self.missed_at.lock());
-        missed_at[shard.index()] = Some(now);
-        missed_at.iter().flatten().filter(|at| now < **at + RUSH_TIME).count() > 1
+    /// Counts a live miss, and says whether it is one of very many.
+    fn joins_rush(&self) -> bool {
+        let (now, (began, misses)) = (self.store.host().uptime(), &mut *self.rush.lock());
+        if now > *began + RUSH_TIME {
+            (*began, *misses) = (now, 0);
+        }
+        *misses += 1;
+        *misses > RUSH_MISSES
     }
 
     fn crowd(&self, chunk: Extent) -> Arc<Crowd> {
@@ -199,31 +202,5 @@ fn cut(extent: Extent, slices: Vec<Bytes>) -> Bytes {
     match &aligned(extent, SLICE_BYTES).zip(slices).map(part).collect::<Vec<_>>()[..] {
         [only] => only.clone(),
         several => several.concat().into(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use fencepost_bucket::{MemoryBucket, VirtualHost};
-    use fencepost_core::Tenure;
-
-    use super::*;
-    use crate::format::Role;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_read_is_lone_unless_another_shard_has_just_missed() {
-        let store = Store::new(Arc::new(MemoryBucket::default()), Arc::new(VirtualHost::new(1)));
-        let young = Young::new(store.clone(), Arc::new(Budget::new(store.host().clone())), 1 << 20);
-        let is_declined = async |shard, nonce| {
-            let (shard, tenure) = (Shard::all().nth(shard).unwrap(), Tenure::default());
-            let object = ObjectId { shard, tenure, nonce, role: Role::Young };
-            store.create(&object.key(), "bytes".into()).await.unwrap();
-            let extent = Extent { object, offset: 0, len: 5 };
-            young.read(extent, Priority::Live).await.unwrap().is_none()
-        };
-        assert!(is_declined(0, 1).await && is_declined(0, 2).await);
-        assert!(!is_declined(1, 3).await && !is_declined(0, 4).await);
-        tokio::time::sleep(RUSH_TIME).await;
-        assert!(is_declined(1, 5).await);
     }
 }
