@@ -62,7 +62,7 @@ a client's feeds in one stream. In two runs that were not a pair, with four thre
 
 We guessed that ticks alone would give most of the gain. They give little: most comes from keeping the work on one core. But a node
 with one thread has nothing to spare, and at 5,000-7,500 commits a second it had a p99 of 0.7-1.4 s in three of seven runs. So the other
-threads stand by, and join in when the first has not rested for 3 ms (`node/src/ticks.rs`). The price is 2 to 8 ms at p99, on nodes with
+threads stand by, and join in when the first has not rested for 3 ms. The price is 2 to 8 ms at p99, on nodes with
 1,500 transactions a second or more. `--tick-micros 0` trades it back. SQL tills ask for turns, which stops the ticks: twelve on one
 volume made 186 and 181 sales a second with that option, and 191 and 186 without it.
 
@@ -95,6 +95,8 @@ one round therefore takes 400 ms, whatever the CPU does. A p99 of 300 ms needs t
 On 41 nodes of one thread the p99 was 482 ms, and 525 ms with 0.1, in one run each.
 
 ## Ticks are off by default
+
+They were [removed later](fewer-mechanisms.md).
 
 Commit p99 is what the product is judged by, and ticks add to it. At `--scale 1` on a quiet machine (16d40f4, one run) they gave a p50 of 61 ms, a p99 of 103 and 209 µs a commit.
 57a2245, which had no ticks, gave 52 and 82-85 ms, and a run of 16d40f4 without them took 257 µs. On a machine whose host withheld CPU time, a run with

@@ -56,8 +56,7 @@ fn main() {
 }
 
 fn serve() -> Server {
-    let server =
-        Server::bind(([127, 0, 0, 1], 0).into(), Default::default(), Budgets::MOST).unwrap();
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), Budgets::MOST).unwrap();
     engine::Scripted::behind(&server, server.address().to_string());
     server
 }

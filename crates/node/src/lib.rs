@@ -16,10 +16,8 @@ mod http;
 pub mod observe;
 mod peer;
 mod server;
-mod ticks;
 
 pub use bounds::Budgets;
 pub use front::Parts;
 pub use peer::PeerNetwork;
 pub use server::Server;
-pub use ticks::Ticks;

@@ -12,7 +12,6 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_util::{io::InspectReader, sync::CancellationToken, task::TaskTracker};
 
-use crate::Ticks;
 use crate::api::DEADLINE;
 use crate::bounds::{Budgets, Client, Outgoing, Pools};
 use crate::crew::Crew;
@@ -46,14 +45,13 @@ pub struct Server {
 struct Shared {
     front: OnceLock<Front>,
     pools: Pools,
-    ticks: Arc<Ticks>,
     stopping: CancellationToken,
     connections: TaskTracker,
 }
 
 impl Server {
-    /// Starts to accept connections, whose load it tells to `ticks`.
-    pub fn bind(address: SocketAddr, ticks: Arc<Ticks>, budgets: Budgets) -> io::Result<Self> {
+    /// Starts to accept connections.
+    pub fn bind(address: SocketAddr, budgets: Budgets) -> io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
@@ -62,7 +60,6 @@ impl Server {
         let shared = Arc::new(Shared {
             front: OnceLock::new(),
             pools: Pools::new(budgets),
-            ticks,
             stopping: CancellationToken::new(),
             connections: TaskTracker::new(),
         });
@@ -133,8 +130,8 @@ async fn greet(shared: Arc<Shared>, socket: TcpStream) -> Option<()> {
     let mut first = [0];
     let peek = timeout(SILENCE_MAX, socket.peek(&mut first));
     shared.stopping.run_until_cancelled(peek).await?.ok()?.ok()?;
-    let (pools, ticks) = (shared.pools.clone(), shared.ticks.clone());
-    let client = Client::new(socket.peer_addr().ok()?, first == [TLS_HANDSHAKE], pools, ticks);
+    let client =
+        Client::new(socket.peer_addr().ok()?, first == [TLS_HANDSHAKE], shared.pools.clone());
     if client.encrypted {
         let handshake = shared.front.get()?.parts.tls.acceptor.accept(socket);
         let socket = timeout(DEADLINE, handshake).await.ok()?.ok()?;

@@ -48,7 +48,6 @@ impl Caller {
         self.grant().may_read(&volume)?;
         if turn.is_some() {
             self.grant().may_write(&volume)?;
-            self.client().ticks.note_turn();
         }
         read_bytes(first_pages)?;
         let first_pages = if self.grant().may_write(&volume).is_ok() { first_pages } else { &[] };
@@ -66,7 +65,6 @@ impl Caller {
     ) -> Result<Attempt> {
         self.grant().may_write(&volume)?;
         read_bytes(first_pages)?;
-        self.client().ticks.note_turn();
         let wait = async {
             self.service().begin(&volume, None, &[]).await?.wait_for_turn(hold, waiter).await
         };
@@ -99,9 +97,6 @@ impl Caller {
             return Err(Error::Invalid(format!("this attempt can commit only to {volume}")));
         }
         let _tickets = self.admit_proposal(&proposal)?;
-        if proposal.base.tip.is_none() {
-            self.client().ticks.note_commit();
-        }
         let began = Instant::now();
         let outcome = settle(proposal.id.clone(), transaction.commit(proposal, retry)).await?;
         let operation = match outcome {

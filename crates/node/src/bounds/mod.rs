@@ -36,8 +36,6 @@ use pool::Pool;
 pub use sizes::Budgets;
 use standing::{Standing, Tenant};
 
-use crate::Ticks;
-
 const BUFFERS_PATIENCE: Duration = Duration::from_secs(1);
 const TRANSFERS_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -68,19 +66,17 @@ pub struct Client {
     pub encrypted: bool,
     pools: Pools,
     streams: Arc<Tenant>,
-    /// What is told of its transactions.
-    pub ticks: Arc<Ticks>,
     pub read_buffer: ReadBuffer,
     /// Cancelled in order to close the connection, which frees all that is buffered for it.
     evicted: CancellationToken,
 }
 
 impl Client {
-    pub fn new(address: SocketAddr, encrypted: bool, pools: Pools, ticks: Arc<Ticks>) -> Arc<Self> {
+    pub fn new(address: SocketAddr, encrypted: bool, pools: Pools) -> Arc<Self> {
         let evicted = CancellationToken::new();
         let read_buffer = ReadBuffer::new(pools.buffers.hold(address, &evicted));
         let streams = Arc::new(pools.streams.tenant(address, &evicted));
-        Arc::new(Self { address, encrypted, pools, streams, ticks, read_buffer, evicted })
+        Arc::new(Self { address, encrypted, pools, streams, read_buffer, evicted })
     }
 
     pub fn budgets(&self) -> &Budgets {

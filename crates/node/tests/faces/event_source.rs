@@ -38,8 +38,7 @@ async fn an_id_is_sent_only_after_the_data_of_its_commit() {
 #[tokio::test]
 async fn an_error_that_will_pass_is_an_event_and_any_other_a_status() {
     let node = Node::start("");
-    let starting =
-        Server::bind(([127, 0, 0, 1], 0).into(), Default::default(), Budgets::MOST).unwrap();
+    let starting = Server::bind(([127, 0, 0, 1], 0).into(), Budgets::MOST).unwrap();
     for (address, path, code) in [
         (node.address.clone(), "overloaded/feed", "overloaded"),
         (starting.address().to_string(), "v/feed/", "unavailable"),

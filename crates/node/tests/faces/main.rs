@@ -30,7 +30,7 @@ impl Node {
     }
 
     fn within(budgets: Budgets, address: Option<std::net::SocketAddr>, scheme: &str) -> Self {
-        let server = Server::bind(([127, 0, 0, 1], 0).into(), Default::default(), budgets).unwrap();
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), budgets).unwrap();
         let address = format!("{scheme}{}", address.unwrap_or(server.address()));
         let engine = Scripted::behind(&server, address.clone());
         Self { server, engine, address }

@@ -14,7 +14,7 @@ use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::access::{Gate, Keys, is_guarded};
-use fencepost_node::{Parts, PeerNetwork, Server, Ticks};
+use fencepost_node::{Parts, PeerNetwork, Server};
 use futures::future::try_join;
 use tracing_subscriber::EnvFilter;
 
@@ -36,15 +36,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     fencepost_cluster::raise_open_file_limit();
     args.store.s3().warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
     check_cache_dir(&args)?;
-    let ticks = Arc::new(Ticks::new(Duration::from_micros(args.tick_micros.into())));
     let mut runtime = match args.threads() {
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
-    let resting = ticks.clone();
-    runtime.on_thread_park(move || resting.rest());
     let runtime = runtime.worker_threads(args.threads()).enable_all().build()?;
-    let result = runtime.block_on(serve(args, ticks));
+    let result = runtime.block_on(serve(args));
     // All that was acknowledged is in the bucket, so nothing here is worth waiting for.
     runtime.shutdown_background();
     result
@@ -64,14 +61,14 @@ fn check_cache_dir(args: &Args) -> anyhow::Result<()> {
     }
 }
 
-async fn serve(args: Args, ticks: Arc<Ticks>) -> anyhow::Result<()> {
+async fn serve(args: Args) -> anyhow::Result<()> {
     let hangups = hangup::Hangups::catch()?;
     let mut stop = super::signals::interruption()?;
     let memory = args.memory.plan()?;
     memory.log();
     memory.keep()?;
     let store = args.store.open()?;
-    let server = Server::bind(args.listen, ticks, memory.budgets)
+    let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let (identity, has_tokens) = tokio::select! {
         joined = join(&store) => joined?,

@@ -56,12 +56,6 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_THREADS")]
     threads: Option<NonZeroUsize>,
 
-    /// While its clients run 1,500 transactions a second or more, the node works in ticks this far apart. 0 is never.
-    // Ticks of 1,000 µs save about a quarter of the CPU, and add 2-8 ms to the commit p99, so they are
-    // off. Turn them on where cores cost more than that. See journal/cpu.md.
-    #[arg(long, env = "FENCEPOST_TICK_MICROS", value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=2000))]
-    pub tick_micros: u16,
-
     /// Nobody untrusted can watch this network, so do without TLS. Tokens are still needed.
     #[arg(long, env = "FENCEPOST_PRIVATE_NETWORK", value_parser = BoolishValueParser::new())]
     private_network: bool,
