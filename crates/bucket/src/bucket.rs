@@ -5,6 +5,8 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::Pace;
+
 /// An object's entity tag.
 pub type Version = String;
 
@@ -74,7 +76,9 @@ pub trait Bucket: Send + Sync {
         key: &str,
         bytes: Bytes,
         condition: Condition,
-    ) -> Result<Version, BucketError>;
+    ) -> Result<Version, BucketError> {
+        self.put_paced(key, bytes, condition, Pace::default()).await
+    }
 
     /// [`Bucket::put`], with the bytes spread over some time. A bucket with no link to spare need not.
     async fn put_paced(
@@ -82,10 +86,8 @@ pub trait Bucket: Send + Sync {
         key: &str,
         bytes: Bytes,
         condition: Condition,
-        _pace: crate::Pace,
-    ) -> Result<Version, BucketError> {
-        self.put(key, bytes, condition).await
-    }
+        pace: Pace,
+    ) -> Result<Version, BucketError>;
 
     /// Every object under a folder, given with its final slash, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError>;

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{Bucket, BucketError, Condition, Listed, Object, Version};
+use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, Version};
 
 /// As in S3, an object's version is a hash of its content.
 #[derive(Default)]
@@ -28,11 +28,12 @@ impl Bucket for MemoryBucket {
         Ok(Some(object))
     }
 
-    async fn put(
+    async fn put_paced(
         &self,
         key: &str,
         bytes: Bytes,
         condition: Condition,
+        _pace: Pace,
     ) -> Result<Version, BucketError> {
         let mut objects = self.0.lock();
         let found =

@@ -35,15 +35,6 @@ impl Bucket for S3Bucket {
         self.servers[self.place(key)].get(key, range).await
     }
 
-    async fn put(
-        &self,
-        key: &str,
-        bytes: Bytes,
-        condition: Condition,
-    ) -> Result<Version, BucketError> {
-        self.put_paced(key, bytes, condition, Pace::default()).await
-    }
-
     async fn put_paced(
         &self,
         key: &str,

@@ -71,15 +71,6 @@ impl Bucket for Stragglers {
         self.send(size_bytes, async move { bucket.get(&key, range).await }).await
     }
 
-    async fn put(
-        &self,
-        key: &str,
-        bytes: Bytes,
-        condition: Condition,
-    ) -> Result<Version, BucketError> {
-        self.put_paced(key, bytes, condition, Pace::default()).await
-    }
-
     async fn put_paced(
         &self,
         key: &str,

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::{
-    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Store, SystemHost, Version,
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Store, SystemHost, Version,
     prove_conditions,
 };
 use fencepost_core::Error;
@@ -42,7 +42,13 @@ impl Bucket for Quirky {
         self.objects.get(key, part).await
     }
 
-    async fn put(&self, key: &str, bytes: Bytes, when: Condition) -> Result<Version, BucketError> {
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+        _pace: Pace,
+    ) -> Result<Version, BucketError> {
         let quirk = *self.quirk.lock();
         let when = match (quirk, when) {
             (Quirk::OneWriteASecond | Quirk::OneBlindWriteASecond, _)

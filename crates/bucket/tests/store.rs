@@ -5,8 +5,8 @@ use std::{collections::VecDeque, future::pending, ops::Range, sync::Arc, time::D
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::{
-    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Race, Store, SystemHost, Urgency,
-    Version,
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Race, Store, SystemHost,
+    Urgency, Version,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -47,7 +47,13 @@ impl Bucket for Scripted {
         self.0.get(key, part).await
     }
 
-    async fn put(&self, key: &str, bytes: Bytes, when: Condition) -> Result<Version, BucketError> {
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+        _pace: Pace,
+    ) -> Result<Version, BucketError> {
         let (fate, put) = (self.1.lock().pop_front(), self.0.put(key, bytes, when));
         let failure = Err(BucketError::Failed("500".into()));
         match fate {

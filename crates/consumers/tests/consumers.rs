@@ -5,7 +5,7 @@ use std::{mem::take, ops::Range, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::{
-    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Store, Version, VirtualHost,
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Store, Version, VirtualHost,
 };
 use fencepost_consumers::{
     CURSORS_MAX, CheckedCursors, Consumers, Cursors, expire, horizon, retention, set_retention,
@@ -59,7 +59,13 @@ impl Bucket for World {
         self.objects.get(key, part).await
     }
 
-    async fn put(&self, key: &str, bytes: Bytes, when: Condition) -> Result<Version, BucketError> {
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+        _pace: Pace,
+    ) -> Result<Version, BucketError> {
         sleep(LATENCY).await;
         let answer = self.objects.put(key, bytes, when).await;
         if answer.is_ok() {

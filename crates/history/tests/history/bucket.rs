@@ -5,7 +5,9 @@ use std::{ops::Range, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use fencepost_bucket::{Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Version};
+use fencepost_bucket::{
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Version,
+};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -54,11 +56,12 @@ impl Bucket for SlowBucket {
         Ok(object)
     }
 
-    async fn put(
+    async fn put_paced(
         &self,
         key: &str,
         bytes: Bytes,
         condition: Condition,
+        _pace: Pace,
     ) -> Result<Version, BucketError> {
         self.request(&self.writes).await?;
         self.objects.put(key, bytes, condition).await

@@ -305,15 +305,6 @@ impl Bucket for Reach {
         self.send((Kind::Get, key, &[]), Pace::default(), get, bytes).await
     }
 
-    async fn put(
-        &self,
-        key: &str,
-        bytes: Bytes,
-        condition: Condition,
-    ) -> Result<Version, BucketError> {
-        self.put_paced(key, bytes, condition, Pace::default()).await
-    }
-
     async fn put_paced(
         &self,
         key: &str,
