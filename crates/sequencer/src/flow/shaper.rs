@@ -101,3 +101,82 @@ impl Shaper {
         self.waiting_bytes = self.waiting_bytes.saturating_sub(bytes);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NO_QUEUE: Duration = Duration::ZERO;
+
+    /// A shaper that has long seen 1 MB/s delivered, and now sees this queue.
+    fn with_queue(queue_ms: u64, is_rationing: bool) -> Shaper {
+        let mut shaper = Shaper::default();
+        (0..300).for_each(|_| shaper.tick(100_000, 0, NO_QUEUE, false));
+        shaper.add(100_000);
+        shaper.tick(100_000, 0, Duration::from_millis(queue_ms), is_rationing);
+        shaper
+    }
+
+    /// Sends a burst in packets of 1,000 bytes, and gives the ms that it takes for `share` to leave.
+    fn ms_to_send(shaper: &mut Shaper, bytes: usize, share: f64) -> u128 {
+        let began = shaper.free_at;
+        shaper.add(bytes);
+        for _ in 0..(bytes as f64 * share) as usize / 1000 {
+            shaper.sent(shaper.free_at().max(began), 1000);
+        }
+        (shaper.free_at - began).as_millis()
+    }
+
+    #[test]
+    fn nothing_waits_while_the_links_show_no_queue() {
+        let mut shaper = with_queue(0, true);
+        assert_eq!((shaper.packet_bytes(), ms_to_send(&mut shaper, 1 << 20, 1.0)), (usize::MAX, 0));
+    }
+
+    #[test]
+    fn a_small_burst_leaves_a_little_faster_than_usual_in_packets_of_6_ms() {
+        let mut shaper = with_queue(40, true);
+        assert_eq!((shaper.packet_bytes() / 10, ms_to_send(&mut shaper, 116_000, 1.0)), (599, 100));
+    }
+
+    #[test]
+    fn a_backlog_leaves_the_faster_the_shorter_the_queue_and_rationing_bounds_its_wait() {
+        let first_tenth = |queue_ms, is_rationing| {
+            ms_to_send(&mut with_queue(queue_ms, is_rationing), 10_000_000, 0.1)
+        };
+        assert_eq!([10, 100].map(|queue_ms| first_tenth(queue_ms, false)), [31, 316]);
+        assert_eq!([10, 100].map(|queue_ms| first_tenth(queue_ms, true)), [31, 63]);
+    }
+
+    #[test]
+    fn one_large_packet_holds_the_next_for_a_tick_at_most() {
+        let mut shaper = with_queue(1000, false);
+        shaper.sent(Duration::ZERO, 4 << 20);
+        assert_eq!(shaper.free_at(), TICK - LEAD);
+    }
+
+    #[test]
+    fn a_slow_start_gains_speed_only_while_packets_wait_and_links_are_quick() {
+        let ms_after_a_tick = |waiting, queue| {
+            let mut shaper = Shaper::default();
+            shaper.start_slowly();
+            shaper.tick(0, waiting, queue, false);
+            ms_to_send(&mut shaper, 1_000_000, 0.01)
+        };
+        assert_eq!([ms_after_a_tick(0, NO_QUEUE), ms_after_a_tick(1, TICK)], [250, 250]);
+        assert_eq!(ms_after_a_tick(1, NO_QUEUE), 178);
+    }
+
+    #[test]
+    fn a_slow_start_ends_after_five_quick_seconds_or_when_rationing_begins() {
+        let ticks_until_it_ends = |is_rationing| {
+            let mut shaper = Shaper::default();
+            shaper.start_slowly();
+            (1..100).find(|_| {
+                shaper.tick(0, 0, NO_QUEUE, is_rationing);
+                !shaper.is_active()
+            })
+        };
+        assert_eq!([false, true].map(ticks_until_it_ends), [Some(50), Some(1)]);
+    }
+}
