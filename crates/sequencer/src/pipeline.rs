@@ -94,6 +94,8 @@ pub(crate) struct Pipeline {
     pub queue: PutQueue,
     /// While the node's link is full, only late batches are carried.
     pub is_congested: bool,
+    /// The same from the first sign of that. By the time it is certain, copies would fill a thin link for seconds.
+    pub may_be_congested: bool,
     /// How long a small put may take. With `None`, none counts as late.
     pub late_after: Option<Duration>,
     /// `None` until the load has been measured.
@@ -209,20 +211,16 @@ impl Pipeline {
             stored: false,
         });
         self.flying_bytes += weight_bytes;
-        self.next_put_at = now + self.next_gap(now);
+        self.next_put_at = now + self.next_gap();
         (self.next_probe_at, self.probing_since) = (now + PROBE_GAP, None);
         let held = self.flying.range((first - self.durable) as usize..);
         let batches = held.map(|flying| flying.batch.clone()).collect();
         Some(Put { slot, durable: self.durable, batches })
     }
 
-    /// A batch that is overdue and out of reach shows a queue before any put has come through it.
-    fn next_gap(&self, now: Duration) -> Duration {
-        let oldest = self.flying.front().filter(|_| self.flying.len() > REACH as usize);
-        let late_at = oldest.zip(self.late_after).map(|(oldest, after)| oldest.sent_at + after);
-        let wait = self.queue.wait().max(now.saturating_sub(late_at.unwrap_or(now)));
+    fn next_gap(&self) -> Duration {
         let gap = if self.is_congested { GAP_CONGESTED } else { self.gap.unwrap_or(GAP_MIN) };
-        gap + wait.min(GAP_STRETCH_MAX)
+        gap + self.queue.wait().min(GAP_STRETCH_MAX)
     }
 
     /// How many of the batches in flight the next slot has room for.
@@ -232,7 +230,7 @@ impl Pipeline {
             bytes += earlier.weight_bytes;
             !earlier.has_large_commit && bytes <= CARRIED_BYTES_MAX
         };
-        if self.is_congested {
+        if self.is_congested || self.may_be_congested {
             return 0;
         }
         self.flying.iter().rev().take(REACH as usize).take_while(fits).count()

@@ -22,6 +22,10 @@ const RATIONED_GAP_MS_MIN: usize = 100;
 const RATIONED_GAP_MS_MAX: usize = 200;
 /// How often a packet that waits for room in its link's window is looked at.
 const STALLED_GAP: Duration = Duration::from_millis(20);
+/// The least window while packets are spaced. All that a stalled connection holds leaves in one burst.
+const SHAPED_WINDOW_BYTES_MIN: usize = 16 << 10;
+/// A queue this long in a single tick may mean that the link has just filled.
+const QUEUE_SUSPECT: Duration = Duration::from_millis(30);
 
 impl Sequencer {
     /// Takes a new link. `address` is its node's, if other nodes can probably reach it there too.
@@ -70,8 +74,10 @@ impl Sequencer {
         self.count_tick();
         self.admission.tick(self.now, delay, self.is_backed_up());
         self.pipeline.is_congested = self.is_congested();
+        self.pipeline.may_be_congested = self.admission.queue() > QUEUE_SUSPECT;
         let queue = if self.is_congested() { self.admission.queue() } else { Duration::ZERO };
-        let open = self.outflows.values().filter(|outflow| outflow.has_room(WINDOW_BYTES_MIN));
+        let open =
+            self.outflows.values().filter(|outflow| outflow.has_room(SHAPED_WINDOW_BYTES_MIN));
         let waiting = open.map(Outflow::batch_bytes).sum();
         self.shaper.tick(delivered, waiting, queue, self.is_rationing());
         if self.admission.is_blameless() {
@@ -121,7 +127,7 @@ impl Sequencer {
     fn send_packet(&mut self, link: LinkId) {
         let Some(outflow) = self.outflows.get_mut(&link) else { return };
         // A connection that waits to retransmit would later send all that it was given in one burst.
-        if self.shaper.is_active() && !outflow.has_room(WINDOW_BYTES_MIN) {
+        if self.shaper.is_active() && !outflow.has_room(SHAPED_WINDOW_BYTES_MIN) {
             outflow.put_off(self.now + STALLED_GAP);
             self.packets_due.insert((self.now + STALLED_GAP, link));
             return;

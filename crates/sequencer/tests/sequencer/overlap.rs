@@ -60,6 +60,22 @@ fn a_queue_spaces_slots_out_and_they_still_carry() {
     assert_eq!(carried(&mut rig), 1);
 }
 
+#[test]
+fn one_tick_with_a_queue_in_the_links_stops_the_carrying_until_the_next() {
+    let mut rig = Rig::new();
+    let mut pages = 0..;
+    let carries = [0, 20, 50, 0].map(|delay_ms| {
+        rig.tick_with_delay(delay_ms);
+        sell(&mut rig, pages.next().unwrap());
+        let first = rig.put();
+        sell(&mut rig, pages.next().unwrap());
+        let count = carried(&mut rig);
+        [first, first + 1].into_iter().for_each(|slot| rig.sequencer.slot_stored(slot));
+        count
+    });
+    assert_eq!(carries, [1, 1, 0, 1]);
+}
+
 /// The puts that start within two seconds, if none is answered.
 fn unanswered_puts(rig: &mut Rig) -> Vec<Put> {
     let step = |_| {
