@@ -21,6 +21,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Thin networks](congestion.md), and the valve that the next entry replaced
 - [Relays, excerpts and peeks](relays.md): fan-out and hot pages on 400 nodes
 - [Credits and cursors](flow-control.md), and [admission without asking](admission.md)
+- [Fewer mechanisms](fewer-mechanisms.md): what each gains by itself
 - [A failure that other volumes do not feel](failover.md)
 - [Slow is not dead: failure detection and takeovers](failure-detection.md)
 - [A throttled store is not a dead one](throttling.md)

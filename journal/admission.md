@@ -152,7 +152,7 @@ By arithmetic it costs a wide link about 2 s at such a takeover. A first takeove
 
 - **Hot volumes' share when no hub is spare** was measured on one seed only, and not on real machines. Light volumes keep all that they need up to half of a lane, so a hot one gets less than the cap's share.
 - **A thin link that loses packets.** `half_the_bytes_by_loss` fails on about one seed in twelve. Either the lane is taken in the cap's first second, when slots that carry
-  seven batches crowd out every pong, or one connection backs off twice and its node's transactions run out of time.
+  seven batches crowd out every pong, or one connection backs off twice and its node's transactions run out of time. [A later change](fewer-mechanisms.md#a-thin-link-that-loses-packets) addresses that.
 - **One lane of 400 nodes.** Both of those tests missed, and were not run with the shaper. At half the packets it kept 61%, and saved 88% of ordinary sales. At half the bytes by loss it was taken over twice.
 - A client's retries count as offered load, up to eight times. That does not shift the limit, but the planner has to cap it.
 - Clients still leave a node that answers `unavailable`. That happened 6 times in the last run above, and was not measured on 400 nodes.
