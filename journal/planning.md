@@ -67,7 +67,45 @@ On the real small layout that gave 16 even lanes and no failure after the warm-u
 Finding the capacity took about 30 s of the warm-up, and sales failed meanwhile.
 
 Shunning has not shown a gain on real machines. In two runs a hub from which its host withheld 10% and 13% kept its lane. Stalls of under 2 ms do not make a timer late, which may be why.
-The links' round trips may be the better signal. No start from the fewest lanes has been run on 400 real nodes.
+No start from the fewest lanes has been run on 400 real nodes.
+
+## Round trips as a sign of a slow hub
+
+The worst real hub's round trips took 9 ms at p50 and 82 at p99, against 2 and 21 for the rest. `peak --late-links` gives the simulator's hubs such delays, at random for each
+segment. Neither timers nor queues then show the hub, as on the real machines. That the real delays were of this kind is a guess.
+
+Each lane now counts the round trips that take 10 ms more than their link's quickest, and reports the share on its median link. The slow hub had about 40%, and the others 6%.
+The table has the ordinary p99 in ms on three seeds of `steady --min-lanes 4 --scale 0.02 --warmup 24 --seconds 8`.
+
+| signals | `--late-links --starved-hubs 1` | `--starved-hubs 3`, which withholds CPU time |
+|---|---|---|
+| Timers and queues, as before | 145, 170, 162. The lane stays. | 93, 92, 91 |
+| Round trips alone | 99, 102, 96 | 236, 92, 92. Lanes are handed to starved hubs that were idle. |
+| **Timers and round trips** (89468b6) | 99, 102, 96, after one hand-over | 91, 93, 93 |
+
+So round trips replace the queues, but not the timers: they say nothing of a hub with no lane, and a single lane has no other to be compared with.
+With late links and no slow hub, two runs of 90 s on six lanes shunned nobody. **The gain is shown only in the simulator.**
+
+## Two faults behind loosened tests
+
+36103820 loosened four checks of the planner. Two only followed from larger commits in the test and from the new rule, and now ask for the exact number. Two hid faults (8f13f17):
+
+- Links that were slow under any load lowered the capacity again and again, down to an eighth of the aim, and that was kept for weeks. A capacity is now taken back if
+  queues stand all the time in the smaller lanes while none refuses anything. Slow links that do cause refusals still lower it.
+- A full lane whose idle hubs were all as weak tried one after another, until a third were shunned, and then stayed full. Now, after the second, the other lanes take on its shards.
+  That needs room in them, so with under about ten lanes at their aim it still tours.
+
+Both are shown only by the planner's own tests.
+
+## A first rush on thin hubs
+
+These were tried in the simulator, on seed 0 of `rush --layout small --warmup 5 --seconds 5` unless a row says otherwise. No sale failed in any run that was finished.
+
+| option | |
+|---|---|
+| As it is | The worst second's p99 was 3.2 s. On `tiny` with hubs of 20 MB/s, 3 seeds of 8 were over 1 s, by up to 129 ms. |
+| Plan for the thinnest links at the first queue in a rise (878e75b, removed in 1f3cfa3) | 2.2 s, and the ordinary p99 stayed under 200 ms after the first move. But that left 8 nearly full lanes, which taught no capacity: hot volumes' p99 was 300-550 ms. |
+| Take one lastingly full link for all, and call a new lane's hub again while the first call waits | 2.8 s. With `--min-lanes 8` both builds stayed on 8 lanes, with 1,633 ms. Not kept. |
 
 ## Moves
 

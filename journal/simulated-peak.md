@@ -60,6 +60,33 @@ It leaves out, or changes:
 - **A frozen machine stops a lane that has just rationed.** Its slots carry nothing then, so one hung put blocks it. No node took the lane until
   the machine thawed. Always carrying two batches halved the failures, but the lane still stopped: a quarter of the keys were frozen.
 
+## 1,000 nodes
+
+These are two runs of seed 0 on 66db74c, in the simulator only. The first took 24 minutes on a shared machine, and over 30 GB of memory.
+The trade rises for 7 s, so the start is three times as steep as the morning's rush. No sale failed, and no answer was wrong.
+
+```sh
+fencepost-sim peak steady --layout huge --warmup 21 --seconds 5
+fencepost-sim peak steady --layout huge --scale 0.25 --warmup 21 --seconds 8
+```
+
+| once the lanes are there | the peak | a quarter of it | target |
+|---|---|---|---|
+| saved a second | 59,918 | about 15,000 | |
+| lanes | 23 | 11 | |
+| p99 of ordinary, hot and contended volumes, ms | 97, **102**, 126 | 95, 95, 112 | 100, 100, 400 |
+| commits a write | **34.3** | **18.0** | 35 |
+| the busiest node's MB/s and packets a second | 27.7; 10,439 | 12.8; 5,717 | 35; 12,000 |
+| its processor | 13% | 6% | |
+
+**The rise gives way first.** The six lanes that a quiet cluster keeps fell behind from 39,000 sales a second. Three of the lanes rationed. The busiest hub
+then handled 19,000-22,000 packets a second of the 25,000 that its link carries, with 50 of 90 MB/s and a quarter of its processor. So packets were nearest to their limit, though
+no run has raised that limit alone. There were 12 lanes after 7 s and 23 after 16 s. For 13 s hot volumes' p99 was 0.9 s or more, and at worst 7.8 s.
+
+The first move also makes every node link to five new lanes: 32,000 dials and 7,000 reads of the bucket in one second.
+Under a lighter trade it is the price that gives way, since packets then call for twice the lanes that the writes pay for.
+Twice the peak, and faults under the peak, have not been run on 1,000 nodes.
+
 ## What went wrong
 
 An interface gave a segment its place in the receiver's queue for the moment when it would leave the sender's. With a limit on every
