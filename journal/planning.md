@@ -84,6 +84,8 @@ The table has the ordinary p99 in ms on three seeds of `steady --min-lanes 4 --s
 | **Timers and round trips** (89468b6) | 99, 102, 96, after one hand-over | 91, 93, 93 |
 
 So round trips replace the queues, but not the timers: they say nothing of a hub with no lane, and a single lane has no other to be compared with.
+The first version shunned a sound hub among 400 idle nodes, where every round trip of the first lane was late and none of the others'. The cause was not traced.
+Round trips now count only from two commits a second for each link.
 With late links and no slow hub, two runs of 90 s on six lanes shunned nobody. **The gain is shown only in the simulator.**
 
 ## Two faults behind loosened tests

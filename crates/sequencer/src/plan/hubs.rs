@@ -15,6 +15,8 @@ const SLOW_FACTOR: f64 = 3.0;
 const SLOW_LOOKS: u32 = 8;
 /// At most one hub in so many is shunned. Otherwise a lane that makes any hub slow would tour them all.
 const HUBS_PER_SHUNNED: usize = 3;
+/// On quieter links the round trips are mostly those of upkeep, which can be late on a sound hub.
+const LINK_COMMITS_PER_S_MIN: f64 = 2.0;
 
 #[derive(Default)]
 pub(super) struct Suspects(BTreeMap<String, u32>);
@@ -31,7 +33,7 @@ impl Suspects {
         // One lane's links have nothing to be compared with. And where no hub is idle, fewer lanes
         // would only make the other links fuller.
         let is_idle = |hub: &Hub| !hub.runs_any(lanes) && !shunned.contains(&hub.address);
-        let trips_count = lanes.len() > 1 && hubs.iter().any(is_idle);
+        let trips_count = lanes.len() > 1 && hubs.iter().any(is_idle) && are_links_busy(lanes);
         let trips = |hub| if trips_count { late_trips_share(hub, lanes, shards) } else { 0.0 };
         let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, hub.late_share.max(trips(hub)))));
         let good = Vec::from_iter(slow.iter().filter(|(hub, _)| !shunned.contains(&hub.address)));
@@ -61,6 +63,12 @@ impl Suspects {
     pub fn has(&self, address: &str) -> bool {
         self.0.contains_key(address)
     }
+}
+
+fn are_links_busy(lanes: &[LaneLoad]) -> bool {
+    let links: usize = lanes.iter().map(|lane| lane.members).sum();
+    let commits: f64 = lanes.iter().map(|lane| lane.load.commits_per_s).sum();
+    commits >= links as f64 * LINK_COMMITS_PER_S_MIN
 }
 
 fn late_trips_share(hub: &Hub, lanes: &[LaneLoad], shards: &ByShard) -> f64 {

@@ -322,6 +322,21 @@ fn a_full_lane_whose_next_hub_is_no_better_leaves_its_shards_to_the_others() {
 }
 
 #[test]
+fn late_round_trips_shun_a_hub_only_while_its_links_are_busy() {
+    for (commits, shunned) in [(0.0, 0), (4000.0, 0), (6000.0, 1)] {
+        let mut cluster = Cluster::large();
+        cluster.aims.lanes_min = 6;
+        cluster.changes(&trade(commits));
+        let mut lanes = cluster.loads(&trade(commits));
+        lanes[1].load.late_trips_share = 0.4;
+        let hub = |address: &String| Hub { address: address.clone(), late_share: 0.02 };
+        let hubs = Vec::from_iter(cluster.hubs.iter().map(hub));
+        (0..10).for_each(|_| _ = cluster.planner.look(cluster.now, cluster.aims, &lanes, &hubs));
+        assert_eq!(cluster.planner.lessons.shunned.len(), shunned, "at {commits}");
+    }
+}
+
+#[test]
 fn lanes_leave_starved_hubs_and_do_not_come_back() {
     let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
     cluster.changes(&peak);
