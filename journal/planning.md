@@ -85,7 +85,7 @@ The table has the ordinary p99 in ms on three seeds of `steady --min-lanes 4 --s
 
 So round trips replace the queues, but not the timers: they say nothing of a hub with no lane, and a single lane has no other to be compared with.
 The first version shunned a sound hub among 400 idle nodes, where every round trip of the first lane was late and none of the others'. The cause was not traced.
-Round trips now count only from two commits a second for each link.
+Round trips now count only from two commits a second for each link. Five idle minutes on 400 nodes then shunned nobody.
 With late links and no slow hub, two runs of 90 s on six lanes shunned nobody. **The gain is shown only in the simulator.**
 
 ## Two faults behind loosened tests
@@ -108,6 +108,9 @@ These were tried in the simulator, on seed 0 of `rush --layout small --warmup 5 
 | As it is | The worst second's p99 was 3.2 s. On `tiny` with hubs of 20 MB/s, 3 seeds of 8 were over 1 s, by up to 129 ms. |
 | Plan for the thinnest links at the first queue in a rise (878e75b, removed in 1f3cfa3) | 2.2 s, and the ordinary p99 stayed under 200 ms after the first move. But that left 8 nearly full lanes, which taught no capacity: hot volumes' p99 was 300-550 ms. |
 | Take one lastingly full link for all, and call a new lane's hub again while the first call waits | 2.8 s. With `--min-lanes 8` both builds stayed on 8 lanes, with 1,633 ms. Not kept. |
+| Count late round trips beyond a third as a queue | With `--min-lanes 8` it stayed on 8 lanes too, with 1,374 ms. No change on `tiny`. Not kept. |
+
+So the target is still missed on thin hubs. One lane is full within two seconds of a cold start, and eight lanes stay nearly full without teaching a capacity.
 
 ## Moves
 
