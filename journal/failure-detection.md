@@ -72,3 +72,44 @@ When a tenth of 400 nodes failed, healthy ones waited for up to 11.5 s, and the 
 
 What each gained by itself was not recorded. Together, on 400 real nodes, a loss of power cost a longest wait of 0.9 s where it had cost 10.7, though that earlier loss was spread over 8 s.
 The cut did not improve much: 11.2 s, and 23 times the reads. Twice the peak was not run again.
+
+## When the standby is cut off too
+
+On 400 real nodes a few sales on healthy nodes waited for up to 11.2 s. The simulator's `cut-off` did not show that, so `partition` was added: a standby is among the nodes that are cut off,
+and their clients move to other nodes after 3 s, as real ones do. **All that follows was shown only in the simulator**, with one run for each seed. A seed cuts off other nodes in each build.
+No run waited for 11 s, so the cause on the real machines is still inferred.
+
+| wait | why | now |
+|---|---|---|
+| Up to 3 s after a deputy has taken the lane | A node dialled only the standby. On 400 nodes it asks each watcher once in 3 s. | It dials all three heirs. |
+| Up to 12 s by the code, if it reaches no watcher | Only the bucket was left, and a crowd spreads those reads over 0.9 to 12.2 s. This fits the real run best. | It also asks one other lane's sequencer, twice a second. |
+| 5.2 s, on 100 nodes with hubs of 30 MB/s | The deputy ran a lane already. With two its link was full, until the planner moved one. | Deputies are idle hubs first. |
+| 0.4 s or more in a takeover; read from the code | The successor asked the shards' readers, which may be cut off too. | It reads the bucket itself. |
+
+| `partition --layout large --min-lanes 20`: the longest sale on a healthy node, ms | before | after |
+|---|---|---|
+| `--scale 0.04`; after has the first two changes | 2,745; 2,485; 2,551; 2,604; 2,848 | 1,384; 1,418; 1,569 |
+| `--scale 0.04`, with all four | | 1,376; 1,696; 1,427 |
+| `--scale 0.2`; after also has the fourth, and the rule for lone reads below | 2,600; 3,216 | 1,416 |
+
+In the scripted tests, 400 nodes find a deputy in 1.7 s where they needed 3.9. With no watcher, they find the successor 1.3 s after its takeover where they needed 2.6.
+What each change gains by itself was not measured.
+
+**The target is still missed with thin hubs**: `partition --layout small --min-lanes 8 --hub-mb-s 30 --scale 0.15 --warmup 45` had a sale of 4.8 s with all four changes and the rule for lone reads, though idle hubs took both lanes within 1.2 s.
+That sale was not traced. Contended volumes' p99 was 1.0 to 1.8 s for the 4 s after the clients moved, so a node may hold a turn while it fetches cold pages.
+Another run on 100 nodes, without the third change, still had a sale of 7.4 s: a lane was taken only after 3.5 s, by a hub that had one, while nodes rang its inbox.
+Probably too few watchers were left for a majority. With only two of twelve hubs left, a takeover took 9 to 11 s.
+
+One more suspect was not reproduced. A live read waits 4 s at each of its steps for a shard's reader that answers pings, and at the whole peak a reader has gigabytes of chunks to fetch.
+
+### What reads the bucket
+
+The peak comes when the clients of the lost nodes arrive at others, where their volumes are cold. At `--scale 0.2` that second had 950 and 1,100 reads of segments, and five times that is what the real run had.
+
+- About half are passes that warm hot volumes. A pass reads the bucket by itself, past the siblings and the shard's reader.
+- A third are lone reads of small volumes. No sibling had them, as both of their nodes were cut off, or as a new sequencer knows no writers yet.
+- The rest are the readers' chunks. A takeover or a hand-over adds 200 to 500 reads of slots.
+
+I took all reads by edges for lone ones, and let a reader fetch chunks as soon as two shards miss within a second, in place of after 128 misses (b2a15c6). That second then had 730 reads,
+506 of them in hot volumes' shards. The mean over the cut stayed at 344 a second, and readers fetch more bytes, so it was removed again. **The reads are not cut.** The next thing to try is a pass that copies from siblings.
+The real run's second peak, at the healing, did not appear in the simulator, which delivers no request to the bucket late.
