@@ -111,6 +111,7 @@ These were tried in the simulator, on seed 0 of `rush --layout small --warmup 5 
 | Count late round trips beyond a third as a queue | With `--min-lanes 8` it stayed on 8 lanes too, with 1,374 ms. No change on `tiny`. Not kept. |
 
 So the target is still missed on thin hubs. One lane is full within two seconds of a cold start, and eight lanes stay nearly full without teaching a capacity.
+On ordinary links it is met. In one run of `rush --layout large --warmup 30 --seconds 5`, on 89468b6, 400 simulated nodes went from 6 lanes to 15 and 22. None of 901,447 sales failed, and the worst second's p99 was 540 ms.
 
 ## Moves
 

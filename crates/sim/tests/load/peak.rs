@@ -95,7 +95,7 @@ fn steady_on_100_nodes() {
 }
 
 #[test]
-#[ignore = "it takes hours"]
+#[ignore = "it takes hours, and not every scenario is known to meet its targets"]
 fn every_scenario_on_400_nodes() {
     let scenarios = ["steady", "rush", "cut-off", "power-loss", "frozen-store", "capped-hubs"];
     let misses =
