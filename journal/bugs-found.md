@@ -105,3 +105,12 @@ Both stories ended with the seed's error before the fix. The simulator now also 
 
 A proof that needs no lease would also cover a clock that stands still during a pause. But heads would then pass it, and a node could read a lost state for a round trip to the bucket.
 With such a clock the replica is still dropped, which costs only its cache.
+
+## A preview of a lost tip
+
+In seed 7141376 (c9f0eb7) a preview was no chain. A node still had its last grant from a sequencer that was then deposed. Two of that grant's commits were sent again,
+and the successor saved them with the same checksums, at a later time. The node joined the grant's other commits to that state by its checksum, so their times went backwards.
+The pages were right, as the checksum covers them. A grant's commits now join a preview only if the first of them follows the durable state in full.
+`preview::tests::a_lost_tip_does_not_go_on_from_a_commit_that_was_saved_again`
+
+The first guess was an excerpt that had grown to all pages, which leaves out commits without writes. That was not this seed's cause, but such a grant is no longer shown either.

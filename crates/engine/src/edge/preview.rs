@@ -17,13 +17,13 @@ const COMMITS_MIN: u64 = 4;
 /// A client that is further behind catches up by itself.
 const DURABLE_COMMITS_MAX: usize = 512;
 
-/// The head and the provisional commits of a volume's last grant.
+/// The provisional commits of a volume's last grant that had them whole.
 #[derive(Default)]
-pub struct LastGrant(watch::Sender<(Head, Vec<Arc<Commit>>)>);
+pub struct LastGrant(watch::Sender<Vec<Arc<Commit>>>);
 
 impl LastGrant {
-    pub fn set(&self, head: Head, queued: &[Arc<Commit>]) {
-        self.0.send_replace((head, queued.to_vec()));
+    pub fn set(&self, queued: &[Arc<Commit>]) {
+        self.0.send_replace(queued.to_vec());
     }
 }
 
@@ -37,9 +37,9 @@ impl Edge {
         let replica = self.replicas.get(volume)?;
         let mut grants = replica.waiting.lock().last_grant.0.subscribe();
         loop {
-            let (head, queued) = grants.borrow_and_update().clone();
+            let queued = grants.borrow_and_update().clone();
             if queued.last().is_some_and(|tip| tip.lsn().since(seen) >= COMMITS_MIN) {
-                return leading_to_tip(&replica, have.state, head, &queued);
+                return leading_to_tip(&replica, have.state, &queued);
             }
             grants.changed().await.ok()?;
         }
@@ -47,12 +47,7 @@ impl Edge {
 }
 
 /// The durable commits after `from`, and then those of a grant that go on from there.
-fn leading_to_tip(
-    replica: &Replica,
-    from: Head,
-    head: Head,
-    queued: &[Arc<Commit>],
-) -> Option<CommitsSince> {
+fn leading_to_tip(replica: &Replica, from: Head, queued: &[Arc<Commit>]) -> Option<CommitsSince> {
     let After::Commits(mut commits, _) = replica.after(from.lsn, DURABLE_COMMITS_MAX, usize::MAX)
     else {
         return None;
@@ -61,9 +56,44 @@ fn leading_to_tip(
         return None;
     }
     let durable = commits.last().map_or(from, |last| last.head);
-    let mut states = std::iter::once(head).chain(queued.iter().map(|commit| commit.head));
-    if let Some(known) = states.position(|state| state.is_same(&durable)) {
-        commits.extend_from_slice(&queued[known..]);
-    }
+    commits.extend_from_slice(going_on_from(durable, queued));
     (!commits.is_empty()).then_some(CommitsSince { from, commits, durable: durable.lsn })
+}
+
+/// A grant may be a deposed sequencer's. Its successor can have saved the same writes at a later
+/// time, so an equal checksum does not show that the grant's other commits follow.
+fn going_on_from(state: Head, queued: &[Arc<Commit>]) -> &[Arc<Commit>] {
+    let later = &queued[queued.partition_point(|commit| commit.lsn() <= state.lsn)..];
+    if later.first().is_some_and(|next| next.follows(&state)) { later } else { &[] }
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_core::{Changes, CommitId, Proposal, Resize, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_lost_tip_does_not_go_on_from_a_commit_that_was_saved_again() {
+        let commit = |before: Head, time| {
+            let proposal = Proposal {
+                volume: "shop".parse().unwrap(),
+                id: CommitId::from_random(0),
+                base: before.lsn.into(),
+                reads: None,
+                changes: Changes::Inline(Vec::new()),
+                resize: Resize::Fit,
+                attributes: Default::default(),
+            };
+            Arc::new(proposal.into_commit(&before, Timestamp(time)))
+        };
+        let first = commit(Head::default(), 1);
+        let queued = [first.clone(), commit(first.head, 2)];
+        assert_eq!(going_on_from(Head::default(), &queued).len(), 2);
+        assert_eq!(going_on_from(first.head, &queued).len(), 1);
+
+        let again = commit(Head::default(), 9).head;
+        assert!(again.is_same(&first.head));
+        assert!(going_on_from(again, &queued).is_empty());
+    }
 }

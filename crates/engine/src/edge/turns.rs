@@ -247,8 +247,8 @@ impl Turn {
         let may_run = |(wish, _): &mut Waiter| includes(&held, &wish.pages);
         let standing =
             replica.waiting.lock().waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
-        if held == PageSet::all() {
-            replica.waiting.lock().last_grant.set(grant.head, &grant.queued);
+        if held == PageSet::all() && grant.excerpt.is_none() {
+            replica.waiting.lock().last_grant.set(&grant.queued);
         }
         let (tip, view) = (grant.tip, View::in_turn(grant, self.id, &replica));
         replica.pin(Some(view.durable.lsn));
