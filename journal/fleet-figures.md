@@ -79,12 +79,19 @@ Reads peaked at 4,700 a second twice: 4 s after the cut began, and at the healin
 | The same planner with `--min-lanes 16`, and the shorter queue for turns; two runs | 16 | 7,183; 27,396 | infinite |
 | [A learned capacity](planning.md#a-learned-capacity-and-shunned-hubs) (36103820), with the changes of 9d754654 | 16 | 0, and 68 in the warm-up | 124 ms |
 | fc6e5746 | 16 | 0, and 882 in the warm-up | 224 ms |
+| 8854d63, which [stops carrying sooner](fewer-mechanisms.md) and judges hubs by round trips | 16 | 0, and 9 in the warm-up | 630 ms |
+| On other machines, for 20 s: 8854d63 without the change to carrying (8485050) | 13 | 0, and none in the warm-up | 874 ms |
+| Then, on the same machines, 8854d63 again | 16 | 0, and 3 in the warm-up | 390 ms |
 
 With `--min-lanes 16` the lanes were there, but the shards were dealt unevenly: three hubs sent 21-25 MB/s, and the median one 4. The first guess was that followers had left
 their relays. Counting bytes by kind showed that they had not.
 
-The last run had busier hosts than the one before: 1.3% withheld against 0.8%, and a generator that was 6.7 ms late against 3.3. It also had the new pacer and shaper.
+The run of fc6e5746 had busier hosts than the one before: 1.3% withheld against 0.8%, and a generator that was 6.7 ms late against 3.3. It also had the new pacer and shaper.
 Which of those made it worse was not separated.
+
+After the run at 630 ms we suspected 8485050, and ran the pair. It does not bear that out, and it does not show a gain either: in the run without the change, a host withheld 34% from one edge, and
+the planner shunned three hubs although none was idle. Over five runs on 16 or 13 lanes, the p99 rose with the CPU that the hosts withheld: 124, 224, 390, 630 and 874 ms at
+0.8, 1.3, 1.4, 1.6 and 2.2%. The builds differ too, so a regression since 36103820 is not ruled out.
 
 ## Twice the peak
 
