@@ -91,6 +91,18 @@ def test_a_spare_hub_loses_power_and_every_answer_is_still_checked(fleet):
     assert not any(is_running(pid) for machine in MACHINES for pid in fleet.pids(machine))
 
 
+@pytest.mark.parametrize("interface", ["--sql-over-http", ""])
+def test_shops_sell_at_tills_beside_their_nodes(fleet, interface):
+    shops = "--scenario stores --stores 16 --hot-mib 2 --largest-mib 2 --median-mib 1 --tills 6"
+    load = f"-- {shops} --rate 0.1 --rows {interface}"
+    fleet.on(MACHINES, f"run shops {LAYOUT} --warmup 2 --seconds 3 {load}")
+
+    figures = json.loads(fleet.report("--json"))
+    assert [figures[key] for key in ("volumes", "unchecked_volumes", "wrong_answers")] == [16, 0, 0]
+    assert figures["hot_commit_p50_ms"] > 2 and figures["feed_p99_ms"] is not None
+    assert "hot, uncontended" in fleet.report()
+
+
 def test_a_part_that_dies_leaves_volumes_unchecked_and_no_answer_wrong(fleet):
     fleet.on(MACHINES, f"start dead {LAYOUT} --idle 1 --seconds 5 {TINY} --ramp 1")
     time.sleep(3)

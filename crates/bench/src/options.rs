@@ -79,6 +79,8 @@ pub enum Scenario {
     Stores,
     /// A price update, an index build, a bulk load and a report, beside a real store's sales.
     Chores,
+    /// A consumer of rows starts --commits sales behind, while real stores go on selling.
+    Late,
     /// The middle third of the run has --surge times the rate.
     Overload,
     /// In the middle third of the run, the only sequencer's link carries half of what the load needs.
@@ -252,7 +254,7 @@ pub(crate) struct Variations {
 #[command(next_help_heading = "Real stores")]
 pub(crate) struct RealStores {
     /// How many there are. One in 280 is hot, and at least one. With this, the
-    /// scenarios of failures have real stores too. [default: 200, 2 for chores, or 14,000 x scale]
+    /// scenarios of failures have real stores too. [default: 200, 2 for chores, 1 for late, or 14,000 x scale]
     #[arg(long, env = "FENCEPOST_BENCH_STORES", conflicts_with = "scale", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub stores: Option<u32>,
     /// Subscribers take each sale's rows too, and check them. Not with chores.
@@ -307,9 +309,13 @@ pub(crate) struct Knobs {
     /// idle: the seconds to wait after the traffic, and then to count for.
     #[arg(long, env = "FENCEPOST_BENCH_QUIET", default_value_t = 60.0, value_parser = between(0.1, 86_400.0))]
     pub quiet: f64,
-    /// history: the length of the history. [default: 1,000,000 x scale]
+    /// history: the length of the history. [default: 1,000,000 x scale] late: the sales
+    /// to catch up on. [default: 200,000]
     #[arg(long, env = "FENCEPOST_BENCH_COMMITS", value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
     pub commits: Option<u64>,
+    /// late: the consumer is `fencepost sink`.
+    #[arg(long, env = "FENCEPOST_BENCH_SINK", value_parser = BoolishValueParser::new())]
+    pub sink: bool,
 }
 
 impl Options {
@@ -325,7 +331,8 @@ impl Options {
 
     /// Whether the volumes are SQLite databases, and the sales SQL.
     pub(crate) fn has_stores(&self) -> bool {
-        matches!(self.scenario, Scenario::Stores | Scenario::Chores) || self.stores.stores.is_some()
+        matches!(self.scenario, Scenario::Stores | Scenario::Chores | Scenario::Late)
+            || self.stores.stores.is_some()
     }
 
     /// Whether subscribers take rows. They can check only those of sales, so chores have none.
@@ -334,7 +341,11 @@ impl Options {
     }
 
     pub(crate) fn scale(&self) -> f64 {
-        let usual = if self.scenario == Scenario::Chores { 2 } else { STORES_USUAL };
+        let usual = match self.scenario {
+            Scenario::Late => 1,
+            Scenario::Chores => 2,
+            _ => STORES_USUAL,
+        };
         let stores = f64::from(self.stores.stores.unwrap_or(usual));
         self.scale.unwrap_or(if self.has_stores() { stores / STORES_AT_SCALE_1 } else { 1.0 })
     }

@@ -47,7 +47,7 @@ impl Extras {
             let (volume, ledger) = (&shared.plan.volumes[number], shared.ledgers[number].clone());
             let page = rng.random_range(0..volume.pages);
             let probe = |client| this.clone().probe(ledger, client, page);
-            let is_near = |node: &usize| writers.neighbours.beside(*node).is_none();
+            let is_near = |node: &usize| shared.neighbours.beside(*node).is_none();
             let node = volume.writers.iter().copied().find(is_near).unwrap_or(own_node);
             writers.call(node, probe).map(drop)
         };

@@ -34,6 +34,7 @@ use crate::stores::Stores;
 use crate::traffic::{Arrivals, Census, Heat, Pace, Placement, Plan, Volume};
 use extras::Extras;
 use neighbours::{Counter, receipt_time_max};
+pub use neighbours::{Neighbour, Neighbours};
 use start::wait_for_start;
 use subscribers::Subscribers;
 use threads::Threads;
@@ -55,6 +56,7 @@ pub struct Chain {
     ledgers: Vec<Arc<Ledger>>,
     /// With real stores, the volumes' tills.
     stores: Option<Arc<Stores>>,
+    neighbours: Neighbours,
     threads: Threads,
     timed_start: AtomicU64,
     timed_end: AtomicU64,
@@ -149,7 +151,7 @@ impl Load {
         if warmup_s == 0.0 && rig.cluster().is_some() {
             rig.cluster_mut().restart_all(Disk::Empty).await?;
         }
-        let writers = Writers::new(rig, chain.clone(), clients).await?;
+        let writers = Writers::new(rig, chain.clone(), clients);
         let mut subscribers = Subscribers::new(rig, &chain, shape.stalling)?;
         subscribers.arrive();
         let unconnected = drain(|| subscribers.unconnected()).await;
@@ -258,7 +260,7 @@ impl Load {
         let unanswered = drain(|| self.writers.unanswered.load(Relaxed)).await;
         ensure!(unanswered == 0, "{unanswered} sales got no answer, not even an error");
         self.extras.finish().await;
-        self.writers.neighbours.hang_up();
+        self.chain.neighbours.hang_up();
         Ok(())
     }
 
@@ -368,19 +370,20 @@ async fn preload(rig: &Rig, shape: &Shape, threads: Threads) -> Result<Arc<Chain
     let ledgers: Vec<_> =
         plan.volumes.iter().map(|volume| Ledger::new(volume.name.clone())).collect();
     eprintln!("loading {} volumes, with seed {}", ledgers.len(), rig.seed);
+    let neighbours = Neighbours::meet(rig, &plan, &threads).await?;
     let began = clock::now();
     let stores = if rig.options.has_stores() {
         // Every sale of a real store changes its last pages, so none is more contended than another.
         let hot = plan.volumes.iter_mut().filter(|volume| volume.heat == Heat::Contended);
         hot.for_each(|volume| volume.heat = Heat::Hot);
-        Some(Arc::new(Stores::load(rig, &mut plan, &ledgers).await?))
+        Some(Arc::new(Stores::load(rig, &mut plan, &ledgers, &neighbours).await?))
     } else {
         fill(rig, &plan, &ledgers).await?;
         None
     };
     eprintln!("loaded in {:.1} s", clock::seconds(clock::now() - began));
     let (timed_start, timed_end) = (Micros::MAX.into(), Micros::MAX.into());
-    Ok(Arc::new(Chain { plan, ledgers, stores, threads, timed_start, timed_end }))
+    Ok(Arc::new(Chain { plan, ledgers, stores, neighbours, threads, timed_start, timed_end }))
 }
 
 async fn fill(rig: &Rig, plan: &Plan, ledgers: &[Arc<Ledger>]) -> Result<()> {
@@ -408,7 +411,7 @@ async fn warm(chain: &Chain, writers: &Writers, visitors: Vec<Client>) {
     });
     let visit = |(ledger, node): (&Arc<Ledger>, usize)| {
         let ledger = ledger.clone();
-        let visitor = writers.neighbours.beside(node).map(|_| visitors[node].clone());
+        let visitor = chain.neighbours.beside(node).map(|_| visitors[node].clone());
         // The record has the answer, and a failure only leaves the volume cold.
         let read = async move |own| drop(ledger.read(&visitor.unwrap_or(own), None, &[0]).await);
         writers.call(node, read).map(drop)

@@ -19,11 +19,12 @@ use tokio::{runtime::Handle, sync::oneshot};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
+use super::threads::Threads;
 use super::till::{self, Receipt};
-use super::{Chain, threads::Threads};
 use crate::ledger::{STALL_MAX, persist};
 use crate::rig::Rig;
-use crate::traffic::{Content, Sale, volume_prefix};
+use crate::stores::{GuestTills, Outcome, Statement};
+use crate::traffic::{Content, Plan, Sale, volume_prefix};
 
 /// How long a receipt may take before it counts as lost, as a part that loses power never hangs up.
 /// A sale's reads and its commit may each use up the patience, and the run must not seem stalled.
@@ -32,9 +33,41 @@ pub fn receipt_time_max(rig: &Rig) -> Duration {
     (2 * rig.access.timeout + slack).min(STALL_MAX - slack)
 }
 
-/// A sale, with its number on the connection.
+/// A job, with its number on the connection.
 #[derive(Serialize, Deserialize)]
-struct Order(u64, VolumeName, Sale);
+struct Order(u64, VolumeName, Job);
+
+#[derive(Serialize, Deserialize)]
+enum Job {
+    /// It is answered with a [`Receipt`].
+    Pages(Sale),
+    /// A batch for one of the volume's tills. It is answered with an [`Outcome`], in JSON.
+    Sql(usize, Vec<Statement>),
+}
+
+/// What runs the jobs of one connection.
+#[derive(Clone)]
+struct Clerk {
+    client: Client,
+    content: Content,
+    /// `None` unless the run has real stores.
+    tills: Option<Arc<GuestTills>>,
+}
+
+impl Clerk {
+    async fn run(&self, volume: &VolumeName, job: Job) -> Option<Vec<u8>> {
+        match job {
+            Job::Pages(sale) => {
+                let receipt = till::sell(&self.client, volume, &sale, self.content).await;
+                postcard::to_stdvec(&receipt).ok()
+            }
+            Job::Sql(till, batch) => {
+                let outcome = Box::pin(self.tills.as_ref()?.run(volume, till, batch)).await;
+                serde_json::to_vec(&outcome).ok()
+            }
+        }
+    }
+}
 
 /// This part's till, which other parts use.
 pub struct Counter {
@@ -59,12 +92,14 @@ impl Counter {
         });
         let clients: Vec<(Handle, Client)> = clients.collect::<Result<_>>()?;
         let (customers, seed, content) = (TaskTracker::new(), rig.seed, rig.options.content());
-        let tracker = customers.clone();
+        let tills = rig.options.has_stores().then(|| GuestTills::new(rig, node)).transpose()?;
+        let (tracker, tills) = (customers.clone(), tills.map(Arc::new));
         let door = tokio::spawn(async move {
             for (thread, client) in clients.into_iter().cycle() {
                 let (socket, from) = listener.accept().await?;
                 if parts.contains(&from.ip()) || from.ip().is_loopback() {
-                    tracker.spawn_on(serve(socket.into_std()?, client, seed, content), &thread);
+                    let clerk = Clerk { client, content, tills: tills.clone() };
+                    tracker.spawn_on(serve(socket.into_std()?, clerk, seed), &thread);
                 }
             }
             Ok(())
@@ -79,20 +114,16 @@ impl Counter {
     }
 }
 
-async fn serve(
-    socket: std::net::TcpStream,
-    client: Client,
-    seed: u64,
-    content: Content,
-) -> io::Result<()> {
+async fn serve(socket: std::net::TcpStream, clerk: Clerk, seed: u64) -> io::Result<()> {
     let (receipts, queue) = mpsc::unbounded();
     let ours = volume_prefix(seed);
-    let take = |Order(number, volume, sale)| {
-        let (client, receipts) = (client.clone(), receipts.clone());
+    let take = |Order(number, volume, job)| {
+        let (clerk, receipts) = (clerk.clone(), receipts.clone());
         if volume.as_str().starts_with(&ours) {
             tokio::spawn(async move {
-                let receipt = till::sell(&client, &volume, &sale, content).await;
-                drop(receipts.unbounded_send((number, receipt)));
+                if let Some(receipt) = clerk.run(&volume, job).await {
+                    drop(receipts.unbounded_send((number, Bytes::from(receipt))));
+                }
             });
         }
     };
@@ -101,7 +132,7 @@ async fn serve(
 
 /// The tills of the other parts, by their nodes.
 #[derive(Default)]
-pub struct Neighbours(BTreeMap<usize, Neighbour>);
+pub struct Neighbours(BTreeMap<usize, Arc<Neighbour>>);
 
 pub struct Neighbour {
     orders: mpsc::UnboundedSender<Order>,
@@ -112,25 +143,25 @@ pub struct Neighbour {
 #[derive(Default)]
 struct Waiting {
     last_number: u64,
-    sales: BTreeMap<u64, oneshot::Sender<Receipt>>,
+    sales: BTreeMap<u64, oneshot::Sender<Bytes>>,
 }
 
 impl Neighbours {
     /// Connects to those beside this part's writers.
-    pub async fn meet(rig: &Rig, chain: &Chain) -> Result<Self> {
-        let writers = chain.plan.volumes.iter().flat_map(|volume| &volume.writers);
+    pub async fn meet(rig: &Rig, plan: &Plan, threads: &Threads) -> Result<Self> {
+        let writers = plan.volumes.iter().flat_map(|volume| &volume.writers);
         let others = writers.copied().filter(|node| *node != rig.options.part().index);
         let meetings = BTreeSet::from_iter(others).into_iter().filter_map(|node| {
             let address = rig.options.running.beside.get(node)?.clone();
             let meeting = Neighbour::meet(address, receipt_time_max(rig));
-            let meeting = chain.threads.of_writers(node).spawn(meeting);
-            Some(meeting.map(move |met| anyhow::Ok((node, met??))))
+            let meeting = threads.of_writers(node).spawn(meeting);
+            Some(meeting.map(move |met| anyhow::Ok((node, Arc::new(met??)))))
         });
         Ok(Self(try_join_all(meetings).await?.into_iter().collect()))
     }
 
     /// Gives `None` if the node has no part, or no more.
-    pub fn beside(&self, node: usize) -> Option<&Neighbour> {
+    pub fn beside(&self, node: usize) -> Option<&Arc<Neighbour>> {
         self.0.get(&node).filter(|neighbour| !neighbour.orders.is_closed())
     }
 
@@ -160,11 +191,25 @@ impl Neighbour {
 
     /// Has the neighbour run a sale. Gives `None` if the receipt is lost.
     pub async fn sell(&self, volume: &VolumeName, sale: Sale) -> Option<Receipt> {
+        postcard::from_bytes(&self.order(volume, Job::Pages(sale)).await?).ok()
+    }
+
+    /// The same for a batch at one of a store's tills.
+    pub async fn run(
+        &self,
+        volume: &VolumeName,
+        till: usize,
+        batch: Vec<Statement>,
+    ) -> Option<Outcome> {
+        serde_json::from_slice(&self.order(volume, Job::Sql(till, batch)).await?).ok()
+    }
+
+    async fn order(&self, volume: &VolumeName, job: Job) -> Option<Bytes> {
         let (sender, receipt) = oneshot::channel();
         let number = {
             let Waiting { last_number, sales } = &mut *self.waiting.lock();
             *last_number += 1;
-            self.orders.unbounded_send(Order(*last_number, volume.clone(), sale)).ok()?;
+            self.orders.unbounded_send(Order(*last_number, volume.clone(), job)).ok()?;
             sales.insert(*last_number, sender);
             *last_number
         };

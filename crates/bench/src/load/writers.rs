@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use rand::{RngExt, rngs::SmallRng};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Chain;
 use super::till::{self, left, read};
-use super::{Chain, neighbours::Neighbours};
 use crate::clock::{self, Alarm, Micros};
 use crate::http::Http;
 use crate::latencies::{Latencies, NEVER};
@@ -66,7 +66,6 @@ impl Sold {
 pub struct Writers {
     chain: Arc<Chain>,
     clients: Vec<Client>,
-    pub neighbours: Neighbours,
     /// With `--http`, each node's URL and its fallbacks.
     http: Option<(Http, Vec<Vec<String>>)>,
     content: Content,
@@ -82,15 +81,10 @@ pub struct Writers {
 }
 
 impl Writers {
-    pub async fn new(
-        rig: &Rig,
-        chain: Arc<Chain>,
-        clients: Vec<Client>,
-    ) -> anyhow::Result<Arc<Self>> {
+    pub fn new(rig: &Rig, chain: Arc<Chain>, clients: Vec<Client>) -> Arc<Self> {
         let routes = || (0..rig.urls.len()).map(|node| rig.route(node)).collect();
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             clients,
-            neighbours: Neighbours::meet(rig, &chain).await?,
             http: rig.options.traffic.http.then(|| (rig.http.clone(), routes())),
             content: rig.options.content(),
             patience: clock::micros(rig.options.patience),
@@ -100,7 +94,7 @@ impl Writers {
             timed_errors: Mutex::default(),
             unanswered: AtomicU64::new(0),
             chain,
-        }))
+        })
     }
 
     /// Makes a call on a node's connection, from that connection's thread.
@@ -209,7 +203,7 @@ impl Writers {
         node: usize,
     ) -> Result<Sold, &'static str> {
         let began = clock::now();
-        let receipt = match self.neighbours.beside(node) {
+        let receipt = match self.chain.neighbours.beside(node) {
             Some(neighbour) => neighbour.sell(&ledger.name, sale.clone()).await,
             None => Some(till::sell(&self.clients[node], &ledger.name, sale, self.content).await),
         };

@@ -4,6 +4,7 @@ mod chores;
 mod failover;
 mod history;
 mod idle;
+mod late;
 mod overload;
 mod restart;
 mod stampede;
@@ -33,8 +34,7 @@ pub async fn run(options: &Options) -> Result<Report> {
     report.put("scenario", name.get_name());
     if options.has_stores() {
         crate::stores::extension(options)?;
-        let pages_only = options.traffic.http || !options.running.beside.is_empty();
-        ensure!(!pages_only, "--http and --beside are not for real stores");
+        ensure!(!options.traffic.http, "--http is not for real stores: give --sql-over-http");
     }
     ensure!(options.has_stores() || !options.stores.flat_out, "--flat-out is for real stores");
     if let Some(path) = &options.running.save {
@@ -49,6 +49,7 @@ pub async fn run(options: &Options) -> Result<Report> {
         Scenario::Steady => steady(options, false).await?,
         Scenario::Stores => stores::run(options, &mut report).await?,
         Scenario::Chores => chores::run(options, &mut report).await?,
+        Scenario::Late => late::run(options, &mut report).await?,
         Scenario::Restart => restart::run(options, &mut report).await?,
         Scenario::Stalled => steady(options, true).await?,
         Scenario::Contended => contended(options, &mut report).await?,

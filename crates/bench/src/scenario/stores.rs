@@ -10,12 +10,14 @@ use crate::{Options, Report};
 
 /// The rate is held, and the backlog gone, once no later sale waits longer than this.
 const HELD_WAIT_MAX: clock::Micros = SECOND / 2;
+/// The shops are level once no later second's p99 is over this.
+const LEVEL_P99_MS: f64 = 200.0;
 
 pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     let mut rig = Rig::any(options).await?;
     let shape = Shape::usual(&rig);
     let load = Load::start(&mut rig, shape).await?;
-    let stores = load.stores().filter(|_| options.takes_rows());
+    let stores = load.stores().filter(|_| options.takes_rows() && options.part().count == 1);
     let run = load.complete(&rig).await?;
     if let Some(stores) = stores {
         // The first store is a hot one.
@@ -40,6 +42,8 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
         let held = slow.map(|sample| sample.due.saturating_add(sample.wait)).max();
         let held = held.or(first).filter(|held| *held < run.timed.end);
         report.figure("held_s", since_start(held.unwrap_or(NEVER)));
+        let seconds = run.seconds_from(run.timed.start);
+        report.figure("level_s", super::recovery_s(&seconds, LEVEL_P99_MS));
     }
     Ok(run)
 }

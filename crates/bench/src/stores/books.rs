@@ -50,6 +50,11 @@ impl Books {
         self.receipts.insert(seed, receipt);
     }
 
+    /// Notes a wrong answer that was found elsewhere.
+    pub fn report(&mut self, rule: Rule, what: String) {
+        self.verdict.report(rule, what);
+    }
+
     /// What [`Books::check`] needs to know of the final database.
     pub fn questions(&self) -> Vec<Statement> {
         let past = [self.shop.past_sales];

@@ -1,15 +1,18 @@
 //! The traffic of real stores: each volume is an SQLite database, and each sale is SQL at a till.
 
+mod backlog;
 mod books;
 mod chores;
 mod hrana;
 mod rows;
 mod shop;
+mod sink;
 mod sql;
 mod tills;
 mod worker;
 
 use std::fs::File;
+use std::iter::repeat_n;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,14 +33,17 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::checks::Checks;
 use crate::clock::{self, Micros};
 use crate::ledger::Ledger;
+use crate::load::Neighbours;
 use crate::options::{STORE_MIB_MAX, cores};
 use crate::rig::Rig;
 use crate::traffic::{Heat, Plan, Volume};
 use books::Books;
 pub use chores::Shift;
 use shop::Shop;
-use sql::{Cause, Outcome, Statement};
-pub use tills::extension;
+pub use sink::Sink;
+use sql::Cause;
+pub use sql::{Outcome, Statement};
+pub use tills::{GuestTills, extension};
 use tills::{Till, Tills, Wiring};
 pub use worker::work;
 use worker::{Database, Worker};
@@ -65,9 +71,15 @@ pub struct Store {
 impl Stores {
     /// Makes and imports a database for each volume, and starts its tills. The plan gets the true
     /// sizes and the tills' nodes.
-    pub async fn load(rig: &Rig, plan: &mut Plan, ledgers: &[Arc<Ledger>]) -> Result<Self> {
+    pub async fn load(
+        rig: &Rig,
+        plan: &mut Plan,
+        ledgers: &[Arc<Ledger>],
+        neighbours: &Neighbours,
+    ) -> Result<Self> {
         let (wiring, clients) = (Wiring::new(rig)?, rig.clients()?);
         let largest = plan.volumes.iter().position(|volume| volume.heat == Heat::Ordinary);
+        let largest = largest.filter(|_| rig.options.part().index == 0);
         let loads = plan.volumes.iter_mut().zip(ledgers).enumerate().map(|(number, pair)| {
             let (wiring, clients) = (&wiring, &clients);
             async move {
@@ -77,7 +89,13 @@ impl Stores {
                 volume.pages = spawned(import(shop, ledger.clone(), client)).await??;
                 let nodes = volume.writers.iter().copied().cycle();
                 volume.writers = nodes.take(till_count(rig, volume)).collect();
-                let tills = volume.writers.iter().map(|node| wiring.till(&volume.name, *node));
+                let name = &volume.name;
+                let tills = volume.writers.iter().enumerate().map(|(till, &node)| async move {
+                    match neighbours.beside(node) {
+                        Some(part) => Ok(Till::Beside(part.clone(), name.clone(), till)),
+                        None => wiring.till(name, node).await,
+                    }
+                });
                 let tills = Tills::new(try_join_all(tills).await?);
                 anyhow::Ok((number, Store::new(ledger.clone(), shop, tills)))
             }
@@ -98,7 +116,7 @@ impl Stores {
 
     /// Has every till connect and read one row. It waits for none of them.
     pub fn connect(&self, patience: Duration) {
-        for store in self.all.iter().flat_map(|store| store.tills.pids.iter().map(move |_| store)) {
+        for store in self.all.iter().flat_map(|store| repeat_n(store, store.tills.count)) {
             let store = store.clone();
             let read = async |till: &mut Till| {
                 till.run(sql::batch(&["SELECT price FROM items LIMIT 1"])).await

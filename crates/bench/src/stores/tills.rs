@@ -1,7 +1,8 @@
 //! A store's tills. A customer goes to the one that has been free the longest.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -12,11 +13,12 @@ use tokio::sync::Semaphore;
 use url::form_urlencoded::byte_serialize;
 
 use super::hrana::HranaTill;
-use super::sql::{Outcome, Statement};
+use super::sql::{Cause, Failure, Outcome, Statement};
 use super::worker::{Database, Worker};
 use crate::Options;
 use crate::http::Http;
 use crate::ledger::RETRY_GAP;
+use crate::load::Neighbour;
 use crate::rig::Rig;
 
 /// One connection to a store's database.
@@ -24,6 +26,8 @@ pub enum Till {
     /// SQLite in a process of its own.
     Sqlite(Box<Worker>),
     Http(HranaTill),
+    /// One of the volume's tills, by number, which the part on its node's machine runs.
+    Beside(Arc<Neighbour>, VolumeName, usize),
 }
 
 impl Till {
@@ -31,13 +35,18 @@ impl Till {
         match self {
             Self::Sqlite(worker) => worker.run(batch).await,
             Self::Http(till) => till.run(batch).await,
+            Self::Beside(part, volume, till) => {
+                part.run(volume, *till, batch).await.unwrap_or_else(|| {
+                    Err(Failure { cause: Cause::Crashed, message: "its part is silent".into() })
+                })
+            }
         }
     }
 
     pub fn pid(&self) -> Option<u32> {
         match self {
             Self::Sqlite(worker) => worker.pid(),
-            Self::Http(_) => None,
+            Self::Http(_) | Self::Beside(..) => None,
         }
     }
 }
@@ -74,11 +83,14 @@ impl Wiring {
         })
     }
 
+    pub fn http_till(&self, http: Http, volume: &VolumeName, node: usize) -> Till {
+        Till::Http(HranaTill::new(http, &self.routes[node], volume))
+    }
+
     /// A new till, which connects when it is first used.
     pub async fn till(&self, volume: &VolumeName, node: usize) -> Result<Till> {
         if self.extension.is_none() {
-            let http = Http::new(&self.access)?;
-            return Ok(Till::Http(HranaTill::new(http, &self.routes[node], volume)));
+            return Ok(self.http_till(Http::new(&self.access)?, volume, node));
         }
         let fencepost_client::Options { token, ca_file, timeout, .. } = &self.access;
         let parameters = [
@@ -98,6 +110,33 @@ impl Wiring {
         let extension = self.extension.clone();
         let worker = Worker::start(Database { name, extension, busy_timeout: *timeout }).await?;
         Ok(Till::Sqlite(worker.into()))
+    }
+}
+
+/// The tills that this part runs at its node, for other parts' stores.
+pub struct GuestTills {
+    wiring: Wiring,
+    node: usize,
+    idle: Mutex<HashMap<(VolumeName, usize), Till>>,
+}
+
+impl GuestTills {
+    pub fn new(rig: &Rig, node: usize) -> Result<Self> {
+        Ok(Self { wiring: Wiring::new(rig)?, node, idle: Mutex::default() })
+    }
+
+    /// Runs a batch at a volume's till of this number, which starts when it is first used.
+    pub async fn run(&self, volume: &VolumeName, number: usize, batch: Vec<Statement>) -> Outcome {
+        let key = (volume.clone(), number);
+        let idle = self.idle.lock().remove(&key);
+        let refused = |why| Failure { cause: Cause::Refused, message: format!("{why:#}") };
+        let mut till = match idle {
+            Some(till) => till,
+            None => self.wiring.till(volume, self.node).await.map_err(refused)?,
+        };
+        let outcome = till.run(batch).await;
+        self.idle.lock().insert(key, till);
+        outcome
     }
 }
 
@@ -122,6 +161,7 @@ pub struct Tills {
     free: Mutex<VecDeque<Till>>,
     /// A permit for each free till. Those who wait for one are served in order.
     queue: Semaphore,
+    pub count: usize,
     pub pids: Vec<u32>,
 }
 
@@ -129,7 +169,7 @@ impl Tills {
     pub fn new(tills: Vec<Till>) -> Self {
         let (queue, pids) =
             (Semaphore::new(tills.len()), tills.iter().flat_map(Till::pid).collect());
-        Self { free: Mutex::new(tills.into()), queue, pids }
+        Self { count: tills.len(), free: Mutex::new(tills.into()), queue, pids }
     }
 
     /// Waits until nobody queues, for at most `patience`. Tells whether that came about.

@@ -51,6 +51,16 @@ async fn chores_give_the_answers_of_a_local_file() {
 }
 
 #[tokio::test]
+async fn a_late_feed_and_a_late_sink_catch_up_on_every_sale() {
+    let late = "--scenario late --stores 3 --commits 300 --sql-over-http --warmup 1 --seconds 1";
+    for consumer in ["", "--sink"] {
+        let figures = clean_run(&format!("{SMALL} {late} --nodes 2 --latency 0 {consumer}")).await;
+        assert!(figures["missed_commits"].as_u64() >= Some(300), "{figures}");
+        assert_numbers(&figures, "catch_up_s catch_up_commits_per_s usual_commit_p99_ms");
+    }
+}
+
+#[tokio::test]
 async fn a_page_that_changes_behind_the_tills_fails_the_run() {
     let cluster = Cluster::start(Options::new(BINARY, 1)).await.unwrap();
     let (node, volume) = (cluster.node(0).url(), "bench-5-hot-0");
