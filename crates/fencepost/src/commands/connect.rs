@@ -82,9 +82,7 @@ impl Connect {
     }
 
     fn fail(&self, error: &anyhow::Error) -> ! {
-        let of_client = error.downcast_ref::<fencepost::Error>().map(|error| error.kind().code());
-        let of_http = error.downcast_ref::<Refusal>().map(|refusal| refusal.code.as_str());
-        let code = of_client.or(of_http).unwrap_or("invalid");
+        let code = error_code(error);
         let message = format!("{error:#}");
         if self.json {
             eprintln!("{}", json_text(&serde_json::json!({"error": code, "message": message})));
@@ -93,4 +91,11 @@ impl Connect {
         }
         std::process::exit(if code == "outcome_unknown" { EXIT_UNKNOWN } else { 1 })
     }
+}
+
+/// The name of the error's kind, as in the HTTP face.
+pub fn error_code(error: &anyhow::Error) -> &str {
+    let of_client = error.downcast_ref::<fencepost::Error>().map(|error| error.kind().code());
+    let of_http = error.downcast_ref::<Refusal>().map(|refusal| refusal.code.as_str());
+    of_client.or(of_http).unwrap_or("invalid")
 }

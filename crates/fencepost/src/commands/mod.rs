@@ -7,6 +7,7 @@ mod connect;
 mod demo;
 mod dev;
 mod lanes;
+mod migrate;
 mod node;
 mod output;
 mod retention;
@@ -42,6 +43,8 @@ pub enum Command {
     Status(status::Args),
     /// Runs SQL on a volume: a statement, a script, or a shell.
     Sql(sql::Args),
+    /// Runs SQL scripts on many volumes, once on each.
+    Migrate(migrate::Args),
     /// Prints a script that completes these commands in a shell.
     Completions(completions::Args),
     #[command(flatten)]
@@ -57,6 +60,7 @@ impl Command {
             Self::Retention(args) => retention::run(args),
             Self::Lanes(args) => lanes::run(args),
             Self::Sql(args) => sql::run(args),
+            Self::Migrate(args) => migrate::run(args),
             Self::Status(args) => status::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Dev(args) => dev::run(args),

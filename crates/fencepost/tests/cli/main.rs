@@ -3,6 +3,7 @@
 mod commands;
 mod files;
 mod format;
+mod migrate;
 mod verify;
 #[path = "../shared/waiting.rs"]
 mod waiting;

@@ -1,20 +1,21 @@
 //! `fencepost sql`.
 
-mod control;
-mod stream;
+pub mod control;
+pub mod stream;
+pub mod text;
 
 use std::io::{self, BufRead, BufReader, IsTerminal, Read};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use fencepost::VolumeName;
 use fencepost_sql::hrana::{StmtResult, Value};
-use fencepost_sql::is_complete;
 use serde_json::json;
 
 use super::connect::Connect;
 use super::output::{Output, printable, table};
 use control::Control;
 use stream::Stream;
+use text::{is_blank, split};
 
 /// A script is read, and sent, in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
@@ -84,7 +85,7 @@ impl Shell {
             }
             let command = line.trim_start_matches('\u{feff}').trim().trim_end_matches(';');
             match command.strip_prefix('.').filter(|_| is_blank(&self.partial)) {
-                None => self.split(&line),
+                None => self.whole.extend(split(&mut self.partial, &line)),
                 Some("quit" | "exit") => break,
                 Some("tables") => self.whole.push(TABLES.into()),
                 Some("schema") => self.whole.push(SCHEMA.into()),
@@ -105,17 +106,6 @@ impl Shell {
     fn prompt(&self) {
         if self.is_interactive {
             eprint!("{}> ", if is_blank(&self.partial) { "sql" } else { "..." });
-        }
-    }
-
-    fn split(&mut self, line: &str) {
-        for piece in line.split_inclusive(';') {
-            self.partial.push_str(piece);
-            if piece.ends_with(';') && is_complete(&self.partial) {
-                let statement = std::mem::take(&mut self.partial);
-                self.whole
-                    .extend((!is_blank(&statement[..statement.len() - 1])).then_some(statement));
-            }
         }
     }
 
@@ -172,11 +162,6 @@ impl Shell {
             Ok(())
         })
     }
-}
-
-/// Whether the text has only spaces and comments.
-fn is_blank(text: &str) -> bool {
-    is_complete(&format!(";{}", text.trim_start_matches('\u{feff}')))
 }
 
 /// A table for people, or an object for each row. The schema keeps its line breaks.

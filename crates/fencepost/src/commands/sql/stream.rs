@@ -5,18 +5,19 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use fencepost::{ErrorKind, VolumeName};
 use fencepost_sql::hrana::{
-    self, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest, StreamResponse,
-    StreamResult,
+    self, Batch, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest,
+    StreamResponse, StreamResult,
 };
 
 use crate::commands::connect::{Connect, Refusal};
 
 /// A node answers within 10 s of getting the request.
-const PATIENCE: Duration = Duration::from_secs(20);
+pub const PATIENCE: Duration = Duration::from_secs(20);
 
 pub struct Stream {
     http: reqwest::Client,
-    urls: Vec<String>,
+    nodes: Vec<String>,
+    volume: VolumeName,
     baton: Option<String>,
     pub is_in_transaction: bool,
     /// Whether the baton is of a transaction in which a whole request has failed.
@@ -25,10 +26,34 @@ pub struct Stream {
 
 impl Stream {
     pub fn new(connect: &Connect, volume: &VolumeName) -> anyhow::Result<Self> {
-        let url = |node| format!("{node}/v1/volumes/{volume}/sql/v3/pipeline");
-        let urls = connect.urls()?.into_iter().map(url).collect();
-        let http = connect.http(PATIENCE)?;
-        Ok(Self { http, urls, baton: None, is_in_transaction: false, must_roll_back: false })
+        Ok(Self::over(connect.http(PATIENCE)?, connect.urls()?, volume.clone()))
+    }
+
+    /// Many streams can share the connections of one `http`.
+    pub fn over(http: reqwest::Client, nodes: Vec<String>, volume: VolumeName) -> Self {
+        Self { http, nodes, volume, baton: None, is_in_transaction: false, must_roll_back: false }
+    }
+
+    /// For a node that accepts connections, but does not serve.
+    pub fn prefer_next_node(&mut self) {
+        self.nodes.rotate_left(1);
+    }
+
+    /// Like [`Stream::batch`], in a request that also closes the stream. So a transaction that
+    /// fails is rolled back at once.
+    pub async fn once(
+        &mut self,
+        statements: impl IntoIterator<Item = Stmt>,
+    ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
+        let batch =
+            StreamRequest::Batch(hrana::BatchStreamReq { batch: Batch::from_iter(statements) });
+        let close = StreamRequest::Close(hrana::CloseStreamReq {});
+        match self.send(vec![batch, close]).await?.into_iter().next() {
+            Some(StreamResult::Ok { response: StreamResponse::Batch(batch) }) => {
+                Ok(up_to_error(batch.result))
+            }
+            _ => bail!("that is no node's answer; check --node"),
+        }
     }
 
     /// Runs statements up to the first that fails. Gives their results, and its error.
@@ -52,8 +77,7 @@ impl Stream {
             bail!("that is no node's answer; check --node");
         };
         self.is_in_transaction = !state.is_autocommit;
-        let error = result.step_errors.into_iter().flatten().next();
-        Ok((result.step_results.into_iter().flatten().collect(), error))
+        Ok(up_to_error(result))
     }
 
     /// Rolls back a transaction that has failed. The stream keeps its settings. Gives the error that
@@ -89,7 +113,8 @@ impl Stream {
             Refusal { code: "outcome_unknown".into(), message }
         };
         let mut failures = Vec::new();
-        for url in &self.urls {
+        for node in &self.nodes {
+            let url = format!("{node}/v1/volumes/{}/sql/v3/pipeline", self.volume);
             let response = match self.http.post(url).json(&request).send().await {
                 Err(error) if error.is_connect() => {
                     failures.push(format!("{:#}", anyhow::Error::from(error)));
@@ -109,6 +134,11 @@ impl Stream {
         let why = format!("no node can be reached ({}); check --node", failures.join("; "));
         Err(fencepost::Error::from(ErrorKind::Unavailable(why)).into())
     }
+}
+
+fn up_to_error(result: hrana::BatchResult) -> (Vec<StmtResult>, Option<hrana::Error>) {
+    let error = result.step_errors.into_iter().flatten().next();
+    (result.step_results.into_iter().flatten().collect(), error)
 }
 
 fn refusal(body: &serde_json::Value) -> anyhow::Error {

@@ -1,0 +1,132 @@
+//! `fencepost migrate`: runs scripts on many volumes, once on each.
+
+mod script;
+mod shop;
+
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use fencepost::{Client, VolumeName};
+use futures::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+
+use super::connect::{Connect, Refusal, error_code};
+use super::output::{Output, printable, unless_pipe_closed};
+use super::sql::stream::{PATIENCE, Stream};
+use shop::{Shop, Step};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// SQL files, which run in this order. A folder stands for its .sql files, ordered by name.
+    #[arg(required = true)]
+    scripts: Vec<PathBuf>,
+    /// Every volume whose name starts with this.
+    #[arg(long, env = "FENCEPOST_PREFIX", required_unless_present = "volume")]
+    prefix: Option<String>,
+    /// A volume, which is created if need be. Repeat the option, or separate names by commas.
+    #[arg(long, env = "FENCEPOST_VOLUME", value_delimiter = ',', conflicts_with = "prefix")]
+    volume: Vec<VolumeName>,
+    /// How many volumes to work on at once.
+    #[arg(long, env = "FENCEPOST_AT_ONCE", value_name = "N", default_value_t = 32)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=512))]
+    at_once: u16,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    args.connect.block_on(async |client| {
+        let scripts = script::load(&args.scripts)?;
+        let (steps, volumes) = (Step::all(&scripts), args.volumes(client).await?);
+        let (http, nodes) = (args.connect.http(PATIENCE)?, args.connect.urls()?);
+        let mut report = Report::new(volumes.len(), args.connect.json)?;
+        let migrate = async |volume: VolumeName| {
+            let mut shop = Shop {
+                stream: Stream::over(http.clone(), nodes.clone(), volume.clone()),
+                steps: &steps,
+                timeout: Duration::from_secs(args.connect.timeout),
+                was_listed: args.prefix.is_some(),
+            };
+            (volume, shop.migrate().await)
+        };
+        let mut outcomes = stream::iter(volumes).map(migrate).buffer_unordered(args.at_once.into());
+        while let Some((volume, outcome)) = outcomes.next().await {
+            report.add(&volume, &outcome)?;
+        }
+        report.finish()
+    })
+}
+
+impl Args {
+    async fn volumes(&self, client: &Client) -> Result<Vec<VolumeName>> {
+        let Some(prefix) = &self.prefix else {
+            return Ok(std::collections::BTreeSet::from_iter(&self.volume)
+                .into_iter()
+                .cloned()
+                .collect());
+        };
+        let listed = client.list(prefix).await?;
+        ensure!(!listed.is_empty(), "no volume's name starts with {prefix:?}");
+        Ok(listed.into_iter().map(|(name, _)| name).collect())
+    }
+}
+
+/// A line for each volume as it ends, and the totals.
+struct Report {
+    out: Output,
+    bar: ProgressBar,
+    counts: BTreeMap<&'static str, usize>,
+}
+
+impl Report {
+    fn new(volumes: usize, json: bool) -> Result<Self> {
+        let style = ProgressStyle::with_template("{wide_bar} {pos} of {len} volumes, {eta} left")?;
+        let bar = ProgressBar::new(volumes as u64).with_style(style);
+        let counts = ["migrated", "current", "failed", "unknown"].map(|state| (state, 0)).into();
+        Ok(Self { out: Output::new(json), bar, counts })
+    }
+
+    fn add(&mut self, volume: &VolumeName, outcome: &Result<bool>) -> Result<()> {
+        let state = match outcome {
+            Ok(true) => "migrated",
+            Ok(false) => "current",
+            Err(error) if error_code(error) == "outcome_unknown" => "unknown",
+            Err(_) => "failed",
+        };
+        *self.counts.entry(state).or_default() += 1;
+        self.bar.inc(1);
+        let (mut line, mut text) =
+            (json!({"volume": volume.as_str(), "state": state}), format!("{volume}  {state}"));
+        if let Err(error) = outcome {
+            let message = format!("{error:#}");
+            text = format!("{text}: {}", printable(&message));
+            (line["error"], line["message"]) = (error_code(error).into(), message.into());
+        }
+        self.print(line, text)
+    }
+
+    /// The work goes on if nobody reads about it, so that exit code 0 always means that it is done.
+    fn print(&mut self, line: serde_json::Value, text: String) -> Result<()> {
+        let Self { out, bar, .. } = self;
+        let printed = bar.suspend(|| out.result(|| line, text).and_then(|()| out.flush()));
+        unless_pipe_closed(printed.map_err(Into::into))
+    }
+
+    fn finish(mut self) -> Result<()> {
+        self.bar.finish_and_clear();
+        let [migrated, current, failed, unknown] =
+            ["migrated", "current", "failed", "unknown"].map(|state| self.counts[state]);
+        let text = format!(
+            "{migrated} migrated, {current} already current, {failed} failed, {unknown} unknown."
+        );
+        self.print(json!(self.counts), text)?;
+        let message = format!(
+            "{} of {} volumes are not known to be current; it is safe to run the command again",
+            failed + unknown,
+            migrated + current + failed + unknown
+        );
+        let code = if unknown > 0 { "outcome_unknown" } else { "incomplete" }.into();
+        if failed + unknown > 0 { Err(Refusal { code, message }.into()) } else { Ok(()) }
+    }
+}
