@@ -76,6 +76,12 @@ impl Failure {
         Self::misnamed("takes one id for a transaction, and for all that one request commits")
     }
 
+    pub(crate) fn note_lost() -> Self {
+        let message = "fencepost_note() needs a commit to go with; call it inside the transaction, or \
+                       in the same request as the statement that writes";
+        Error::Invalid(message.into()).into()
+    }
+
     /// The stream that a baton names is gone.
     pub fn expired() -> Self {
         let message = "the stream has failed, or was silent or kept other writers waiting for too \

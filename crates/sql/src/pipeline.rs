@@ -298,6 +298,7 @@ impl Pipeline<'_> {
         self.session.admit(statement, self.may_write)?;
         let result = self.collect(statement, wants_rows);
         if !matches!(result, Err(Stop::Request(_))) {
+            self.session.track_note()?;
             self.session.track_id(self.may_write)?;
         }
         result

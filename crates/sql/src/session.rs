@@ -35,6 +35,15 @@ pub struct Session {
     has_final_results: bool,
     /// The id of a transaction that the running request has committed.
     committed_id: Option<CommitId>,
+    /// The note for what the running request commits.
+    note: Option<Note>,
+}
+
+enum Note {
+    /// It was given outside a transaction.
+    Loose(String),
+    /// Its transaction has committed.
+    Committed(String),
 }
 
 /// What is left to do before a request's results may be sent.
@@ -64,6 +73,7 @@ impl Session {
             has_begun: false,
             has_final_results: false,
             committed_id: None,
+            note: None,
         })
     }
 
@@ -143,6 +153,36 @@ impl Session {
         Ok(())
     }
 
+    /// Must come after each statement has run, also if it failed.
+    pub fn track_note(&mut self) -> Result<(), Failure> {
+        let naming = self.connection.naming();
+        let asked = naming.asked_note.take().transpose()?;
+        if self.connection.is_autocommit() {
+            let committed = naming.note.take().map(Note::Committed);
+            self.note = asked.map(Note::Loose).or(committed).or(self.note.take());
+        } else if asked.is_some() {
+            naming.note.replace(asked);
+        }
+        Ok(())
+    }
+
+    /// The note for the request's commit. If it makes none, a loose note passes to the transaction
+    /// that it leaves open.
+    fn take_note(&mut self, commits: bool) -> Result<String, Failure> {
+        match self.note.take() {
+            Some(Note::Loose(text) | Note::Committed(text)) if commits => return Ok(text),
+            Some(Note::Loose(text)) if !self.connection.is_autocommit() => {
+                self.connection.naming().note.borrow_mut().get_or_insert(text);
+            }
+            // libSQL's clients close streams unasked, so it cannot wait for a later request.
+            Some(Note::Loose(_)) if self.turn_ends_at().is_none() => {
+                return Err(Failure::note_lost());
+            }
+            _ => {}
+        }
+        Ok(String::new())
+    }
+
     /// Must come after each statement has run, also if it failed. It gives the open transaction the
     /// id that the statement passed to `fencepost_id`, unless one with that id has been saved.
     pub fn track_id(&mut self, may_write: &Result<(), Error>) -> Result<(), Failure> {
@@ -190,8 +230,9 @@ impl Session {
             self.connection.tidy()?;
         }
         let (is_locked, is_writing) = (self.connection.is_locked(), self.connection.is_writing());
+        let (changed, name) = (self.connection.disk().take_changes()?, self.committed_id.take());
+        let note = self.take_note(changed.is_some() || name.is_some())?;
         let disk = self.connection.disk();
-        let (changed, name) = (disk.take_changes()?, self.committed_id.take());
         let Some(Source { mut head, turn }) = disk.source.take() else {
             return Ok(Ending::Nothing);
         };
@@ -222,7 +263,7 @@ impl Session {
                     resize: if is_resized { Resize::To(page_count) } else { Resize::Fit },
                     attributes: name
                         .iter()
-                        .fold(Attributes::default(), Attributes::and_transaction),
+                        .fold(Attributes::with_note(note), Attributes::and_transaction),
                 };
                 head = head.next(proposal.changes.content(), page_count, false, head.time);
                 disk.made(head);

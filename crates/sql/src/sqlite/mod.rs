@@ -10,6 +10,7 @@ mod guard;
 mod intent;
 pub mod memory;
 mod naming;
+mod noting;
 mod searches;
 mod statement;
 mod vfs;

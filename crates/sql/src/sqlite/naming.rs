@@ -1,11 +1,12 @@
 //! The SQL function `fencepost_id`, by which a client gives its open transaction an id.
 
 use std::cell::RefCell;
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 
 use fencepost_core::{CommitId, limits::ID_CHARS_MAX};
 use libsqlite3_sys as sys;
 
+use super::noting;
 use crate::Failure;
 
 /// Shared with SQLite's callbacks, which run on the thread that has the connection.
@@ -15,22 +16,40 @@ pub struct Naming {
     pub asked: RefCell<Option<Result<CommitId, Failure>>>,
     /// The id of the open transaction, or of one that has just committed. A rollback clears it.
     pub id: RefCell<Option<CommitId>>,
+    /// The same two for `fencepost_note`.
+    pub asked_note: RefCell<Option<Result<String, Failure>>>,
+    pub note: RefCell<Option<String>>,
 }
 
-/// `naming` must outlive `db`. Gives SQLite's result code.
+/// `naming` must outlive `db`. Gives `SQLITE_OK` unless it fails.
 pub unsafe fn install(db: *mut sys::sqlite3, naming: *const Naming) -> c_int {
-    let (name, naming) = (c"fencepost_id".as_ptr(), naming.cast_mut().cast());
+    let naming = naming.cast_mut().cast();
     // A trigger or a view must not name other writers' transactions.
     let flags = sys::SQLITE_UTF8 | sys::SQLITE_DIRECTONLY;
     unsafe {
         sys::sqlite3_rollback_hook(db, Some(forget), naming);
-        // It takes any number of arguments, so that a wrong number too ends the whole request.
-        sys::sqlite3_create_function_v2(db, name, -1, flags, naming, Some(call), None, None, None)
+        // They take any number of arguments, so that a wrong number too ends the whole request.
+        let create = |name: &CStr, call| {
+            sys::sqlite3_create_function_v2(
+                db,
+                name.as_ptr(),
+                -1,
+                flags,
+                naming,
+                call,
+                None,
+                None,
+                None,
+            )
+        };
+        create(c"fencepost_id", Some(call)) | create(c"fencepost_note", Some(noting::call))
     }
 }
 
 unsafe extern "C" fn forget(naming: *mut c_void) {
-    unsafe { &*naming.cast::<Naming>() }.id.take();
+    let naming = unsafe { &*naming.cast::<Naming>() };
+    naming.id.take();
+    naming.note.take();
 }
 
 unsafe extern "C" fn call(

@@ -1,0 +1,48 @@
+"""`fencepost_note()`."""
+
+import json
+
+import pytest
+from hrana import HTTP, SELL, TEA, SqlError
+
+NOTE = "SELECT fencepost_note('by maria')"
+
+
+def notes(stream):
+    """Those of the commits after the first."""
+    with HTTP.open(f"{stream.node}/v1/volumes/{stream.volume}/commits?after=1") as answer:
+        return [commit.get("note", "") for commit in json.load(answer)["commits"]]
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [[NOTE, SELL]],
+        [[SELL, NOTE]],
+        [["BEGIN", "SELECT fencepost_note('draft')", SELL, NOTE, "COMMIT"]],
+        [["BEGIN"], [NOTE], [SELL], ["COMMIT"]],
+        [[NOTE, "BEGIN IMMEDIATE"], [SELL], ["COMMIT"]],
+        [["BEGIN", "SELECT fencepost_id(7)", NOTE], ["COMMIT"]],
+    ],
+)
+def test_a_note_goes_with_one_commit(till, requests):
+    for request in [*requests, [SELL]]:
+        till.run(*request)
+    assert notes(till) == ["by maria", ""]
+
+
+def test_a_note_ends_with_its_transaction(till):
+    till.run("BEGIN", NOTE, SELL, "ROLLBACK", SELL)
+    till.run("BEGIN", NOTE, "COMMIT")
+    till.run(NOTE, "DELETE FROM stock WHERE item = 'rice'")
+    till.run(SELL)
+    assert notes(till) == ["", ""]
+
+
+def test_a_note_that_cannot_be_saved_is_refused(till):
+    for arguments in ["printf('%.1025c', 'x')", "x'ff'", "", "'a', 'b'"]:
+        with pytest.raises(SqlError, match=r"INVALID.*at most 1024 bytes"):
+            till.run(SELL, f"SELECT fencepost_note({arguments})")
+    with pytest.raises(SqlError, match="needs a commit"):
+        till.run(NOTE)
+    assert till.one(TEA) == 10
