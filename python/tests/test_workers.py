@@ -172,3 +172,33 @@ def test_the_command_prints_rows_as_a_worker_too(cluster, volume, option):
     [row] = json.loads(cluster.run(*follow, volume, "--json"))["rows"]
     assert row["after"] == {"pence": 5}
     assert "insert sales rowid=1  pence: 5" in cluster.run(*follow, f"{volume}-text")
+
+
+def test_a_hung_worker_gives_up_its_volumes_and_gets_some_when_it_is_back(own_cluster, binary):
+    with Chain(own_cluster, binary) as chain:
+        options = {"prefix": "store-", "consumer": "audit", "worker": True, "hung_after": 1}
+        hung = chain.enter_context(chain.client.follow(**options))
+        commits = chain.trade()
+        next(hung)
+        chain.library("healthy")
+        until(lambda: commits <= set(chain.got["healthy"]))
+        chain.collect("back", (hung.ack(e) or (e.volume, e.lsn) for e in hung))
+        chain.trade_until_shared_by("healthy", "back")
+        assert set(chain.counts()) == chain.all_commits()
+
+
+def test_a_command_whose_output_is_not_read_gives_up_its_volumes(own_cluster, binary):
+    with Chain(own_cluster, binary) as chain:
+        for store in chain.stores:
+            # Each of these commits is more than a pipe holds.
+            chain.client.commit(store, 0, [Write(page, b"x" * 4096, 0) for page in range(64)])
+        options = ["--prefix", "store-", "--consumer", "audit", "--worker", "--hung-after", "1"]
+        command = [binary, "follow", *options, "--json", "--detail", "pages"]
+        command += ["--node", own_cluster.urls[0]]
+        hung = subprocess.Popen(command, env=own_cluster.env, stdout=subprocess.PIPE)
+        chain.enter_context(hung)
+        chain.callback(hung.kill)
+        assert hung.stdout.read(1)
+        chain.library("healthy")
+        until(lambda: set(chain.got["healthy"]) == {(store, 1) for store in chain.stores})
+        assert hung.poll() is None

@@ -98,6 +98,11 @@ impl Follow {
     pub fn start_at_head(self) -> Self {
         Self(FollowRequest { start_at_head: true, ..self.0 })
     }
+
+    /// Of all these volumes, follows only those in the share that a [`Lease`](crate::Lease) gave.
+    pub fn share(self, share: crate::Share) -> Self {
+        Self(FollowRequest { share: Some(share.0), ..self.0 })
+    }
 }
 
 /// Each volume's commits in order, none skipped and none twice.

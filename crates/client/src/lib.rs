@@ -15,6 +15,7 @@ mod feed;
 mod feeds;
 mod history;
 mod import;
+mod lease;
 mod node;
 mod prefetch;
 mod preview;
@@ -50,9 +51,10 @@ pub use feed::{Detail, Feed, Follow};
 pub use fencepost_core::rows::{Column, Op, Origin, Record, Row, Rows, SchemaChange, Value};
 pub use fencepost_core::{
     Base, Checksum, CommitId, Cursor, Error as ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo,
-    PageSet, Timestamp, VolumeName, Write, changed_bytes, limits,
+    PageSet, Share, Timestamp, VolumeName, Write, changed_bytes, limits,
 };
 pub use history::{Diff, Event};
+pub use lease::{HUNG_AFTER, Lease};
 pub use snapshot::{At, Snapshot};
 pub use transaction::{Committed, Transaction};
 pub use urls::node_urls;

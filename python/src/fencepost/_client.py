@@ -209,6 +209,7 @@ class Client:
         consumer: str | None = None,
         start_at_head: bool = False,
         worker: bool = False,
+        hung_after: float = 30.0,
         detail: Detail | None = None,
         rows: bool = False,
         tables: str | Iterable[str] = (),
@@ -220,6 +221,7 @@ class Client:
         for which no LSN is given starts at its saved cursor, or else at 0: see `Feed.ack`.
         With `start_at_head`, a consumer that does not exist yet starts at the heads. With `worker`,
         the feed has only a share of the volumes, and the consumer's other workers have the rest.
+        One that neither asks for an event nor calls `ack` for `hung_after` seconds gives them up.
 
         With `rows`, each event has the rows that it changed in an SQLite database, and with
         `tables` only theirs. `detail` is then "numbers" by default, and otherwise "changes".
@@ -230,6 +232,8 @@ class Client:
             detail = "changes" if row_filter is None else "numbers"
         if detail not in DETAILS:
             raise Invalid(f"detail is one of {', '.join(DETAILS)}; got {detail!r}")
+        if not hung_after > 0:
+            raise Invalid(f"hung_after is a number of seconds above 0; got {hung_after!r}")
         if from_head and consumer:
             raise Invalid(
                 "with from_head, a consumer would miss volumes made while it was down; "
@@ -253,7 +257,7 @@ class Client:
             start_at_head=start_at_head,
             share=0 if worker else None,
         )
-        return Feed(self._nodes, request)
+        return Feed(self._nodes, request, hung_after)
 
     def save_cursors(self, consumer: str, cursors: Mapping[str, int]) -> None:
         """Moves a named consumer's cursors forward, never back. Returns once durable."""

@@ -30,7 +30,7 @@ class Feed:
     consumer's saved cursor, so a commit that a dead worker had handled may come again.
     """
 
-    def __init__(self, nodes: Nodes, request: pb.FollowRequest) -> None:
+    def __init__(self, nodes: Nodes, request: pb.FollowRequest, hung_after_s: float) -> None:
         self._nodes = nodes
         self._request = request
         self._cursors: dict[str, Cursor] = {}
@@ -41,7 +41,7 @@ class Feed:
         self._saver: Saver | None = None
         self._stream = nodes.insist(lambda node: self._open(node, request))
         if request.HasField("share"):
-            self._saver = Lease(nodes, request.consumer)
+            self._saver = Lease(nodes, request.consumer, hung_after_s)
         elif request.consumer:
             # From here on, retention spares what this consumer has yet to handle.
             if self._cursors:
@@ -87,6 +87,9 @@ class Feed:
         if self._closed:
             raise StopIteration
         try:
+            if isinstance(self._saver, Lease):
+                with self._saver.waiting():
+                    return next(self._events)
             return next(self._events)
         except StopIteration:
             raise

@@ -2,7 +2,9 @@
 
 import secrets
 import threading
-from collections.abc import Callable, Mapping
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 
 from ._errors import Error, Unavailable
 from ._nodes import Nodes, log
@@ -62,9 +64,17 @@ class Saver:
 
 
 class Lease(Saver):
-    """A worker's saver. Each save is a heartbeat, which gives the worker its share."""
+    """A worker's saver. Each save is a heartbeat, which gives the worker its share.
 
-    def __init__(self, nodes: Nodes, consumer: str) -> None:
+    Heartbeats show only that the process lives, so the worker must also come back for work.
+    """
+
+    def __init__(self, nodes: Nodes, consumer: str, hung_after_s: float) -> None:
+        self._hung_after_s = hung_after_s
+        self._progress_at = time.monotonic()
+        self._is_waiting = False
+        # It counts as hung until it has taken up the empty share, and so forgotten where it was.
+        self._is_hung = False
         self._worker = secrets.token_hex(8)
         self._granted = self._following = 0
         # One heartbeat at a time, or an old grant could replace a newer one.
@@ -73,15 +83,31 @@ class Lease(Saver):
         try:
             self.save()
         except BaseException:
-            self._closed.set()
+            # The heartbeat may have arrived, as when Ctrl-C came while its answer was awaited.
+            with suppress(Error):
+                self.close()
             raise
+
+    @contextmanager
+    def waiting(self) -> Iterator[None]:
+        """While the worker waits for an event, it is not hung."""
+        self._is_waiting = True
+        try:
+            yield
+        finally:
+            self._progress_at = time.monotonic()
+            self._is_waiting = False
+
+    def advance(self, volume: str, lsn: int) -> None:
+        self._progress_at = time.monotonic()
+        super().advance(volume, lsn)
 
     def take_up_share(self) -> int:
         """The share to follow now. The next heartbeat frees all other shards."""
         if self._refusal:
             raise self._refusal
         with self._lock:
-            self._following = self._granted
+            self._following, self._is_hung = self._granted, False
             return self._following
 
     def save(self) -> None:
@@ -89,13 +115,21 @@ class Lease(Saver):
             super().save()
 
     def _prepare(self, batch: Mapping[str, int]) -> Callable[[], None]:
+        is_late = not self._is_waiting and time.monotonic() - self._progress_at > self._hung_after_s
+        if is_late and not self._is_hung:
+            log.warning(
+                "a worker of %s has been busy for over %g s, and gives up its volumes",
+                self._consumer,
+                self._hung_after_s,
+            )
+            self._is_hung, self._granted = True, 0
         request = pb.HeartbeatRequest(
             consumer=self._consumer,
             worker=self._worker,
             cursors=cursor_messages(batch),
             # The feed may take up its grant while this heartbeat is on its way.
             holds=self._following | self._granted,
-            leaves=self._closed.is_set(),
+            leaves=self._closed.is_set() or self._is_hung,
         )
 
         def send() -> None:

@@ -218,3 +218,26 @@ async fn a_feed_that_is_not_read_is_sent_no_more_than_its_credit() {
     tokio::time::sleep(Duration::from_millis(500)).await;
     assert!(wire.answered_bytes() < 5 << 20, "{}", wire.answered_bytes());
 }
+
+#[tokio::test]
+async fn a_hung_worker_gives_up_its_share_and_a_dropped_one_too() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let client = client(&cluster, 0);
+    let follow = Follow::new().volume("shop", None).consumer("orders");
+    let next = async |worker: &mut fencepost::Worker| {
+        tokio::time::timeout(crate::PATIENCE, worker.next()).await.unwrap().unwrap()
+    };
+    bump(&client, "shop", 1).await;
+    let hung = client.work(follow.clone()).await.unwrap();
+    let mut hung = hung.hung_after(std::time::Duration::from_secs(1));
+    assert_eq!(next(&mut hung).await.head.lsn, Lsn(1));
+    let mut healthy = client.work(follow).await.unwrap();
+    let event = next(&mut healthy).await;
+    assert_eq!(event.head.lsn, Lsn(1));
+    bump(&client, "shop", 1).await;
+    let event = next(&mut healthy).await;
+    healthy.ack(&event);
+    drop(healthy);
+    bump(&client, "shop", 1).await;
+    assert_eq!(next(&mut hung).await.head.lsn, Lsn(3));
+}

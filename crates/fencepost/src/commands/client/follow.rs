@@ -37,6 +37,9 @@ pub struct Args {
     /// Shares the consumer's volumes with its other workers, and takes over from one that dies.
     #[arg(long, env = "FENCEPOST_WORKER", requires = "consumer", value_parser = FalseyValueParser::new())]
     worker: bool,
+    /// A worker whose output is not read for this long gives its volumes to the others.
+    #[arg(long, env = "FENCEPOST_HUNG_AFTER", value_name = "SECONDS", default_value_t = fencepost::HUNG_AFTER.as_secs(), value_parser = clap::value_parser!(u64).range(1..))]
+    hung_after: u64,
     /// What the JSON has for each page.
     #[arg(long, env = "FENCEPOST_DETAIL", default_value = "numbers", ignore_case = true)]
     detail: DetailName,
@@ -107,11 +110,15 @@ impl Args {
 impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
         if self.worker {
-            let mut worker = client.work(self.request()?).await?;
+            // From before it joins, or a signal could end it with a share that nobody frees.
+            let mut interrupted = interruption()?;
+            let worker = client.work(self.request()?).await?;
+            let mut worker = worker.hung_after(Duration::from_secs(self.hung_after));
             eprintln!("Joined the workers of this consumer.");
             let printed = tokio::select! {
+                biased;
+                () = &mut interrupted => Ok(()),
                 printed = work(&mut worker, &self, out) => printed,
-                () = interruption()? => Ok(()),
             };
             let left = worker.leave().await;
             return printed.and(left.map_err(Into::into));
