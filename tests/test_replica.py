@@ -2,11 +2,12 @@
 
 import json
 import random
+import shutil
 import sqlite3
 import subprocess
 import threading
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -60,7 +61,7 @@ class Site(ExitStack):
 
     def assert_equal_to_the_volume(self):
         self.cluster.run("export", self.volume, self.folder / "export.db")
-        assert self.file.read_bytes()[100:] == (self.folder / "export.db").read_bytes()[100:]
+        assert self.reader().serialize()[100:] == (self.folder / "export.db").read_bytes()[100:]
         assert self.reader().execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
@@ -74,7 +75,7 @@ def test_readers_see_only_whole_commits_while_it_is_killed_again_and_again(site,
     site.load(BANK)
     assert site.once().returncode == 0
     draws, done, seen, failures = random.Random(1), threading.Event(), [0], []
-    journal = site.file.with_name("replica.db-journal")
+    log = site.file.with_name("replica.db-wal")
 
     def write():
         db, draws = fencepost.connect(site.volume, nodes=site.cluster.urls), random.Random(2)
@@ -104,13 +105,9 @@ def test_readers_see_only_whole_commits_while_it_is_killed_again_and_again(site,
             failures.append(error)
 
     def is_overwriting():
-        """Whether a kill would leave a journal that has to be played back."""
-        try:
-            with journal.open("rb") as file:
-                is_whole = file.read(1) == b"\xd9"
-            return is_whole and site.file.stat().st_mtime_ns > journal.stat().st_mtime_ns
-        except FileNotFoundError:
-            return False
+        """Whether a kill would fall into a commit or its checkpoint."""
+        status = log.stat()
+        return status.st_size > 0 and status.st_mtime_ns != written
 
     threads = [threading.Thread(target=guard, args=[work]) for work in (write, read)]
     for thread in threads:
@@ -119,6 +116,7 @@ def test_readers_see_only_whole_commits_while_it_is_killed_again_and_again(site,
         for life in range(30):
             replica = site.start()
             time.sleep(draws.random() * 0.3)
+            written = log.stat().st_mtime_ns
             while life % 2 and not is_overwriting():
                 assert replica.poll() is None and not failures
             replica.kill()
@@ -146,18 +144,116 @@ def test_an_open_reader_follows_imports_that_repeat_the_headers_counters(site):
     site.assert_equal_to_the_volume()
 
 
-def test_a_long_read_keeps_its_state_and_only_delays_the_replica(site):
+def test_a_long_read_keeps_its_state_and_holds_nobody_up(site):
     site.load(BANK)
     site.start().stdout.readline()
     long, other = site.reader(), site.reader()
     long.execute("BEGIN")
     long.execute("SELECT * FROM steps").fetchall()
     site.load(f"{BANK} UPDATE steps SET count = 1; DELETE FROM accounts; VACUUM")
-    time.sleep(1.5)
-    for db in long, other:
-        assert db.execute("SELECT count(*) FROM accounts").fetchall() == [(300,)]
-    long.execute("COMMIT")
     until(lambda: other.execute("SELECT * FROM steps").fetchall() == [(1,)])
+    # These fill several blocks of the log's index.
+    for step in 2, 3:
+        site.load(f"{BANK.replace('300', '12000')} UPDATE steps SET count = {step}")
+        until(lambda step=step: other.execute("SELECT * FROM steps").fetchall() == [(step,)])
+        site.assert_equal_to_the_volume()
+    assert long.execute("SELECT count(*) FROM accounts").fetchall() == [(300,)]
+    assert long.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+    long.execute("COMMIT")
+    site.cluster.run("sql", site.volume, "UPDATE steps SET count = 4")
+    until(lambda: site.file.with_name("replica.db-wal").stat().st_size == 0)
+    site.assert_equal_to_the_volume()
+
+
+def test_it_stays_current_under_readers_that_never_all_pause(site):
+    site.load(BANK)
+    site.start().stdout.readline()
+    readers = [site.reader(), site.reader()]
+
+    def read_in_relay():
+        readers.reverse()
+        readers[0].execute("BEGIN")
+        [(count,)] = readers[0].execute("SELECT * FROM steps")
+        readers[1].rollback()
+        return count
+
+    for step in range(1, 6):
+        site.cluster.run("sql", site.volume, "UPDATE steps SET count = count + 1")
+        until(lambda step=step: read_in_relay() == step)
+
+
+@pytest.mark.parametrize(
+    "pragma",
+    ["journal_mode = WAL", "journal_mode = DELETE", "wal_checkpoint(TRUNCATE)", "user_version = 0"],
+)
+def test_a_pragma_that_changes_no_data_is_no_local_write(site, pragma):
+    def run():
+        with closing(sqlite3.connect(site.file, timeout=0.1)) as db:
+            db.execute(f"PRAGMA {pragma}").fetchall()
+
+    site.load(BANK)
+    assert site.once().stderr == ""
+    run()
+    site.start().stdout.readline()
+    for step in range(1, 4):
+        with suppress(sqlite3.OperationalError):
+            run()
+        site.cluster.run("sql", site.volume, "UPDATE steps SET count = count + 1")
+        db = site.reader()
+        until(lambda db=db, step=step: db.execute("SELECT * FROM steps").fetchall() == [(step,)])
+    site.assert_equal_to_the_volume()
+    assert not list(site.folder.glob("*-changed-*"))
+
+
+def test_a_log_that_nobody_has_open_is_recovered(site):
+    site.load(BANK)
+    replica = site.start()
+    replica.stdout.readline()
+    long, other = site.reader(), site.reader()
+    long.executescript("BEGIN; SELECT * FROM steps")
+    for step in 1, 2:
+        site.cluster.run("sql", site.volume, "UPDATE steps SET count = count + 1")
+        until(lambda step=step: other.execute("SELECT * FROM steps").fetchall() == [(step,)])
+    replica.kill()
+    replica.wait()
+    # As after a power cut, the index is gone.
+    for suffix in "", "-wal", "-replica":
+        shutil.copy(f"{site.file}{suffix}", site.folder / f"after.db{suffix}")
+    site.file = site.command[3] = site.folder / "after.db"
+    assert site.reader().execute("SELECT * FROM steps").fetchall() == [(2,)]
+    assert site.once().stderr == ""
+
+
+@pytest.mark.parametrize("was_changed", [False, True])
+def test_it_goes_on_in_a_replica_of_release_0_2(site, was_changed):
+    site.load(BANK)
+    site.once()
+    with closing(sqlite3.connect(site.file, isolation_level=None)) as db:
+        db.execute("PRAGMA journal_mode = DELETE")
+        notes = site.file.with_name("replica.db-replica")
+        content = json.loads(notes.read_text())
+        del content["positions"][1:], content["positions"][0]["sum"]
+        content["positions"][0]["counter"] = int.from_bytes(site.file.read_bytes()[24:28])
+        notes.write_text(json.dumps(content))
+        if was_changed:
+            db.execute("DELETE FROM accounts")
+    site.cluster.run("sql", site.volume, "UPDATE steps SET count = 1")
+    assert ("is kept in" in site.once().stderr) == was_changed
+    site.assert_equal_to_the_volume()
+
+
+@pytest.mark.parametrize("write", ["UPDATE steps SET count = 9", "PRAGMA user_version = 9"])
+def test_a_local_write_between_two_runs_is_reported_and_kept(site, write):
+    site.load(BANK)
+    site.once()
+    with closing(sqlite3.connect(site.file, isolation_level=None)) as db:
+        db.execute(write)
+    said = site.once().stderr
+    [copy] = site.folder.glob("replica.db-changed-*")
+    assert f"is kept in {copy}" in said and site.once().stderr == ""
+    with closing(sqlite3.connect(copy)) as db:
+        query = "SELECT count + user_version FROM steps, pragma_user_version"
+        assert db.execute(query).fetchall() == [(9,)]
     site.assert_equal_to_the_volume()
 
 
@@ -190,7 +286,8 @@ def test_a_local_write_is_noticed_and_undone(site):
     site.reader().execute("DELETE FROM accounts")
     site.cluster.run("restore", site.volume, "--lsn", "1")
     assert replica.wait(60) == 1
-    assert site.once().returncode == 0
+    again = site.once()
+    assert again.returncode == 0 and "is kept in" in again.stderr
     site.assert_equal_to_the_volume()
     [position, *_] = json.loads(site.file.with_name("replica.db-replica").read_text())["positions"]
     assert position["cursor"].startswith("2-")

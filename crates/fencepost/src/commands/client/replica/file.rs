@@ -1,7 +1,7 @@
-//! The replica itself: an SQLite file whose pages change under SQLite's own lock and journal.
+//! The replica itself: an SQLite file in WAL mode, so that no reader holds a write up.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::{rc::Rc, time::Duration};
 
@@ -9,156 +9,257 @@ use anyhow::{Context, Result, ensure};
 use fencepost::{Cursor, PAGE_BYTES, PageNo, VolumeName};
 use fencepost_dbfile::Schema;
 use fencepost_dbfile::header::{self, CHANGE_COUNTER, HEADER_BYTES, SCHEMA_COOKIE, number};
-use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Transaction, TransactionBehavior};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::journal;
 use super::position::{Position, PositionFile};
-use super::staged::{Staged, offset, read_page};
+use super::staged::{Staged, offset};
+use super::{RETRY_AFTER, beside, wal::Wal};
 use crate::commands::client::sqlite_file;
 
-/// New readers are kept out while a write waits for the present ones, so it does not wait long.
 const LOCK_PATIENCE: Duration = Duration::from_millis(250);
-/// Each write raises the change counter by this. Another writer raises it by 1, and so is noticed.
-const COUNTER_STEP: u32 = 1001;
-/// SQLite keeps its locks here, and never stores or journals this page.
+/// A longer log is worth a wait for the readers that still use it.
+const LOG_BYTES_LONG: u64 = 16 << 20;
+/// Past this nothing is written until they have left, as one forgotten transaction would fill the disk.
+const LOG_BYTES_MAX: u64 = 1 << 30;
+/// SQLite keeps its locks here, and never stores this page.
 const LOCK_PAGE: PageNo = (1 << 30) / PAGE_BYTES as PageNo;
+/// The header's two bytes that name the journal mode, and what they are in WAL mode.
+const MODE: std::ops::Range<usize> = 18..20;
+const WAL_MODE: u8 = 2;
 
 pub struct Replica {
     path: PathBuf,
-    /// It only takes the lock, and undoes a write that was cut short.
+    /// It takes the lock, makes checkpoints and recovers. While it is open the file stays in WAL mode.
     sqlite: Connection,
-    /// Never closed before `sqlite`, as closing any handle of a file drops the process's locks on it.
-    file: Rc<File>,
-    folder: File,
+    /// Dropped after `sqlite`.
+    wal: Rc<Wal>,
     positions: PositionFile,
-    /// `None` if the file's content is not known to be a state of the volume.
-    position: Option<Position>,
-    counter: u32,
+    position: Position,
+}
+
+pub enum Applied {
+    Done,
+    /// Another program is in the way, for this reason.
+    Blocked(&'static str),
+    /// Another program has committed, and left the content as it was. What is staged may rest on
+    /// pages that it had changed meanwhile.
+    Stale,
 }
 
 impl Replica {
     pub fn open(path: &Path, volume: &VolumeName) -> Result<Self> {
-        // SQLite follows a link, and keeps the journal beside its target.
+        // SQLite follows a link, and keeps the log beside its target.
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         let folder = path.parent().context("that is not a file's name")?;
         let folder = File::open(folder)
             .with_context(|| format!("there is no folder {}", folder.display()))?;
+        let is_new = !path.metadata().is_ok_and(|old| old.len() > 0);
         ensure!(
-            beside(&path, "-replica").exists() || !path.metadata().is_ok_and(|old| old.len() > 0),
+            is_new || beside(&path, "-replica").exists(),
             "it exists, and is not a replica; remove it or choose another name"
         );
         let positions = PositionFile::open(&beside(&path, "-replica"), volume)?;
         let sqlite =
             Connection::open_with_flags(&path, OpenFlags::default() - OpenFlags::SQLITE_OPEN_URI)?;
-        // The first read rolls a journal back.
-        if sqlite.pragma_query_value(None, "schema_version", |row| row.get::<_, i64>(0))? == 0 {
-            sqlite.execute_batch(&format!(
-                "PRAGMA page_size={PAGE_BYTES}; PRAGMA schema_version=1"
-            ))?;
+        let has_changed_mode = patiently(|| enter_wal_mode(&sqlite))?;
+        let lock = patiently(|| lock(&sqlite))?;
+        let wal = Rc::new(Wal::open(&path)?);
+        folder.sync_all()?;
+        wal.look()?;
+        let sum = sum(&wal)?;
+        // The change of mode has raised the counter by one.
+        let counter = number(&wal.read(0)?, CHANGE_COUNTER).wrapping_sub(1);
+        let is_untouched = has_changed_mode && wal.log_bytes()? == 0;
+        let found = positions.find(sum, is_untouched.then_some(counter));
+        if found.is_none() && !(wal.page_count() == 1 && (is_new || positions.is_empty())) {
+            let copy = keep_copy(&path, &wal, sum).context("cannot save its local changes")?;
+            folder.sync_all()?;
+            eprintln!(
+                "Warning: {} is not as this command left it, so another program may have written \
+                 to it. The volume's content will replace it; what it holds now is kept in {}",
+                path.display(),
+                copy.display()
+            );
         }
-        sqlite.pragma_update(None, "journal_mode", "DELETE")?;
-        sqlite.busy_timeout(LOCK_PATIENCE)?;
-        let file = Rc::new(File::options().read(true).write(true).open(&path)?);
-        let counter = number(&read_page(&file, 0)?, CHANGE_COUNTER);
-        let position = positions.find(counter);
-        Ok(Self { path, sqlite, file, folder, positions, position, counter })
+        drop(lock);
+        let position = found.unwrap_or_else(|| Position::unknown(sum));
+        let mut replica = Self { path, sqlite, wal, positions, position };
+        replica.positions.write(vec![replica.position.clone()])?;
+        replica.checkpoint()?;
+        Ok(replica)
     }
 
-    /// The state that the file has.
+    /// The state that the file has, if it is one of the volume's.
     pub fn cursor(&self) -> Option<Cursor> {
-        self.position.as_ref().and_then(Position::cursor)
+        self.position.cursor()
     }
 
     /// Stops trusting the file's content. It stays readable until a whole copy replaces it.
     pub fn forget(&mut self) {
-        self.position = None;
+        self.position = Position::unknown(self.position.sum);
     }
 
     /// Starts to collect changes to the file's state.
     pub fn stage(&self) -> Result<Staged> {
         let spool = tempfile::tempfile_in(self.path.parent().expect("it has a folder"))?;
-        let header = self.position.as_ref().map_or(&[][..], |position| &position.header);
-        Ok(Staged::new(self.file.clone(), spool, header)?)
+        Ok(Staged::new(self.wal.clone(), spool, &self.position.header)?)
     }
 
-    /// Brings the file to the staged state, in one transaction. False if a reader is in the way.
-    pub fn apply(&mut self, staged: &mut Staged) -> Result<bool> {
-        let (counter, page_count) =
-            (self.counter.wrapping_add(COUNTER_STEP), staged.head().page_count);
-        let old_count = (self.file.metadata()?.len() / PAGE_BYTES as u64) as u32;
-        let first = self.first_page(staged, counter, old_count)?;
-        let mut changed = vec![0];
-        for page in staged.pages().filter(|page| ![0, LOCK_PAGE].contains(page)) {
-            if page >= old_count || staged.read(page)? != read_page(&self.file, page)? {
-                changed.push(page);
-            }
+    /// Brings the file to the staged state, in one transaction.
+    pub fn apply(&mut self, staged: &mut Staged) -> Result<Applied> {
+        if self.wal.log_bytes()? > LOG_BYTES_MAX && !self.checkpoint()? {
+            return Ok(Applied::Blocked("a reader's transaction has outlasted 1 GiB of changes"));
         }
-        let overwritten = changed.iter().copied().filter(|page| *page < old_count);
-        let cut_off = (page_count..old_count).filter(|page| *page != LOCK_PAGE);
-        let saved = Vec::from_iter(overwritten.chain(cut_off));
-        let position = Position::new(counter, staged.head(), &staged.read(0)?[..HEADER_BYTES]);
-        self.positions
-            .write([position.clone()].into_iter().chain(self.position.clone()).collect())?;
-
-        let lock = match self.sqlite.transaction_with_behavior(TransactionBehavior::Exclusive) {
-            Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {
-                return Ok(false);
-            }
-            lock => lock?,
+        let Some(lock) = unless_busy(lock(&self.sqlite))? else {
+            return Ok(Applied::Blocked("another program holds the write lock"));
         };
-        ensure!(
-            number(&read_page(&self.file, 0)?, CHANGE_COUNTER) == self.counter
-                && self.path.metadata().map(|named| named.ino()).ok()
-                    == Some(self.file.metadata()?.ino()),
-            "another program has changed or removed {}; start again to overwrite it, and open it \
-             only for reading",
-            self.path.display()
-        );
-        let journal = beside(&self.path, "-journal");
-        journal::write(&journal, &self.file, old_count, &saved)?;
-        self.folder.sync_all()?;
-        self.file.write_all_at(&first, 0)?;
-        for &page in &changed[1..] {
-            self.file.write_all_at(&staged.read(page)?, offset(page))?;
+        let (wal, path) = (&*self.wal, self.path.display());
+        ensure!(wal.is_at(&self.path), "another program has removed {path} or its log");
+        if wal.look()? {
+            ensure!(
+                sum(wal)? == self.position.sum,
+                "another program has written to {path}, which is only for reading; the next start \
+                 keeps a copy of it, and then overwrites it"
+            );
+            return Ok(Applied::Stale);
         }
-        self.file.set_len(offset(page_count))?;
-        self.file.sync_data()?;
-        fs::remove_file(journal)?;
-        self.folder.sync_all()?;
+        let (page_count, first) = (staged.head().page_count, first_page(wal, staged)?);
+        let content = |page| if page == 0 { Ok(first.clone()) } else { staged.read(page) };
+        let (changed, sum) = changes(wal, self.position.sum, staged, content)?;
+        let position = Position::new(sum, staged.head(), &staged.read(0)?[..HEADER_BYTES]);
+        self.positions.write(vec![position.clone(), self.position.clone()])?;
+        wal.append(&changed, page_count, content)?;
         lock.rollback()?;
+        // SQLite takes the commit for its own, and would keep the first page that it has cached.
+        self.sqlite.execute_batch("PRAGMA shrink_memory")?;
 
-        (self.counter, self.position) = (counter, Some(position));
+        self.position = position;
         *staged = self.stage()?;
-        Ok(true)
+        self.checkpoint()?;
+        Ok(Applied::Done)
     }
 
-    /// The volume's first page, with counters that make readers drop what they have cached. The
-    /// volume's own would not do: an import or a restore can bring the same ones with other content.
-    fn first_page(&self, staged: &Staged, counter: u32, old_count: u32) -> Result<Vec<u8>> {
-        let (mut first, old_first) = (staged.read(0)?, read_page(&self.file, 0)?);
-        let (lsn, page_count) = (staged.head().lsn, staged.head().page_count);
-        ensure!(
-            header::is_sqlite(&first)
-                && header::usable_bytes(&first).is_some()
-                && sqlite_file::whole_size(&first, offset(page_count)) == offset(page_count),
-            "at LSN {lsn} the volume is not an SQLite database with pages of {PAGE_BYTES} bytes"
-        );
-        let old = Schema::read(|page| {
-            (page < old_count).then(|| read_page(&self.file, page).map(Into::into)).transpose()
-        })?;
-        let new = Schema::read(|page| {
-            (page < page_count).then(|| staged.read(page).map(Into::into)).transpose()
-        })?;
-        let cookie = number(&old_first, SCHEMA_COOKIE).wrapping_add((!old.survives(&new)).into());
-        first[SCHEMA_COOKIE..][..4].copy_from_slice(&cookie.to_be_bytes());
-        sqlite_file::leave_wal_mode(&mut first);
-        sqlite_file::stamp(&mut first, counter, page_count);
-        Ok(first)
+    /// Moves the log into the file, as far as readers allow, and says whether that has emptied it.
+    fn checkpoint(&self) -> Result<bool> {
+        let is_long = self.wal.log_bytes()? > LOG_BYTES_LONG;
+        self.sqlite.busy_timeout(if is_long { LOCK_PATIENCE } else { Duration::ZERO })?;
+        let is_busy =
+            self.sqlite.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
+        Ok(unless_busy(is_busy)? == Some(false))
     }
 }
 
-fn beside(path: &Path, suffix: &str) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    name.push(suffix);
-    name.into()
+/// Says whether the file was in another mode.
+fn enter_wal_mode(sqlite: &Connection) -> rusqlite::Result<bool> {
+    // Readers that may not write to the folder need the log's files to stay.
+    sqlite.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    sqlite.busy_timeout(LOCK_PATIENCE)?;
+    // A schema that this SQLite cannot parse is then no error. The first read recovers from a crash.
+    sqlite.execute_batch("PRAGMA writable_schema = ON")?;
+    if sqlite.pragma_query_value(None, "page_count", |row| row.get::<_, i64>(0))? == 0 {
+        sqlite.execute_batch(&format!("PRAGMA page_size={PAGE_BYTES}; PRAGMA schema_version=1"))?;
+    }
+    let mode: String = sqlite.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
+    sqlite.pragma_update(None, "journal_mode", "WAL")?;
+    Ok(mode != "wal")
+}
+
+fn lock(sqlite: &Connection) -> rusqlite::Result<Transaction<'_>> {
+    sqlite.busy_timeout(LOCK_PATIENCE)?;
+    Transaction::new_unchecked(sqlite, TransactionBehavior::Immediate)
+}
+
+fn unless_busy<T>(result: rusqlite::Result<T>) -> rusqlite::Result<Option<T>> {
+    match result {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn patiently<T>(mut step: impl FnMut() -> rusqlite::Result<T>) -> rusqlite::Result<T> {
+    loop {
+        if let Some(done) = unless_busy(step())? {
+            return Ok(done);
+        }
+        eprintln!("Warning: another program's transaction keeps the file locked; still trying");
+        std::thread::sleep(RETRY_AFTER);
+    }
+}
+
+/// The pages to write, and the file's sum after that.
+fn changes(
+    wal: &Wal,
+    mut sum: u64,
+    staged: &Staged,
+    content: impl Fn(PageNo) -> std::io::Result<Vec<u8>>,
+) -> Result<(Vec<PageNo>, u64)> {
+    let (old_count, page_count) = (wal.page_count(), staged.head().page_count);
+    let kept = staged.pages().filter(|page| *page < old_count);
+    let resized = old_count.min(page_count)..old_count.max(page_count);
+    let mut changed = Vec::new();
+    for page in kept.chain(resized).filter(|page| *page != LOCK_PAGE) {
+        let old = (page < old_count).then(|| wal.read(page)).transpose()?;
+        let new = (page < page_count).then(|| content(page)).transpose()?;
+        if old != new {
+            changed.extend(new.is_some().then_some(page));
+            let [old, new] = [old, new].map(|data| data.map_or(0, |data| hash(page, data)));
+            sum = sum.wrapping_sub(old).wrapping_add(new);
+        }
+    }
+    Ok((changed, sum))
+}
+
+/// Names the file's content. In WAL mode no counter shows that another program has written.
+fn sum(wal: &Wal) -> Result<u64> {
+    let mut pages = (0..wal.page_count()).filter(|page| *page != LOCK_PAGE);
+    pages.try_fold(0u64, |sum, page| Ok(sum.wrapping_add(hash(page, wal.read(page)?))))
+}
+
+fn hash(page: PageNo, mut data: Vec<u8>) -> u64 {
+    if page == 0 {
+        // A change of journal mode writes these, with the counters and SQLite's version.
+        for unimportant in [MODE, CHANGE_COUNTER..CHANGE_COUNTER + 4, 92..HEADER_BYTES] {
+            data[unimportant].fill(0);
+        }
+    }
+    xxh3_64_with_seed(&data, page.into())
+}
+
+/// Copies the file to a name that only this content gets.
+fn keep_copy(path: &Path, wal: &Wal, sum: u64) -> Result<PathBuf> {
+    let name = beside(path, &format!("-changed-{sum:016x}"));
+    let file = File::create(&name)?;
+    file.set_permissions(path.metadata()?.permissions())?;
+    let mut copy = BufWriter::new(&file);
+    for page in 0..wal.page_count() {
+        copy.write_all(&if page == LOCK_PAGE { vec![0; PAGE_BYTES] } else { wal.read(page)? })?;
+    }
+    copy.flush()?;
+    file.sync_all()?;
+    Ok(name)
+}
+
+/// The volume's first page, with counters that make readers drop what they have cached. The
+/// volume's own would not do: an import or a restore can bring the same ones with other content.
+fn first_page(wal: &Wal, staged: &Staged) -> Result<Vec<u8>> {
+    let (mut first, old_first) = (staged.read(0)?, wal.read(0)?);
+    let (lsn, page_count) = (staged.head().lsn, staged.head().page_count);
+    ensure!(
+        header::is_sqlite(&first)
+            && header::usable_bytes(&first).is_some()
+            && sqlite_file::whole_size(&first, offset(page_count)) == offset(page_count),
+        "at LSN {lsn} the volume is not an SQLite database with pages of {PAGE_BYTES} bytes"
+    );
+    let old = Schema::read(|page| {
+        (page < wal.page_count()).then(|| wal.read(page).map(Into::into)).transpose()
+    })?;
+    let new = Schema::read(|page| {
+        (page < page_count).then(|| staged.read(page).map(Into::into)).transpose()
+    })?;
+    let cookie = number(&old_first, SCHEMA_COOKIE).wrapping_add((!old.survives(&new)).into());
+    first[SCHEMA_COOKIE..][..4].copy_from_slice(&cookie.to_be_bytes());
+    first[MODE].fill(WAL_MODE);
+    sqlite_file::stamp(&mut first, number(&old_first, CHANGE_COUNTER).wrapping_add(1), page_count);
+    Ok(first)
 }

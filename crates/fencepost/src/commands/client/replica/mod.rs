@@ -5,11 +5,12 @@
 //! states that the volume had, and never wait for the network.
 
 mod file;
-mod journal;
 mod position;
 mod staged;
+mod wal;
 
-use std::{path::PathBuf, time::Duration};
+use std::path::{Path, PathBuf};
+use std::{ops::ControlFlow, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::FalseyValueParser;
@@ -18,13 +19,13 @@ use futures::{TryStreamExt, future::OptionFuture};
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::file::Replica;
+use self::file::{Applied, Replica};
 use super::{Run, follow::warn};
 use crate::commands::output::{Output, printable};
 
-/// After a write, readers get the file for at least this long, and for three times as long as it took.
+/// After a write, commits gather for at least this long, and for three times as long as it took.
 const REST_MIN: Duration = Duration::from_millis(50);
-/// The wait after a reader would not let go, or after no node answered.
+/// The wait after another program would not let go, or after no node answered.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -37,14 +38,22 @@ pub struct Args {
     once: bool,
 }
 
+fn beside(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}
+
 impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
-        // This also undoes a write that a crash cut short, which must not wait for the network.
+        // This also recovers from a write that a crash cut short, which must not wait for the network.
         let mut replica = Replica::open(&self.file, &self.volume)
             .with_context(|| format!("cannot keep a replica in {}", self.file.display()))?;
         loop {
-            let Err(error) = self.keep_current(client, &mut replica, out).await else {
-                return Ok(());
+            let error = match self.keep_current(client, &mut replica, out).await {
+                Ok(ControlFlow::Break(())) => return Ok(()),
+                Ok(ControlFlow::Continue(())) => continue,
+                Err(error) => error,
             };
             match error.downcast_ref::<fencepost::Error>().map(|error| (error, error.kind())) {
                 // The file's state is not in the history, or the commits after it are gone.
@@ -74,7 +83,7 @@ impl Args {
         client: &Client,
         replica: &mut Replica,
         out: &mut Output,
-    ) -> Result<()> {
+    ) -> Result<ControlFlow<()>> {
         let volume = self.volume.as_str();
         let start = client.snapshot(volume, At::Head).await?;
         ensure!(start.page_count() > 0, "{volume} has no pages; the file stays as it is");
@@ -108,20 +117,22 @@ impl Args {
                 has_reported = true;
             }
             if self.once && has_reported {
-                return Ok(());
+                return Ok(ControlFlow::Break(()));
             }
             ensure!(!has_ended, "{volume} was deleted; the file keeps its state at LSN {lsn}");
             let write_at = due.filter(|_| !is_inside_commit);
             if write_at.is_some_and(|at| at <= Instant::now()) {
                 let began = Instant::now();
-                if replica.apply(&mut staged)? {
-                    writable_at = Instant::now() + REST_MIN.max(3 * began.elapsed());
-                    due = None;
-                } else {
-                    eprintln!(
-                        "Warning: a reader's transaction keeps the file behind; still trying"
-                    );
-                    due = Some(Instant::now() + RETRY_AFTER);
+                match replica.apply(&mut staged)? {
+                    Applied::Done => {
+                        writable_at = Instant::now() + REST_MIN.max(3 * began.elapsed());
+                        due = None;
+                    }
+                    Applied::Blocked(why) => {
+                        eprintln!("Warning: {why}, which keeps the file behind; still trying");
+                        due = Some(Instant::now() + RETRY_AFTER);
+                    }
+                    Applied::Stale => return Ok(ControlFlow::Continue(())),
                 }
                 continue;
             }

@@ -1,7 +1,7 @@
 //! The file beside a replica that says which state of which volume it has.
 //!
 //! Two files cannot change at once. So before each write of the replica, this one is given both the
-//! old position and the new, and the replica's change counter tells which is true.
+//! old position and the new, and the sum of the replica's pages tells which is true.
 
 use std::fs::{File, TryLockError};
 use std::{io::Read, os::unix::fs::FileExt, path::Path};
@@ -10,10 +10,14 @@ use anyhow::{Result, bail, ensure};
 use fencepost::{Cursor, Head, VolumeName};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Position {
-    /// The change counter that the replica has in this state.
-    pub counter: u32,
+    /// The sum of the hashes of the replica's pages in this state.
+    #[serde(default)]
+    pub sum: u64,
+    /// Release 0.2 wrote the replica's change counter instead.
+    #[serde(default, skip_serializing)]
+    counter: Option<u32>,
     /// As `LSN-CHECKSUM`.
     cursor: String,
     /// The commit's time, for people.
@@ -23,9 +27,14 @@ pub struct Position {
 }
 
 impl Position {
-    pub fn new(counter: u32, head: &Head, header: &[u8]) -> Self {
+    pub fn new(sum: u64, head: &Head, header: &[u8]) -> Self {
         let (cursor, time) = (Cursor::from(*head).to_string(), head.time.to_string());
-        Self { counter, cursor, time, header: header.into() }
+        Self { sum, counter: None, cursor, time, header: header.into() }
+    }
+
+    /// Content that may be overwritten, and is not known to be a state of the volume.
+    pub fn unknown(sum: u64) -> Self {
+        Self { sum, ..Self::default() }
     }
 
     pub fn cursor(&self) -> Option<Cursor> {
@@ -56,7 +65,7 @@ impl PositionFile {
         }
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        // If a power cut tore it, the replica is whole all the same, and is compared page by page.
+        // If a power cut tore it, the replica is whole all the same, and is taken for a changed one.
         let unknown = |_| Content { volume: volume.clone(), positions: Vec::new() };
         let content = serde_json::from_slice(&bytes).unwrap_or_else(unknown);
         ensure!(
@@ -67,8 +76,13 @@ impl PositionFile {
         Ok(Self { file, content })
     }
 
-    pub fn find(&self, counter: u32) -> Option<Position> {
-        self.content.positions.iter().find(|position| position.counter == counter).cloned()
+    pub fn find(&self, sum: u64, counter: Option<u32>) -> Option<Position> {
+        let fits = |old: &&Position| old.counter.map_or(old.sum == sum, |old| Some(old) == counter);
+        self.content.positions.iter().find(fits).map(|found| Position { sum, ..found.clone() })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.content.positions.is_empty()
     }
 
     pub fn write(&mut self, positions: Vec<Position>) -> Result<()> {

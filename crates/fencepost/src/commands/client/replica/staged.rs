@@ -4,6 +4,8 @@ use std::{collections::BTreeSet, fs::File, io, os::unix::fs::FileExt, rc::Rc};
 
 use fencepost::{Head, PAGE_BYTES, PageNo};
 
+use super::wal::Wal;
+
 /// Where a page starts in a file.
 pub fn offset(page: PageNo) -> u64 {
     u64::from(page) * PAGE_BYTES as u64
@@ -15,7 +17,7 @@ pub fn read_page(file: &File, page: PageNo) -> io::Result<Vec<u8>> {
 }
 
 pub struct Staged {
-    replica: Rc<File>,
+    replica: Rc<Wal>,
     replica_pages: u32,
     /// A sparse file with each staged page in its place, so that memory stays small.
     spool: File,
@@ -25,8 +27,8 @@ pub struct Staged {
 
 impl Staged {
     /// The state of the replica, whose own header gives way to the volume's.
-    pub fn new(replica: Rc<File>, spool: File, header: &[u8]) -> io::Result<Self> {
-        let replica_pages = (replica.metadata()?.len() / PAGE_BYTES as u64) as u32;
+    pub fn new(replica: Rc<Wal>, spool: File, header: &[u8]) -> io::Result<Self> {
+        let replica_pages = replica.page_count();
         let head = Head { page_count: replica_pages, ..Head::default() };
         let mut staged = Self { replica, replica_pages, spool, pages: BTreeSet::new(), head };
         staged.write(0, 0, header).map(|()| staged)
@@ -63,7 +65,7 @@ impl Staged {
     pub fn read(&self, page: PageNo) -> io::Result<Vec<u8>> {
         match self.pages.contains(&page) {
             true => read_page(&self.spool, page),
-            false if page < self.replica_pages => read_page(&self.replica, page),
+            false if page < self.replica_pages => self.replica.read(page),
             false => Ok(vec![0; PAGE_BYTES]),
         }
     }
