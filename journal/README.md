@@ -53,6 +53,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Turns over HTTP](http-turns.md)
 - [The Rust client](client.md)
 - [Clients keep their pages, and are sent changes](client-cache.md)
+- [One page cache for a process](shared-page-cache.md)
 - [Metrics and the status page](status.md)
 
 ## SQL
@@ -72,6 +73,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Rows from pages](rows.md)
 - [A feed of rows that is behind](late-row-feeds.md)
 - [A replica and a sink that survive `kill -9`](replica-and-sink.md)
+- [A replica that no reader holds up](replica-wal.md)
 
 ## Testing and measuring
 

@@ -10,6 +10,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod ahead;
 mod copies;
 mod trees;
 mod view;
@@ -17,9 +18,10 @@ mod view;
 use std::sync::Arc;
 
 use fencepost_core::{Have, Head, PAGE_BYTES, PageNo, Update, VolumeName};
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 
-use copies::{Copies, CopyId};
+pub use ahead::Allowance;
+use copies::{Copies, CopyId, Key};
 pub use trees::{Children, Trees};
 pub use view::View;
 
@@ -28,7 +30,10 @@ const BEHIND_MIN: u64 = 16;
 
 /// A client's pages of all volumes, within one budget. Clones share it.
 #[derive(Clone)]
-pub struct PageCache(Arc<Mutex<Copies>>);
+pub struct PageCache {
+    copies: Arc<RwLock<Copies>>,
+    cluster: u64,
+}
 
 /// What the cache had of a volume when a request was made.
 #[derive(Clone, Debug, Default)]
@@ -41,15 +46,30 @@ pub struct Held {
 }
 
 impl PageCache {
-    /// A cache that holds up to `bytes` of pages.
+    /// A cache that holds up to `bytes` of pages, with those that are on their way to it.
     pub fn new(bytes: u64) -> Self {
-        Self(Arc::new(Mutex::new(Copies::new(bytes / PAGE_BYTES as u64))))
+        Self { copies: Arc::new(RwLock::new(Copies::new(bytes / PAGE_BYTES as u64))), cluster: 0 }
+    }
+
+    /// A cache within the same budget, whose volumes have nothing to do with this one's.
+    #[must_use]
+    pub fn for_another_cluster(&self) -> Self {
+        Self { copies: self.copies.clone(), cluster: self.copies.write().new_id().0 }
+    }
+
+    /// Changes the budget, and evicts what no longer fits.
+    pub fn resize(&self, bytes: u64) {
+        self.copies.write().resize(bytes / PAGE_BYTES as u64);
+    }
+
+    fn key(&self, volume: &VolumeName) -> Key {
+        (self.cluster, volume.clone())
     }
 
     /// The state that is cached of a volume, and which of `pages` are.
     pub fn held(&self, volume: &VolumeName, pages: &[PageNo]) -> Held {
-        let copies = self.0.lock();
-        let Some(copy) = copies.get(volume) else { return Held::default() };
+        let copies = self.copies.read();
+        let Some(copy) = copies.get(&self.key(volume)) else { return Held::default() };
         let pages = pages.iter().copied().filter(|page| copies.has(copy.id, *page)).collect();
         // A commit costs about as much to send as a page.
         let behind_max = copy.pages_kept.min(copies.capacity()).max(BEHIND_MIN);
@@ -61,8 +81,18 @@ impl PageCache {
         // Another transaction may have moved the copy past this update since the request.
         let (from, known) =
             (update.from, held.id.filter(|_| held.have.state.is_same(&update.from)));
+        let volume = &self.key(volume);
         View::new(self, volume, update, |copies| {
-            known.unwrap_or_else(|| copies.restart(volume, from))
+            // The answer condemns only the copy that was asked about, and not what others have made
+            // of it since.
+            let is_newer = copies.get(volume).is_some_and(|copy| {
+                Some(copy.id) != held.id || !copy.state.is_same(&held.have.state)
+            });
+            match known {
+                Some(known) => known,
+                None if is_newer => copies.new_id(),
+                None => copies.restart(volume, from),
+            }
         })
     }
 
@@ -81,12 +111,12 @@ impl PageCache {
     /// A view of a durable state. Unless that is the copy's, it caches pages for itself alone.
     pub fn view_at(&self, volume: &VolumeName, state: Head) -> View {
         let update = Update { from: state, changes: Vec::new(), durable: state.lsn };
-        View::new(self, volume, update, Copies::new_id)
+        View::new(self, &self.key(volume), update, Copies::new_id)
     }
 
     /// Up to `limit` pages that are worth fetching ahead of need: first those that other writers
     /// have changed since the last call, and with `whole` then the rest, if the volume fits.
     pub fn wanted(&self, volume: &VolumeName, limit: usize, whole: bool) -> Vec<PageNo> {
-        self.0.lock().wanted(volume, limit, whole)
+        self.copies.write().wanted(&self.key(volume), limit, whole)
     }
 }

@@ -1,15 +1,15 @@
 //! One state of a volume, as far as the cache can give it.
 
-use fencepost_core::{Head, Lsn, Page, PageNo, Proposal, Update, VolumeName, zero_page};
+use fencepost_core::{Head, Lsn, Page, PageNo, Proposal, Update, zero_page};
 use rustc_hash::FxHashSet;
 
-use crate::PageCache;
-use crate::copies::{Copies, CopyId, Entry, patched};
+use crate::copies::{Copies, CopyId, Entry, Key, patched};
+use crate::{Allowance, PageCache};
 
 /// A volume's copy with some changes on top. It stays at its state while the copy moves on.
 pub struct View {
     cache: PageCache,
-    volume: VolumeName,
+    volume: Key,
     /// A copy whose history includes `update.from`.
     copy: CopyId,
     update: Update,
@@ -22,12 +22,12 @@ impl View {
     /// `other_copy` gives the copy to use if the volume's is not at one of the update's states.
     pub(crate) fn new(
         cache: &PageCache,
-        volume: &VolumeName,
+        volume: &Key,
         update: Update,
         other_copy: impl FnOnce(&mut Copies) -> CopyId,
     ) -> Self {
         let (copy, aside) = {
-            let copies = &mut *cache.0.lock();
+            let copies = &mut *cache.copies.write();
             let on_the_way = copies.get(volume).filter(|c| position(&update, &c.state).is_some());
             (on_the_way.map(|copy| copy.id).unwrap_or_else(|| other_copy(copies)), copies.new_id())
         };
@@ -59,8 +59,13 @@ impl View {
         self.head().lsn.since(self.update.durable)
     }
 
+    /// A part of the budget for pages that are fetched ahead. It is empty at first.
+    pub fn allowance(&self) -> Allowance {
+        Allowance::new(self.cache.clone())
+    }
+
     pub(crate) fn room(&self) -> usize {
-        self.cache.0.lock().room()
+        self.cache.copies.read().room()
     }
 
     /// The page, if that costs no request. Pages past the end are zeros.
@@ -89,7 +94,7 @@ impl View {
 
     /// The page as it is cached, and how many of the changes that includes.
     fn start_of(&self, page: PageNo) -> (Option<Page>, usize) {
-        let copies = self.cache.0.lock();
+        let copies = self.cache.copies.read();
         if let Some(entry) = copies.page(self.aside, page) {
             let included = self.update.changes.partition_point(|c| c.head.lsn <= entry.since);
             return (Some(entry.content.clone()), included);
@@ -106,13 +111,21 @@ impl View {
         if page >= self.head().page_count {
             return;
         }
+        let (copies, changes) = (&mut *self.cache.copies.write(), &self.update.changes);
         // A copy of the bytes, or one page would keep its whole message in memory.
-        let content = Page::copy_from_slice(content);
-        let (copies, changes) = (&mut *self.cache.0.lock(), &self.update.changes);
+        let content = copies.page_from(content);
         let altered = changes.iter().rposition(|change| change.alters(page));
         let since = altered.map_or(self.update.from.lsn, |last| changes[last].head.lsn);
-        // The page is the same in all states after the change that last altered it.
-        if self.copy_position(copies).is_some_and(|position| Some(position) > altered) {
+        let copy = copies.get(&self.volume).filter(|copy| copy.id == self.copy);
+        let fitting = copy.map(|copy| (copy, copies.unchanged_since(copy, page))).and_then(
+            |(copy, unchanged)| match position(&self.update, &copy.state) {
+                // The page is the same in all states after the change that last altered it.
+                Some(position) => (Some(position) > altered).then_some(unchanged.min(since)),
+                // Another transaction has moved the copy on, and the two have `from` in common.
+                None => (altered.is_none() && unchanged <= since).then_some(unchanged),
+            },
+        );
+        if let Some(since) = fitting {
             copies.keep(&self.volume, page, Entry { content, since });
         } else {
             copies.set_aside(self.aside, page, Entry { content, since });
@@ -137,7 +150,7 @@ impl View {
 
     /// Moves the copy on to the last durable state, if it is on the way there.
     fn pass_on_durable(&mut self) {
-        let copies = &mut *self.cache.0.lock();
+        let copies = &mut *self.cache.copies.write();
         let Some(position) = self.copy_position(copies) else { return };
         let Update { from, changes, durable } = &mut self.update;
         let end = changes.partition_point(|change| change.head.lsn <= *durable).max(position);
@@ -156,7 +169,7 @@ impl View {
 
     fn drop_aside(&mut self) {
         for page in self.pages_aside.drain() {
-            self.cache.0.lock().take(self.aside, page);
+            self.cache.copies.write().discard(self.aside, page);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fencepost_cache::{Held, PageCache, View};
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
-    Bulk, Changes, Commit, CommitId, Head, Lsn, PAGE_BYTES, Page, PageNo, Proposal, Resize,
+    Bulk, Change, Changes, Commit, CommitId, Head, Lsn, PAGE_BYTES, Page, PageNo, Proposal, Resize,
     Timestamp, Update, VolumeName, Write, zero_page,
 };
 use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
@@ -41,6 +41,8 @@ enum Step {
     /// A view's transaction is confirmed, or commits, if nothing has come between.
     Finish(Index, Option<Edit>),
     Close(Index),
+    /// Another volume changes so much that the cache forgets when pages last changed.
+    Flood,
 }
 
 fn edits() -> impl Strategy<Value = Edit> {
@@ -66,6 +68,7 @@ fn steps() -> impl Strategy<Value = Step> {
         8 => (index(), 0..PAGES).prop_map(|(index, page)| Step::Fetch(index, page)),
         3 => (index(), prop::option::of(edits())).prop_map(|(i, edit)| Step::Finish(i, edit)),
         1 => index().prop_map(Step::Close),
+        1 => Just(Step::Flood),
     ]
 }
 
@@ -212,8 +215,17 @@ impl World {
             Step::Extend(index) if views > 0 => self.extend(index.index(views)),
             Step::Finish(index, edit) if views > 0 => self.finish(index.index(views), edit),
             Step::Close(index) if views > 0 => drop(self.views.remove(index.index(views))),
+            Step::Flood => self.flood(),
             _ => {}
         }
+    }
+
+    fn flood(&self) {
+        let (from, other) = (Head::default(), self.cache.for_another_cluster());
+        let head = Head { lsn: Lsn(1), ..from };
+        let change = Change { head, writes: Vec::new(), dropped: (0..510).collect() };
+        let update = Update { from, changes: vec![change], durable: head.lsn };
+        other.update(&self.volume, &Held::default(), update);
     }
 
     fn begin(&mut self) {
@@ -277,6 +289,49 @@ fn a_large_commit_drops_only_its_pages() {
     world.commit(patch(4));
     world.begin();
     assert_eq!(world.lacking(), [1, 4]);
+}
+
+#[test]
+fn a_reader_that_the_copy_has_left_behind_shares_the_pages_that_have_not_changed() {
+    let mut world = World::new();
+    world.begin();
+    world.run(Step::Commit(patch(3)));
+    world.run(Step::Store);
+    world.begin();
+    world.views.swap(0, 1);
+    world.fetch_all();
+    assert_eq!(world.lacking(), [0; 0]);
+    world.begin();
+    assert_eq!(world.lacking(), [3]);
+}
+
+#[test]
+fn a_late_answer_does_not_drop_the_pages_that_others_have_cached_since() {
+    let mut world = World::new();
+    let early = world.cache.held(&world.volume, &[]);
+    world.begin();
+    world.fetch_all();
+    world.run(Step::Commit(patch(3)));
+    world.run(Step::Store);
+    world.answer(&early, false);
+    world.begin();
+    assert_eq!(world.lacking(), [0; 0]);
+}
+
+#[test]
+fn another_cluster_shares_the_budget_and_no_pages() {
+    let mut world = World::new();
+    world.cache.resize(64 << 20);
+    world.begin();
+    world.fetch_all();
+    let (other, head) = (world.cache.for_another_cluster(), world.tip().head);
+    assert_eq!(other.view_at(&world.volume, head).page(0), None);
+    let mut large = other.view_at(&world.volume, Head { page_count: 9000, ..head });
+    (0..9000).for_each(|page| large.keep(page, &[]));
+    let cached = || (0..9000).filter(|page| large.page(*page).is_some()).count();
+    assert_eq!(cached(), 9000);
+    world.cache.resize(0);
+    assert!(cached() <= 512);
 }
 
 proptest! {

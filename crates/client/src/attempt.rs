@@ -231,7 +231,7 @@ impl Attempt {
 
     /// As [`View::read_ahead`].
     pub fn read_ahead(&mut self, pages: &[PageNo]) {
-        if let Pages::Cached(view) = &self.pages {
+        if let Pages::Cached(view) = &mut self.pages {
             self.coming.request(view, pages, |pages| {
                 let (place, number) = (self.place.clone(), self.ticket.number());
                 async move { place.fetch(number, &pages).await }

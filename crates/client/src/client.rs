@@ -56,6 +56,24 @@ impl Client {
         Self { nodes: self.nodes, cache: PageCache::new(bytes), upkeep: Arc::default() }
     }
 
+    /// The same client with the page cache of `other`, which must use the same cluster. Their tokens
+    /// may differ, as a node checks the start of each transaction.
+    #[must_use]
+    pub fn with_pages_of(self, other: &Self) -> Self {
+        Self { nodes: self.nodes, cache: other.cache.clone(), upkeep: other.upkeep.clone() }
+    }
+
+    /// The same client with pages of its own, which count towards the size of `other`'s cache.
+    #[must_use]
+    pub fn with_budget_of(self, other: &Self) -> Self {
+        Self { nodes: self.nodes, cache: other.cache.for_another_cluster(), upkeep: Arc::default() }
+    }
+
+    /// Changes the size of the page cache, for all clients that share it.
+    pub fn resize_page_cache(&self, bytes: u64) {
+        self.cache.resize(bytes);
+    }
+
     /// The URL of the first node or, while that one fails, of one that stands in for it.
     pub fn node(&self) -> &str {
         &self.nodes.get(self.nodes.current()).url

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 
-use crate::{Client, VolumeName};
+use crate::{Client, VolumeName, upkeep::Volume};
 
 /// 1 MiB. One such request is in flight at a time, so a commit waits for at most one on a thin link.
 const BATCH_PAGES: usize = 256;
@@ -20,12 +20,14 @@ pub async fn run(Client { nodes, cache, upkeep }: Client, volume: VolumeName) {
     drop(nodes);
     while let Some(nodes) = handle.upgrade() {
         let client = Client { nodes, cache: cache.clone(), upkeep: upkeep.clone() };
-        let Some(pause) = step(&client, &volume).await else { break };
+        let Some(pause) = step(&client, &volume).await else { return };
         drop(client);
         if !pause.is_zero() {
             sleep(pause).await;
         }
     }
+    // Another client that shares the cache may start it again.
+    upkeep.with(&volume, Volume::end_prefetch);
 }
 
 /// Fetches one batch, and gives the pause before the next. `None` if there is to be none.
@@ -52,6 +54,11 @@ async fn step(client: &Client, name: &VolumeName) -> Option<Duration> {
         Ok(_) if pages.is_empty() => REFRESH_GAP,
         Ok(_) => Duration::ZERO,
         // The next transaction meets the same failure, and reports it.
-        Err(_) => FAILURE_GAP,
+        Err(error) if error.kind().is_transient() => FAILURE_GAP,
+        // This client's token may have expired, and another's not.
+        Err(_) => {
+            upkeep.with(name, Volume::end_prefetch);
+            return None;
+        }
     })
 }

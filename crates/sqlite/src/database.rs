@@ -325,6 +325,7 @@ impl Database {
     pub fn unlock(&mut self) {
         self.unlock_writing();
         self.phase = Phase::Unlocked;
+        self.durable.end_read_ahead();
         self.end_note();
     }
 

@@ -18,6 +18,7 @@ mod pragma;
 mod process;
 mod read_ahead;
 mod remote;
+mod sharing;
 mod state;
 mod statement;
 mod turn;

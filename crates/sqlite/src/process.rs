@@ -10,10 +10,12 @@ use libsqlite3_sys as sys;
 
 use crate::driver::Driver;
 use crate::fault::{Fault, Result};
+use crate::sharing::Sharing;
 
 pub struct Process {
     id: u32,
     pub driver: Driver,
+    pub sharing: Sharing,
     writers: Mutex<Vec<Writer>>,
 }
 
@@ -31,8 +33,8 @@ impl Process {
         if let Some(process) = current.filter(|process| process.is_current()) {
             return Ok(process);
         }
-        let process =
-            Self { id: std::process::id(), driver: Driver::start()?, writers: Mutex::default() };
+        let (sharing, writers) = Default::default();
+        let process = Self { id: std::process::id(), driver: Driver::start()?, sharing, writers };
         Ok(*current.insert(Box::leak(Box::new(process))))
     }
 
@@ -113,6 +115,6 @@ fn forked() -> Fault {
     Fault::new(sys::SQLITE_IOERR, message)
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -14,6 +14,7 @@ use crate::{
     options::Options,
     patience::{CHECK_EVERY, Patience},
     process::{Bound, Process},
+    sharing::Member,
     state::{Durable, State},
 };
 
@@ -23,7 +24,7 @@ const DURABLE_POLL: Duration = Duration::from_millis(5);
 
 pub struct Remote {
     pub options: Options,
-    client: Bound<Client>,
+    client: Bound<Member>,
 }
 
 impl Remote {
@@ -78,7 +79,7 @@ impl Remote {
     }
 
     pub fn view_at(&mut self, head: Head) -> Result<Bound<View>> {
-        let view = self.client.get()?.view_at(&self.options.volume, head);
+        let view = self.client.get()?.client().view_at(&self.options.volume, head);
         Ok(self.process().bind(view))
     }
 
@@ -91,7 +92,7 @@ impl Remote {
         patience: &Patience,
     ) -> Result<(Attempt, Head)> {
         let (driver, served) = (&self.process().driver, Cell::new(None));
-        let (client, volume) = (&*self.client.get()?, self.options.volume.as_str());
+        let (client, volume) = (self.client.get()?.client(), self.options.volume.as_str());
         let begin = client.wait_for_turn(volume, pages, turn);
         let head = async {
             head(client, volume, At::Head).await.inspect(|_| served.set(Some(Instant::now())))
@@ -110,7 +111,7 @@ impl Remote {
         call: impl AsyncFnOnce(&Client, &str) -> fencepost_client::Result<T>,
     ) -> Result<T> {
         let driver = &self.process().driver;
-        Ok(driver.block_on(call(self.client.get()?, self.options.volume.as_str()))?)
+        Ok(driver.block_on(call(self.client.get()?.client(), self.options.volume.as_str()))?)
     }
 }
 
@@ -126,9 +127,8 @@ fn absent(error: Error) -> fencepost_client::Result<Head> {
     }
 }
 
-fn connect(options: &Options) -> Result<Bound<Client>> {
+fn connect(options: &Options) -> Result<Bound<Member>> {
     let process = Process::current()?;
     let _inside = process.driver.enter();
-    let client = Client::with_options(&options.nodes, options.client.clone())?;
-    Ok(process.bind(client.with_page_cache(options.page_cache.0)))
+    Ok(process.bind(process.sharing.join(options)?))
 }

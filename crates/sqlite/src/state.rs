@@ -37,6 +37,13 @@ impl Durable {
         Self { state, view }
     }
 
+    /// An idle connection keeps nothing outside the cache.
+    pub fn end_read_ahead(&mut self) {
+        if let Some(Ok(view)) = self.view.as_mut().map(Bound::get) {
+            view.end_read_ahead();
+        }
+    }
+
     pub fn read(
         &mut self,
         remote: &mut Remote,

@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from volumes import assert_sound, fails, fill, one, sell, tea, uri
@@ -191,7 +192,8 @@ def test_a_tip_that_is_lost_is_reported_and_leaves_no_trace(start_cluster, conne
 def test_a_reader_with_a_spare_turn_goes_on_through_another_node(own_cluster, own_shop, connect):
     own_shop.execute("CREATE TABLE receipts(x)")
     fill(own_shop, "receipts", 3000)
-    reader = connect(None, on=own_cluster)
+    # With other nodes it does not share the writer's pages.
+    reader = connect(None, on=SimpleNamespace(urls=own_cluster.urls[:2]))
     reader.execute("BEGIN")
     tea(reader)
     sell(own_shop)
@@ -215,6 +217,8 @@ def test_a_check_that_cannot_fetch_a_page_gives_no_verdict(start_cluster, connec
     writer = connect(on=cluster)
     writer.execute("CREATE TABLE receipts(x)")
     fill(writer, "receipts", 3000)
+    # Its pages go with it.
+    writer.close()
     db = connect(on=cluster, timeout=1)
     db.execute(begin)
     one(db, "SELECT count(*) FROM sqlite_schema")

@@ -5,6 +5,7 @@ import re
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from types import SimpleNamespace
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
@@ -113,14 +114,17 @@ def test_what_happens_between_two_transactions_reaches_the_cache(
     assert contents(writer) == contents(reader) == exported(cluster, volume, tmp_path) == written
 
 
-@pytest.mark.parametrize("witness_was", ["warm", "cold"])
+@pytest.mark.parametrize("witness_was", ["warm", "cold", "sharing"])
 def test_commits_that_a_takeover_loses_stay_out_of_the_cache(
     start_cluster, connect, volume, tmp_path, witness_was
 ):
     cluster = start_cluster(nodes=1, latency="0")
     loser = connect(on=cluster, timeout=2)
     loser.executescript(ITEMS)
-    witness = connect(on=cluster, timeout=2)
+    # Under another name for its node, the witness has pages of its own.
+    nodes = cluster.urls[0].replace("127.0.0.1", "localhost")
+    apart = SimpleNamespace(urls=[nodes])
+    witness = connect(on=cluster if witness_was == "sharing" else apart, timeout=2)
     witness.execute("PRAGMA cache_size = 10")
     if witness_was == "warm":
         warm(witness)
@@ -147,7 +151,7 @@ def test_commits_that_a_takeover_loses_stay_out_of_the_cache(
         before = reads(cluster)
         assert till.execute(prices).fetchall() == [(100, ROWS - 20), (222, 20)]
         assert one(till, "SELECT fencepost_lsn()") == 2
-        if till is loser or witness_was == "warm":
+        if till is loser or witness_was != "cold":
             assert reads(cluster) - before == 1, "it has kept its pages"
     for till in witness, loser:
         till.execute("UPDATE items SET price = price + 1")
@@ -158,9 +162,9 @@ def test_commits_that_a_takeover_loses_stay_out_of_the_cache(
 @pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
 def test_a_scan_of_a_scattered_index_takes_few_requests(start_cluster, connect, begin):
     cluster = start_cluster(nodes=1)
-    office = connect(on=cluster)
-    office.executescript(ITEMS.replace("label)", "label UNIQUE)"))
-    analyst = connect(on=cluster)
+    with closing(connect(on=cluster)) as maker:
+        maker.executescript(ITEMS.replace("label)", "label UNIQUE)"))
+    analyst, office = connect(on=cluster), connect(on=cluster)
     analyst.execute(begin)
     before = reads(cluster)
     labels = analyst.execute("SELECT label FROM items ORDER BY label").fetchall()
@@ -172,7 +176,7 @@ def test_a_scan_of_a_scattered_index_takes_few_requests(start_cluster, connect, 
 def test_a_scan_keeps_its_state_while_rows_change_and_its_node_dies(
     own_cluster, connect, page_cache
 ):
-    office = connect(1, on=own_cluster)
+    office = connect(1, on=own_cluster, page_cache=page_cache)
     office.executescript(ITEMS.replace(f"LIMIT {ROWS}", f"LIMIT {ROWS * 10}"))
     truth = office.execute("SELECT * FROM items").fetchall()
     analyst = connect(None, on=own_cluster, page_cache=page_cache)

@@ -57,10 +57,11 @@ def outcome(db, sql, values):
 @pytest.mark.parametrize("seed", range(9))
 def test_random_sql_matches_a_local_file(connect, cluster, volume, tmp_path, seed):
     rng, path = random.Random(seed), tmp_path / "local.db"
-    # Each connection's caches go stale while the others write.
+    # Each connection's caches go stale while the others write. Those on one node share their pages.
+    nodes, cache = [0, 1, 2 if seed < 5 else 0], ["1MiB", "256MiB"][seed % 2]
     pairs = [
         (connect(node, page_cache=cache), sqlite3.connect(path, isolation_level=None))
-        for node, cache in enumerate(["1MiB", "256MiB", "256MiB"])
+        for node in nodes
     ]
     for pair, cache_pages in zip(pairs, [2000, 2000, 8], strict=True):
         for db in pair:

@@ -48,7 +48,11 @@ def test_a_bucket_is_put_back_and_reaches_the_same_lsn(start_cluster, connect, l
         db.execute("UPDATE stock SET count = ?", [count])
 
     idle = connect(on=cluster)
-    build(idle if last_use == "write" else connect(on=cluster), 3)
+    build(idle, 3)
+    if last_use != "write":
+        # The process's pages go with its last connection.
+        idle.close()
+        idle = connect(on=cluster)
     if last_use == "open transaction":
         idle.execute("BEGIN")
     if last_use != "write":

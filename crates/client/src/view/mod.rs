@@ -98,10 +98,15 @@ impl View {
     /// Starts to fetch pages that are about to be read in this order. A scan calls it again with its
     /// next pages whenever it comes to one that is not cached.
     pub fn read_ahead(&mut self, pages: &[PageNo]) {
-        self.coming.request(&self.pages, pages, |pages| {
+        self.coming.request(&mut self.pages, pages, |pages| {
             let snapshot = self.snapshot.clone();
             async move { snapshot.read_many(&pages).await }
         });
+    }
+
+    /// Gives up what [`View::read_ahead`] has not brought yet, which leaves more for other scans.
+    pub fn end_read_ahead(&mut self) {
+        self.coming.end(&mut self.pages);
     }
 }
 
