@@ -112,6 +112,47 @@ def test_what_is_no_database_or_a_malformed_one_is_refused(shop, cluster, client
         assert (answer.code, json.load(answer)["error"]) == (422, "not_a_database")
 
 
+def test_a_volume_in_trouble_is_reported_and_the_others_go_on(shop, cluster, client, volume):
+    bad, reports = f"{volume}-bad", []
+    client.commit(bad, 0, [Write(0, b"\x07" * PAGE_BYTES)])
+    with (
+        client.follow({volume: 2, bad: 0}, rows=True, on_trouble=reports.append) as calling,
+        client.follow({volume: 2, bad: 0}, rows=True) as raising,
+    ):
+        with pytest.raises(fencepost.NotADatabase, match=bad):
+            next(raising)
+        events = http_events(cluster, f"feed?volume={volume}:2&volume={bad}:0&rows=true")
+        _, report = islice(events, 2)
+        assert (report["volume"], report["error"]) == (bad, "not_a_database")
+        shop.run("INSERT INTO log VALUES (1)")
+        assert next(events)["lsn"] == next(raising).lsn == 3
+        assert list(raising.troubles) == [bad]
+        while not reports:
+            assert next(calling).volume == volume
+            shop.run("INSERT INTO log VALUES (2)")
+        assert [(t.volume, t.after, type(t.error)) for t in reports] == [
+            (bad, 0, fencepost.NotADatabase)
+        ]
+        client.delete(bad)
+        passed = islice((event for event in calling if event.volume == bad), 2)
+        assert [(event.lsn, list(event.rows)) for event in passed] == [(1, []), (2, [])]
+        assert not calling.troubles
+
+
+def test_a_snapshot_has_the_rows_that_exist_in_every_client(shop, cluster, client, volume):
+    pear = {"id": 1, "name": "pear", "price": 2.5, "photo": b"\x00\xff"}
+    (event,) = islice(http_events(cluster, f"volumes/{volume}/feed?after=0&snapshot=true"), 1)
+    assert (event["lsn"], event["origin"], len(event["schema"])) == (2, "snapshot", 2)
+    assert [row["op"] for row in event["rows"]] == ["insert"] * 3
+    assert json.loads(cluster.run("follow", volume, "--snapshot", "--limit=1", "--json")) == event
+    with client.follow(volume, tables="items", snapshot=True) as feed:
+        shop.run("DELETE FROM items")
+        first, second = islice(feed, 2)
+    assert (first.lsn, first.origin, second.lsn, second.origin) == (2, "snapshot", 3, None)
+    assert first.rows == [Row("items", "insert", {"id": 1}, None, pear)]
+    assert second.rows == [Row("items", "delete", {"id": 1}, pear, None)]
+
+
 def test_feeds_of_many_volumes_from_many_cursors_agree(client, other, volume, tmp_path):
     shops = [Shop(client, f"{volume}-{n}", tmp_path / f"{n}.db") for n in range(3)]
 
@@ -137,8 +178,9 @@ def test_feeds_of_many_volumes_from_many_cursors_agree(client, other, volume, tm
         shop.db.close()
 
 
+@pytest.mark.parametrize("snapshot", [False, True])
 def test_a_large_commit_comes_in_parts_and_each_row_once_when_its_node_dies(
-    start_cluster, tmp_path
+    start_cluster, tmp_path, snapshot
 ):
     cluster, count = start_cluster(2), 40_000
     db = sqlite3.connect(tmp_path / "large.db")
@@ -149,7 +191,7 @@ def test_a_large_commit_comes_in_parts_and_each_row_once_when_its_node_dies(
         client.import_file("large", tmp_path / "large.db")
         (whole,) = islice(http_events(cluster, "volumes/large/feed?after=0&rows=true"), 1)
         assert [int(row["after"]["x"]) for row in whole["rows"]] == list(range(1, count + 1))
-        with client.follow({"large": 0}, rows=True) as feed:
+        with client.follow({"large": 0}, rows=True, snapshot=snapshot) as feed:
             parts = [next(feed)]
             serving = feed._stream.node.url
             cluster.nodes[cluster.urls.index(serving)].kill()
@@ -158,5 +200,5 @@ def test_a_large_commit_comes_in_parts_and_each_row_once_when_its_node_dies(
                 parts.append(next(feed))
             assert feed._stream.node.url != serving
     assert [row.key["rowid"] for part in parts for row in part.rows] == list(range(1, count + 1))
-    assert {part.origin for part in parts} == {"import"}
+    assert {part.origin for part in parts} == {"snapshot" if snapshot else "import"}
     assert sum(len(part.schema) for part in parts) == 1 and max(len(p.rows) for p in parts) < 300

@@ -1,14 +1,17 @@
 //! How far a feed has delivered, and the check that each event follows on. No I/O.
 
 use fencepost_proto as proto;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Checksum, Cursor, ErrorKind, Event, Lsn, PAGE_BYTES, PageNo, VolumeName};
+use crate::{Checksum, Cursor, ErrorKind, Event, Lsn, PAGE_BYTES, PageNo, Trouble, VolumeName};
 
 pub struct Cursors {
     volumes: FxHashMap<VolumeName, Progress>,
     /// A volume with this prefix that has no cursor was made after the feed started.
     prefix: Option<String>,
+    troubles: FxHashMap<VolumeName, Trouble>,
+    /// The volumes whose last event was not its commit's last.
+    unfinished: FxHashSet<VolumeName>,
 }
 
 #[derive(Default)]
@@ -24,11 +27,14 @@ struct Progress {
     part_checksum: Option<Checksum>,
     /// Whether a commit was delivered, and left the volume in being.
     seen_alive: bool,
+    /// Set while a snapshot is due: its LSN, or 0 before its first part.
+    snapshot: Option<Lsn>,
 }
 
 impl Cursors {
     pub fn new(prefix: Option<String>) -> Self {
-        Self { volumes: FxHashMap::default(), prefix }
+        let (volumes, troubles, unfinished) = Default::default();
+        Self { volumes, prefix, troubles, unfinished }
     }
 
     /// Takes the cursors that a node starts from. It may add volumes, but move none.
@@ -51,6 +57,39 @@ impl Cursors {
         self.volumes.iter().map(|(volume, cursor)| (volume, cursor.after))
     }
 
+    /// Lets each volume that is at 0 start with a snapshot.
+    pub fn await_snapshots(&mut self) {
+        let new = self.volumes.values_mut().filter(|cursor| cursor.after.lsn == Lsn::EMPTY);
+        new.for_each(|cursor| cursor.snapshot = Some(Lsn::EMPTY));
+    }
+
+    /// The cursors from which another stream goes on.
+    pub fn resumption(&self) -> Vec<proto::Cursor> {
+        let cursor = |(name, progress): (&VolumeName, &Progress)| proto::Cursor {
+            snapshot: progress.snapshot.map(|lsn| lsn.0),
+            ..proto::Cursor::new(name.as_str(), Some(progress.after))
+        };
+        self.volumes.iter().map(cursor).collect()
+    }
+
+    pub fn troubles(&self) -> impl Iterator<Item = &Trouble> {
+        self.troubles.values()
+    }
+
+    pub fn is_inside_commit(&self) -> bool {
+        !self.unfinished.is_empty()
+    }
+
+    /// Takes a report of trouble, and returns it unless an earlier stream has brought it.
+    pub fn note_trouble(&mut self, report: proto::Event) -> Result<Option<Trouble>, ErrorKind> {
+        let volume: VolumeName = report.volume.parse()?;
+        let after = self.volumes.get(&volume).map_or(Lsn::EMPTY, |cursor| cursor.after.lsn);
+        let cause = report.trouble.unwrap_or_default().into();
+        let trouble = Trouble { volume: volume.clone(), after, cause };
+        self.unfinished.remove(&volume);
+        Ok(self.troubles.insert(volume, trouble.clone()).is_none().then_some(trouble))
+    }
+
     /// Whether a node may rightly end the feed now.
     pub fn may_end(&self) -> bool {
         self.prefix.is_none() && !self.volumes.values().any(|cursor| cursor.seen_alive)
@@ -67,9 +106,15 @@ impl Cursors {
         };
         let cursor = self.volumes.entry(volume.clone()).or_default();
         let mut event = Event::decode(volume, event)?;
-        if event.head.lsn != cursor.after.lsn.next() {
+        let is_snapshot = event.rows.origin == Some(crate::Origin::Snapshot);
+        let is_due = match cursor.snapshot {
+            Some(lsn) if is_snapshot => lsn == Lsn::EMPTY || lsn == event.head.lsn,
+            _ => !is_snapshot && event.head.lsn == cursor.after.lsn.next(),
+        };
+        if !is_due {
             return Err(gap(event.volume.as_str(), cursor.after.lsn, event.head.lsn));
         }
+        cursor.snapshot = is_snapshot.then_some(event.head.lsn);
         let repeated = cursor.rows_delivered - cursor.rows_received.min(cursor.rows_delivered);
         cursor.rows_received += event.rows.rows.len();
         if cursor.part_checksum.is_some() {
@@ -81,6 +126,8 @@ impl Cursors {
             event.rows.schema.clear();
         }
         if !event.more {
+            self.troubles.remove(&event.volume);
+            self.unfinished.remove(&event.volume);
             *cursor = Progress {
                 after: event.head.into(),
                 seen_alive: !event.head.deleted,
@@ -94,6 +141,9 @@ impl Cursors {
         cursor.part_checksum = Some(event.head.checksum);
         cursor.rows_delivered += event.rows.rows.len();
         let has_rows = !(event.rows.rows.is_empty() && event.rows.schema.is_empty());
+        if end != 0 || has_rows {
+            self.unfinished.insert(event.volume.clone());
+        }
         Ok((end != 0 || has_rows).then_some(event))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Commit, CommitId, ErrorKind};
+use crate::{Commit, CommitId, ErrorKind, Lsn, VolumeName};
 
 /// The result of a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -12,6 +12,32 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     kind: ErrorKind,
     doubt: Option<Box<Doubt>>,
+    trouble: Option<Box<Trouble>>,
+}
+
+/// A volume of a feed of rows that waits, because the rows of its next commit cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trouble {
+    /// The volume.
+    pub volume: VolumeName,
+    /// Its last commit that was delivered whole.
+    pub after: Lsn,
+    /// `NotADatabase`, `MalformedDatabase`, `TooLarge` or `Expired`.
+    pub cause: ErrorKind,
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self { volume, after, .. }, cause) = (self, self.cause.to_string());
+        let cause = cause.strip_prefix(&format!("{volume}: ")).unwrap_or(&cause);
+        write!(f, "{volume} waits after LSN {after}: {cause}")
+    }
+}
+
+impl From<Trouble> for Error {
+    fn from(trouble: Trouble) -> Self {
+        Self { kind: trouble.cause.clone(), doubt: None, trouble: Some(Box::new(trouble)) }
+    }
 }
 
 /// What goes with an unknown outcome.
@@ -44,9 +70,14 @@ impl Error {
         self.doubt.as_ref()?.commit.as_ref()
     }
 
+    /// Set if only one volume of a feed has stopped. Read on for the others.
+    pub fn trouble(&self) -> Option<&Trouble> {
+        self.trouble.as_deref()
+    }
+
     pub(crate) fn unknown(id: CommitId, last_failure: ErrorKind, commit: Option<Commit>) -> Self {
         let doubt = Some(Box::new(Doubt { last_failure, commit }));
-        Self { kind: ErrorKind::OutcomeUnknown { id }, doubt }
+        Self { kind: ErrorKind::OutcomeUnknown { id }, doubt, trouble: None }
     }
 
     pub(crate) fn is_conflict(&self) -> bool {
@@ -65,7 +96,7 @@ impl Error {
 
 impl From<ErrorKind> for Error {
     fn from(kind: ErrorKind) -> Self {
-        Self { kind, doubt: None }
+        Self { kind, doubt: None, trouble: None }
     }
 }
 
@@ -79,7 +110,10 @@ impl fmt::Display for Error {
                     last => last.fmt(f),
                 }
             }
-            (kind, _) => kind.fmt(f),
+            (kind, _) => match &self.trouble {
+                Some(trouble) => trouble.fmt(f),
+                None => kind.fmt(f),
+            },
         }
     }
 }

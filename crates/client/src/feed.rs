@@ -8,7 +8,7 @@ use prost::Message;
 use tokio::time::{Instant, Sleep};
 
 use crate::route::{Nodes, Tries, Try};
-use crate::{Bytes, Client, Cursor, ErrorKind, Event, Lsn, Result, VolumeName};
+use crate::{Bytes, Client, Cursor, ErrorKind, Event, Lsn, Result, Trouble, VolumeName};
 use crate::{cursors::Cursors, error::Fault};
 use crate::{feeds::Subscription, node::silence};
 
@@ -85,6 +85,21 @@ impl Follow {
         self
     }
 
+    /// Like [`Follow::rows`], and each existing volume without a cursor past 0 starts with all its rows.
+    /// They come as the inserts of one commit, with [`Origin::Snapshot`](crate::Origin::Snapshot) and
+    /// the head's LSN. The volume's cursor stays 0 until that commit is whole.
+    pub fn snapshot(mut self) -> Self {
+        self.0.rows.get_or_insert_default().snapshot = true;
+        self
+    }
+
+    /// Like [`Follow::rows`], and other volumes' events may come between the parts of a large commit.
+    /// So one volume's bulk delays no other.
+    pub fn interleave(mut self) -> Self {
+        self.0.rows.get_or_insert_default().interleave = true;
+        self
+    }
+
     /// Starts from the cursors that [`Feed::save`] last saved under this name. A volume without one
     /// starts at its first commit, never from now, so that nothing is missed between two runs.
     ///
@@ -138,11 +153,15 @@ impl Client {
     /// Starts a feed. When it returns, the cursors are fixed: no later commit is missed.
     pub async fn follow(&self, Follow(mut request): Follow) -> Result<Feed> {
         request.prefix_from_head &= request.consumer.is_empty();
+        request.rows.iter_mut().for_each(|rows| rows.report_troubles = true);
         let tries = tries_for(&self.nodes, &request);
         let mut stream =
             self.nodes.ask_within(tries, |this| Stream::open(this, request.clone())).await?;
         let mut cursors = Cursors::new(request.prefix.clone());
         cursors.start(std::mem::take(&mut stream.started), true)?;
+        if request.rows.as_mut().is_some_and(|rows| std::mem::take(&mut rows.snapshot)) {
+            cursors.await_snapshots();
+        }
         let state = State::Open(Box::new(stream));
         Ok(Feed { client: self.clone(), request, cursors, state, tries: None })
     }
@@ -156,13 +175,24 @@ impl Feed {
     /// timeout, the error is returned, and the next call tries again from the same place. Dropping
     /// the future loses nothing. If the history is no longer the one delivered so far, the error is
     /// [`ErrorKind::Diverged`], or [`ErrorKind::NoSuchLsn`] while the history is shorter.
+    ///
+    /// In a feed of several volumes' rows, an error with a [`trouble`](crate::Error::trouble) stops only
+    /// that volume. It comes once, and the next call goes on with the others.
     pub async fn next(&mut self) -> Result<Option<Event>> {
         loop {
             match &mut self.state {
                 State::Open(stream) => {
                     let node = stream.node;
-                    let deliver = |event| self.cursors.deliver(decode(event)?);
-                    let fault = match stream.events.next().map(deliver) {
+                    let mut event = stream.events.next().map(decode);
+                    if let Some(Ok(report)) =
+                        event.take_if(|e| e.as_ref().is_ok_and(|e| e.trouble.is_some()))
+                    {
+                        match self.cursors.note_trouble(report)? {
+                            Some(trouble) => return Err(trouble.into()),
+                            None => continue,
+                        }
+                    }
+                    let fault = match event.map(|event| self.cursors.deliver(event?)) {
                         Some(Ok(Some(event))) => {
                             self.tries = None;
                             return Ok(Some(event));
@@ -210,6 +240,16 @@ impl Feed {
         self.cursors.iter()
     }
 
+    /// The volumes that wait. One leaves the list when it delivers again.
+    pub fn troubles(&self) -> impl Iterator<Item = &Trouble> {
+        self.cursors.troubles()
+    }
+
+    /// Whether a commit has come in part, in a volume that is not in trouble.
+    pub fn is_inside_commit(&self) -> bool {
+        self.cursors.is_inside_commit()
+    }
+
     /// Saves the cursors under the feed's consumer name. Call it once the commits returned so far
     /// have been handled.
     pub fn save(&self) -> impl Future<Output = Result<()>> + Send + use<> {
@@ -230,9 +270,8 @@ impl Feed {
 
     fn reopen(&mut self, mut failure: Option<(usize, Fault)>) {
         // "From now" was fixed by the first answer. A volume that it did not name is newer.
-        let cursor = |(name, at): (&VolumeName, _)| proto::Cursor::new(name.as_str(), Some(at));
         let request = FollowRequest {
-            cursors: self.cursors.iter().map(cursor).collect(),
+            cursors: self.cursors.resumption(),
             prefix: self.request.prefix.clone(),
             prefix_from_head: false,
             detail: self.request.detail,

@@ -46,7 +46,7 @@ pub use bytes::Bytes;
 pub use client::{Client, Options};
 pub use commit::Commit;
 pub use consumers::{Consumer, Position};
-pub use error::{Error, Result};
+pub use error::{Error, Result, Trouble};
 pub use feed::{Detail, Feed, Follow};
 pub use fencepost_core::rows::{Column, Op, Origin, Record, Row, Rows, SchemaChange, Value};
 pub use fencepost_core::{

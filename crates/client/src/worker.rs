@@ -16,7 +16,6 @@ pub struct Worker {
     client: Client,
     request: FollowRequest,
     feed: Feed,
-    is_inside_commit: bool,
     lease: Lease,
 }
 
@@ -31,7 +30,7 @@ impl Client {
         }
         let feed = self.follow(Follow(FollowRequest { share: Some(0), ..request.clone() })).await?;
         let lease = self.join(&request.consumer, HUNG_AFTER).await?;
-        Ok(Worker { client: self.clone(), request, feed, is_inside_commit: false, lease })
+        Ok(Worker { client: self.clone(), request, feed, lease })
     }
 }
 
@@ -49,17 +48,15 @@ impl Worker {
     pub async fn next(&mut self) -> Result<Event> {
         loop {
             let _waiting = self.lease.waiting();
-            if !self.is_inside_commit {
+            if !self.feed.is_inside_commit() {
                 self.take_up_share().await?;
             }
             tokio::select! {
                 biased;
-                () = self.lease.changed(), if !self.is_inside_commit => {}
+                () = self.lease.changed(), if !self.feed.is_inside_commit() => {}
                 event = self.feed.next() => {
                     let ended = || ErrorKind::Unavailable("the node ended the feed".into());
-                    let event = event?.ok_or_else(ended)?;
-                    self.is_inside_commit = event.more;
-                    return Ok(event);
+                    return Ok(event?.ok_or_else(ended)?);
                 }
             }
         }

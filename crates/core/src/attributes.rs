@@ -54,6 +54,11 @@ impl Attributes {
         self.get(ORIGIN)?.parse().ok()
     }
 
+    /// Whether they are those of a feed's snapshot, which no stored commit has.
+    pub fn is_snapshot(&self) -> bool {
+        self.get(ORIGIN) == Some(Origin::Snapshot.as_str())
+    }
+
     /// Whether an origin is recorded, be it that of an ordinary transaction.
     pub fn has_origin(&self) -> bool {
         self.get(ORIGIN).is_some()

@@ -71,6 +71,17 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether it keeps one volume of a feed of rows from going on, and no other.
+    pub fn is_trouble(&self) -> bool {
+        matches!(
+            self,
+            Self::NotADatabase(_)
+                | Self::MalformedDatabase(_)
+                | Self::TooLarge(_)
+                | Self::Expired { .. }
+        )
+    }
+
     /// The error's name in the public interface.
     pub fn code(&self) -> &'static str {
         match self {

@@ -80,6 +80,9 @@ pub enum Origin {
     Restore,
     /// Tables were altered or dropped, or their rows were moved.
     Migration,
+    /// No commit at all: these are the rows that the volume had when the feed started.
+    #[serde(skip_deserializing)]
+    Snapshot,
 }
 
 /// The rows of one commit, or the next of them if there are many.
@@ -105,6 +108,7 @@ impl Origin {
             Self::Import => "import",
             Self::Restore => "restore",
             Self::Migration => "migration",
+            Self::Snapshot => "snapshot",
         }
     }
 }

@@ -107,8 +107,11 @@ impl CommitRequest {
                 ));
             }
         };
-        let origin = Origin::try_from(self.origin)
-            .map_err(|_| Error::Invalid(format!("there is no origin {}", self.origin)))?;
+        let origin =
+            Origin::try_from(self.origin).ok().filter(|origin| *origin != Origin::Snapshot);
+        let origin = origin.ok_or_else(|| {
+            Error::Invalid(format!("there is no origin {} for a commit", self.origin))
+        })?;
         let mut writes = writes(self.writes)?;
         for write in &mut writes {
             // A node keeps commits for long, and a write would pin a whole receive buffer.

@@ -89,7 +89,12 @@ impl Cursor {
     /// A volume's cursor. Without one, a feed starts at a fresh head.
     pub fn new(volume: &str, cursor: Option<core::Cursor>) -> Self {
         let checksum = checksum_bytes(cursor.and_then(|cursor| cursor.checksum));
-        Self { volume: volume.into(), after: cursor.map(|cursor| cursor.lsn.0), checksum }
+        Self {
+            volume: volume.into(),
+            after: cursor.map(|cursor| cursor.lsn.0),
+            checksum,
+            snapshot: None,
+        }
     }
 
     /// The reverse of [`Cursor::new`].

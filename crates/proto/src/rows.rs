@@ -85,6 +85,7 @@ impl From<Option<core::Origin>> for Origin {
             Some(core::Origin::Import) => Self::Import,
             Some(core::Origin::Restore) => Self::Restore,
             Some(core::Origin::Migration) => Self::Migration,
+            Some(core::Origin::Snapshot) => Self::Snapshot,
         }
     }
 }
@@ -96,6 +97,7 @@ impl From<Origin> for Option<core::Origin> {
             Origin::Import => Some(core::Origin::Import),
             Origin::Restore => Some(core::Origin::Restore),
             Origin::Migration => Some(core::Origin::Migration),
+            Origin::Snapshot => Some(core::Origin::Snapshot),
         }
     }
 }

@@ -25,5 +25,5 @@ mod survey;
 mod walk;
 
 pub use pages::Source;
-pub use reader::{Reader, Tables};
+pub use reader::{Reader, Tables, snapshot};
 pub use schema::check_header;

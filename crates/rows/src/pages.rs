@@ -66,6 +66,8 @@ impl Cache {
 pub struct Pages<'a> {
     source: &'a dyn Source,
     commit: &'a Commit,
+    /// Whether the commit carries what it wrote. Otherwise that is read from the new state.
+    is_inline: bool,
     pub written: PageSet,
     /// It also serves the pages of the new state that the commit left alone.
     pub old: Cache,
@@ -78,8 +80,14 @@ pub struct Pages<'a> {
 
 impl<'a> Pages<'a> {
     pub fn new(source: &'a dyn Source, commit: &'a Commit, old: Cache) -> Self {
-        let (written, (new, formats)) = (commit.changes.pages(), Default::default());
-        Self { source, commit, written, old, new, formats, misses: 0 }
+        let is_snapshot = commit.attributes.is_snapshot();
+        let written = match is_snapshot {
+            true => std::iter::once(0..commit.head.page_count).collect(),
+            false => commit.changes.pages(),
+        };
+        let (is_inline, (new, formats)) =
+            (!is_snapshot && commit.changes.bulk().is_none(), Default::default());
+        Self { source, commit, is_inline, written, old, new, formats, misses: 0 }
     }
 
     pub fn format(&self, side: Side) -> Format {
@@ -139,7 +147,7 @@ impl<'a> Pages<'a> {
 
     /// The state that has to be read for a page, which is the old one unless an upload changed it.
     fn home(&self, side: Side, page: PageNo) -> Side {
-        let is_uploaded = self.commit.changes.bulk().is_some() && self.written.contains(page);
+        let is_uploaded = !self.is_inline && self.written.contains(page);
         if is_uploaded { side } else { Side::Old }
     }
 
@@ -224,7 +232,6 @@ impl<'a> Pages<'a> {
     /// What is known of the state after the commit.
     pub fn finish(mut self) -> Cache {
         let (usable, end) = (self.format(Side::Old).usable, self.count(Side::New));
-        let is_inline = self.commit.changes.bulk().is_none();
         for page in self.written.iter() {
             // A page that is new is known without a read, and the next commits mostly write it again.
             let blank = || (page >= self.commit.page_count_before).then(zero_page);
@@ -232,7 +239,7 @@ impl<'a> Pages<'a> {
             let is_spare = || {
                 self.old.outside.contains(&page) && Node::parse(page, old.clone(), usable).is_some()
             };
-            if is_inline && !self.new.contains_key(&page) && !is_spare() {
+            if self.is_inline && !self.new.contains_key(&page) && !is_spare() {
                 self.old.images.insert(page, patched(old, self.writes(page)));
             }
         }

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use async_stream::try_stream;
 use fencepost_core::rows::{Origin, Rows};
-use fencepost_core::{Commit, Error, Head, PAGE_BYTES, Result};
+use fencepost_core::{Attributes, Changes, Commit, Error, Head, PAGE_BYTES, Result};
 use fencepost_dbfile::header::{CHANGE_COUNTER, number};
 use futures::Stream;
 
@@ -34,6 +34,18 @@ impl Tables {
     pub(crate) fn contains(&self, name: &str) -> bool {
         let name = name.to_ascii_lowercase();
         if self.0.is_empty() { !name.starts_with("sqlite_") } else { self.0.contains(&name) }
+    }
+}
+
+/// A stand-in for a commit, whose rows are all that the volume has in the state `head`.
+pub fn snapshot(head: Head) -> Commit {
+    Commit {
+        head,
+        page_count_before: 0,
+        id: Origin::Snapshot.as_str().parse().expect("a word is an id"),
+        digest: 0,
+        attributes: Attributes::default().and_origin(Some(Origin::Snapshot)),
+        changes: Changes::Inline(Vec::new()),
     }
 }
 
@@ -140,6 +152,9 @@ async fn old_schema(pages: &mut Pages<'_>, tables: &Tables) -> Result<Arc<Schema
 
 /// What the commit records. Those of formats 1 and 2 record nothing, and are told as they were then.
 async fn origin(pages: &mut Pages<'_>, commit: &Commit) -> Result<Option<Origin>> {
+    if commit.attributes.is_snapshot() {
+        return Ok(Some(Origin::Snapshot));
+    }
     if commit.attributes.has_origin() {
         return Ok(commit.attributes.origin());
     }

@@ -188,6 +188,25 @@ pub struct Follow {
     pub start_at_head: bool,
     /// Of all these volumes, only those in a worker's share. Such a feed never ends.
     pub share: Option<fencepost_core::Share>,
+    /// Whether commits come as [`FeedItem::Portion`], so that each volume goes at its own pace.
+    pub in_portions: bool,
+}
+
+/// The next commits of one volume, as in [`FeedItem::Commits`].
+#[derive(Clone, Debug)]
+pub struct Portion {
+    /// Their volume.
+    pub volume: VolumeName,
+    /// Or [`Error::Expired`](fencepost_core::Error::Expired), which then does not end the feed.
+    pub commits: Result<Vec<Arc<Commit>>>,
+    /// The volume's next portion comes once this is dropped. Other volumes go on meanwhile.
+    pub brake: Arc<dyn Brake>,
+}
+
+/// See [`Portion::brake`].
+pub trait Brake: Send + Sync + std::fmt::Debug {
+    /// Says that the volume will wait for long. Its commits then no longer count as the feed's.
+    fn lighten(&self);
 }
 
 /// A feed does work only while it is polled. An error is its last item.
@@ -202,6 +221,8 @@ pub enum FeedItem {
     Started(Vec<(VolumeName, Cursor)>),
     /// The next commits of one volume: at least one, and the first is its cursor plus one.
     Commits(VolumeName, Vec<Arc<Commit>>),
+    /// In their place, with [`Follow::in_portions`].
+    Portion(Portion),
     /// The feed has every commit that was acknowledged before its previous heartbeat, or its start.
     /// It moves no cursor.
     Heartbeat,

@@ -21,7 +21,7 @@ from ._errors import (
     Unauthenticated,
     Unavailable,
 )
-from ._feed import Detail, Feed
+from ._feed import Detail, Feed, Trouble
 from ._rows import Row, SchemaChange, Value
 from ._snapshot import Snapshot
 from ._sqlite import Connection, connect, extension_path, sqlite_uri
@@ -60,6 +60,7 @@ __all__ = [
     "State",
     "TooLarge",
     "Transaction",
+    "Trouble",
     "Unauthenticated",
     "Unavailable",
     "Value",

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from . import _commit, _saver, _session, _sqlite_file
 from ._errors import Invalid, NoSuchVolume
-from ._feed import DETAILS, Detail, Feed
+from ._feed import DETAILS, Detail, Feed, Trouble
 from ._nodes import Node, Nodes
 from ._snapshot import Snapshot
 from ._transaction import Transaction
@@ -213,6 +213,9 @@ class Client:
         detail: Detail | None = None,
         rows: bool = False,
         tables: str | Iterable[str] = (),
+        snapshot: bool = False,
+        interleave: bool = False,
+        on_trouble: Callable[[Trouble], object] | None = None,
     ) -> Feed:
         """Follows volumes: names start at their heads, and a mapping's after the LSNs given.
 
@@ -225,9 +228,18 @@ class Client:
 
         With `rows`, each event has the rows that it changed in an SQLite database, and with
         `tables` only theirs. `detail` is then "numbers" by default, and otherwise "changes".
+        With `snapshot`, a volume without a cursor past 0 starts with all the rows that it has.
+        With `interleave`, other volumes' events may come between those of one large commit.
+
+        If one of several volumes has rows that cannot be read, it waits and `on_trouble` is called.
+        Without that the error is raised, and the feed can be read on for the other volumes.
         """
         tables = [tables] if isinstance(tables, str) else list(tables)
-        row_filter = pb.RowFilter(tables=tables) if rows or tables else None
+        row_filter = None
+        if rows or tables or snapshot or interleave:
+            row_filter = pb.RowFilter(
+                tables=tables, report_troubles=True, snapshot=snapshot, interleave=interleave
+            )
         if detail is None:
             detail = "changes" if row_filter is None else "numbers"
         if detail not in DETAILS:
@@ -257,7 +269,7 @@ class Client:
             start_at_head=start_at_head,
             share=0 if worker else None,
         )
-        return Feed(self._nodes, request, hung_after)
+        return Feed(self._nodes, request, hung_after, on_trouble)
 
     def save_cursors(self, consumer: str, cursors: Mapping[str, int]) -> None:
         """Moves a named consumer's cursors forward, never back. Returns once durable."""

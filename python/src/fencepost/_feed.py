@@ -2,10 +2,20 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
 from typing import Literal
 
-from ._errors import Diverged, FeedGap, Invalid, NoSuchVolume, Unavailable, Unreachable
+from ._errors import (
+    Diverged,
+    Error,
+    FeedGap,
+    Invalid,
+    NoSuchVolume,
+    Unavailable,
+    Unreachable,
+    from_failure,
+)
 from ._nodes import Node, Nodes, Patience, Stream, log
 from ._saver import Lease, Saver, save_cursors
 from ._values import Cursor, Event, cursor_messages, event_of
@@ -19,6 +29,15 @@ class _ShareChanged(Exception):
     """A worker must follow other volumes."""
 
 
+@dataclass(frozen=True)
+class Trouble:
+    """A volume that waits after the LSN `after`, as the rows of its next commit cannot be read."""
+
+    volume: str
+    after: int
+    error: Error
+
+
 class Feed:
     """An iterator of commits: each volume's in LSN order, each once, none left out.
 
@@ -30,13 +49,23 @@ class Feed:
     consumer's saved cursor, so a commit that a dead worker had handled may come again.
     """
 
-    def __init__(self, nodes: Nodes, request: pb.FollowRequest, hung_after_s: float) -> None:
+    def __init__(
+        self,
+        nodes: Nodes,
+        request: pb.FollowRequest,
+        hung_after_s: float,
+        on_trouble: Callable[[Trouble], object] | None = None,
+    ) -> None:
         self._nodes = nodes
         self._request = request
         self._cursors: dict[str, Cursor] = {}
         self._share = request.share if request.HasField("share") else None
         # For a commit that is delivered in part: its state, and how many of its rows have come.
         self._begun: dict[str, tuple[pb.VolumeState, int]] = {}
+        self._on_trouble = on_trouble
+        self._troubles: dict[str, Trouble] = {}
+        # The volumes whose snapshots are due: at this LSN, or at the head if it is 0.
+        self._snapshots: dict[str, int] = {}
         self._closed = False
         self._saver: Saver | None = None
         self._stream = nodes.insist(lambda node: self._open(node, request))
@@ -53,6 +82,11 @@ class Feed:
     def cursors(self) -> Mapping[str, Cursor]:
         """For each volume, the LSN last delivered, or else the one from which it started."""
         return dict(self._cursors)
+
+    @property
+    def troubles(self) -> Mapping[str, Trouble]:
+        """The volumes that wait. One leaves the list when it delivers again."""
+        return dict(self._troubles)
 
     def ack(self, event: Event) -> None:
         """Marks an event, and those before it in its volume, as handled by the named consumer.
@@ -84,6 +118,13 @@ class Feed:
         return self
 
     def __next__(self) -> Event:
+        while isinstance(item := self._next_item(), Trouble):
+            if self._on_trouble is None:
+                raise item.error
+            self._on_trouble(item)
+        return item
+
+    def _next_item(self) -> Event | Trouble:
         if self._closed:
             raise StopIteration
         try:
@@ -110,8 +151,13 @@ class Feed:
         if first is None:
             raise Unreachable(f"{node.url} ended the feed before it started")
         self._start(first)
+        if request.rows.snapshot:
+            self._snapshots = {
+                at.volume: self._snapshots.get(at.volume, 0) for at in first.started if not at.after
+            }
         if isinstance(self._saver, Lease):
             self._cursors = {at.volume: self._cursors[at.volume] for at in first.started}
+            self._troubles = {v: t for v, t in self._troubles.items() if v in self._cursors}
             # A cursor at 0 moves nothing, but holds retention back in a volume that had none.
             for volume in self._cursors:
                 self._saver.advance(volume, 0)
@@ -126,7 +172,7 @@ class Feed:
         # A worker asks for everything, and the node leaves out what is not in its share.
         is_worker = self._share is not None
         named = [cursor.volume for cursor in self._request.cursors if is_worker]
-        return pb.FollowRequest(
+        request = pb.FollowRequest(
             cursors=cursor_messages(dict.fromkeys(named) | self._cursors),
             consumer=self._request.consumer if is_worker else None,
             share=self._share,
@@ -134,8 +180,14 @@ class Feed:
             detail=self._request.detail,
             rows=self._request.rows if self._request.HasField("rows") else None,
         )
+        if request.rows.snapshot and not is_worker:
+            request.rows.snapshot = False
+        for cursor in request.cursors:
+            if cursor.volume in self._snapshots:
+                cursor.snapshot = self._snapshots[cursor.volume]
+        return request
 
-    def _follow(self, connected: bool) -> Iterator[Event]:
+    def _follow(self, connected: bool) -> Iterator[Event | Trouble]:
         patience = Patience(math.inf)
         node = self._stream.node
         while not self._closed:
@@ -160,7 +212,7 @@ class Feed:
                     node, connected = self._nodes.current, False
         self._stream.close()
 
-    def _receive(self) -> Iterator[Event]:
+    def _receive(self) -> Iterator[Event | Trouble]:
         # Large commits in the making. If the stream breaks, they come again from their start.
         partial: dict[str, pb.Event] = {}
         self._check_share()
@@ -169,9 +221,10 @@ class Feed:
             self._check_share()
             self._start(message)
             for part in message.events:
-                due = self._cursors.get(part.volume, 0) + 1
-                if part.state.lsn != due:
-                    raise FeedGap(f"{part.volume}: LSN {due} was due, and {part.state.lsn} came")
+                if part.HasField("trouble"):
+                    yield from self._note_trouble(part)
+                    continue
+                self._check_due(part)
                 if part.HasField("rows"):
                     self._drop_repeats(part, rows_received)
                     if part.more and not part.pages and not part.writes:
@@ -188,14 +241,32 @@ class Feed:
                 if not part.more:
                     whole.more = False
                     self._begun.pop(part.volume, None)
+                    self._troubles.pop(part.volume, None)
+                    self._snapshots.pop(part.volume, None)
                     del rows_received[part.volume]
                     event = event_of(partial.pop(part.volume))
                     self._cursors[part.volume] = event.cursor
                     yield event
                     self._check_share()
 
+    def _check_due(self, part: pb.Event) -> None:
+        due = self._cursors.get(part.volume, 0) + 1
+        if part.rows.origin == pb.ORIGIN_SNAPSHOT and part.volume in self._snapshots:
+            due = self._snapshots[part.volume] = self._snapshots[part.volume] or part.state.lsn
+        if part.state.lsn != due:
+            raise FeedGap(f"{part.volume}: LSN {due} was due, and {part.state.lsn} came")
+
+    def _note_trouble(self, report: pb.Event) -> Iterator[Trouble]:
+        """Each new stream reports it again."""
+        if report.volume not in self._troubles:
+            error = from_failure(report.trouble)
+            error.add_note(f"Only {report.volume} waits. Read on for the other volumes.")
+            trouble = Trouble(report.volume, self._cursors.get(report.volume, 0), error)
+            self._troubles[report.volume] = trouble
+            yield trouble
+
     def _check_share(self) -> None:
-        if isinstance(self._saver, Lease) and not self._begun:
+        if isinstance(self._saver, Lease) and self._begun.keys() <= self._troubles.keys():
             before, self._share = self._share, self._saver.take_up_share()
             if self._share != before:
                 raise _ShareChanged

@@ -7,11 +7,12 @@ from typing import Literal
 from .v1 import fencepost_pb2 as pb
 
 Value = int | float | str | bytes | None
-Origin = Literal["import", "restore", "migration"]
+Origin = Literal["import", "restore", "migration", "snapshot"]
 ORIGINS: dict[int, Origin] = {
     pb.ORIGIN_IMPORT: "import",
     pb.ORIGIN_RESTORE: "restore",
     pb.ORIGIN_MIGRATION: "migration",
+    pb.ORIGIN_SNAPSHOT: "snapshot",
 }
 
 

@@ -2,15 +2,17 @@
 //! cannot be skipped.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use fencepost_core::{Commit, Cursor, Error, Lsn, Result, Shard, Share, VolumeName};
-use fencepost_service::{Feed, FeedItem, Follow};
+use fencepost_service::{Feed, FeedItem, Follow, Portion};
 use futures::{
     FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered,
 };
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
+use super::portions::{Brake, Lent};
 use super::replica::{After, Replica};
 use super::{Edge, alerts::Alerts, catalog::Discovery, in_time};
 
@@ -27,6 +29,8 @@ const ITEM_COMMITS_MAX: usize = 1024;
 const ITEM_BYTES_MAX: usize = 512 << 10;
 /// The volumes asked of the archive at once.
 const FETCHES_MAX: usize = 8;
+/// The same in a feed of portions, whose reader works on many volumes at once.
+const PORTION_FETCHES_MAX: usize = 64;
 /// A read of the archive that takes longer, waiting for its share included, ends the feed.
 const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the start of a feed waits to learn whether its cursor has expired or diverged.
@@ -40,6 +44,8 @@ struct Followed {
     is_behind: bool,
     /// Whether it has delivered a deletion as its head.
     is_deleted: bool,
+    /// Alive while the reader has a portion of it.
+    brake: Weak<Brake>,
 }
 
 type Fetched = (usize, Option<Result<Vec<Arc<Commit>>>>);
@@ -59,6 +65,8 @@ struct Cursors {
     ticks: Interval,
     heartbeat_at: Instant,
     deleted: usize,
+    /// For a feed of portions.
+    lent: Option<Lent>,
 }
 
 impl Edge {
@@ -80,6 +88,7 @@ impl Edge {
             ticks,
             heartbeat_at: now,
             deleted: 0,
+            lent: request.in_portions.then(Lent::default),
         };
         feed.add(request.cursors).await?;
         match request.prefix {
@@ -131,7 +140,8 @@ impl Cursors {
             let is_deleted =
                 replica.head().is_some_and(|head| head.deleted && head.lsn == cursor.lsn);
             self.deleted += usize::from(is_deleted);
-            self.volumes.push(Followed { replica, cursor, is_behind: false, is_deleted });
+            let brake = Weak::new();
+            self.volumes.push(Followed { replica, cursor, is_behind: false, is_deleted, brake });
         }
         Ok(())
     }
@@ -174,7 +184,7 @@ impl Cursors {
                 Some((number, fetched)) = self.fetches.next() => {
                     self.volumes[number].is_behind = false;
                     match fetched {
-                        Some(commits) => Some(self.deliver(number, commits?, false)?),
+                        Some(commits) => Some(self.deliver_fetched(number, commits)?),
                         None => self.look(number)?,
                     }
                 }
@@ -189,13 +199,14 @@ impl Cursors {
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
         let volume = &mut self.volumes[number];
-        if volume.is_behind {
+        if volume.is_behind || volume.brake.strong_count() > 0 {
             return Ok(None);
         }
         match volume.replica.after(volume.cursor.lsn, ITEM_COMMITS_MAX, ITEM_BYTES_MAX) {
             After::Commits(commits, _) if commits.is_empty() => Ok(None),
             After::Commits(commits, reaches_head) => {
-                self.deliver(number, commits, reaches_head).map(Some)
+                self.advance(number, &commits, reaches_head)?;
+                self.item(number, Ok(commits), 0).map(Some)
             }
             After::Gap(_) => {
                 volume.is_behind = true;
@@ -205,13 +216,40 @@ impl Cursors {
         }
     }
 
-    /// The one place that moves a cursor.
-    fn deliver(
+    fn deliver_fetched(
         &mut self,
         number: usize,
-        commits: Vec<Arc<Commit>>,
-        reaches_head: bool,
+        commits: Result<Vec<Arc<Commit>>>,
     ) -> Result<FeedItem> {
+        match &commits {
+            Ok(commits) => self.advance(number, commits, false)?,
+            Err(Error::Expired { .. }) => {}
+            Err(error) => return Err(error.clone()),
+        }
+        let bytes = commits.iter().flatten().map(|commit| commit.weight_bytes()).sum();
+        self.item(number, commits, bytes)
+    }
+
+    fn item(
+        &mut self,
+        number: usize,
+        commits: Result<Vec<Arc<Commit>>>,
+        fetched_bytes: usize,
+    ) -> Result<FeedItem> {
+        let volume = self.volumes[number].replica.volume.clone();
+        let Some(lent) = &self.lent else { return Ok(FeedItem::Commits(volume, commits?)) };
+        let brake = lent.lend(&self.alerts, number, fetched_bytes);
+        self.volumes[number].brake = Arc::downgrade(&brake);
+        Ok(FeedItem::Portion(Portion { volume, commits, brake }))
+    }
+
+    /// The one place that moves a cursor.
+    fn advance(
+        &mut self,
+        number: usize,
+        commits: &[Arc<Commit>],
+        reaches_head: bool,
+    ) -> Result<()> {
         let volume = &mut self.volumes[number];
         let name = volume.replica.volume.clone();
         let follows_on = commits
@@ -233,11 +271,16 @@ impl Cursors {
         if !reaches_head {
             self.alerts.raise(number);
         }
-        Ok(FeedItem::Commits(name, commits))
+        Ok(())
     }
 
     fn start_fetches(&mut self) {
-        while self.fetches.len() < FETCHES_MAX
+        let fetches_max = match &self.lent {
+            None => FETCHES_MAX,
+            Some(lent) if lent.has_room() => PORTION_FETCHES_MAX,
+            Some(_) => return,
+        };
+        while self.fetches.len() < fetches_max
             && let Some(number) = self.behind.pop_front()
         {
             let Followed { replica, cursor, .. } = &self.volumes[number];

@@ -10,6 +10,7 @@ mod feed;
 mod foresight;
 mod misses;
 mod peeks;
+mod portions;
 mod preview;
 mod reads;
 mod recovery;

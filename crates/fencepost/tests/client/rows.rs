@@ -68,13 +68,109 @@ async fn a_feed_that_pauses_inside_a_commit_goes_on_after_the_node_has_dropped_i
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_volume_that_is_no_database_is_named() {
-    let cluster = start(StoreKind::Memory, 1).await;
-    let client = client(&cluster, 0);
+async fn a_volume_that_is_no_database_waits_alone_until_it_is_deleted() {
+    let cluster = start(StoreKind::Memory, 2).await;
+    let client = client(&cluster, 1);
     import(&client, "shop-1", 1).await;
     let mut feed = client.follow(Follow::new().prefix("shop-").rows()).await.unwrap();
     assert_eq!(next(&mut feed).await.rows.rows.len(), 1);
     bump(&client, "shop-2", 1).await;
     let error = patiently(feed.next()).await.unwrap_err();
     assert!(matches!(error.kind(), ErrorKind::NotADatabase(why) if why.starts_with("shop-2: ")));
+    let trouble = error.trouble().unwrap();
+    assert_eq!((trouble.volume.as_str(), trouble.after), ("shop-2", Lsn(0)));
+    let alone = client.follow(Follow::new().volume("shop-2", Some(Lsn(0))).rows()).await;
+    assert!(
+        alone.is_err_and(|error| error.code() == "not_a_database" && error.trouble().is_none())
+    );
+
+    // The next node reports it too, and the caller does not hear of it twice.
+    cluster.kill(1);
+    import(&client, "shop-1", 2).await;
+    assert_eq!(next(&mut feed).await.volume.as_str(), "shop-1");
+    assert!(feed.troubles().eq([trouble]));
+
+    client.delete("shop-2").await.unwrap();
+    for (lsn, deleted) in [(1, false), (2, true)] {
+        let Event { volume, head, rows, .. } = next(&mut feed).await;
+        assert_eq!((volume.as_str(), head.lsn, head.deleted), ("shop-2", Lsn(lsn), deleted));
+        assert_eq!(rows.rows, []);
+    }
+    assert_eq!(feed.troubles().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_database_that_was_overwritten_is_not_passed_over() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let client = client(&cluster, 0);
+    import(&client, "shop-1", 1).await;
+    client.import("shop-1", 1, &[7; PAGE_BYTES][..]).await.unwrap();
+    import(&client, "shop-1", 2).await;
+    let mut feed = client.follow(Follow::new().prefix("shop-").rows()).await.unwrap();
+    assert_eq!(next(&mut feed).await.head.lsn, Lsn(1));
+    assert_eq!(patiently(feed.next()).await.unwrap_err().trouble().unwrap().after, Lsn(1));
+    import(&client, "shop-2", 1).await;
+    assert_eq!(next(&mut feed).await.volume.as_str(), "shop-2");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_feed_that_interleaves_has_other_volumes_inside_a_large_commit() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let client = client(&cluster, 0);
+    import(&client, "big", 60_000).await;
+    for (interleaves, small) in [(true, "small-1"), (false, "small-2")] {
+        import(&client, small, 1).await;
+        let follow = Follow::new().volume("big", Some(Lsn(0))).volume(small, None).rows();
+        let follow = if interleaves { follow.interleave() } else { follow };
+        let mut feed = client.follow(follow).await.unwrap();
+        assert!(next(&mut feed).await.more);
+        // The client's credit holds most of the commit back meanwhile.
+        import(&client, small, 2).await;
+        let alone = Follow::new().volume(small, Some(Lsn(1))).rows();
+        next(&mut client.follow(alone).await.unwrap()).await;
+        while next(&mut feed).await.volume.as_str() != small {}
+        assert_eq!(feed.is_inside_commit(), interleaves);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_comes_once_though_its_node_dies_and_the_volume_moves_on() {
+    let cluster = start(StoreKind::Memory, 2).await;
+    let client = client(&cluster, 1);
+    for count in [1, 40_000] {
+        import(&client, "shop-1", count).await;
+    }
+    let mut feed = client.follow(Follow::new().prefix("shop-").snapshot()).await.unwrap();
+    let first = next(&mut feed).await;
+    assert_eq!((first.head.lsn, first.rows.origin), (Lsn(2), Some(Origin::Snapshot)));
+    assert_eq!(first.rows.schema.len(), 1);
+    assert!(feed.cursors().all(|(_, lsn)| lsn == Lsn(0)));
+    import(&client, "shop-1", 40_001).await;
+    cluster.kill(1);
+    assert!(ids(&mut feed, first).await.into_iter().eq(1..=40_000));
+    let later = next(&mut feed).await;
+    assert_eq!((later.head.lsn, ids(&mut feed, later).await), (Lsn(3), vec![40_001]));
+
+    // A volume that is made later has nothing to miss.
+    import(&client, "shop-2", 1).await;
+    assert_eq!(next(&mut feed).await.rows.origin, Some(Origin::Import));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_consumer_gets_a_snapshot_until_it_has_saved_one() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let client = client(&cluster, 0);
+    for count in [1, 2] {
+        import(&client, "v", count).await;
+    }
+    let follow = Follow::new().volume("v", None).consumer("c").snapshot();
+    client.follow(follow.clone()).await.unwrap().save().await.unwrap();
+    let mut feed = client.follow(follow.clone()).await.unwrap();
+    let snapshot = next(&mut feed).await;
+    assert_eq!((snapshot.head.lsn, ids(&mut feed, snapshot).await), (Lsn(2), vec![1, 2]));
+    feed.save().await.unwrap();
+    import(&client, "v", 3).await;
+    let mut feed = client.follow(follow).await.unwrap();
+    let later = next(&mut feed).await;
+    assert_eq!((later.head.lsn, ids(&mut feed, later).await), (Lsn(3), vec![3]));
 }

@@ -7,12 +7,12 @@ use fencepost_core::{Commit, PAGE_BYTES, PageNo, Result, VolumeName, Write};
 use fencepost_history::upload_stretches;
 use fencepost_service::{Feed, FeedItem, Service};
 use futures::future::{BoxFuture, Either};
-use futures::stream::{BoxStream, MapOk};
+use futures::stream::MapOk;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 
 use super::Caller;
-use super::feed::{Content, Detail, Part, Step, Wanted};
-use super::rows::{Item, RowPart};
+use super::feed::{Content, Detail, Part, Step};
+use super::rows::{Item, Merge, RowPart};
 use super::streams::{chunks, detached, images};
 use crate::bounds::{Hold, Ticket};
 use crate::observe::Watch;
@@ -30,7 +30,7 @@ const WRITES_AT_ONCE: usize = 256;
 const BATCH_BYTES: usize = 64 << 10;
 
 /// A feed without rows, or one with them.
-type Items = Either<MapOk<Feed, fn(FeedItem) -> Item>, BoxStream<'static, Result<Item>>>;
+type Items = Either<MapOk<Feed, fn(FeedItem) -> Item>, Box<Merge>>;
 
 enum Planned {
     Ready(Step),
@@ -78,15 +78,15 @@ impl Stream for Delivery {
 impl Delivery {
     pub fn new(
         caller: Caller,
-        Wanted { detail, rows }: Wanted,
+        detail: Detail,
         first: Option<FeedItem>,
-        rest: Feed,
+        rest: Either<Feed, Box<Merge>>,
         watch: Watch,
         ticket: Ticket,
     ) -> Self {
-        let rest = match rows {
-            None => Either::Left(rest.map_ok(Item::Plain as fn(_) -> _)),
-            Some(tables) => Either::Right(caller.clone().with_rows(rest, tables)),
+        let rest = match rest {
+            Either::Left(plain) => Either::Left(plain.map_ok(Item::Plain as fn(_) -> _)),
+            Either::Right(with_rows) => Either::Right(with_rows),
         };
         let mut delivery = Self {
             caller,
@@ -172,6 +172,8 @@ impl Delivery {
                 let content = Content::Numbers(Vec::new());
                 Step::Part(Part { volume, commit, content, rows: None, more: true })
             }
+            Some(Ok(Item::Trouble(volume, error))) => Step::Trouble(volume, error),
+            Some(Ok(Item::Plain(FeedItem::Portion(_)))) => unreachable!("portions become rows"),
             Some(Ok(Item::Plain(FeedItem::Started(cursors)))) => Step::Started(cursors),
             Some(Ok(Item::Plain(FeedItem::Heartbeat | FeedItem::CatchingUp))) => Step::Heartbeat,
             Some(Err(error)) => {
@@ -223,7 +225,7 @@ impl Delivery {
             Step::Started(cursors) => self.watch.started(cursors),
             Step::Part(part) if !part.more => self.watch.sent(&part.volume, part.commit.lsn()),
             Step::Failed(error) => self.watch.failed(error.code()),
-            Step::Part(_) | Step::Heartbeat => {}
+            Step::Part(_) | Step::Trouble(..) | Step::Heartbeat => {}
         }
     }
 }

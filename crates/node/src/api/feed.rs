@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use fencepost_core::{Commit, Cursor, Error, PageNo, Result, VolumeName, Write};
-use fencepost_rows::Tables;
 use fencepost_service::{FeedItem, Follow};
-use futures::{StreamExt, stream::BoxStream};
+use futures::{StreamExt, future::Either, stream::BoxStream};
 
+use super::rows::{Merge, RowOptions, take_snapshots};
 use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, RowPart, delivery::Delivery};
 use crate::bounds::check_name_part;
 
@@ -25,8 +25,8 @@ pub enum Detail {
 /// What a feed carries of each commit.
 pub struct Wanted {
     pub detail: Detail,
-    /// The tables whose rows come too.
-    pub rows: Option<Tables>,
+    /// If rows come too.
+    pub rows: Option<RowOptions>,
 }
 
 /// One step of a feed.
@@ -34,12 +34,14 @@ pub enum Step {
     /// The first step: the cursors from which delivery starts.
     Started(Vec<(VolumeName, Cursor)>),
     Part(Part),
+    /// The volume's next commit has no readable rows. It waits, and the others go on.
+    Trouble(VolumeName, Error),
     Heartbeat,
     /// The last step.
     Failed(Error),
 }
 
-/// All or some of one commit. A commit's parts follow each other directly.
+/// All or some of one commit. A commit's parts follow each other directly, unless they may interleave.
 pub struct Part {
     pub volume: VolumeName,
     pub commit: Arc<Commit>,
@@ -98,7 +100,7 @@ impl Caller {
         &self,
         mut request: Follow,
         consumer: Option<&str>,
-        wanted: Wanted,
+        Wanted { detail, mut rows }: Wanted,
     ) -> Result<Delivery> {
         if let Some(prefix) = &mut request.prefix {
             check_name_part("prefix", prefix)?;
@@ -112,14 +114,23 @@ impl Caller {
         let start = async {
             self.resume(consumer, &mut request).await?;
             check_cursors(&request)?;
-            let mut feed = self.service().follow(request).await?;
-            let first = feed.next().await.transpose()?;
-            if let (Some(FeedItem::Started(cursors)), Some(_)) = (&first, &wanted.rows)
-                && let [(volume, cursor)] = &cursors[..]
-            {
-                self.check_database(volume, *cursor).await?;
+            let Some(mut options) = rows.take() else {
+                let mut feed = self.service().follow(request).await?;
+                return Ok((feed.next().await.transpose()?, Either::Left(feed)));
+            };
+            let is_single =
+                request.cursors.len() == 1 && request.prefix.is_none() && request.share.is_none();
+            options.reports_troubles &= !is_single;
+            let has_snapshot = options.snapshots.prepare(&mut request)?;
+            let mut feed = self.service().follow(Follow { in_portions: true, ..request }).await?;
+            let (mut first, mut snapshots) = (feed.next().await.transpose()?, Vec::new());
+            if let Some(FeedItem::Started(cursors)) = &mut first {
+                if let ([(volume, cursor)], true) = (&cursors[..], is_single) {
+                    self.check_database(volume, *cursor).await?;
+                }
+                snapshots = take_snapshots(cursors, has_snapshot);
             }
-            Ok((first, feed))
+            Ok((first, Either::Right(Box::new(Merge::new(self.clone(), feed, options, snapshots)))))
         };
         let address = self.client().address;
         let name = consumer.map_or(address.to_string(), |name| format!("{name} at {address}"));
@@ -128,7 +139,7 @@ impl Caller {
             ticket.grow(cursors.len().saturating_sub(named) * CURSOR_BYTES)?;
         }
         let watch = self.observer().watch(name);
-        Ok(Delivery::new(self.clone(), wanted, first, feed, watch, ticket))
+        Ok(Delivery::new(self.clone(), detail, first, feed, watch, ticket))
     }
 }
 

@@ -28,7 +28,7 @@ pub use compare::{Diff, Restore};
 pub use consumers::Consumer;
 pub use delivery::Delivery;
 pub use feed::{Detail, Part, Step, Wanted};
-pub use rows::RowPart;
+pub use rows::{RowOptions, RowPart, Snapshots};
 pub use streams::detached;
 
 use crate::access::{Gate, Grant};

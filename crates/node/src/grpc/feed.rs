@@ -1,6 +1,6 @@
 //! Feeds as gRPC messages.
 
-use fencepost_core::{Cursor, Error, Result, Share, VolumeName};
+use fencepost_core::{Cursor, Error, Lsn, Result, Share, VolumeName};
 use fencepost_proto::{self as proto, FeedMessage, status_of};
 use fencepost_rows::Tables;
 use fencepost_service::Follow;
@@ -9,7 +9,7 @@ use prost::Message;
 use tonic::Status;
 
 use super::Replies;
-use crate::api::{Caller, Detail, Part, Step, Wanted};
+use crate::api::{Caller, Detail, Part, RowOptions, Snapshots, Step, Wanted};
 
 pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Replies<FeedMessage>> {
     let (follow, consumer, wanted) = parse(&request)?;
@@ -31,9 +31,17 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
         prefix_from_head: request.prefix_from_head,
         start_at_head: request.start_at_head,
         share: request.share.map(Share),
+        ..Follow::default()
     };
     let consumer = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
-    let rows = request.rows.as_ref().map(|filter| Tables::named(&filter.tables));
+    let snapshots = request.cursors.iter().zip(&follow.cursors);
+    let named = snapshots.filter_map(|(at, (volume, _))| Some((volume.clone(), Lsn(at.snapshot?))));
+    let rows = request.rows.as_ref().map(|filter| RowOptions {
+        tables: Tables::named(&filter.tables),
+        reports_troubles: filter.report_troubles,
+        interleaves: filter.interleave,
+        snapshots: Snapshots { of_all: filter.snapshot, named: named.collect() },
+    });
     Ok((follow, consumer, Wanted { detail, rows }))
 }
 
@@ -56,6 +64,7 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
                 rows: part.rows.as_ref().map(|part| (&part.rows).into()),
                 ..without_rows(&part)
             }),
+            Step::Trouble(volume, error) => events.push(trouble(&volume, error)),
             Step::Heartbeat => heartbeat = true,
             Step::Failed(error) => failure = Some(status_of(error)),
         }
@@ -73,6 +82,11 @@ pub fn encoded_event(part: &Part) -> Vec<u8> {
         event.extend_from_slice(part.protobuf.get_or_init(|| rows().encode_to_vec().into()));
     }
     event
+}
+
+pub fn trouble(volume: &VolumeName, error: Error) -> proto::Event {
+    let trouble = Some(error.into());
+    proto::Event { volume: volume.as_str().into(), trouble, ..Default::default() }
 }
 
 fn without_rows(part: &Part) -> proto::Event {

@@ -17,7 +17,7 @@ use prost::Message;
 use rustc_hash::FxHashMap;
 use tonic::Status;
 
-use super::feed::{cursors, encoded_event, parse};
+use super::feed::{cursors, encoded_event, parse, trouble};
 use super::{Replies, messages::Messages};
 use crate::api::{Caller, Delivery, Part, Step, detached};
 
@@ -175,6 +175,14 @@ impl Outbox {
                     share.started = cursors(started);
                     self.bytes += share.encoded_len();
                     0
+                }
+                Poll::Ready(Some(Step::Trouble(volume, error))) => {
+                    let event = trouble(&volume, error).encode_to_vec();
+                    let bytes = event.len();
+                    share.events.push(self.batch.events.len() as u32);
+                    self.batch.events.push(event.into());
+                    self.bytes += bytes;
+                    bytes
                 }
                 Poll::Ready(Some(Step::Part(part))) => {
                     let place = self.place_of(part);

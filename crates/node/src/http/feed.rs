@@ -18,7 +18,7 @@ use serde_json::json;
 use super::Answer;
 use super::event_source::{EVENT_STREAM, LAST_EVENT_ID, error_event};
 use super::request::{self, Params};
-use crate::api::{Caller, Detail, Part, RowPart, Step, Wanted};
+use crate::api::{Caller, Detail, Part, RowOptions, RowPart, Snapshots, Step, Wanted};
 
 /// A commit without its pages.
 #[derive(Serialize)]
@@ -90,6 +90,7 @@ pub async fn many(
         prefix_from_head: params.flag("from_head")?,
         start_at_head: params.flag("start_at_head")?,
         share: params.optional("share")?,
+        ..Follow::default()
     };
     let consumer: Option<String> = params.optional("consumer")?;
     let wanted @ Wanted { detail, .. } = wanted(&mut params)?;
@@ -110,7 +111,14 @@ pub async fn many(
 
 fn wanted(params: &mut Params) -> Result<Wanted> {
     let (rows, tables) = (params.flag("rows")?, params.list::<String>("table")?);
-    let rows = (rows || !tables.is_empty()).then(|| Tables::named(&tables));
+    let of_all = params.flag("snapshot")?;
+    let rows = (rows || of_all || !tables.is_empty()).then(|| RowOptions {
+        tables: Tables::named(&tables),
+        reports_troubles: true,
+        // A commit is one event.
+        interleaves: false,
+        snapshots: Snapshots { of_all, ..Snapshots::default() },
+    });
     Ok(Wanted { detail: detail(params)?, rows })
 }
 
@@ -172,12 +180,22 @@ impl Encoder {
             Step::Heartbeat => self.text.push_str(": heartbeat\n\n"),
             Step::Failed(cause) => {
                 self.last = None;
-                // An event's last `event` line counts, so this takes back half a commit.
-                if let Some(open) = self.open.take() {
-                    let _ = write!(self.text, "\nevent: aborted\nid: {}\n\n", open.id_before);
-                }
+                self.abort();
                 self.text.push_str(&error_event(&cause));
             }
+            Step::Trouble(volume, cause) => {
+                self.abort();
+                let mut data = json!(super::error::body(&cause));
+                data["volume"] = json!(volume);
+                let _ = write!(self.text, "event: trouble\ndata: {data}\n\n");
+            }
+        }
+    }
+
+    /// An event's last `event` line counts, so this takes back half a commit.
+    fn abort(&mut self) {
+        if let Some(open) = self.open.take() {
+            let _ = write!(self.text, "\nevent: aborted\nid: {}\n\n", open.id_before);
         }
     }
 

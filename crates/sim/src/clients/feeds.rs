@@ -112,6 +112,7 @@ impl Follower {
                     entry.get_or_insert(subscription(Lsn::EMPTY)).deliver(whole.event());
                 }
             }
+            FeedItem::Portion(_) => unreachable!("no portions were asked for"),
             FeedItem::CatchingUp => trace::count("feed: catching up"),
             FeedItem::Heartbeat => {
                 trace::count("feed: heartbeat");

@@ -18,6 +18,7 @@ class Origin(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ORIGIN_IMPORT: _ClassVar[Origin]
     ORIGIN_RESTORE: _ClassVar[Origin]
     ORIGIN_MIGRATION: _ClassVar[Origin]
+    ORIGIN_SNAPSHOT: _ClassVar[Origin]
 DETAIL_NUMBERS: Detail
 DETAIL_CHANGES: Detail
 DETAIL_PAGES: Detail
@@ -25,6 +26,7 @@ ORIGIN_TRANSACTION: Origin
 ORIGIN_IMPORT: Origin
 ORIGIN_RESTORE: Origin
 ORIGIN_MIGRATION: Origin
+ORIGIN_SNAPSHOT: Origin
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -363,14 +365,16 @@ class Answer(_message.Message):
     def __init__(self, number: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., head: _Optional[_Union[VolumeState, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., commit: _Optional[_Union[CommitReply, _Mapping]] = ..., attempt: _Optional[_Union[Attempt, _Mapping]] = ..., synced: _Optional[_Union[SyncReply, _Mapping]] = ..., preview: _Optional[_Union[Update, _Mapping]] = ...) -> None: ...
 
 class Cursor(_message.Message):
-    __slots__ = ("volume", "after", "checksum")
+    __slots__ = ("volume", "after", "checksum", "snapshot")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     volume: str
     after: int
     checksum: bytes
-    def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
+    snapshot: int
+    def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., checksum: _Optional[bytes] = ..., snapshot: _Optional[int] = ...) -> None: ...
 
 class FollowRequest(_message.Message):
     __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "rows", "consumer", "start_at_head", "share")
@@ -393,7 +397,7 @@ class FollowRequest(_message.Message):
     def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows")
+    __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows", "trouble")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
@@ -402,6 +406,7 @@ class Event(_message.Message):
     WRITES_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
+    TROUBLE_FIELD_NUMBER: _ClassVar[int]
     volume: str
     state: VolumeState
     id: str
@@ -410,13 +415,20 @@ class Event(_message.Message):
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     more: bool
     rows: Rows
-    def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ..., rows: _Optional[_Union[Rows, _Mapping]] = ...) -> None: ...
+    trouble: Failure
+    def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., trouble: _Optional[_Union[Failure, _Mapping]] = ...) -> None: ...
 
 class RowFilter(_message.Message):
-    __slots__ = ("tables",)
+    __slots__ = ("tables", "report_troubles", "interleave", "snapshot")
     TABLES_FIELD_NUMBER: _ClassVar[int]
+    REPORT_TROUBLES_FIELD_NUMBER: _ClassVar[int]
+    INTERLEAVE_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, tables: _Optional[_Iterable[str]] = ...) -> None: ...
+    report_troubles: bool
+    interleave: bool
+    snapshot: bool
+    def __init__(self, tables: _Optional[_Iterable[str]] = ..., report_troubles: bool = ..., interleave: bool = ..., snapshot: bool = ...) -> None: ...
 
 class Rows(_message.Message):
     __slots__ = ("origin", "schema", "columns", "rows")

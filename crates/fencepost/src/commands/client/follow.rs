@@ -49,6 +49,9 @@ pub struct Args {
     /// Like --rows, but only those of this table. Repeat it, or use commas, for several.
     #[arg(long, env = "FENCEPOST_TABLE", value_delimiter = ',')]
     table: Vec<String>,
+    /// Like --rows, and a volume without a cursor starts with all the rows that it has.
+    #[arg(long, env = "FENCEPOST_SNAPSHOT", conflicts_with = "start_at_head", value_parser = FalseyValueParser::new())]
+    snapshot: bool,
     /// Stops after this many commits.
     #[arg(long, env = "FENCEPOST_LIMIT")]
     limit: Option<u64>,
@@ -65,8 +68,12 @@ enum DetailName {
 }
 
 impl Args {
+    fn has_rows(&self) -> bool {
+        self.rows || self.snapshot || !self.table.is_empty()
+    }
+
     fn print(&self, event: &Event, out: &mut Output) -> std::io::Result<()> {
-        match self.rows || !self.table.is_empty() {
+        match self.has_rows() {
             true => events::print_with_rows(event, out),
             false => events::print(event, out),
         }
@@ -83,8 +90,11 @@ impl Args {
             DetailName::Changes => Detail::Changes,
             DetailName::Pages => Detail::Pages,
         });
-        if self.rows {
-            follow = follow.rows();
+        if self.has_rows() {
+            follow = follow.interleave();
+        }
+        if self.snapshot {
+            follow = follow.snapshot();
         }
         follow = self.table.iter().fold(follow, |follow, table| follow.table(table));
         for volume in &self.volume {
@@ -176,8 +186,7 @@ async fn print(feed: &mut Feed, args: &Args, out: &mut Output) -> Result<()> {
                 save_at = save_at.or_else(|| saves.then(|| Instant::now() + SAVE_AFTER));
             }
             Ok(None) => break,
-            Err(error) if error.kind().is_transient() => warn(&error),
-            Err(error) => return Err(error.into()),
+            Err(error) => bear(error)?,
         }
     }
     Ok(())
@@ -194,9 +203,20 @@ async fn work(worker: &mut Worker, args: &Args, out: &mut Output) -> Result<()> 
                 worker.ack(&event);
                 left -= u64::from(!event.more);
             }
-            Err(error) if error.kind().is_transient() => warn(&error),
-            Err(error) => return Err(error.into()),
+            Err(error) => bear(error)?,
         }
+    }
+    Ok(())
+}
+
+/// Fails unless the feed can go on after this error.
+fn bear(error: fencepost::Error) -> Result<()> {
+    match error.trouble() {
+        Some(trouble) => {
+            eprintln!("Warning: {}; the other volumes go on", printable(&trouble.to_string()));
+        }
+        None if error.kind().is_transient() => warn(&error),
+        None => return Err(error.into()),
     }
     Ok(())
 }

@@ -1,37 +1,51 @@
 //! Adds to a feed the rows that each of its commits changed.
 
 mod backlog;
+mod merge;
 mod shared;
+mod snapshot;
 
-use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
-use std::{pin::pin, task::Poll, time::Duration};
+use std::sync::{Arc, OnceLock, Weak};
+use std::{pin::pin, time::Duration};
 
 use async_stream::try_stream;
 use async_trait::async_trait;
 use bytes::Bytes;
-use fencepost_core::rows::{Row, Rows};
-use fencepost_core::{Commit, Cursor, Error, Lsn, Page, PageNo, Result, VolumeName};
+use fencepost_core::rows::{Origin, Row, Rows};
+use fencepost_core::{
+    Commit, Cursor, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName,
+};
 use fencepost_rows::{Reader, Source, Tables, check_header};
-use fencepost_service::{At, Feed, FeedItem};
-use futures::stream::{BoxStream, Stream, StreamExt};
-use tokio::time::{sleep, timeout};
-use tokio::{runtime::Handle, sync::mpsc};
+use fencepost_service::{At, FeedItem};
+use futures::stream::{Stream, StreamExt};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::{runtime::Handle, time::sleep};
 
+use super::Caller;
 use super::streams::{detached_on, taken_by_client};
-use super::{Caller, detached};
+use crate::bounds::Hold;
+pub use merge::Merge;
 pub use shared::Decoders;
+use shared::{Parts, is_old};
+pub use snapshot::{Snapshots, take_snapshots};
 
-/// While rows take long to find, a feed shows this often that it is alive.
-const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
-/// The volumes of one feed that are decoded at once, as each may wait for the bucket.
-const VOLUMES_AHEAD: usize = 16;
-/// No more of them are started once their commits take this much.
-const AHEAD_BYTES_MAX: usize = 512 << 10;
 /// How often a feed asks for room to decode a large commit.
 const ROOM_GAP: Duration = Duration::from_millis(250);
 /// What decoding a large commit counts as: the pages that a reader keeps of both states, and rows.
 const LARGE_COMMIT_BYTES: usize = 48 << 20;
+/// What it counts as at least, however small the volume is.
+const LARGE_COMMIT_BYTES_MIN: usize = 2 << 20;
+
+/// Which rows a feed carries, and how.
+#[derive(Default)]
+pub struct RowOptions {
+    pub tables: Tables,
+    /// Whether a volume whose rows cannot be read is reported and waits. Otherwise it ends the feed.
+    pub reports_troubles: bool,
+    /// Whether other volumes' parts may come between those of one commit.
+    pub interleaves: bool,
+    pub snapshots: Snapshots,
+}
 
 /// Some or all of a commit's rows. Feeds share it, and so its encodings too.
 pub struct RowPart {
@@ -48,6 +62,8 @@ pub enum Item {
     /// Anything but commits.
     Plain(FeedItem),
     Rows(VolumeName, Arc<Commit>, Arc<RowPart>),
+    /// The volume waits before its next commit.
+    Trouble(VolumeName, Error),
 }
 
 /// One volume's wanted tables, as one caller reads them.
@@ -58,6 +74,8 @@ struct Database {
     tables: Tables,
     /// The node's own threads.
     runtime: Handle,
+    /// The bytes that its feed has for large commits.
+    bulk: Arc<Semaphore>,
 }
 
 impl RowPart {
@@ -80,94 +98,109 @@ impl Caller {
             read => read,
         };
         // An empty volume is an empty database. The feed itself meets any other failure.
-        read.map_or(Ok(()), |(head, first)| {
-            check_header(&first[0], head.lsn).map_err(naming(volume))
-        })
+        let checked = read.map_or(Ok(()), |(head, first)| check_header(&first[0], head.lsn));
+        match checked {
+            Err(_) if self.has_rows(volume, At::Head).await? => Ok(()),
+            checked => checked.map_err(naming(volume)),
+        }
     }
 
-    pub(super) fn with_rows(
-        self,
-        mut feed: Feed,
-        tables: Tables,
-    ) -> BoxStream<'static, Result<Item>> {
-        let database = move |volume: &VolumeName| Database {
-            caller: self.clone(),
-            volume: volume.clone(),
-            tables: tables.clone(),
-            runtime: Handle::current(),
-        };
-        Box::pin(try_stream! {
-            // What the feed has ready, each with the task that starts on its rows.
-            let mut ready = VecDeque::new();
-            let mut volumes = Vec::new();
-            while let Some(item) = feed.next().await {
-                let (mut next, mut bytes) = (Poll::Ready(Some(item)), 0);
-                volumes.clear();
-                while let Poll::Ready(Some(item)) = next {
-                    let (mut goes_on, mut ahead) = (false, None);
-                    if let Ok(FeedItem::Commits(volume, commits)) = &item && !volumes.contains(volume) {
-                        if !volumes.is_empty() {
-                            let (database, commits) = (database(volume), commits.clone());
-                            ahead = Some(detached(async move { database.decoded(&commits).await.map(drop) }));
-                        }
-                        volumes.push(volume.clone());
-                        bytes += commits.iter().map(|commit| commit.weight_bytes()).sum::<usize>();
-                        goes_on = volumes.len() < VOLUMES_AHEAD && bytes < AHEAD_BYTES_MAX;
-                    }
-                    ready.push_back((item, ahead));
-                    next = if goes_on { futures::poll!(feed.next()) } else { Poll::Pending };
-                }
-                while let Some((item, _ahead)) = ready.pop_front() {
-                    let (volume, commits) = match item? {
-                        FeedItem::Commits(volume, commits) => (volume, commits),
-                        other => {
-                            yield Item::Plain(other);
-                            continue;
-                        }
-                    };
-                    let mut parts = pin!(database(&volume).parts(commits));
-                    loop {
-                        match timeout(HEARTBEAT_GAP, parts.next()).await {
-                            Ok(Some(part)) => yield part.map_err(naming(&volume))?,
-                            Ok(None) => break,
-                            Err(_) => yield Item::Plain(FeedItem::CatchingUp),
-                        }
-                    }
-                }
-                if next.is_ready() {
-                    break;
-                }
-            }
-        })
+    /// Whether the volume is a database in that state, be it an empty or a deleted one.
+    async fn has_rows(&self, volume: &VolumeName, at: At) -> Result<bool> {
+        match self.service().read(volume, at, &[0]).await {
+            Ok((head, first)) => Ok(check_header(&first[0], head.lsn).is_ok()),
+            Err(Error::NoSuchVolume { .. } | Error::NoSuchPage { .. }) => Ok(true),
+            Err(error) => Err(error),
+        }
     }
 }
 
 impl Database {
+    fn new(caller: &Caller, volume: &VolumeName, tables: &Tables, bulk: &Arc<Semaphore>) -> Self {
+        let (caller, volume, tables) = (caller.clone(), volume.clone(), tables.clone());
+        Self { caller, volume, tables, runtime: Handle::current(), bulk: bulk.clone() }
+    }
+
     /// The rows of consecutive commits.
-    fn parts(self, commits: Vec<Arc<Commit>>) -> impl Stream<Item = Result<Item>> {
+    fn parts(&self, mut rest: &[Arc<Commit>]) -> impl Stream<Item = Result<Item>> {
         try_stream! {
-            let mut rest = &commits[..];
             while !rest.is_empty() {
-                'commits: for parts in self.decoded(rest).await? {
+                'commits: for parts in self.run(rest).await? {
                     let commit = rest.split_off_first().expect("each is a commit's");
-                    let item = |part| Item::Rows(self.volume.clone(), commit.clone(), part);
                     let mut sent = 0;
                     while let Some(part) = parts.get(sent) {
                         let is_last = part.is_last;
-                        yield item(part);
+                        yield Item::Rows(self.volume.clone(), commit.clone(), part);
                         if is_last {
                             continue 'commits;
                         }
                         sent += 1;
                     }
-                    let (sender, mut parts) = mpsc::channel(1);
-                    let backlog = &self.caller.node().decoders.backlog;
-                    let decoding = backlog.run(self.clone().send_large(commit.clone(), sent, sender));
-                    while let Some(part) = parts.recv().await {
-                        yield item(part);
+                    for await item in self.large(commit, sent) {
+                        yield item?;
                     }
-                    decoding.await?;
                 }
+            }
+        }
+    }
+
+    /// The rows of the first of some consecutive commits, and maybe of more.
+    async fn run(&self, commits: &[Arc<Commit>]) -> Result<Vec<Parts>> {
+        let first = &commits[0];
+        let origin = first.attributes.is_snapshot().then_some(Origin::Snapshot);
+        let run = match origin {
+            None => self.decoded(commits).await,
+            // No other feed is likely to want the same snapshot.
+            Some(_) => self.check_header(first.head).await.map(|()| vec![Parts::Many(Weak::new())]),
+        };
+        match run {
+            Err(Error::NotADatabase(_)) if self.is_stray(first).await? => {
+                Ok(vec![Parts::One(RowPart::new((Rows { origin, ..Rows::default() }, true)))])
+            }
+            run => run,
+        }
+    }
+
+    async fn check_header(&self, state: Head) -> Result<()> {
+        match state.page_count {
+            0 => Ok(()),
+            _ => check_header(&self.read(state.lsn, &[0]).await?[0], state.lsn),
+        }
+    }
+
+    /// Whether a commit that leaves no database can pass without rows. It must have lost none, and
+    /// the volume must since have been deleted or made a database.
+    async fn is_stray(&self, commit: &Commit) -> Result<bool> {
+        let has_rows = |at| self.caller.has_rows(&self.volume, at);
+        let before = At::Lsn(commit.lsn().previous());
+        Ok((commit.page_count_before == 0 || !has_rows(before).await?)
+            && has_rows(At::Head).await?)
+    }
+
+    /// The parts of a commit that is too large to be shared, after those already `sent`.
+    fn large(&self, commit: &Arc<Commit>, sent: usize) -> impl Stream<Item = Result<Item>> {
+        try_stream! {
+            // A commit that has begun cannot wait for others of its feed, which may wait for its end.
+            let _room = match sent {
+                0 => Some(self.bulk.acquire_many(large_bytes(commit) as u32).await),
+                _ => None,
+            };
+            let (sender, mut parts) = mpsc::channel(1);
+            let backlog = &self.caller.node().decoders.backlog;
+            let decoding = backlog.run(self.clone().send_large(commit.clone(), sent, sender));
+            while let Some(part) = parts.recv().await {
+                yield Item::Rows(self.volume.clone(), commit.clone(), part);
+            }
+            decoding.await?;
+        }
+    }
+
+    /// All feeds of a volume get here at once, so they take turns and are not refused.
+    async fn room(&self, bytes: usize) -> Hold {
+        loop {
+            match self.caller.client().transfer(bytes) {
+                Ok(hold) => return hold,
+                Err(_) => sleep(ROOM_GAP).await,
             }
         }
     }
@@ -179,13 +212,7 @@ impl Database {
         sent: usize,
         to: mpsc::Sender<Arc<RowPart>>,
     ) -> Result<()> {
-        // All feeds of a volume get here at once, so they take turns and are not refused.
-        let hold = loop {
-            match self.caller.client().transfer(LARGE_COMMIT_BYTES) {
-                Ok(hold) => break hold,
-                Err(_) => sleep(ROOM_GAP).await,
-            }
-        };
+        let hold = self.room(large_bytes(&commit)).await;
         let mut reader = Reader::new(self.tables.clone());
         let parts = pin!(reader.rows(&self, &commit).enumerate());
         let mut parts = taken_by_client(parts, hold);
@@ -207,6 +234,12 @@ impl Source for Database {
         // Waiting for a task also keeps a long walk through pages in memory from holding its thread.
         detached_on(&self.runtime, read).await
     }
+}
+
+/// What decoding a large commit counts as.
+fn large_bytes(commit: &Commit) -> usize {
+    let pages = commit.page_count_before as usize + commit.head.page_count as usize;
+    (LARGE_COMMIT_BYTES_MIN + pages * PAGE_BYTES).min(LARGE_COMMIT_BYTES)
 }
 
 /// Adds the volume to an error about its rows, as a feed may have many.

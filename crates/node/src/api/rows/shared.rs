@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
 use tokio::time::Instant;
 
-use super::{Database, LARGE_COMMIT_BYTES, RowPart, backlog::Backlog};
+use super::{Database, RowPart, backlog::Backlog, large_bytes};
 use crate::api::detached;
 
 /// Decoders for the same tables of one volume. One more replaces the one that was idle longest.
@@ -237,8 +237,10 @@ impl Database {
     }
 
     async fn decode(&self, reader: &mut Reader, commit: &Commit) -> Result<Decoded> {
-        let upload = commit.changes.bulk();
-        let _ticket = upload.map(|_| self.caller.admit_stream(LARGE_COMMIT_BYTES)).transpose()?;
+        let _hold = match commit.changes.bulk() {
+            Some(_) => Some(self.room(large_bytes(commit)).await),
+            None => None,
+        };
         let decoded =
             |parts, bytes| Decoded { head: commit.head, parts, bytes, at: Instant::now() };
         let (mut parts, mut bytes, mut stream) =
@@ -257,7 +259,7 @@ impl Database {
 }
 
 /// Whether a feed that gets this commit now is behind. A wrong clock only picks the other threads.
-fn is_old(commit: &Commit) -> bool {
+pub fn is_old(commit: &Commit) -> bool {
     let made = SystemTime::UNIX_EPOCH + Duration::from_micros(commit.head.time.0);
     made.elapsed().is_ok_and(|age| age > RECENT_AGE_MAX)
 }

@@ -1,0 +1,209 @@
+//! Runs the volumes of one feed side by side.
+//!
+//! Each portion of commits becomes a stream of its own, and the feed delivers from whichever has
+//! something. The engine keeps a volume's next portion back until that stream is dropped, so a volume
+//! that is slow, or in trouble, costs the others nothing.
+
+use std::task::{Context, Poll, ready};
+use std::{future::pending, pin::Pin, sync::Arc, time::Duration};
+
+use async_stream::try_stream;
+use fencepost_core::{Commit, Error, Lsn, Result, VolumeName};
+use fencepost_service::{At, Brake, Feed, FeedItem, Portion};
+use futures::stream::{BoxStream, FuturesUnordered, StreamFuture};
+use futures::{FutureExt, Stream, StreamExt};
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
+
+use super::{Caller, Database, Item, LARGE_COMMIT_BYTES, RowOptions, is_old, naming};
+
+/// While rows take long to find, a feed shows this often that it is alive.
+const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
+/// The volumes of one feed that catch up at once, as each mostly waits for the bucket. A volume that
+/// is level needs no place among them.
+const CATCHING_UP_MAX: usize = 256;
+/// The largest commits that a feed which interleaves has under way at once. Any other feed has room
+/// for one, or for several smaller ones, as the rest could only wait and hold memory.
+const INTERLEAVED_MAX: usize = 3;
+/// How often a volume that is no database is checked for having been deleted.
+const STRAY_GAP: Duration = Duration::from_secs(2);
+
+/// One volume's next items.
+type Items = BoxStream<'static, Result<Item>>;
+
+/// What makes them.
+struct Strand {
+    database: Database,
+    catching_up: Arc<Semaphore>,
+    reports_troubles: bool,
+}
+
+pub struct Merge {
+    caller: Caller,
+    options: RowOptions,
+    /// `None` once it has ended.
+    feed: Option<Feed>,
+    strands: FuturesUnordered<StreamFuture<Items>>,
+    /// The strand that is inside a commit, unless the client takes those interleaved.
+    speaking: Option<Items>,
+    /// The volumes whose snapshots are still to come, each with the portion that follows.
+    snapshots: FxHashMap<VolumeName, Option<Portion>>,
+    catching_up: Arc<Semaphore>,
+    bulk: Arc<Semaphore>,
+    heartbeats: Interval,
+}
+
+impl Merge {
+    /// `snapshots` are the states that come whole, before the commits that the feed has after them.
+    pub fn new(
+        caller: Caller,
+        feed: Feed,
+        options: RowOptions,
+        snapshots: Vec<(VolumeName, Lsn)>,
+    ) -> Self {
+        let mut heartbeats = interval_at(Instant::now() + HEARTBEAT_GAP, HEARTBEAT_GAP);
+        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let large = if options.interleaves { INTERLEAVED_MAX } else { 1 };
+        let mut merge = Self {
+            caller,
+            options,
+            feed: Some(feed),
+            strands: FuturesUnordered::new(),
+            speaking: None,
+            snapshots: FxHashMap::default(),
+            catching_up: Semaphore::new(CATCHING_UP_MAX).into(),
+            bulk: Semaphore::new(large * LARGE_COMMIT_BYTES).into(),
+            heartbeats,
+        };
+        for (volume, lsn) in snapshots {
+            let strand = merge.strand(&volume).snapshot(lsn);
+            merge.strands.push(strand.boxed().into_future());
+            merge.snapshots.insert(volume, None);
+        }
+        merge
+    }
+
+    fn strand(&self, volume: &VolumeName) -> Strand {
+        Strand {
+            database: Database::new(&self.caller, volume, &self.options.tables, &self.bulk),
+            catching_up: self.catching_up.clone(),
+            reports_troubles: self.options.reports_troubles,
+        }
+    }
+
+    fn start(&mut self, portion: Portion) {
+        if let Some(next) = self.snapshots.get_mut(&portion.volume) {
+            return *next = Some(portion);
+        }
+        let strand = self.strand(&portion.volume).rows(portion.commits, Some(portion.brake));
+        self.strands.push(strand.boxed().into_future());
+    }
+
+    fn poll_strands(&mut self, cx: &mut Context<'_>) -> Poll<Result<Item>> {
+        loop {
+            let (item, strand) = match &mut self.speaking {
+                Some(strand) => (ready!(strand.poll_next_unpin(cx)), self.speaking.take()),
+                None => match ready!(self.strands.poll_next_unpin(cx)) {
+                    Some((item, strand)) => (item, Some(strand)),
+                    None => return Poll::Pending,
+                },
+            };
+            let Some(item) = item else { continue };
+            match &item {
+                Ok(Item::Rows(_, _, part)) if !part.is_last && !self.options.interleaves => {
+                    self.speaking = strand;
+                    return Poll::Ready(item);
+                }
+                Ok(Item::Rows(volume, _, part)) if part.is_last => {
+                    self.snapshots.remove(volume).flatten().into_iter().for_each(|p| self.start(p));
+                }
+                _ => {}
+            }
+            self.strands.extend(strand.map(StreamExt::into_future));
+            return Poll::Ready(item);
+        }
+    }
+}
+
+impl Stream for Merge {
+    type Item = Result<Item>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Item>>> {
+        while let Some(Poll::Ready(item)) = self.feed.as_mut().map(|feed| feed.poll_next_unpin(cx))
+        {
+            match item {
+                Some(Ok(FeedItem::Portion(portion))) => self.start(portion),
+                Some(other) => return Poll::Ready(Some(other.map(Item::Plain))),
+                None => self.feed = None,
+            }
+        }
+        if let Poll::Ready(item) = self.poll_strands(cx) {
+            return Poll::Ready(Some(item));
+        }
+        // The engine's feed has heartbeats of its own until it ends.
+        match self.feed {
+            Some(_) => Poll::Pending,
+            None if self.strands.is_empty() && self.speaking.is_none() => Poll::Ready(None),
+            None => {
+                self.heartbeats.poll_tick(cx).map(|_| Some(Ok(Item::Plain(FeedItem::CatchingUp))))
+            }
+        }
+    }
+}
+
+impl Strand {
+    /// All rows at `lsn`, as one commit's.
+    fn snapshot(self, lsn: Lsn) -> impl Stream<Item = Result<Item>> {
+        let start = async move {
+            let Database { caller, volume, .. } = &self.database;
+            let place = self.catching_up.acquire().await;
+            let head = caller.service().head(volume, At::Lsn(lsn)).await;
+            drop(place);
+            self.rows(head.map(|head| vec![fencepost_rows::snapshot(head).into()]), None)
+        };
+        start.flatten_stream()
+    }
+
+    /// The rows of consecutive commits. In trouble it does not end, and so keeps the brake on.
+    fn rows(
+        self,
+        commits: Result<Vec<Arc<Commit>>>,
+        brake: Option<Arc<dyn Brake>>,
+    ) -> impl Stream<Item = Result<Item>> {
+        let (mut rest, mut failure) = commits.map_or_else(|e| (Vec::new(), Some(e)), |c| (c, None));
+        try_stream! {
+            let database = &self.database;
+            loop {
+                let mut done = 0;
+                let is_behind = brake.is_some() && rest.first().is_some_and(|next| is_old(next));
+                let place = if is_behind { Some(self.catching_up.acquire().await) } else { None };
+                for await item in database.parts(&rest) {
+                    match item {
+                        Ok(item) => {
+                            done += usize::from(matches!(&item, Item::Rows(.., part) if part.is_last));
+                            yield item;
+                        }
+                        Err(error) => failure = Some(error),
+                    }
+                }
+                drop(place);
+                let Some(error) = failure.take().map(naming(&database.volume)) else { break };
+                let may_pass = matches!(error, Error::NotADatabase(_));
+                if !(self.reports_troubles && error.is_trouble()) {
+                    Err(error.clone())?;
+                }
+                yield Item::Trouble(database.volume.clone(), error);
+                brake.iter().for_each(|brake| brake.lighten());
+                if !may_pass {
+                    drop(rest);
+                    break pending().await;
+                }
+                rest.drain(..done);
+                while !database.is_stray(&rest[0]).await.unwrap_or(false) {
+                    sleep(STRAY_GAP).await;
+                }
+            }
+        }
+    }
+}
