@@ -136,8 +136,8 @@ impl From<Error> for Failure {
         let (code, message) = match &error {
             Error::Conflict { .. } => (
                 "SQLITE_BUSY".into(),
-                "the volume changed under the transaction, or its node failed; nothing was saved, \
-                 so run it again, with BEGIN IMMEDIATE if it reads before it writes"
+                "another commit changed what the transaction has seen, or its node failed; nothing \
+                 was saved, so run it again, with BEGIN IMMEDIATE if it reads before it writes"
                     .into(),
             ),
             Error::OutcomeUnknown { id } => (

@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `runner`, `desk` | A request's way through its turn, its run and its commit. |
 //! | `volumes`, `streams` | What is kept between requests. |
+//! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
 //! | `pipeline`, `words` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
@@ -23,6 +24,7 @@ mod disk;
 mod failure;
 mod ids;
 pub mod limits;
+mod patience;
 mod pipeline;
 mod recovery;
 mod runner;
@@ -31,6 +33,7 @@ mod source;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 mod sqlite;
 mod streams;
+mod transcript;
 mod volumes;
 mod words;
 

@@ -11,6 +11,14 @@ pub const ANSWER_TIME_MAX: Duration = Duration::from_millis(8500);
 pub const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
 /// Such streams on one node.
 pub const STREAMS_MAX: usize = 1024;
+/// A transaction that writes gives way after this much silence, unless its volume has slow clients.
+pub const SILENCE_MAX_LEAST: Duration = Duration::from_millis(500);
+/// How long a volume remembers a slow client.
+pub const SILENCE_TIME_KEPT: Duration = Duration::from_secs(60);
+/// The statements and arguments of a transaction that can be run again.
+pub const TRANSCRIPT_BYTES_MAX: usize = 256 << 10;
+/// Its instructions in SQLite and the bytes of its results. Other writers wait while it runs again.
+pub const TRANSCRIPT_WORK_MAX: u64 = 4_000_000;
 /// A transaction's id counts for this long, unless its volume takes [`ID_COMMITS_KEPT`] sooner.
 pub const ID_TIME_KEPT: Duration = Duration::from_secs(600);
 /// It bounds what a node must read before it can tell whether an id is new.

@@ -1,6 +1,8 @@
 //! The meaning of Hrana's requests, by
 //! <https://github.com/tursodatabase/libsql/blob/main/docs/HRANA_3_SPEC.md>.
 
+mod replay;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -12,7 +14,9 @@ use crate::limits::{STORED_BYTES_MAX, answer_bytes_max};
 use crate::session::Session;
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
+use crate::transcript::Step;
 use crate::words::begins_read_only;
+use replay::told;
 
 /// What a result, a value, a column or a stored text counts as, beside its own bytes.
 const RESULT_BYTES: usize = 256;
@@ -35,6 +39,7 @@ impl Pipeline<'_> {
         if self.stream.expired.is_some() {
             connection.begin()?;
         }
+        self.replay_if_owed()?;
         let result = |request| {
             let response = self.answer(request);
             Ok(match self.outcome(response)? {
@@ -189,7 +194,14 @@ impl Pipeline<'_> {
     fn execute(&mut self, stmt: &hrana::Stmt) -> Result<hrana::StmtResult, Stop> {
         let stored = self.stored(&stmt.sql, stmt.sql_id)?;
         let sql = stmt.sql.as_deref().unwrap_or(&stored);
-        self.session.refresh()?;
+        let before = self.before_statement()?;
+        let outcome = self.run_statement(sql, stmt);
+        let step = || Step::Execute(hrana::Stmt { sql: Some(sql.into()), ..stmt.clone() });
+        self.after_statement(before, step, told(&outcome, Some)?)?;
+        outcome
+    }
+
+    fn run_statement(&mut self, sql: &str, stmt: &hrana::Stmt) -> Result<hrana::StmtResult, Stop> {
         let (sql, mut statement) = match self.session.connection.take_kept(sql) {
             Some(kept) => kept,
             None => (sql.into(), self.prepare_one(sql)?),
@@ -229,13 +241,26 @@ impl Pipeline<'_> {
 
     fn sequence(&mut self, mut sql: &str) -> Result<(), Stop> {
         loop {
-            self.session.refresh()?;
-            let (Some(mut statement), rest) = self.session.connection.prepare(sql)? else {
-                return Ok(());
+            let before = self.before_statement()?;
+            let outcome = self.run_first(sql);
+            let rest = match outcome {
+                Ok(None) => return Ok(()),
+                Ok(Some(rest)) => rest,
+                Err(_) => "",
             };
-            self.step_through(&mut statement, false)?;
+            let step = || Step::Script(sql[..sql.len() - rest.len()].into());
+            self.after_statement(before, step, told(&outcome, |_| None)?)?;
+            outcome?;
             sql = rest;
         }
+    }
+
+    /// Runs a script's first statement, unless it has none, and gives the text after it.
+    fn run_first<'s>(&mut self, sql: &'s str) -> Result<Option<&'s str>, Stop> {
+        let (Some(mut statement), rest) = self.session.connection.prepare(sql)? else {
+            return Ok(None);
+        };
+        self.step_through(&mut statement, false).map(|_| Some(rest))
     }
 
     fn describe(&mut self, sql: &str) -> Result<hrana::DescribeResult, Stop> {
@@ -295,20 +320,9 @@ impl Pipeline<'_> {
         statement: &mut Statement,
         wants_rows: bool,
     ) -> Result<hrana::StmtResult, Stop> {
-        self.session.admit(statement, self.may_write)?;
-        let result = self.collect(statement, wants_rows);
-        if !matches!(result, Err(Stop::Request(_))) {
-            self.session.track_note()?;
-            self.session.track_id(self.may_write)?;
+        if self.session.needs_turn_for(statement)? {
+            self.enter_turn()?;
         }
-        result
-    }
-
-    fn collect(
-        &mut self,
-        statement: &mut Statement,
-        wants_rows: bool,
-    ) -> Result<hrana::StmtResult, Stop> {
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         while self.session.connection.step(statement)? {
             if wants_rows {

@@ -22,6 +22,7 @@ use crate::sqlite::memory::{self, AnswerCharge, Charge, Overdraft};
 use crate::sqlite::out_of_memory;
 use crate::streams::{Baton, Stream, Streams};
 use crate::volumes::{Volume, Volumes};
+use crate::words::{run_statements, will_write_with};
 
 /// Threads that run writers' SQL, and those for readers'. Many may be waiting for pages or turns.
 const THREADS_MAX: usize = 512;
@@ -199,7 +200,7 @@ impl Runner {
         writes: bool,
         deadline: Instant,
     ) -> Result<Reply, Failure> {
-        let attempt = Attempt {
+        let mut attempt = Attempt {
             request: request.clone(),
             remote: self.remote(request),
             runtime: Handle::current(),
@@ -212,7 +213,7 @@ impl Runner {
         let has_source =
             attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
         let Ran { stream, open, texts, results, charge, overdraft, commits, mut durable } =
-            match writes && !has_source {
+            match attempt.wants_turn(writes) {
                 true => self.in_new_turn(attempt).await?,
                 false => timeout_at(deadline, self.apart(attempt, has_source))
                     .await
@@ -263,6 +264,16 @@ impl Runner {
 }
 
 impl Attempt {
+    /// A request that waits for its turn before it runs takes no thread and no reader's place.
+    fn wants_turn(&mut self, writes: bool) -> bool {
+        let Some(session) = &mut self.open else { return writes };
+        let (Request { requests, may_write, .. }, texts) = (&*self.request, &self.stream.texts);
+        let by_stored =
+            || !texts.is_empty() && may_write.is_ok() && will_write_with(requests, texts);
+        session.turn_ends_at().is_none()
+            && session.wants_turn(writes || by_stored(), run_statements(requests))
+    }
+
     /// It blocks. A `source` is given unless the open transaction has one.
     fn run(self, source: Option<Source>) -> Result<Ran, Failure> {
         let Self { request, remote, runtime, volume, streams, mut stream, open, deadline } = self;

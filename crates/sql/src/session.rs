@@ -1,22 +1,24 @@
 //! One connection, and the rule for which state each of its statements sees.
 //!
 //! A request that is known to write starts in a turn, and any other on a snapshot. The first
-//! statement that writes moves it into a turn. If its transaction has read by then, that turn must
-//! bring the very same state.
+//! statement that writes moves it into a turn. If its transaction has read by then, and that turn
+//! brings another state, the transaction [runs again](crate::transcript) there. So does one that
+//! gave its turn away while its client was silent.
 //!
 //! A turn's state may never be saved. So only a transaction that writes, and is still open, may show
 //! it to a client. Every other result waits until that state is durable.
 
-use fencepost_core::{Attributes, Changes, CommitId, Error, Head, PageSet, Proposal, Resize};
+use fencepost_core::{Attributes, Changes, CommitId, Head, PageSet, Proposal, Resize};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use crate::disk::{Changed, Disk};
 use crate::failure::{Failure, Stop};
 use crate::ids::Found;
-use crate::limits::RUN_TIME_MAX;
+use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement};
+use crate::transcript::Transcript;
 
 pub struct Session {
     pub connection: Connection,
@@ -37,6 +39,17 @@ pub struct Session {
     committed_id: Option<CommitId>,
     /// The note for what the running request commits.
     note: Option<Note>,
+    /// Whether the running request began inside a transaction, and whether it has run a statement.
+    was_open: bool,
+    pub has_run: bool,
+    /// That of the open transaction, unless it cannot run again.
+    pub transcript: Option<Transcript>,
+    /// That of a transaction which is rolled back, and must run again before anything else does.
+    pub owed: Option<Transcript>,
+    /// Set if the open transaction has given its turn away: when that would have ended.
+    gave_way: Option<Instant>,
+    /// A turn that the running request has for its first write. Until then it reads its snapshot.
+    offered: Option<Source>,
 }
 
 enum Note {
@@ -74,6 +87,12 @@ impl Session {
             has_final_results: false,
             committed_id: None,
             note: None,
+            was_open: false,
+            has_run: false,
+            transcript: None,
+            owed: None,
+            gave_way: None,
+            offered: None,
         })
     }
 
@@ -82,19 +101,50 @@ impl Session {
         self.connection.disk().source.as_ref()?.turn.as_ref().map(|turn| turn.ends_at)
     }
 
+    /// When its open transaction expires, if that writes.
+    pub fn expires_at(&mut self) -> Option<Instant> {
+        self.turn_ends_at().or(self.gave_way)
+    }
+
+    pub fn has_given_way(&self) -> bool {
+        self.gave_way.is_some()
+    }
+
+    /// Whether the next request should come with a turn, if its open transaction holds none.
+    pub fn wants_turn(&self, writes: bool, runs_statements: bool) -> bool {
+        writes || self.connection.is_writing() || (self.has_given_way() && runs_statements)
+    }
+
     /// The state under its open transaction, if that was not durable when the transaction began.
     pub fn provisional_state(&mut self) -> Option<Head> {
         let Source { head, turn } = self.connection.disk().source.as_ref()?;
         turn.as_ref()?.is_provisional.then_some(*head)
     }
 
-    /// Starts a request. A `source` is given unless the open transaction has one.
+    /// Starts a request. A `source` is given unless the open transaction has one, and
+    /// [wants no turn](Self::wants_turn).
     pub fn start(&mut self, source: Option<Source>, deadline: Instant) -> Result<(), Failure> {
         (self.deadline, self.is_inherited) = (deadline.min(Instant::now() + RUN_TIME_MAX), true);
         (self.has_begun, self.has_final_results) = (false, false);
         let turn_ends_at = self.turn_ends_at();
         self.keep_within(turn_ends_at);
-        source.map_or(Ok(()), |source| self.show(source))
+        (self.was_open, self.has_run) = (!self.connection.is_autocommit(), false);
+        let Some(mut source) = source else { return Ok(()) };
+        let is_locked = self.connection.is_locked();
+        if let Some(turn) = &mut source.turn
+            && let Some(ends_at) = self.gave_way.take()
+        {
+            // Its time goes on, but for the wait for this turn.
+            let waited = ANSWER_TIME_MAX.saturating_sub(deadline - Instant::now());
+            turn.ends_at = turn.ends_at.min(ends_at + waited);
+            let is_unchanged = is_locked && self.connection.disk().shows(&source);
+            return self.move_to(source, !is_unchanged);
+        }
+        if is_locked {
+            self.offered = Some(source);
+            return Ok(());
+        }
+        self.show(source)
     }
 
     fn keep_within(&mut self, limit: Option<Instant>) {
@@ -124,31 +174,60 @@ impl Session {
         Ok(())
     }
 
-    /// Must come before each statement runs. `may_write` is the token's answer.
-    pub fn admit(
-        &mut self,
-        statement: &Statement,
-        may_write: &Result<(), Error>,
-    ) -> Result<(), Stop> {
+    /// Must be asked before each statement runs.
+    pub fn needs_turn_for(&self, statement: &Statement) -> Result<bool, Stop> {
         let writes = !statement.is_read_only() && !statement.is_explain();
         if writes && self.is_read_only {
             return Err(Stop::statement("SQLITE_READONLY", "the transaction began as READONLY"));
         }
         // SQLite counts COMMIT as a statement that only reads.
-        if !writes && !self.connection.is_writing() {
-            return Ok(());
-        }
-        Ok(self.enter_turn(may_write)?)
+        Ok(writes || self.connection.is_writing())
     }
 
-    fn enter_turn(&mut self, may_write: &Result<(), Error>) -> Result<(), Failure> {
-        may_write.clone()?;
-        if self.turn_ends_at().is_none() {
-            let turn = self.connection.disk().wait(Remote::turn)?;
-            if self.connection.is_locked() && !self.connection.disk().shows(&turn) {
-                return Err(Failure::lost(turn.head.lsn));
-            }
-            self.show(turn)?;
+    /// The open transaction may then be [`owed`](Self::owed).
+    pub fn enter_turn(&mut self) -> Result<(), Failure> {
+        if self.turn_ends_at().is_some() {
+            return Ok(());
+        }
+        let turn = match self.offered.take() {
+            Some(turn) => turn,
+            // It starts again in a turn, for which it then waits without a thread.
+            None if !self.was_open => return Err(self.lost()),
+            None => self.connection.disk().wait(Remote::turn)?,
+        };
+        let must_restart = self.connection.is_locked() && !self.connection.disk().shows(&turn);
+        self.move_to(turn, must_restart)
+    }
+
+    fn move_to(&mut self, turn: Source, must_restart: bool) -> Result<(), Failure> {
+        if must_restart {
+            self.owed = Some(self.transcript.take().ok_or(Failure::lost(turn.head.lsn))?);
+            self.connection.roll_back()?;
+        }
+        self.show(turn)
+    }
+
+    pub fn lost(&mut self) -> Failure {
+        let source = self.connection.disk().source.as_ref();
+        Failure::lost(source.map(|source| source.head.lsn).unwrap_or_default())
+    }
+
+    /// Takes the turn from an open transaction that can run again. Its next request needs another.
+    pub fn give_way(&mut self) -> Option<Turn> {
+        self.transcript.as_ref()?;
+        let turn = self.connection.disk().source.as_mut()?.turn.take()?;
+        self.gave_way = Some(turn.ends_at);
+        Some(turn)
+    }
+
+    /// A transaction that has only begun has shown nothing, so it need keep neither turn nor state.
+    fn give_way_if_only_begun(&mut self) -> Result<(), Failure> {
+        let has_only_begun = self.transcript.as_ref().is_some_and(|it| it.steps.len() == 1);
+        if has_only_begun && self.connection.is_writing() {
+            self.connection.roll_back()?;
+            self.connection.begin()?;
+            self.give_way();
+            self.connection.disk().source = None;
         }
         Ok(())
     }
@@ -183,14 +262,14 @@ impl Session {
         Ok(String::new())
     }
 
-    /// Must come after each statement has run, also if it failed. It gives the open transaction the
-    /// id that the statement passed to `fencepost_id`, unless one with that id has been saved.
-    pub fn track_id(&mut self, may_write: &Result<(), Error>) -> Result<(), Failure> {
+    /// Must come after each statement has run, also if it failed. Gives the id that the
+    /// statement passed to `fencepost_id`.
+    pub fn asked_id(&mut self) -> Result<Option<CommitId>, Failure> {
         let is_autocommit = self.connection.is_autocommit();
         if is_autocommit && let Some(id) = self.connection.naming().id.take() {
             self.committed_id = Some(id);
         }
-        let Some(id) = self.connection.naming().asked.take().transpose()? else { return Ok(()) };
+        let Some(id) = self.connection.naming().asked.take().transpose()? else { return Ok(None) };
         if is_autocommit || self.is_read_only {
             return Err(Failure::misnamed(
                 "needs a transaction that may write, so BEGIN one first",
@@ -200,7 +279,11 @@ impl Session {
         if self.committed_id.is_some() || open_id.is_some_and(|open_id| open_id != id) {
             return Err(Failure::named_twice());
         }
-        self.enter_turn(may_write)?;
+        Ok(Some(id))
+    }
+
+    /// Gives the open transaction an id, unless one with that id has been saved. It needs a turn.
+    pub fn take_id(&mut self, id: CommitId) -> Result<(), Failure> {
         self.refuse_if_saved(&id)?;
         // From now on the transaction counts as writing, and so stays on the state just searched.
         self.connection.naming().id.replace(Some(id));
@@ -226,9 +309,12 @@ impl Session {
 
     /// Ends a request. All that it has committed becomes one proposal.
     pub fn finish(&mut self, id: &CommitId) -> Result<Ending, Failure> {
+        self.offered = None;
         if self.connection.is_autocommit() {
+            (self.transcript, self.gave_way) = (None, None);
             self.connection.tidy()?;
         }
+        self.give_way_if_only_begun()?;
         let (is_locked, is_writing) = (self.connection.is_locked(), self.connection.is_writing());
         let (changed, name) = (self.connection.disk().take_changes()?, self.committed_id.take());
         let note = self.take_note(changed.is_some() || name.is_some())?;

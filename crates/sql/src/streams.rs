@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::limits::{IDLE_TIME_MAX, STREAMS_MAX};
+use crate::patience::Patience;
 use crate::session::Session;
 use crate::source::Remote;
 use crate::sqlite::{memory::Charge, out_of_memory};
@@ -82,12 +83,16 @@ struct Held {
     stream: Stream,
     /// The connection with its open transaction.
     session: Option<Session>,
+    since: Instant,
     _texts: Charge,
     _expiry: AbortOnDropHandle<()>,
 }
 
 #[derive(Clone, Default)]
-pub struct Streams(Arc<Mutex<FxHashMap<u128, Held>>>);
+pub struct Streams {
+    held: Arc<Mutex<FxHashMap<u128, Held>>>,
+    patience: Arc<Mutex<Patience>>,
+}
 
 impl Streams {
     /// A stream that has expired can still be rolled back. libSQL's Python client keeps its baton
@@ -101,20 +106,29 @@ impl Streams {
             Baton::Free(settings) => return Ok((Stream::new(settings), None)),
             Baton::Held { number, settings, provisional } => (number, settings, provisional),
         };
-        let mut held = self.0.lock().remove(&number);
-        let turn_ends_at = held.as_mut().and_then(|held| held.session.as_mut()?.turn_ends_at());
-        let is_in_time = turn_ends_at.is_none_or(|end| Instant::now() < end);
-        match held.filter(|held| held.volume == request.volume && is_in_time) {
-            Some(held) => Ok((held.stream, held.session)),
-            None if only_roll_back(&request.requests) => {
-                let expired = match provisional {
-                    Some(state) if !remote.has_saved(state).await? => Expired::OnUnsavedState,
-                    _ => Expired::OnSavedState,
-                };
-                Ok((Stream { expired: Some(expired), ..Stream::new(settings) }, None))
+        let (mut held, now) = (self.held.lock().remove(&number), Instant::now());
+        let expires_at = held.as_mut().and_then(|held| held.session.as_mut()?.expires_at());
+        let is_in_time = expires_at.is_none_or(|end| now < end);
+        let stream = match held.filter(|held| held.volume == request.volume && is_in_time) {
+            Some(Held { stream, session, since, .. }) => {
+                if expires_at.is_some() {
+                    self.patience.lock().learn(&request.volume, now - since, now);
+                }
+                // One that has given way need not run again only to be rolled back.
+                let has_given_way = session.as_ref().is_some_and(Session::has_given_way);
+                if !has_given_way || !only_roll_back(&request.requests) {
+                    return Ok((stream, session));
+                }
+                stream
             }
-            None => Err(Failure::expired()),
-        }
+            None if only_roll_back(&request.requests) => Stream::new(settings),
+            None => return Err(Failure::expired()),
+        };
+        let expired = match provisional {
+            Some(state) if !remote.has_saved(state).await? => Expired::OnUnsavedState,
+            _ => Expired::OnSavedState,
+        };
+        Ok((Stream { expired: Some(expired), ..stream }, None))
     }
 
     /// Refuses a request that would leave one stream too many. It comes before that commits.
@@ -123,14 +137,15 @@ impl Streams {
         if stream.is_closed || (stream.texts.is_empty() && !is_open) {
             return Ok(texts);
         }
-        if self.0.lock().len() >= STREAMS_MAX {
+        if self.held.lock().len() >= STREAMS_MAX {
             let message = format!("this node has {STREAMS_MAX} open transactions; try again later");
             return Err(Error::Overloaded(message).into());
         }
         if texts.add(stream.text_bytes) { Ok(texts) } else { Err(out_of_memory()) }
     }
 
-    /// Keeps what the next request needs. An open transaction is rolled back if that does not come.
+    /// Keeps what the next request needs. If that does not come, an open transaction first gives
+    /// way to other writers, and is later rolled back.
     pub fn suspend(
         &self,
         volume: &VolumeName,
@@ -141,18 +156,24 @@ impl Streams {
         if stream.is_closed || (stream.texts.is_empty() && session.is_none()) {
             return (!stream.is_closed).then_some(Baton::Free(stream.settings));
         }
-        let turn_ends_at = session.as_mut().and_then(Session::turn_ends_at);
-        let expires_at = turn_ends_at.unwrap_or_else(|| Instant::now() + IDLE_TIME_MAX);
+        let since = Instant::now();
+        let expires_at =
+            session.as_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
+        let gives_way_at = since + self.patience.lock().of(volume, since);
         let provisional = session.as_mut().and_then(Session::provisional_state);
         let settings = stream.settings;
-        let (number, all, mut locked) = (rand::random(), self.0.clone(), self.0.lock());
+        let (number, all, mut locked) = (rand::random(), self.held.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
+            sleep_until(gives_way_at.min(expires_at)).await;
+            let turn =
+                all.lock().get_mut(&number).and_then(|held| held.session.as_mut()?.give_way());
+            drop(turn);
             sleep_until(expires_at).await;
             let _dropped_outside_the_lock = all.lock().remove(&number);
         }));
         locked.insert(
             number,
-            Held { volume: volume.clone(), stream, session, _texts: texts, _expiry },
+            Held { volume: volume.clone(), stream, session, since, _texts: texts, _expiry },
         );
         Some(Baton::Held { number, settings, provisional })
     }

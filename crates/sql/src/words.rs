@@ -1,5 +1,7 @@
 //! What can be told from SQL's text without a database.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 
 use crate::hrana::{Stmt, StreamRequest};
@@ -7,13 +9,21 @@ pub use crate::sqlite::is_complete;
 use crate::sqlite::text_writes;
 
 /// Whether SQLite says in advance that the requests write, so that they can start in a turn. Those
-/// that write all the same start on a snapshot, and move into a turn when they get there.
+/// that write all the same start on a snapshot, and ask for a turn when they get there.
 pub fn will_write(requests: &[StreamRequest]) -> bool {
+    will_write_with(requests, &FxHashMap::default())
+}
+
+/// The same on a stream that has stored `texts`.
+pub fn will_write_with(requests: &[StreamRequest], texts: &FxHashMap<i32, Arc<str>>) -> bool {
     let mut stored = FxHashMap::default();
     requests.iter().any(|request| {
         let writes = |sql: &Option<String>, id: Option<i32>| match sql {
             Some(sql) => text_writes(sql),
-            None => id.and_then(|id| stored.get(&id)) == Some(&true),
+            None => id.is_some_and(|id| match stored.get(&id) {
+                Some(writes) => *writes,
+                None => texts.get(&id).is_some_and(|sql| text_writes(sql)),
+            }),
         };
         match request {
             StreamRequest::Execute(execute) => writes(&execute.stmt.sql, execute.stmt.sql_id),
@@ -28,6 +38,11 @@ pub fn will_write(requests: &[StreamRequest]) -> bool {
             _ => false,
         }
     })
+}
+
+pub fn run_statements(requests: &[StreamRequest]) -> bool {
+    use StreamRequest::{Batch, Execute, Sequence};
+    requests.iter().any(|request| matches!(request, Execute(_) | Batch(_) | Sequence(_)))
 }
 
 /// Whether all that the requests run is one ROLLBACK, if even that.

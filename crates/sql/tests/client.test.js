@@ -61,6 +61,15 @@ test("a reader keeps its snapshot, and is too late to write on it", async () => 
   await assert.rejects(transaction.execute(sell), { code: "SQLITE_BUSY" });
 });
 
+test("a reader may write if what it read has not changed", async () => {
+  const transaction = await db.transaction("deferred");
+  assert.equal(await tea(transaction), 97);
+  await other.execute("INSERT INTO stock VALUES ('oil', 1)");
+  await transaction.execute("INSERT INTO sales(item) VALUES ('oil')");
+  await transaction.commit();
+  assert.equal((await other.execute("SELECT * FROM sales WHERE item = 'oil'")).rows.length, 1);
+});
+
 test("sales at once through two nodes all count", async () => {
   await Promise.all(Array.from({ length: 90 }, (_, n) => [db, other][n % 2].batch([sell])));
   assert.equal(await tea(db), 7);

@@ -148,7 +148,7 @@ def test_a_reader_sees_no_unsaved_commit_whatever_its_words(unsaved_rice, stream
 
 
 @pytest.mark.parametrize("has_rival", [False, True])
-@pytest.mark.parametrize("work", [SELL, TEA], ids=["sale", "read"])
+@pytest.mark.parametrize("work", [f"{SELL} RETURNING count", TEA], ids=["sale", "read"])
 def test_only_a_rival_fails_an_open_transaction_when_its_sequencer_changes(
     own_cluster, stream, work, has_rival
 ):
@@ -165,4 +165,4 @@ def test_only_a_rival_fails_an_open_transaction_when_its_sequencer_changes(
         assert till.one(TEA) == 50
     else:
         till.run("COMMIT")
-        assert (till.lsn, rival.one(TEA)) == ((2, 9) if work == SELL else (1, 10))
+        assert (till.lsn, rival.one(TEA)) == ((2, 9) if work != TEA else (1, 10))

@@ -172,7 +172,8 @@ def test_one_call_of_a_function_cannot_run_for_hours(till):
 
 
 def test_an_idle_transaction_loses_the_volume(till, stream):
-    till.run("BEGIN IMMEDIATE", SELL)
+    # With a statement before its BEGIN it cannot be replayed, and so does not give way sooner.
+    till.run(TEA, "BEGIN IMMEDIATE", SELL)
     stream(1).run(SELL)
     refused(till, "COMMIT", "STREAM_EXPIRED")
     assert till.one(TEA) == 9

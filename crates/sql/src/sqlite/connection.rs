@@ -119,6 +119,11 @@ impl Connection {
         }
     }
 
+    /// Roughly how many it has run.
+    pub fn instructions(&self) -> u64 {
+        self.guard.looks.get() * INSTRUCTIONS_PER_LOOK as u64
+    }
+
     pub fn last_insert_rowid(&self) -> i64 {
         unsafe { sys::sqlite3_last_insert_rowid(self.db) }
     }

@@ -53,6 +53,8 @@ pub struct Guard {
     /// A pragma does its work when it is prepared, so it must be prepared each time.
     pub saw_pragma: Cell<bool>,
     pub refusal: Cell<Option<&'static str>>,
+    /// How often SQLite has asked whether it is late.
+    pub looks: Cell<u64>,
     pub plain: Plain,
     pub drops: Drops,
     pub naming: Naming,
@@ -67,6 +69,7 @@ impl Guard {
             is_stepping,
             saw_pragma,
             refusal,
+            looks: Cell::new(0),
             plain,
             drops,
             naming: Naming::default(),
@@ -133,5 +136,7 @@ pub unsafe extern "C" fn authorize(
 }
 
 pub unsafe extern "C" fn is_late(guard: *mut c_void) -> c_int {
-    unsafe { &*guard.cast::<Guard>() }.is_late().into()
+    let guard = unsafe { &*guard.cast::<Guard>() };
+    guard.looks.set(guard.looks.get() + 1);
+    guard.is_late().into()
 }

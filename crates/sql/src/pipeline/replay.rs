@@ -1,0 +1,94 @@
+//! Keeps the open transaction's [transcript](crate::transcript), and runs it again.
+
+use super::Pipeline;
+use crate::failure::{Failure, Stop};
+use crate::transcript::{Step, Told, Transcript};
+
+/// How things stood before a statement.
+pub struct Before {
+    is_autocommit: bool,
+    work: u64,
+}
+
+impl Pipeline<'_> {
+    /// Must come before each of the client's statements is prepared.
+    pub(super) fn before_statement(&mut self) -> Result<Before, Failure> {
+        self.session.refresh()?;
+        Ok(Before { is_autocommit: self.session.connection.is_autocommit(), work: self.work() })
+    }
+
+    /// Must come after each of the client's statements, also if it failed.
+    pub(super) fn after_statement(
+        &mut self,
+        before: Before,
+        step: impl FnOnce() -> Step,
+        told: Told,
+    ) -> Result<(), Failure> {
+        let (work, session) = (self.work() - before.work, &mut *self.session);
+        let is_first = !std::mem::replace(&mut session.has_run, true);
+        let transcript = match session.transcript.take() {
+            _ if session.connection.is_autocommit() || session.is_read_only => None,
+            // Earlier statements would leave it things that a rollback clears, such as `changes()`.
+            _ if before.is_autocommit && is_first => {
+                Some(Transcript::new(session.connection.last_insert_rowid()))
+            }
+            transcript => transcript,
+        };
+        session.transcript = transcript.and_then(|so_far| so_far.and(step(), told, work));
+        self.track_functions()
+    }
+
+    /// SQLite's instructions, and one for each byte of the answer.
+    fn work(&self) -> u64 {
+        self.session.connection.instructions() + self.charge.bytes() as u64
+    }
+
+    /// Acts on the statement's calls of `fencepost_note` and `fencepost_id`.
+    fn track_functions(&mut self) -> Result<(), Failure> {
+        self.session.track_note()?;
+        let Some(id) = self.session.asked_id()? else { return Ok(()) };
+        self.enter_turn()?;
+        self.session.take_id(id)
+    }
+
+    pub(super) fn enter_turn(&mut self) -> Result<(), Failure> {
+        self.may_write.clone()?;
+        self.session.enter_turn()?;
+        self.replay_if_owed()
+    }
+
+    /// Runs the open transaction again, if it was rolled back in order to move to a later state.
+    pub(super) fn replay_if_owed(&mut self) -> Result<(), Failure> {
+        let Some(transcript) = self.session.owed.take() else { return Ok(()) };
+        self.session.connection.set_last_insert_rowid(transcript.last_insert_rowid);
+        for (step, digest) in &transcript.steps {
+            // These results are no part of the answer.
+            let answer = std::mem::take(self.charge);
+            let outcome = match step {
+                Step::Execute(stmt) => {
+                    self.run_statement(stmt.sql.as_deref().unwrap_or_default(), stmt).map(Some)
+                }
+                Step::Script(sql) => self.run_first(sql).map(|_| None),
+            };
+            *self.charge = answer;
+            if transcript.digest(told(&outcome, Option::as_ref)?) != *digest {
+                return Err(self.session.lost());
+            }
+            self.track_functions()?;
+        }
+        self.session.transcript = Some(transcript);
+        Ok(())
+    }
+}
+
+/// What an outcome tells the client, unless it ends the request.
+pub fn told<'a, T>(
+    outcome: &'a Result<T, Stop>,
+    result: impl FnOnce(&'a T) -> Option<&'a crate::hrana::StmtResult>,
+) -> Result<Told<'a>, Failure> {
+    match outcome {
+        Ok(value) => Ok(Ok(result(value))),
+        Err(Stop::Statement(error)) => Ok(Err(error)),
+        Err(Stop::Request(failure)) => Err(failure.clone()),
+    }
+}
