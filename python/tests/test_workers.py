@@ -202,3 +202,25 @@ def test_a_command_whose_output_is_not_read_gives_up_its_volumes(own_cluster, bi
         chain.library("healthy")
         until(lambda: set(chain.got["healthy"]) == {(store, 1) for store in chain.stores})
         assert hung.poll() is None
+
+
+def test_lag_in_seconds_is_the_age_of_the_first_commit_that_waits(own_cluster):
+    def metric():
+        texts = "".join(HTTP.open(f"{url}/metrics").read().decode() for url in own_cluster.urls)
+        name = 'fencepost_consumer_lag_seconds{consumer="audit"} '
+        return [int(line[len(name) :]) for line in texts.splitlines() if line.startswith(name)]
+
+    with fencepost.Client(own_cluster.urls) as client:
+        cursors = {"busy": sell(client, "busy"), "level": sell(client, "level")}
+        time.sleep(2)
+        before = time.time()
+        sell(client, "busy")
+        time.sleep(3)
+        sell(client, "busy")
+        client.save_cursors("audit", cursors)
+        positions = client.consumers()["audit"]
+        assert 3 <= positions["busy"].lag_seconds <= time.time() - before
+        assert positions["level"].lag_seconds == 0
+    [shown] = json.loads(own_cluster.run("consumers", "audit", "--json"))["consumers"]
+    assert [at["lag_seconds"] >= 3 for at in shown["positions"]] == [True, False]
+    until(lambda: any(seconds >= 3 for seconds in metric()))

@@ -1,8 +1,10 @@
 //! Named consumers, whose cursors the bucket keeps.
 
+use std::{ops::RangeInclusive, time::Duration};
+
 use fencepost_proto::{self as proto, ConsumersRequest, SaveCursorsRequest};
 
-use crate::{Client, Cursor, Lsn, Result, VolumeName};
+use crate::{Client, Cursor, Gap, Lsn, Result, Timestamp, VolumeName};
 
 /// A named consumer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,6 +13,8 @@ pub struct Consumer {
     pub name: String,
     /// Where it is in each of its volumes.
     pub positions: Vec<Position>,
+    /// What it has [skipped](Client::skip). Only [`Client::consumer`] tells that.
+    pub gaps: Vec<Gap>,
 }
 
 /// A consumer's place in one volume.
@@ -22,6 +26,8 @@ pub struct Position {
     pub after: Lsn,
     /// The volume's head.
     pub head: Lsn,
+    /// The age of the first commit after the cursor, in whole seconds. Zero if there is none.
+    pub lag_time: Duration,
 }
 
 impl Client {
@@ -60,12 +66,42 @@ impl Client {
         for consumer in reply.await?.consumers {
             let positions = consumer.positions.into_iter().map(|position| {
                 let (after, head) = (Lsn(position.after), Lsn(position.head));
-                Ok(Position { volume: position.volume.parse()?, after, head })
+                let lag_time = Duration::from_secs(position.lag_seconds);
+                Ok(Position { volume: position.volume.parse()?, after, head, lag_time })
             });
             let positions = positions.collect::<Result<_>>()?;
-            consumers.push(Consumer { name: consumer.name, positions });
+            let gaps = consumer.gaps.into_iter().map(|gap| {
+                let (first, last, time) = (Lsn(gap.first), Lsn(gap.last), Timestamp(gap.time_us));
+                Ok(Gap { volume: gap.volume.parse()?, first, last, time, reason: gap.reason })
+            });
+            let gaps = gaps.collect::<Result<_>>()?;
+            consumers.push(Consumer { name: consumer.name, positions, gaps });
         }
         Ok(consumers)
+    }
+
+    /// Moves a consumer's cursor past commits that it has not handled, and records the gap. They
+    /// must begin just after the cursor. A repeat changes nothing.
+    pub async fn skip(
+        &self,
+        consumer: &str,
+        volume: &VolumeName,
+        commits: RangeInclusive<Lsn>,
+        reason: &str,
+    ) -> Result<()> {
+        let (Lsn(first), Lsn(last)) = commits.into_inner();
+        let gap = proto::Gap {
+            volume: volume.to_string(),
+            first,
+            last,
+            time_us: 0,
+            reason: reason.into(),
+        };
+        let request = &proto::SkipRequest { consumer: consumer.into(), gap: Some(gap) };
+        let skipped = self
+            .nodes
+            .ask(|this| this.node.call(this.by, async |mut rpc| rpc.skip(request.clone()).await));
+        skipped.await.map(drop)
     }
 
     /// Forgets a named consumer.

@@ -50,7 +50,7 @@ pub use error::{Error, Result, Trouble};
 pub use feed::{Detail, Feed, Follow};
 pub use fencepost_core::rows::{Column, Op, Origin, Record, Row, Rows, SchemaChange, Value};
 pub use fencepost_core::{
-    Base, Checksum, CommitId, Cursor, Error as ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo,
+    Base, Checksum, CommitId, Cursor, Error as ErrorKind, Gap, Head, Lsn, PAGE_BYTES, Page, PageNo,
     PageSet, Share, Timestamp, VolumeName, Write, changed_bytes, limits,
 };
 pub use history::{Diff, Event};

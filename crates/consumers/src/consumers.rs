@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::sync::Arc;
 
 use fencepost_bucket::Store;
-use fencepost_core::{Cursor, Error, Result, Share, VolumeName, limits::REQUEST_TIME_MAX};
+use fencepost_core::{
+    Cursor, Error, Gap, Result, Share, Timestamp, VolumeName, limits::REQUEST_TIME_MAX,
+};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -72,6 +74,22 @@ impl Consumers {
     ) -> Result<Share> {
         heartbeat.worker.parse::<VolumeName>()?;
         self.write(name, cursors, Occasion::Heartbeat(heartbeat)).await
+    }
+
+    /// Moves a cursor past the commits just after it, and records them. A repeat changes nothing.
+    pub async fn skip(&self, name: &str, gap: Gap) -> Result<()> {
+        let cursors = [(gap.volume.clone(), gap.last.into())].into();
+        self.write(name, cursors, Occasion::Skip(gap)).await.map(drop)
+    }
+
+    /// What a consumer has skipped, the oldest first.
+    pub async fn gaps(&self, name: &str) -> Result<Vec<Gap>> {
+        Ok(Cell::<Record>::read(&self.store, key(name)?).await?.into_value().gaps)
+    }
+
+    /// By the clock that dates leases and gaps.
+    pub fn now(&self) -> Timestamp {
+        self.store.host().now()
     }
 
     async fn write(

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fencepost_core::{Error, Lsn, Result, VolumeName};
+use fencepost_core::{Error, Head, Result, VolumeName};
 use fencepost_service::{At, Service};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -11,10 +11,12 @@ const PARALLEL_HEADS: usize = 64;
 const LIST_LIMIT: usize = 1000;
 
 /// Fresh heads of `volumes`: 0 for one that never existed, and its deletion for a deleted one.
+///
+/// Those two have no time.
 pub async fn heads(
     service: &dyn Service,
     mut volumes: BTreeSet<VolumeName>,
-) -> Result<BTreeMap<VolumeName, Lsn>> {
+) -> Result<BTreeMap<VolumeName, Head>> {
     let mut heads = BTreeMap::new();
     let mut unlisted = Vec::new();
     while volumes.len() > PARALLEL_HEADS {
@@ -30,15 +32,17 @@ pub async fn heads(
                 unlisted.extend(volumes.pop_first());
             }
             if volumes.remove(&volume) {
-                heads.insert(volume, head.lsn);
+                heads.insert(volume, head);
             }
         }
     }
     unlisted.extend(volumes);
     let asked = stream::iter(unlisted).map(|volume| async move {
         match service.head(&volume, At::Head).await {
-            Ok(head) => Ok((volume, head.lsn)),
-            Err(Error::NoSuchVolume { head, .. }) => Ok((volume, head)),
+            Ok(head) => Ok((volume, head)),
+            Err(Error::NoSuchVolume { head: lsn, .. }) => {
+                Ok((volume, Head { lsn, ..Head::default() }))
+            }
             Err(error) => Err(error),
         }
     });

@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backlog;
 mod cell;
 mod census;
 mod consumers;
@@ -15,6 +16,7 @@ mod record;
 mod retention;
 mod workers;
 
+pub use backlog::Backlog;
 pub use census::Roll;
 pub use consumers::Consumers;
 pub use expiry::{Oldest, check_expiry, expire};

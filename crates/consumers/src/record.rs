@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fencepost_bucket::envelope::Stored;
-use fencepost_core::{Cursor, Error, Lsn, Result, Share, Timestamp, VolumeName};
+use fencepost_core::{Cursor, Error, Gap, Lsn, Result, Share, Timestamp, VolumeName};
 use serde::{Deserialize, Serialize};
 
 use crate::cell::{Stamped, Value};
@@ -11,6 +11,8 @@ use crate::workers::{Heartbeat, Workers};
 
 /// Volumes in one consumer, whose object is written whole. A save past this is `too_large`.
 pub const CURSORS_MAX: usize = 100_000;
+/// The same for its gaps.
+const GAPS_MAX: usize = 10_000;
 
 /// For each volume, the last LSN that a consumer has handled.
 pub type Cursors = BTreeMap<VolumeName, Lsn>;
@@ -25,6 +27,8 @@ pub struct Record {
     /// It started at the heads. If there was no volume then, only this shows that it is not new.
     has_begun: bool,
     workers: Workers,
+    /// The oldest first.
+    pub gaps: Vec<Gap>,
 }
 
 /// Why cursors are saved.
@@ -35,6 +39,8 @@ pub enum Occasion {
     Beginning,
     /// A worker has handled their commits, and asks for its share.
     Heartbeat(Heartbeat),
+    /// An operator moves a cursor past these commits.
+    Skip(Gap),
 }
 
 impl Record {
@@ -65,12 +71,31 @@ impl Record {
                 self.advance(cursors)?;
                 self.has_begun = true;
             }
+            Occasion::Skip(gap) => self.skip(cursors, gap)?,
             Occasion::Heartbeat(heartbeat) => {
                 self.advance(cursors)?;
                 return self.workers.hear(heartbeat, now);
             }
         }
         Ok(Share::default())
+    }
+
+    fn skip(&mut self, cursors: &CheckedCursors, gap: &Gap) -> Result<()> {
+        let is_repeat =
+            |old: &Gap| (&old.volume, old.first, old.last) == (&gap.volume, gap.first, gap.last);
+        if self.gaps.iter().any(is_repeat) {
+            return Ok(());
+        }
+        if !self.exists() {
+            return Err(Error::Invalid("there is no such consumer".into()));
+        }
+        if self.gaps.len() >= GAPS_MAX {
+            return Err(Error::TooLarge(format!("a consumer has at most {GAPS_MAX} gaps")));
+        }
+        gap.check_follows(self.cursors.get(&gap.volume).map_or(Lsn::EMPTY, |at| at.lsn))?;
+        self.advance(cursors)?;
+        self.gaps.push(gap.clone());
+        Ok(())
     }
 
     fn advance(&mut self, cursors: &CheckedCursors) -> Result<()> {
@@ -91,6 +116,19 @@ impl Record {
 }
 
 impl Stored for Record {
+    const KIND: [u8; 4] = *b"FPCG";
+}
+
+/// A consumer of format 2. Its next save replaces it.
+#[derive(Serialize, Deserialize)]
+struct GaplessRecord {
+    removals: u64,
+    cursors: CheckedCursors,
+    has_begun: bool,
+    workers: Workers,
+}
+
+impl Stored for GaplessRecord {
     const KIND: [u8; 4] = *b"FPCW";
 }
 
@@ -107,6 +145,16 @@ impl Stored for BareRecord {
 
 impl Value for Record {
     fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
+        if bytes.starts_with(&GaplessRecord::KIND) {
+            let upgrade = |GaplessRecord { removals, cursors, has_begun, workers }| Self {
+                removals,
+                cursors,
+                has_begun,
+                workers,
+                gaps: Vec::new(),
+            };
+            return Ok(Stamped::open(key, bytes)?.map(upgrade));
+        }
         if !bytes.starts_with(&BareRecord::KIND) {
             return Stamped::open(key, bytes);
         }

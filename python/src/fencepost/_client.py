@@ -279,7 +279,9 @@ class Client:
         """Each named consumer's saved cursors and lag, by volume."""
         reply = self._nodes.call("Consumers", pb.ConsumersRequest(), pb.ConsumersReply)
         return {
-            consumer.name: {p.volume: Position(p.after, p.head) for p in consumer.positions}
+            consumer.name: {
+                p.volume: Position(p.after, p.head, p.lag_seconds) for p in consumer.positions
+            }
             for consumer in reply.consumers
         }
 

@@ -1,7 +1,7 @@
 """Plain values that calls take and return."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from typing import Generic, TypeVar
 
@@ -89,6 +89,8 @@ class Position:
 
     after: int
     head: int
+    # The age of the first commit after the cursor, or 0 if there is none.
+    lag_seconds: int = field(default=0, compare=False)
 
     @property
     def lag(self) -> int:

@@ -121,9 +121,14 @@ async fn a_named_consumer_resumes_on_any_node(site: Site) {
     let save = async |lsn| site.post(0, "/v1/consumers/c", json!({"cursors": {"s-1": lsn}})).await;
     save(3).await.refused(404, "no_such_lsn");
     save(1).await.json();
-    let expected = json!({"name": "c", "positions": [{"volume": "s-1", "after": 1, "head": 2}]});
-    assert_eq!(site.get(1, "/v1/consumers/c").await.json(), expected);
-    assert_eq!(site.get(2, "/v1/consumers").await.json(), json!({"consumers": [expected]}));
+    let expected = |told: &serde_json::Value| {
+        let seconds = told["positions"][0]["lag_seconds"].as_u64().unwrap();
+        json!({"name": "c", "positions": [{"volume": "s-1", "after": 1, "head": 2, "lag_seconds": seconds}]})
+    };
+    let one = site.get(1, "/v1/consumers/c").await.json();
+    assert_eq!(one, expected(&one));
+    let all = site.get(2, "/v1/consumers").await.json();
+    assert_eq!(all, json!({"consumers": [expected(&all["consumers"][0])]}));
     for (query, cursors) in [("", json!({"s-1": 1})), ("&prefix=s-", json!({"s-1": 1, "s-2": 0}))] {
         let mut feed = site.follow(2, &format!("/v1/feed?consumer=c{query}")).await;
         assert_eq!(feed.expect("started").await["cursors"], cursors);

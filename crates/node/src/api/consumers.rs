@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use fencepost_consumers::{CheckedCursors, Cursors, Heartbeat, heads};
-use fencepost_core::{Cursor, Error, Lsn, Result, Share, VolumeName};
+use fencepost_consumers::{Backlog, CheckedCursors, Cursors, Heartbeat, heads};
+use fencepost_core::{Cursor, Error, Gap, Lsn, Result, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 
@@ -16,6 +16,8 @@ const CHECKS_AT_ONCE: usize = 512;
 pub struct Consumer {
     pub name: String,
     pub positions: Vec<Position>,
+    /// Empty in a list of all consumers.
+    pub gaps: Vec<Gap>,
 }
 
 #[derive(serde::Serialize)]
@@ -23,6 +25,7 @@ pub struct Position {
     pub volume: VolumeName,
     pub after: Lsn,
     pub head: Lsn,
+    pub lag_seconds: u64,
 }
 
 impl Caller {
@@ -50,6 +53,26 @@ impl Caller {
         self.answer(bytes, save).await
     }
 
+    /// Moves a consumer's cursor past the commits from `first` to `last`, and records the gap.
+    pub async fn skip(
+        &self,
+        name: &str,
+        volume: VolumeName,
+        (first, last): (Lsn, Lsn),
+        reason: String,
+    ) -> Result<()> {
+        self.grant().may_steer(name)?;
+        self.grant().may_read(&volume)?;
+        let consumers = &self.node().consumers;
+        let skip = async {
+            let head = heads(&**self.service(), [volume.clone()].into()).await?[&volume].lsn;
+            let gap = Gap { volume, first, last, time: consumers.now(), reason };
+            gap.check(head)?;
+            consumers.skip(name, gap).await
+        };
+        self.answer(0, skip).await
+    }
+
     /// Cursors never move back, so one past the head or from a lost history would skip commits for
     /// good.
     async fn check_save(&self, name: &str, cursors: &CheckedCursors) -> Result<()> {
@@ -57,8 +80,10 @@ impl Caller {
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
         let heads = heads(&**self.service(), cursors.keys().cloned().collect());
         let (heads, ()) = try_join(heads, self.check_advancing(name, cursors)).await?;
-        match heads.into_iter().find(|(volume, head)| cursors[volume].lsn > *head) {
-            Some((volume, head)) => Err(Error::NoSuchLsn { lsn: cursors[&volume].lsn, head }),
+        match heads.into_iter().find(|(volume, head)| cursors[volume].lsn > head.lsn) {
+            Some((volume, head)) => {
+                Err(Error::NoSuchLsn { lsn: cursors[&volume].lsn, head: head.lsn })
+            }
             None => Ok(()),
         }
     }
@@ -109,15 +134,25 @@ impl Caller {
                 }
             };
             let volumes = found.iter().flat_map(|(_, cursors)| cursors.keys().cloned());
-            let heads = heads(&**self.service(), volumes.collect()).await?;
+            let (service, now) = (&**self.service(), self.node().consumers.now());
+            let mut backlog = Backlog::new(service, volumes.collect(), now).await?;
+            let all = Vec::from_iter(found.iter().map(|(_, cursors)| &**cursors));
+            backlog.date(service, &all).await;
+            let mut gaps = match name {
+                Some(name) => self.node().consumers.gaps(name).await?,
+                None => Vec::new(),
+            };
+            gaps.retain(|gap| self.grant().may_read(&gap.volume).is_ok());
             let position = |(volume, &after): (&VolumeName, &Lsn)| Position {
-                head: heads[volume],
+                head: backlog.head(volume),
+                lag_seconds: backlog.seconds(volume, after),
                 volume: volume.clone(),
                 after,
             };
             let consumer = |(name, cursors): (String, Arc<Cursors>)| Consumer {
                 name,
                 positions: cursors.iter().map(position).collect(),
+                gaps: gaps.clone(),
             };
             Ok(found.into_iter().map(consumer).collect())
         };

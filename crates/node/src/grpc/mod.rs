@@ -255,6 +255,17 @@ impl Fencepost for Face {
         .await
     }
 
+    async fn skip(&self, request: Request<proto::SkipRequest>) -> Reply<proto::Empty> {
+        serve(request, async |caller, request| {
+            let proto::Gap { volume, first, last, reason, .. } = request.gap.unwrap_or_default();
+            caller
+                .skip(&request.consumer, volume.parse()?, (Lsn(first), Lsn(last)), reason)
+                .await?;
+            Ok(proto::Empty {})
+        })
+        .await
+    }
+
     async fn remove_consumer(
         &self,
         request: Request<proto::ConsumersRequest>,
@@ -275,13 +286,21 @@ fn cursors_to_save(cursors: &[proto::Cursor]) -> Result<CheckedCursors> {
     cursors.iter().map(cursor).collect()
 }
 
-fn consumer(Consumer { name, positions }: Consumer) -> proto::consumers_reply::Consumer {
+fn consumer(Consumer { name, positions, gaps }: Consumer) -> proto::consumers_reply::Consumer {
     let positions = positions.into_iter().map(|position| proto::consumers_reply::Position {
         volume: position.volume.to_string(),
+        lag_seconds: position.lag_seconds,
         after: position.after.0,
         head: position.head.0,
     });
-    proto::consumers_reply::Consumer { name, positions: positions.collect() }
+    let gaps = gaps.into_iter().map(|gap| proto::Gap {
+        volume: gap.volume.to_string(),
+        first: gap.first.0,
+        last: gap.last.0,
+        time_us: gap.time.0,
+        reason: gap.reason,
+    });
+    proto::consumers_reply::Consumer { name, positions: positions.collect(), gaps: gaps.collect() }
 }
 
 async fn next_part(parts: &mut Messages) -> Result<proto::CommitPart> {

@@ -59,7 +59,7 @@ pub async fn list(Extension(caller): Extension<Caller>, params: Params) -> Answe
 pub async fn one(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Value>> {
     let name = name(params)?;
     let found = caller.consumers(Some(&name)).await?.pop();
-    Ok(Json(show(found.unwrap_or(Consumer { name, positions: Vec::new() }))))
+    Ok(Json(show(found.unwrap_or(Consumer { name, positions: Vec::new(), gaps: Vec::new() }))))
 }
 
 pub async fn save(
@@ -103,5 +103,9 @@ fn name(params: Params) -> fencepost_core::Result<String> {
 }
 
 fn show(consumer: Consumer) -> Value {
-    json!({"name": consumer.name, "positions": consumer.positions})
+    let mut shown = json!({"name": consumer.name, "positions": consumer.positions});
+    if !consumer.gaps.is_empty() {
+        shown["gaps"] = json!(consumer.gaps);
+    }
+    shown
 }

@@ -181,6 +181,8 @@ impl Sheet {
         if let Some(lag) = &readings.subscriber_lag {
             let worst = lag.furthest.first().map_or(0, |worst| worst.commits as usize);
             self.gauge("subscriber_lag_commits", "Lag of the furthest-behind feed", worst);
+            let oldest = lag.furthest.iter().map(|each| each.seconds as usize).max().unwrap_or(0);
+            self.gauge("subscriber_lag_seconds", "Age of the oldest commit not yet sent", oldest);
         }
         if let Some(lag) = &readings.consumer_lag {
             let each = lag.furthest.iter().map(|each| (&each.name, each.commits as usize));
@@ -190,6 +192,8 @@ impl Sheet {
                 "consumer",
                 each,
             );
+            let each = lag.furthest.iter().map(|each| (&each.name, each.seconds as usize));
+            self.gauges("consumer_lag_seconds", "Age of the oldest of those", "consumer", each);
         }
     }
 

@@ -67,8 +67,9 @@ impl Observer {
         let timeline = Arc::new(Timeline::new(&store));
         let sampler = sample(timeline.clone(), meters.clone(), service.clone(), store.clone());
         let (heads, listed) = (service.clone(), subscribers.clone());
+        let host = store.host().clone();
         let subscriber_lag =
-            Survey::new(move || lag::of_subscribers(heads.clone(), listed.clone()));
+            Survey::new(move || lag::of_subscribers(heads.clone(), listed.clone(), host.now()));
         let consumers = Consumers::new(store.clone());
         let (heads, listed) = (service.clone(), consumers.clone());
         let consumer_lag = Survey::new(move || lag::of_consumers(heads.clone(), listed.clone()));

@@ -52,7 +52,10 @@ pub struct Behind {
     pub volumes: usize,
     /// Commits after its cursors, in all of them.
     pub commits: u64,
-    /// The volume with the most of those.
+    /// The age of the oldest of those.
+    #[serde(default)]
+    pub seconds: u64,
+    /// The volume with the most of them.
     pub worst_volume: Option<VolumeName>,
 }
 

@@ -19,7 +19,7 @@ def test_status_names_who_is_behind(lagging):
         0,
     )
     assert report["lanes"][0]["sequencer"] == report["address"]
-    assert re.search(r"^audit +1 +290 +store-7$", lagging.run("status"), re.MULTILINE)
+    assert re.search(r"^audit +1 +290 +store-7 +\d+$", lagging.run("status"), re.MULTILINE)
 
 
 def test_status_answers_while_the_store_hangs(own_cluster):

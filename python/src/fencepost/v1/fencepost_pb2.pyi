@@ -620,6 +620,28 @@ class HeartbeatReply(_message.Message):
     share: int
     def __init__(self, share: _Optional[int] = ...) -> None: ...
 
+class Gap(_message.Message):
+    __slots__ = ("volume", "first", "last", "time_us", "reason")
+    VOLUME_FIELD_NUMBER: _ClassVar[int]
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    TIME_US_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    volume: str
+    first: int
+    last: int
+    time_us: int
+    reason: str
+    def __init__(self, volume: _Optional[str] = ..., first: _Optional[int] = ..., last: _Optional[int] = ..., time_us: _Optional[int] = ..., reason: _Optional[str] = ...) -> None: ...
+
+class SkipRequest(_message.Message):
+    __slots__ = ("consumer", "gap")
+    CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    GAP_FIELD_NUMBER: _ClassVar[int]
+    consumer: str
+    gap: Gap
+    def __init__(self, consumer: _Optional[str] = ..., gap: _Optional[_Union[Gap, _Mapping]] = ...) -> None: ...
+
 class ConsumersRequest(_message.Message):
     __slots__ = ("consumer",)
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
@@ -629,21 +651,25 @@ class ConsumersRequest(_message.Message):
 class ConsumersReply(_message.Message):
     __slots__ = ("consumers",)
     class Position(_message.Message):
-        __slots__ = ("volume", "after", "head")
+        __slots__ = ("volume", "after", "head", "lag_seconds")
         VOLUME_FIELD_NUMBER: _ClassVar[int]
         AFTER_FIELD_NUMBER: _ClassVar[int]
         HEAD_FIELD_NUMBER: _ClassVar[int]
+        LAG_SECONDS_FIELD_NUMBER: _ClassVar[int]
         volume: str
         after: int
         head: int
-        def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., head: _Optional[int] = ...) -> None: ...
+        lag_seconds: int
+        def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., head: _Optional[int] = ..., lag_seconds: _Optional[int] = ...) -> None: ...
     class Consumer(_message.Message):
-        __slots__ = ("name", "positions")
+        __slots__ = ("name", "positions", "gaps")
         NAME_FIELD_NUMBER: _ClassVar[int]
         POSITIONS_FIELD_NUMBER: _ClassVar[int]
+        GAPS_FIELD_NUMBER: _ClassVar[int]
         name: str
         positions: _containers.RepeatedCompositeFieldContainer[ConsumersReply.Position]
-        def __init__(self, name: _Optional[str] = ..., positions: _Optional[_Iterable[_Union[ConsumersReply.Position, _Mapping]]] = ...) -> None: ...
+        gaps: _containers.RepeatedCompositeFieldContainer[Gap]
+        def __init__(self, name: _Optional[str] = ..., positions: _Optional[_Iterable[_Union[ConsumersReply.Position, _Mapping]]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ...) -> None: ...
     CONSUMERS_FIELD_NUMBER: _ClassVar[int]
     consumers: _containers.RepeatedCompositeFieldContainer[ConsumersReply.Consumer]
     def __init__(self, consumers: _Optional[_Iterable[_Union[ConsumersReply.Consumer, _Mapping]]] = ...) -> None: ...

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::builder::FalseyValueParser;
-use fencepost::{Client, Consumer, Position};
+use fencepost::{Client, Consumer, Gap, Position};
 use serde_json::{Value, json};
 
 use super::Run;
@@ -10,7 +10,7 @@ use crate::commands::output::{Output, printable, table};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Shows this consumer's place in each of its volumes.
+    /// Shows this consumer's place in each of its volumes, and what it has skipped.
     name: Option<String>,
     /// Forgets the consumer and its cursors.
     #[arg(long, env = "FENCEPOST_REMOVE", value_parser = FalseyValueParser::new())]
@@ -38,15 +38,17 @@ impl Run for Args {
                     at.after.to_string(),
                     at.head.to_string(),
                     lag(at).to_string(),
+                    at.lag_time.as_secs().to_string(),
                 ]
             });
-            table(["VOLUME", "CURSOR", "HEAD", "LAG"], rows)
+            table(["VOLUME", "CURSOR", "HEAD", "LAG", "SECONDS"], rows) + &gaps(&consumers[0].gaps)
         } else {
-            let rows = consumers.iter().map(|Consumer { name, positions }| {
+            let rows = consumers.iter().map(|Consumer { name, positions, .. }| {
                 let lag: u64 = positions.iter().map(lag).sum();
-                [printable(name), positions.len().to_string(), lag.to_string()]
+                let seconds = positions.iter().map(|at| at.lag_time.as_secs()).max().unwrap_or(0);
+                [printable(name), positions.len().to_string(), lag.to_string(), seconds.to_string()]
             });
-            table(["CONSUMER", "VOLUMES", "LAG"], rows)
+            table(["CONSUMER", "VOLUMES", "LAG", "SECONDS"], rows)
         };
         Ok(out.result(
             || json!({"consumers": consumers.iter().map(to_json).collect::<Value>()}),
@@ -60,10 +62,30 @@ fn lag(position: &Position) -> u64 {
     position.head.since(position.after)
 }
 
+fn gaps(gaps: &[Gap]) -> String {
+    if gaps.is_empty() {
+        return String::new();
+    }
+    let rows = gaps.iter().map(|Gap { volume, first, last, time, reason }| {
+        [
+            volume.to_string(),
+            first.to_string(),
+            last.to_string(),
+            time.to_string(),
+            printable(reason),
+        ]
+    });
+    format!("\n\nSkipped:\n{}", table(["VOLUME", "FIRST", "LAST", "WHEN", "REASON"], rows))
+}
+
 fn to_json(consumer: &Consumer) -> Value {
-    let positions = consumer
-        .positions
-        .iter()
-        .map(|at| json!({"volume": at.volume, "after": at.after, "head": at.head, "lag": lag(at)}));
-    json!({"name": consumer.name, "positions": positions.collect::<Value>()})
+    let positions = consumer.positions.iter().map(|at| {
+        let (lag, seconds) = (lag(at), at.lag_time.as_secs());
+        json!({"volume": at.volume, "after": at.after, "head": at.head, "lag": lag, "lag_seconds": seconds})
+    });
+    let mut shown = json!({"name": consumer.name, "positions": positions.collect::<Value>()});
+    if !consumer.gaps.is_empty() {
+        shown["gaps"] = json!(consumer.gaps);
+    }
+    shown
 }

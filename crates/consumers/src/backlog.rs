@@ -1,0 +1,80 @@
+//! How far cursors are behind, in commits and in seconds.
+//!
+//! The lag in seconds is the age of the first commit after a cursor, which takes a look into history.
+//! Those looks are limited. A cursor that gets none shows the age of its volume's head, which is
+//! free, and is right for a quiet volume. So a lag is never overstated.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, pin::pin, time::Duration};
+
+use fencepost_core::{Head, Lsn, Result, Timestamp, VolumeName};
+use fencepost_service::{At, Service};
+use futures::{StreamExt, stream};
+
+/// Of one measurement, for the cursors that are the most commits behind.
+const LOOKS_MAX: usize = 1024;
+const LOOKS_AT_ONCE: usize = 32;
+const LOOKING_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Fresh heads, and the times of some commits before them.
+pub struct Backlog {
+    heads: BTreeMap<VolumeName, Head>,
+    /// By cursor, the time of the next commit.
+    times: BTreeMap<VolumeName, BTreeMap<Lsn, Timestamp>>,
+    now: Timestamp,
+}
+
+impl Backlog {
+    /// Fetches the heads of these volumes.
+    pub async fn new(
+        service: &dyn Service,
+        volumes: BTreeSet<VolumeName>,
+        now: Timestamp,
+    ) -> Result<Self> {
+        Ok(Self { heads: crate::heads(service, volumes).await?, times: BTreeMap::new(), now })
+    }
+
+    /// Looks up when the commits after these cursors were made.
+    pub async fn date(&mut self, service: &dyn Service, cursors: &[&crate::Cursors]) {
+        let ranked = cursors.iter().copied().flatten().filter_map(|(volume, &after)| {
+            let commits = self.commits(volume, after);
+            let is_head_next = commits == 1 && self.head_time(volume).is_some();
+            (commits > 0 && !is_head_next).then_some((Reverse(commits), volume, after))
+        });
+        let chosen = BTreeSet::from_iter(ranked).into_iter().take(LOOKS_MAX);
+        let chosen = Vec::from_iter(chosen.map(|(_, volume, after)| (volume.clone(), after)));
+        let looks = stream::iter(chosen).map(|(volume, after)| async move {
+            let next = service.head(&volume, At::Lsn(after.next())).await;
+            (volume, after, next)
+        });
+        let deadline = tokio::time::sleep(LOOKING_TIME_MAX);
+        let mut looks = pin!(looks.buffer_unordered(LOOKS_AT_ONCE).take_until(deadline));
+        while let Some((volume, after, next)) = looks.next().await {
+            // A commit that has expired or cannot be read must not hide the lag of all others.
+            if let Ok(next) = next {
+                self.times.entry(volume).or_default().insert(after, next.time);
+            }
+        }
+    }
+
+    /// 0 for a volume that was not asked for.
+    pub fn head(&self, volume: &VolumeName) -> Lsn {
+        self.heads.get(volume).map_or(Lsn::EMPTY, |head| head.lsn)
+    }
+
+    /// How many commits follow a cursor.
+    pub fn commits(&self, volume: &VolumeName, after: Lsn) -> u64 {
+        self.head(volume).since(after)
+    }
+
+    /// For how many whole seconds the first of those has waited.
+    pub fn seconds(&self, volume: &VolumeName, after: Lsn) -> u64 {
+        let looked_up = self.times.get(volume).and_then(|times| times.get(&after).copied());
+        let since = looked_up.or(self.head_time(volume)).filter(|_| self.head(volume) > after);
+        since.map_or(0, |time| Duration::from_micros(self.now.0.saturating_sub(time.0)).as_secs())
+    }
+
+    fn head_time(&self, volume: &VolumeName) -> Option<Timestamp> {
+        self.heads.get(volume).map(|head| head.time).filter(|time| time.0 > 0)
+    }
+}
