@@ -38,5 +38,6 @@ fn figures(place: &str, shift: &Shift, sales: &[(Micros, Micros)], report: &mut 
         let beside = sales.iter().filter(|(due, _)| chore.began_calm && chore.span.contains(due));
         let waits: Latencies = beside.map(|(_, wait)| *wait).collect();
         report.figure(format!("{place}{name}_sales_p99_ms"), waits.ms(0.99));
+        report.figure(format!("{place}{name}_sales_worst_ms"), waits.ms(1.0));
     }
 }

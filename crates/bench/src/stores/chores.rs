@@ -3,12 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
+use fencepost_aside::{Job, build_index};
 use fencepost_check::{Rule, Verdict};
+use fencepost_client::Client;
 use tokio::task::JoinSet;
 
 use super::shop::Shop;
-use super::sql::{Rows, Statement, batch};
+use super::sql::{Outcome, Rows, Statement, batch};
 use super::tills::{Till, Tills};
 use super::worker::{Database, Worker};
 use super::{Store, Stores, make};
@@ -51,14 +53,27 @@ struct Chore {
     name: &'static str,
     on_largest: bool,
     statements: Vec<Statement>,
+    /// The index that it builds, which on a volume is done aside.
+    index: Option<&'static str>,
     /// For a chore that writes, a query that shows what it did.
     proof: Option<Statement>,
 }
 
 fn chores(busy: &Shop, largest: &Shop) -> [Chore; 6] {
-    let read = |name, on_largest, statements| Chore { name, on_largest, statements, proof: None };
-    let write =
-        |name, statements, proof| Chore { name, on_largest: false, statements, proof: Some(proof) };
+    let read = |name, on_largest, statements| Chore {
+        name,
+        on_largest,
+        statements,
+        index: None,
+        proof: None,
+    };
+    let write = |name, statements, proof| Chore {
+        name,
+        on_largest: false,
+        statements,
+        index: None,
+        proof: Some(proof),
+    };
     let report = REPORT.map(|sql| Statement::new(sql, &[largest.past_sales])).to_vec();
     let customers = Statement::new(CUSTOMER_ROWS, &[busy.past_sales.min(CUSTOMERS_MAX)]);
     [
@@ -68,7 +83,10 @@ fn chores(busy: &Shop, largest: &Shop) -> [Chore; 6] {
             Statement::new("SELECT sum(price) FROM items", &[]),
         ),
         read("lookups", false, vec![Statement::new(LOOKUPS, &[busy.past_sales])]),
-        write("index_build", batch(&[INDEX]), Statement::new(INDEX_PROOF, &[busy.past_sales])),
+        Chore {
+            index: Some(INDEX),
+            ..write("index_build", batch(&[INDEX]), Statement::new(INDEX_PROOF, &[busy.past_sales]))
+        },
         write(
             "bulk_load",
             vec![Statement::new(CUSTOMERS, &[]), customers],
@@ -101,6 +119,7 @@ impl Shift {
     async fn work(
         [busy, largest]: [&Store; 2],
         mut connect: impl AsyncFnMut(&Store) -> Result<Till>,
+        client: Option<&Client>,
         patience: Micros,
     ) -> Result<Self> {
         let mut shift = Self::default();
@@ -112,28 +131,28 @@ impl Shift {
             shift.visits.add(sold.map_or(NEVER, |_| span.end - span.start));
         }
         let mut analyst = connect(largest).await?;
-        for Chore { name, on_largest, statements, proof } in chores(&busy.shop, &largest.shop) {
+        for Chore { name, on_largest, statements, index, proof } in
+            chores(&busy.shop, &largest.shop)
+        {
             let began_calm = busy.tills.calm(Duration::from_micros(patience)).await;
             eprintln!("{name} begins");
             let till = if on_largest { &mut analyst } else { &mut connect(busy).await? };
             let begin = if proof.is_some() { "BEGIN IMMEDIATE" } else { "BEGIN" };
             let transaction = [batch(&[begin]), statements, batch(&["COMMIT"])].concat();
             let began = clock::now();
-            let mut outcome = match proof {
-                Some(_) => busy.transact(till, &transaction, began + patience).await.0,
-                None => till.run(transaction).await,
+            let mut outcome = match (index.zip(client), &proof) {
+                (Some((sql, client)), _) => build_aside(client, busy, sql).await,
+                (None, Some(_)) => {
+                    rows(busy.transact(till, &transaction, began + patience).await.0)
+                }
+                (None, None) => rows(till.run(transaction).await),
             };
             let span = began..clock::now();
             if let Some(proof) = proof.filter(|_| outcome.is_ok()) {
-                outcome = connect(busy).await?.run(vec![proof]).await;
+                outcome = rows(connect(busy).await?.run(vec![proof]).await);
             }
             let answer = outcome.inspect_err(|failure| eprintln!("{name} failed: {failure}"));
-            shift.chores.push(Finished {
-                name,
-                span,
-                began_calm,
-                answer: answer.ok().map(|done| done.rows),
-            });
+            shift.chores.push(Finished { name, span, began_calm, answer: answer.ok() });
             tokio::time::sleep(PAUSE).await;
         }
         Ok(shift)
@@ -153,6 +172,20 @@ impl Shift {
     }
 }
 
+fn rows(outcome: Outcome) -> Result<Vec<Rows>> {
+    outcome.map(|done| done.rows).map_err(|failure| anyhow!("{failure}"))
+}
+
+/// As `fencepost migrate` does it.
+async fn build_aside(client: &Client, store: &Store, sql: &str) -> Result<Vec<Rows>> {
+    let (volume, ledger) = (store.ledger.name.to_string(), store.ledger.clone());
+    let on_commit = Box::new(move |took: Duration, lsn| {
+        ledger.answered_unseen(clock::now() - clock::micros(took.as_secs_f64()), lsn)
+    });
+    build_index(client, Job { volume, sql: sql.into(), also: Vec::new(), on_commit }).await?;
+    Ok(Vec::new())
+}
+
 impl Stores {
     /// The first store, which is hot if any is, and the largest.
     fn busy_and_largest(&self) -> [&Store; 2] {
@@ -166,7 +199,14 @@ impl Stores {
         let connect = async |store: &Store| {
             self.wiring.till(&store.ledger.name, nodes.next().expect("there is a node")).await
         };
-        Shift::work(self.busy_and_largest(), connect, clock::micros(rig.options.patience)).await
+        let client = rig.client(0)?;
+        Shift::work(
+            self.busy_and_largest(),
+            connect,
+            Some(&client),
+            clock::micros(rig.options.patience),
+        )
+        .await
     }
 
     /// Does them on new local files in WAL mode, beside the sales of `volume` at as many tills.
@@ -206,7 +246,7 @@ impl Stores {
             }
         };
         let shift = tokio::select! {
-            shift = Shift::work([&local, largest], connect, patience) => shift?,
+            shift = Shift::work([&local, largest], connect, None, patience) => shift?,
             () = customers => unreachable!("arrivals have no end"),
         };
         Ok((shift, sales.join_all().await))

@@ -1,5 +1,6 @@
 //! The client commands, run from a shell against real nodes.
 
+mod aside;
 mod commands;
 mod files;
 mod format;
@@ -86,7 +87,8 @@ impl Shell {
 async fn the_manuals_examples_run(store: StoreKind) {
     let shell = Shell::on(Options { store, ..Options::new(BINARY, 2) }).await;
     let manual =
-        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/cli.md")).unwrap();
+        [include_str!("../../../../docs/cli.md"), include_str!("../../../../docs/migrate.md")]
+            .concat();
     let blocks: Vec<_> =
         manual.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next()).collect();
     assert!(blocks.len() >= 4);

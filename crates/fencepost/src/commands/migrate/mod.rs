@@ -2,6 +2,7 @@
 
 mod script;
 mod shop;
+mod step;
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
@@ -10,11 +11,13 @@ use fencepost::{Client, VolumeName};
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
+use tokio::sync::Semaphore;
 
 use super::connect::{Connect, Refusal, error_code};
 use super::output::{Output, printable, unless_pipe_closed};
 use super::sql::stream::{PATIENCE, Stream};
-use shop::{Shop, Step};
+use shop::Shop;
+use step::Step;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,6 +34,10 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_AT_ONCE", value_name = "N", default_value_t = 32)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=512))]
     at_once: u16,
+    /// How many indexes to build aside at once. Each needs a temporary copy of its volume.
+    #[arg(long, env = "FENCEPOST_BUILDS", value_name = "N", default_value_t = 4)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=512))]
+    builds: u16,
     #[command(flatten)]
     connect: Connect,
 }
@@ -41,14 +48,19 @@ pub fn run(args: Args) -> Result<()> {
         let (steps, volumes) = (Step::all(&scripts), args.volumes(client).await?);
         let (http, nodes) = (args.connect.http(PATIENCE)?, args.connect.urls()?);
         let mut report = Report::new(volumes.len(), args.connect.json)?;
+        let builds = Semaphore::new(args.builds.into());
         let migrate = async |volume: VolumeName| {
             let mut shop = Shop {
                 stream: Stream::over(http.clone(), nodes.clone(), volume.clone()),
+                volume: volume.as_str(),
+                client,
+                builds: &builds,
                 steps: &steps,
                 timeout: Duration::from_secs(args.connect.timeout),
                 was_listed: args.prefix.is_some(),
             };
-            (volume, shop.migrate().await)
+            let outcome = shop.migrate().await;
+            (volume, outcome)
         };
         let mut outcomes = stream::iter(volumes).map(migrate).buffer_unordered(args.at_once.into());
         while let Some((volume, outcome)) = outcomes.next().await {

@@ -7,57 +7,27 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use fencepost_sql::hrana::{Stmt, Value};
+use fencepost::Client;
+use fencepost_aside::{Job, Stop, build_index};
+use fencepost_sql::hrana::{self, Stmt, StmtResult, Value};
+use tokio::sync::Semaphore;
 
-use super::script::{Script, pragma};
+use super::step::{Step, checked_table};
 use crate::commands::connect::{Refusal, error_code};
 use crate::commands::sql::stream::Stream;
 
-const CREATE: &str = "CREATE TABLE IF NOT EXISTS fencepost_migrations(
-  name TEXT NOT NULL, step INTEGER NOT NULL, checksum TEXT NOT NULL, time TEXT NOT NULL,
-  PRIMARY KEY (name, step)) WITHOUT ROWID";
-/// Makes `PRAGMA foreign_key_check` fail, where by itself it only lists rows.
-const CHECK_KEYS: &str = "UPDATE fencepost_migrations SET checksum = NULL
-  WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check(?))";
+/// In a volume of up to 8 MiB, an index is an ordinary transaction of about a tenth of a second.
+const SMALL_PAGES_MAX: i64 = 2048;
+/// How often a build starts, if changes of the schema or the like keep overtaking it.
+const BUILDS_MAX: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(250);
 
-/// What one commit does, and one row records.
-pub struct Step<'a> {
-    pub script: &'a Script,
-    /// From 1, within the script.
-    pub number: i64,
-}
-
-impl<'a> Step<'a> {
-    pub fn all(scripts: &'a [Script]) -> Vec<Self> {
-        scripts.iter().map(|script| Self { script, number: 1 }).collect()
-    }
-
-    /// Statements that insert the step's row. They fail if it is there, or if a restore has taken
-    /// back the step before.
-    fn record(&self, before: Option<&Self>) -> [String; 2] {
-        let is_due = before.map_or("1".into(), |before| {
-            let (name, step) = (literal(&before.script.name), before.number);
-            format!(
-                "EXISTS (SELECT 1 FROM fencepost_migrations WHERE (name, step) = ({name}, {step}))"
-            )
-        });
-        let (name, step, checksum) =
-            (literal(&self.script.name), self.number, &self.script.checksum);
-        let insert = format!(
-            "INSERT INTO fencepost_migrations VALUES ({name}, {step}, \
-             CASE WHEN {is_due} THEN '{checksum}' END, strftime('%Y-%m-%dT%H:%M:%SZ'))"
-        );
-        [CREATE.into(), insert]
-    }
-}
-
-fn literal(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
-}
-
 pub struct Shop<'a> {
+    pub volume: &'a str,
     pub stream: Stream,
+    pub client: &'a Client,
+    /// Limits the indexes that are built aside at once, as each needs a copy of its volume.
+    pub builds: &'a Semaphore,
     pub steps: &'a [Step<'a>],
     /// How long one step is tried while nodes fail.
     pub timeout: Duration,
@@ -80,7 +50,12 @@ impl Shop<'_> {
                     }
                     let name = &self.steps[next].script.name;
                     match self.apply(next).await.with_context(|| name.clone()) {
-                        Ok(()) if next + 1 == self.steps.len() => return Ok(true),
+                        Ok(())
+                            if next + 1 == self.steps.len()
+                                && self.steps[next].index().is_none() =>
+                        {
+                            return Ok(true);
+                        }
                         Ok(()) => continue,
                         Err(error) => error,
                     }
@@ -105,15 +80,12 @@ impl Shop<'_> {
 
     /// The first step that the volume lacks.
     async fn next_step(&mut self) -> Result<Option<usize>> {
-        let reads = [
-            "SELECT count(*) FROM sqlite_schema",
-            "SELECT name, step, checksum FROM fencepost_migrations",
-        ];
-        let read = self.stream.once(reads.map(|sql| Stmt::new(sql, true))).await;
-        let (results, error) = read.map_err(|error| match error_code(&error) {
-            "outcome_unknown" => refusal("unavailable", "the node's answer was lost"),
-            _ => error,
-        })?;
+        let (results, error) = self
+            .read([
+                "SELECT count(*) FROM sqlite_schema",
+                "SELECT name, step, checksum FROM fencepost_migrations",
+            ])
+            .await?;
         if let Some(error) = error.filter(|error| !error.message.contains("no such table")) {
             bail!(error.message);
         }
@@ -142,21 +114,74 @@ impl Shop<'_> {
         Ok(has.iter().position(|has| !has))
     }
 
+    async fn read(
+        &mut self,
+        queries: [&str; 2],
+    ) -> Result<(Vec<StmtResult>, Option<hrana::Error>)> {
+        let read = self.stream.once(queries.map(|sql| Stmt::new(sql, true))).await;
+        read.map_err(|error| match error_code(&error) {
+            "outcome_unknown" => refusal("unavailable", "the node's answer was lost"),
+            _ => error,
+        })
+    }
+
     async fn apply(&mut self, at: usize) -> Result<()> {
+        match self.steps[at].index() {
+            Some(sql) if self.is_long_build(sql).await? => self.build_aside(at, sql).await,
+            _ => self.transact(at).await,
+        }
+    }
+
+    /// Not if the statement is wrong, or does nothing by its `IF NOT EXISTS`.
+    async fn is_long_build(&mut self, sql: &str) -> Result<bool> {
+        let (results, _) = self.read(["PRAGMA page_count", &format!("EXPLAIN {sql}")]).await?;
+        let [size, program] = &results[..] else { return Ok(false) };
+        let makes_tree = |row: &hrana::Row| matches!(&row.values[1], Value::Text { value } if &**value == "CreateBtree");
+        let is_large =
+            matches!(size.rows[0].values[0], Value::Integer { value } if value > SMALL_PAGES_MAX);
+        Ok(is_large && program.rows.iter().any(makes_tree))
+    }
+
+    async fn build_aside(&mut self, at: usize, sql: &str) -> Result<()> {
+        let (_permit, mut builds) = (self.builds.acquire().await?, 0);
+        // Another copy of the command may have got there first.
+        while self.next_step().await? == Some(at) {
+            let also = self.steps[at].record(self.steps[..at].last()).into();
+            let job = Job {
+                volume: self.volume.into(),
+                sql: sql.into(),
+                also,
+                on_commit: Box::new(|_, _| {}),
+            };
+            let Err(error) = build_index(self.client, job).await else { return Ok(()) };
+            builds += 1;
+            match error.downcast_ref() {
+                Some(Stop::Unfit(_)) => {
+                    let failed = |cause| anyhow::Error::context(cause, error.to_string());
+                    return self.transact(at).await.map_err(failed);
+                }
+                Some(Stop::Overtaken(_)) if builds < BUILDS_MAX => {}
+                _ if self.next_step().await.is_ok_and(|next| next != Some(at)) => break,
+                _ => return Err(error.context(excerpt(sql))),
+            }
+        }
+        Ok(())
+    }
+
+    async fn transact(&mut self, at: usize) -> Result<()> {
         let step = &self.steps[at];
         let record = step.record(self.steps[..at].last());
         let foreign_keys = format!("PRAGMA foreign_keys = {}", u8::from(step.script.foreign_keys));
         let opening = [foreign_keys, "BEGIN IMMEDIATE".into()].into_iter().chain(record);
         let mut batch = Vec::from_iter(opening.map(|sql| Stmt::new(sql, false)));
-        let opened = batch.len();
-        batch.extend(step.script.statements.iter().map(|sql| statement(sql)));
+        let (opened, body) = (batch.len(), step.body());
+        batch.extend(body.iter().map(|(sql, _)| Stmt::new(sql, false)));
         batch.extend(["COMMIT", "PRAGMA foreign_keys = ON"].map(|sql| Stmt::new(sql, false)));
         let (results, Some(error)) = self.stream.once(batch).await? else { return Ok(()) };
         if results.len() + 1 == opened && error.code.starts_with("SQLITE_CONSTRAINT") {
             return Err(refusal("conflict", "the record of migrations changed meanwhile"));
         }
-        let failed =
-            results.len().checked_sub(opened).and_then(|at| step.script.statements.get(at));
+        let failed = results.len().checked_sub(opened).and_then(|at| Some(body.get(at)?.1));
         Err(match failed {
             Some(sql) if checked_table(sql).is_some() => {
                 anyhow!("foreign_key_check found rows that refer to nothing ({})", error.message)
@@ -165,19 +190,6 @@ impl Shop<'_> {
             None => anyhow!(error.message),
         })
     }
-}
-
-fn statement(sql: &str) -> Stmt {
-    match checked_table(sql) {
-        Some(Some(table)) => Stmt::new(CHECK_KEYS.replace('?', &literal(&table)), false),
-        Some(None) => Stmt::new(CHECK_KEYS.replace("(?)", ""), false),
-        None => Stmt::new(sql, false),
-    }
-}
-
-/// The argument, if this is `PRAGMA foreign_key_check`.
-fn checked_table(sql: &str) -> Option<Option<String>> {
-    pragma(sql).filter(|(name, _)| name == "foreign_key_check").map(|(_, table)| table)
 }
 
 fn excerpt(sql: &str) -> String {

@@ -1,0 +1,95 @@
+//! The steps of a script, and the row that records each in the volume.
+
+use super::script::{Script, pragma};
+use crate::commands::sql::text::starts_with;
+
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS fencepost_migrations(
+  name TEXT NOT NULL, step INTEGER NOT NULL, checksum TEXT NOT NULL, time TEXT NOT NULL,
+  PRIMARY KEY (name, step)) WITHOUT ROWID";
+/// Makes `PRAGMA foreign_key_check` fail, where by itself it only lists rows.
+const CHECK_KEYS: &str = "UPDATE fencepost_migrations SET checksum = NULL
+  WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check(?))";
+
+/// What one commit does, and one row records.
+pub struct Step<'a> {
+    pub script: &'a Script,
+    /// From 1, within the script.
+    pub number: i64,
+    pub statements: &'a [String],
+    /// The statements of the script's later steps.
+    later: &'a [String],
+}
+
+impl<'a> Step<'a> {
+    pub fn all(scripts: &'a [Script]) -> Vec<Self> {
+        scripts.iter().flat_map(Self::of).collect()
+    }
+
+    /// Each index at the script's end is a step of its own. A unique one stays with the statements
+    /// before it, if they do more than add indexes, or sales could break its rule in between.
+    fn of(script: &'a Script) -> impl Iterator<Item = Self> {
+        let all = &script.statements;
+        let first_end = match all.iter().all(|sql| is_index(sql)) {
+            true => 1,
+            false => {
+                1 + all.iter().rposition(|sql| !starts_with(sql, &["CREATE", "INDEX"])).unwrap_or(0)
+            }
+        };
+        (1..).zip(first_end..=all.len()).map(move |(number, end)| {
+            let start = if number == 1 { 0 } else { end - 1 };
+            Self { script, number, statements: &all[start..end], later: &all[end..] }
+        })
+    }
+
+    /// Its statement, if all that it does is to add an index.
+    pub fn index(&self) -> Option<&'a String> {
+        self.statements.first().filter(|sql| self.statements.len() == 1 && is_index(sql))
+    }
+
+    /// What to run in its transaction, each beside the script's statement that it stands for.
+    /// Later steps are compiled too, so that a mistake in one shows before any of the script is saved.
+    pub fn body(&self) -> Vec<(String, &'a str)> {
+        let own = self.statements.iter().map(|sql| (statement(sql), sql.as_str()));
+        let later = self.later.iter().filter(|_| self.number == 1);
+        own.chain(later.map(|sql| (format!("EXPLAIN {sql}"), sql.as_str()))).collect()
+    }
+
+    /// Statements that insert the step's row. They fail if it is there, or if a restore has taken
+    /// back the step before.
+    pub fn record(&self, before: Option<&Self>) -> [String; 2] {
+        let is_due = before.map_or("1".into(), |before| {
+            let (name, step) = (literal(&before.script.name), before.number);
+            format!(
+                "EXISTS (SELECT 1 FROM fencepost_migrations WHERE (name, step) = ({name}, {step}))"
+            )
+        });
+        let (name, step, checksum) =
+            (literal(&self.script.name), self.number, &self.script.checksum);
+        let insert = format!(
+            "INSERT INTO fencepost_migrations VALUES ({name}, {step}, \
+             CASE WHEN {is_due} THEN '{checksum}' END, strftime('%Y-%m-%dT%H:%M:%SZ'))"
+        );
+        [CREATE.into(), insert]
+    }
+}
+
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn is_index(sql: &str) -> bool {
+    starts_with(sql, &["CREATE", "INDEX"]) || starts_with(sql, &["CREATE", "UNIQUE", "INDEX"])
+}
+
+fn statement(sql: &str) -> String {
+    match checked_table(sql) {
+        Some(Some(table)) => CHECK_KEYS.replace('?', &literal(&table)),
+        Some(None) => CHECK_KEYS.replace("(?)", ""),
+        None => sql.into(),
+    }
+}
+
+/// The argument, if this is `PRAGMA foreign_key_check`.
+pub fn checked_table(sql: &str) -> Option<Option<String>> {
+    pragma(sql).filter(|(name, _)| name == "foreign_key_check").map(|(_, table)| table)
+}
