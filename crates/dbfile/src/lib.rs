@@ -10,4 +10,4 @@ pub mod header;
 mod schema;
 
 pub use draft::Draft;
-pub use schema::Schema;
+pub use schema::{Schema, root_page};

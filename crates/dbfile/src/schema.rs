@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use fencepost_core::{Page, PageNo};
 
-use crate::btree::{Node, pointer};
+use crate::btree::{Cell, Node, pointer, varint};
 use crate::header::{self, HEADER_BYTES};
 
 /// The pages of the schema table in one state. Its root is the first page.
@@ -61,6 +61,19 @@ impl Schema {
     }
 }
 
+/// The root of the b-tree that a row of the schema table describes. A view or a trigger has none.
+pub fn root_page(row: Cell<'_>) -> Option<PageNo> {
+    let mut types = row.local;
+    let mut at = usize::try_from(varint(&mut types)?).ok()?;
+    // Its kind, its name and its table's name are texts.
+    for _ in 0..3 {
+        at = at.checked_add(usize::try_from(varint(&mut types)?.checked_sub(13)? / 2).ok()?)?;
+    }
+    let length = varint(&mut types).filter(|length| (1..=4).contains(length))? as usize;
+    let bytes = row.local.get(at..)?.get(..length)?;
+    bytes.iter().fold(0, |number, byte| number << 8 | u32::from(*byte)).checked_sub(1)
+}
+
 /// The pages that `page` points to.
 fn links(page: PageNo, data: &Page, usable: usize, link: Link) -> Option<Vec<(PageNo, Link)>> {
     if let Link::Overflow = link {
@@ -110,6 +123,21 @@ mod tests {
             let (file, pages) = database(&mut rng, tables);
             assert_eq!(schema(&file).pages().collect::<Vec<_>>(), pages);
         }
+    }
+
+    #[test]
+    fn rows_give_the_roots_that_sqlite_names() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let db = rusqlite::Connection::open(file.path()).unwrap();
+        let script = "CREATE TABLE t(a); INSERT INTO t VALUES(zeroblob(2000000));
+            CREATE VIEW v AS SELECT 1; CREATE INDEX by_length ON t(length(a))";
+        db.execute_batch(script).unwrap();
+        let mut query = db.prepare("SELECT nullif(rootpage, 0) - 1 FROM sqlite_schema").unwrap();
+        let roots = query.query_map([], |row| row.get(0)).unwrap().map(|root| root.unwrap());
+        let first = Page::copy_from_slice(&std::fs::read(file.path()).unwrap()[..PAGE_BYTES]);
+        let node = Node::parse(0, first, PAGE_BYTES).unwrap();
+        let found = Vec::from_iter((0..node.cells).map(|at| root_page(node.cell(at).unwrap())));
+        assert_eq!(found, roots.collect::<Vec<_>>());
     }
 
     #[test]

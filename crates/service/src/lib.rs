@@ -141,6 +141,11 @@ pub trait Transaction: Send + Sync {
     /// Pages as this attempt sees them, in the order asked for. Those past the end are zeros.
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>>;
 
+    /// The same, or `None` if that would wait for another node or the bucket to bring a page.
+    async fn read_cached(&self, pages: &[PageNo]) -> Result<Option<Vec<Page>>> {
+        self.read(pages).await.map(Some)
+    }
+
     /// Sends a proposal for the first time. After an unknown outcome, use [`Service::commit`].
     ///
     /// On a conflict it waits for a turn of length `retry` on the proposal's pages; without

@@ -31,6 +31,8 @@ pub struct Disk {
     pub runtime: Handle,
     /// Reads give up then.
     pub deadline: Instant,
+    /// Whether a read in a turn fails as [cold](Failure::cold), rather than wait for the bucket.
+    pub gives_way: bool,
     /// `None` while the connection has no transaction and runs no request.
     pub source: Option<Source>,
     /// The state that SQLite last saw or made.
@@ -62,6 +64,7 @@ impl Disk {
             remote,
             runtime,
             deadline: Instant::now(),
+            gives_way: false,
             source: None,
             shown: Default::default(),
             first: None,
@@ -181,7 +184,13 @@ impl Disk {
 
     fn fetch_all(&self, pages: &[PageNo]) -> Result<Vec<Page>, Failure> {
         let source = self.source.as_ref().expect("a session fixes a state before each statement");
-        self.wait(async |remote| remote.read(source, pages).await)
+        match source.turn.as_ref().filter(|_| self.gives_way) {
+            Some(turn) => {
+                let found = self.wait(async |_| turn.transaction.read_cached(pages).await)?;
+                found.ok_or_else(Failure::cold)
+            }
+            None => self.wait(async |remote| remote.read(source, pages).await),
+        }
     }
 }
 

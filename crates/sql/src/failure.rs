@@ -8,6 +8,7 @@ use crate::limits::RUN_TIME_MAX;
 
 /// No client sees this code.
 const DECLINED: &str = "DECLINED";
+const COLD: &str = "COLD";
 
 /// The end of a whole request, and of its stream. Nothing of it is saved, unless `error` is
 /// [`Error::OutcomeUnknown`]. [`Error::Identical`] says that an earlier sending was saved.
@@ -61,6 +62,19 @@ impl Failure {
     /// See [`Failure::declined`].
     pub fn is_declined(&self) -> bool {
         self.code == DECLINED
+    }
+
+    /// A request would have waited for a page in its turn. No client is told this.
+    pub(crate) fn cold() -> Self {
+        Self::new(COLD, Error::Unavailable, "the node lacks a page")
+    }
+
+    pub(crate) fn is_cold(&self) -> bool {
+        self.code == COLD
+    }
+
+    pub(crate) fn is_too_slow(&self) -> bool {
+        self.code == Self::too_slow().code
     }
 
     /// Whether another commit came first, or one that the request saw was lost.

@@ -12,6 +12,7 @@
 //! | module | job |
 //! |---|---|
 //! | `runner`, `desk` | A request's way through its turn, its run and its commit. |
+//! | `runner::rehearsal`, `likely` | Fetching a writer's pages before its turn. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
@@ -23,6 +24,7 @@ mod desk;
 mod disk;
 mod failure;
 mod ids;
+mod likely;
 pub mod limits;
 mod patience;
 mod pipeline;

@@ -1,5 +1,7 @@
 //! Takes a request through its turn, its run and its commit.
 
+mod rehearsal;
+
 use std::{pin::Pin, sync::Arc};
 
 use fencepost_core::{CommitId, Error, Lsn, PageSet, Proposal, Tenure, VolumeName};
@@ -23,6 +25,8 @@ use crate::sqlite::out_of_memory;
 use crate::streams::{Baton, Stream, Streams};
 use crate::volumes::{Volume, Volumes};
 use crate::words::{run_statements, will_write_with};
+use rehearsal::REHEARSALS_MAX;
+pub use rehearsal::Stage;
 
 /// Threads that run writers' SQL, and those for readers'. Many may be waiting for pages or turns.
 const THREADS_MAX: usize = 512;
@@ -76,6 +80,7 @@ pub struct Runner {
     service: Arc<dyn Service>,
     writer_threads: Threads,
     reader_threads: Threads,
+    rehearsal_threads: Threads,
     readers: Semaphore,
     volumes: Volumes,
     ids: Ids,
@@ -96,6 +101,17 @@ struct Attempt {
     /// The connection with the stream's open transaction.
     open: Option<Session>,
     deadline: Instant,
+    misses: Misses,
+}
+
+/// What a run does about a page that the node lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Misses {
+    Wait,
+    /// If it is in a turn, it fails as [cold](Failure::cold).
+    GiveWay,
+    /// It waits, and its turn is only pretended.
+    Rehearse,
 }
 
 /// A request whose SQL has run.
@@ -120,6 +136,7 @@ impl Runner {
             service,
             writer_threads: Threads::new("sql-writer", || {}),
             reader_threads: Threads::new("sql-reader", give_way),
+            rehearsal_threads: Threads::new("sql-rehearsal", give_way),
             readers: Semaphore::new(READERS_MAX),
             volumes: Volumes::start(),
             ids: Ids::start(),
@@ -168,13 +185,30 @@ impl Runner {
         let remote = self.remote(request);
         let resumed = timeout_at(deadline, self.streams.resume(request, &remote));
         let (stream, open) = resumed.await.map_err(|_| late())??;
-        let mut writes = request.will_write;
+        let (mut writes, mut rehearsals) = (request.will_write, 0);
+        let next = |open, misses| Attempt {
+            request: request.clone(),
+            remote: remote.clone(),
+            runtime: Handle::current(),
+            volume: self.volumes.get(&request.volume),
+            streams: self.streams.clone(),
+            stream: stream.clone(),
+            open,
+            deadline,
+            misses,
+        };
         if open.is_some() {
             // Its client has seen some results already, and must decide afresh if it is lost.
-            return self.attempt(request, stream, open, writes, deadline).await;
+            return self.attempt(next(open, Misses::Wait), writes).await;
         }
         loop {
-            match self.attempt(request, stream.clone(), None, writes, deadline).await {
+            let misses = if rehearsals < REHEARSALS_MAX { Misses::GiveWay } else { Misses::Wait };
+            match self.attempt(next(None, misses), writes).await {
+                Err(failure) if failure.is_cold() => {
+                    let rehearsal = self.rehearse(next(None, Misses::Rehearse));
+                    timeout_at(deadline, rehearsal).await.map_err(|_| late())??;
+                    (writes, rehearsals) = (true, rehearsals + 1);
+                }
                 Err(failure) if failure.is_lost() && Instant::now() < deadline => {
                     // Only writers conflict.
                     writes = true;
@@ -192,24 +226,8 @@ impl Runner {
         }
     }
 
-    async fn attempt(
-        &self,
-        request: &Arc<Request>,
-        stream: Stream,
-        open: Option<Session>,
-        writes: bool,
-        deadline: Instant,
-    ) -> Result<Reply, Failure> {
-        let mut attempt = Attempt {
-            request: request.clone(),
-            remote: self.remote(request),
-            runtime: Handle::current(),
-            volume: self.volumes.get(&request.volume),
-            streams: self.streams.clone(),
-            stream,
-            open,
-            deadline,
-        };
+    async fn attempt(&self, mut attempt: Attempt, writes: bool) -> Result<Reply, Failure> {
+        let (request, deadline) = (attempt.request.clone(), attempt.deadline);
         let has_source =
             attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
         let Ran { stream, open, texts, results, charge, overdraft, commits, mut durable } =
@@ -276,14 +294,18 @@ impl Attempt {
 
     /// It blocks. A `source` is given unless the open transaction has one.
     fn run(self, source: Option<Source>) -> Result<Ran, Failure> {
-        let Self { request, remote, runtime, volume, streams, mut stream, open, deadline } = self;
-        let in_turn = source.as_ref().is_some_and(|source| source.turn.is_some());
+        let Self { request, remote, runtime, volume, streams, mut stream, open, deadline, misses } =
+            self;
+        // A rehearsal leaves the writers' connection to them.
+        let is_real = misses != Misses::Rehearse;
+        let in_turn = is_real && source.as_ref().is_some_and(|source| source.turn.is_some());
         let was_open = open.is_some();
         let session = open.or_else(|| volume.take_session(in_turn));
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
         let (outcome, overdraft) = memory::metered(&mut bytes, || {
             let mut session = session.map_or_else(|| Session::open(remote.clone(), runtime), Ok)?;
+            session.connection.disk().gives_way = misses == Misses::GiveWay;
             session.start(source, deadline)?;
             let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
             let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };
@@ -299,10 +321,14 @@ impl Attempt {
         }
         let texts = streams.check_room(&stream, is_open)?;
         let open = if is_open {
+            if session.expires_at().is_some() {
+                _ = volume.stage.fetch_likely(&remote, &session.connection.disk().runtime);
+            }
             Some(session)
         } else {
             // Before the turn ends, so that the next writer finds this connection.
-            volume.keep_session(session, matches!(ending, Ending::Commit(..) | Ending::Confirm(_)));
+            let had_turn = matches!(ending, Ending::Commit(..) | Ending::Confirm(_));
+            volume.keep_session(session, had_turn && is_real);
             None
         };
         let commits = match &ending {

@@ -64,6 +64,11 @@ impl Remote {
         self.service.begin(&self.volume, Some(RUN_TIME_MAX), &[]).await
     }
 
+    /// The latest state that this node knows, which may be behind. It holds no turn.
+    pub async fn latest(&self) -> Result<Box<dyn Transaction>> {
+        self.service.begin(&self.volume, None, &[]).await
+    }
+
     /// The first of the durable commits from after `after` up to `upto`, and at least one.
     pub async fn commits(&self, after: Lsn, upto: Lsn) -> Result<Vec<Arc<Commit>>> {
         let commits = self.service.commits(&self.volume, after, upto.since(after) as usize).await?;

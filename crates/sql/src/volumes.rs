@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::desk::Desk;
 use crate::limits::node_bytes_max;
 use crate::recovery::Saved;
+use crate::runner::Stage;
 use crate::session::Session;
 use crate::sqlite::memory;
 
@@ -30,6 +31,7 @@ pub struct Volumes(Arc<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>);
 pub struct Volume {
     pub readers: Arc<Semaphore>,
     pub desk: Desk,
+    pub stage: Stage,
     state: Mutex<State>,
 }
 
@@ -54,6 +56,7 @@ impl Volumes {
         let new = || Volume {
             readers: Semaphore::new(READERS_MAX).into(),
             desk: Desk::default(),
+            stage: Stage::default(),
             state: Mutex::default(),
         };
         let volume = self.0.lock().entry(name.clone()).or_insert_with(|| new().into()).clone();

@@ -55,6 +55,38 @@ impl Edge {
         at: Lsn,
         pages: &[PageNo],
     ) -> Result<Vec<Page>> {
+        let mut found = self.pages_in_memory(replica, at, pages).await?;
+        if found.iter().any(Option::is_none) {
+            let miss = Miss { pages: pages.to_vec(), found };
+            // All calls of a session share one task, and would wait for this one's work.
+            let fetch = Box::pin(self.clone().fetch(replica.clone(), at, miss));
+            found = self.env.host.run(fetch).await?.found;
+        }
+        Ok(found.into_iter().map(|page| page.expect("every page was found")).collect())
+    }
+
+    /// The same, if memory and the disk have them all.
+    pub(super) async fn pages_at_hand(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        at: Head,
+        pages: &[PageNo],
+    ) -> Result<Option<Vec<Page>>> {
+        let mut found = self.pages_in_memory(replica, at.lsn, pages).await?;
+        if found.iter().any(Option::is_none) && is_near(replica, at.lsn) {
+            let mut miss = Miss { pages: pages.to_vec(), found };
+            Box::pin(self.look_locally(replica, at, &mut miss, pages.len() >= SCAN_PAGES)).await;
+            found = miss.found;
+        }
+        Ok(found.into_iter().collect())
+    }
+
+    async fn pages_in_memory(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        at: Lsn,
+        pages: &[PageNo],
+    ) -> Result<Vec<Option<Page>>> {
         if replica.source.lock().is_relayed() && replica.head().is_some_and(|head| head.lsn < at) {
             Box::pin(self.pull(replica, at)).await?;
         }
@@ -67,13 +99,7 @@ impl Edge {
             let past_the_end = pages.iter().zip(&mut found).filter(|(page, _)| **page >= end);
             past_the_end.for_each(|(_, found)| *found = Some(zero_page()));
         }
-        if found.iter().any(Option::is_none) {
-            let miss = Miss { pages: pages.to_vec(), found };
-            // All calls of a session share one task, and would wait for this one's work.
-            let fetch = Box::pin(self.clone().fetch(replica.clone(), at, miss));
-            found = self.env.host.run(fetch).await?.found;
-        }
-        Ok(found.into_iter().map(|page| page.expect("every page was found")).collect())
+        Ok(found)
     }
 
     async fn fetch(
@@ -87,11 +113,12 @@ impl Edge {
         if let Some(state) = state {
             let recovery = self.recover(&replica);
             self.look_locally(&replica, state, &mut miss, is_scan).await;
-            miss.lacking().inspect(|lacking| self.count_miss(&replica, lacking, is_scan));
             if let Some(lacking) = miss.lacking().filter(|_| !is_scan) {
                 let copies = self.copy_from_siblings(&replica, at, &lacking).await;
+                copies.iter().for_each(|_| self.count_copy(&replica));
                 miss.fill(copies.into_iter().flatten().map(Some));
             }
+            miss.lacking().inspect(|lacking| self.count_miss(&replica, lacking, is_scan));
             if let Some(recovery) = recovery.filter(|_| miss.lacking().is_some()) {
                 drop(timeout(RECOVERY_PATIENCE, recovery).await);
                 self.look_locally(&replica, state, &mut miss, is_scan).await;

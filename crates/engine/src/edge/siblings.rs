@@ -23,10 +23,12 @@ use crate::transport::{Call, decode};
 const PATIENCE: Duration = Duration::from_millis(800);
 /// When no sibling had what was wanted, misses go to the bucket for this long.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
-/// Other pages of a small volume come along: this many at first, and twice as many each time up to a limit.
+/// Other pages of a volume come along: this many at first, and twice as many each time up to a limit.
 /// So a volume is warmed at the pace of its use.
 const ALONG_FIRST: usize = 8;
 const ALONG_MAX: usize = 64;
+/// None come along of a volume with more chunks than this.
+const ALONG_CHUNKS_MAX: u32 = 4;
 
 /// What a sibling has of the pages asked for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -148,9 +150,10 @@ impl Edge {
         rolled.await.ok().map(|()| wanted)
     }
 
-    /// A larger volume is warmed from the bucket, which spares the sibling's network link.
+    /// A large volume is warmed from the bucket, which spares the sibling's network link.
     fn pages_along(&self, replica: &Replica, wanted: &[PageNo]) -> Vec<PageNo> {
-        let Some(head) = replica.head().filter(|head| self.is_small(*head)) else {
+        let pages_max = ALONG_CHUNKS_MAX * self.env.config.tuning.chunk_pages;
+        let Some(head) = replica.head().filter(|head| head.page_count <= pages_max) else {
             return Vec::new();
         };
         if !self.has_room_to_warm() {

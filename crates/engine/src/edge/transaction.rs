@@ -56,7 +56,6 @@ impl Edge {
             Ok((self.routes.admit(volume, &*self.env.host).await?, self.replica(volume).await?))
         })
         .await?;
-        self.keep_warm(&replica);
         if replica.waiting.lock().is_crowded() {
             return Err(crowded());
         }
@@ -114,6 +113,25 @@ impl Attempt {
         self.whole.get_or_try_init(fetch).await
     }
 
+    /// Applies the provisional commits to the durable `images` of `pages`.
+    async fn bring_to_tip(&self, pages: &[PageNo], mut images: Vec<Page>) -> Result<Vec<Page>> {
+        let provisional = match self.view.covers(pages) {
+            true => &self.view.provisional,
+            false => self.whole_commits().await?,
+        };
+        if !provisional.is_empty() {
+            let (history, volume) = (&self.edge.env.history, &self.replica.volume);
+            let rolled =
+                history.roll_forward(volume, pages, &mut images, provisional, Priority::Live);
+            // A provisional commit may have been refused since, and its upload deleted.
+            rolled.await.map_err(|error| match error {
+                Error::Damaged { .. } => state_is_gone(error),
+                other => other,
+            })?;
+        }
+        Ok(images)
+    }
+
     /// The next attempt, on the tip and with no turn.
     fn after_peek(mut self: Box<Self>, grant: Grant) -> Box<dyn Transaction> {
         self.view = self.peeks.take(grant, &self.replica, self.edge.env.host.random());
@@ -133,7 +151,8 @@ impl Attempt {
         self.peeks.stop();
         let wish = Wish { pages, writes, hold, losses: self.losses };
         let turn = self.edge.await_turn(&self.replica, wish, self.waiter.take(), deadline);
-        let (view, seat) = turn.await.ok_or_else(crowded)??;
+        let (view, seat) =
+            self.edge.warm_if_queued(&self.replica, turn).await.ok_or_else(crowded)??;
         (self.view, self.seat, self.losses) = (view, Some(seat), self.losses + 1);
         (self.whole, self.began) = (OnceCell::new(), Instant::now());
         Ok(self)
@@ -176,27 +195,18 @@ impl Transaction for Attempt {
 
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
         in_time(async {
-            let mut images = self.edge.pages(&self.replica, self.view.durable.lsn, pages).await?;
-            let provisional = match self.view.covers(pages) {
-                true => &self.view.provisional,
-                false => self.whole_commits().await?,
-            };
-            if !provisional.is_empty() {
-                let history = &self.edge.env.history;
-                let rolled = history.roll_forward(
-                    &self.replica.volume,
-                    pages,
-                    &mut images,
-                    provisional,
-                    Priority::Live,
-                );
-                // A provisional commit may have been refused since, and its upload deleted.
-                rolled.await.map_err(|error| match error {
-                    Error::Damaged { .. } => state_is_gone(error),
-                    other => other,
-                })?;
+            let images = self.edge.pages(&self.replica, self.view.durable.lsn, pages).await?;
+            self.bring_to_tip(pages, images).await
+        })
+        .await
+    }
+
+    async fn read_cached(&self, pages: &[PageNo]) -> Result<Option<Vec<Page>>> {
+        in_time(async {
+            match self.edge.pages_at_hand(&self.replica, self.view.durable, pages).await? {
+                Some(images) => self.bring_to_tip(pages, images).await.map(Some),
+                None => Ok(None),
             }
-            Ok(images)
         })
         .await
     }

@@ -68,6 +68,11 @@ impl Waiting {
         self.waiters.len() >= WAITERS_MAX
     }
 
+    /// Whether a turn is held or awaited here.
+    pub fn is_busy(&self) -> bool {
+        self.has_task
+    }
+
     /// Notes that a turn's commits are not what this node chained, so that nobody builds on them.
     pub fn spoil(&mut self, tip: Tip) {
         self.spoiled_turn = Some(tip.turn);

@@ -3,27 +3,31 @@
 //! A transaction learns each page number from the page before, so its misses come one after
 //! another while the volume's other writers wait. A chunk costs little more than one page.
 //!
+//! A volume is *wanted* whole once its misses have cost what fetching it would, or its writers queue.
+//! Until then a miss fetches only its own pages.
+//!
 //! A *pass* over the volume runs in the background, within a window that all volumes share. A miss
-//! joins the read of its chunk, or starts that read at once. The pass then goes on from there.
+//! joins the read of its chunk, or starts that read at once. The pass then goes on around it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, pin::pin, time::Duration};
 
 use fencepost_core::{Head, PAGE_BYTES, PageNo, Result};
 use fencepost_history::Priority;
 use futures::future::{Shared, join_all};
 use futures::{FutureExt, StreamExt, channel::oneshot, stream::FuturesUnordered};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Edge, archive::Purpose, in_time, replica::Replica};
 use crate::config::Config;
 
-/// A miss takes as long as warming this many pages. A volume that clients only read is warmed once
-/// its misses have cost more than that would, so one export of a large volume does not warm it.
-const PAGES_PER_MISS: u32 = 4096;
+/// This many misses that a sibling answers cost what one does that the bucket answers.
+const COPIES_PER_MISS: u32 = 8;
+/// A turn that takes this long to come is held by another node.
+const QUEUED: Duration = Duration::from_millis(250);
 /// Chunks in flight in the background, at least and at most. They may take this part of the cache.
 const WINDOW: Range<usize> = 2..32;
 const WINDOW_SHARE: usize = 8;
@@ -44,12 +48,12 @@ pub type Flight = Shared<oneshot::Receiver<bool>>;
 pub struct Warmth {
     /// Whether its clients have shown that it is worth having whole.
     is_wanted: bool,
-    /// How many pages warming could have fetched in the time that its misses took.
+    /// How many pages warming could have fetched for what its misses have cost.
     spent_pages: u32,
     has_pass: bool,
     rests_until: Option<Instant>,
-    /// The chunk at which the pass goes on.
-    next: u32,
+    /// The pass goes on with the chunks nearest to this one.
+    focus: u32,
     flights: BTreeMap<u32, Flight>,
 }
 
@@ -96,27 +100,52 @@ impl Windows {
 }
 
 impl Edge {
-    /// Notes that a client writes the volume, so that all of it is wanted here.
-    pub(super) fn keep_warm(self: &Arc<Self>, replica: &Arc<Replica>) {
-        replica.warmth.lock().is_wanted = true;
+    /// Waits for a `turn`. Where writers queue, each miss holds up all of them, and those on other
+    /// nodes cannot even miss until their turn comes. So the whole volume is wanted at once.
+    pub(super) async fn warm_if_queued<T>(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        turn: impl Future<Output = T>,
+    ) -> T {
+        let mut turn = pin!(turn);
+        if !replica.warmth.lock().is_wanted {
+            let is_first = !replica.waiting.lock().is_busy();
+            if is_first && let Ok(seated) = timeout(QUEUED, &mut turn).await {
+                return seated;
+            }
+            replica.warmth.lock().is_wanted = true;
+        }
         self.start_pass(replica);
+        turn.await
     }
 
-    /// Notes a read that the local caches could not answer.
+    /// Notes a read that neither the local caches nor a sibling could answer. Its request to the
+    /// bucket, in each chunk, costs about what a small volume does.
     pub(super) fn count_miss(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         pages: &[PageNo],
         is_scan: bool,
     ) {
-        let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return };
+        let Some((_, chunks)) = self.chunks_lacking(replica, pages) else { return };
+        let requests = chunks.len() as u32 * self.env.config.tuning.small_pages;
+        self.spend(replica, if is_scan { pages.len() as u32 } else { requests });
+        replica.warmth.lock().focus = chunks[0];
+    }
+
+    /// Notes a miss that a sibling has answered.
+    pub(super) fn count_copy(self: &Arc<Self>, replica: &Arc<Replica>) {
+        self.spend(replica, self.env.config.tuning.small_pages / COPIES_PER_MISS);
+    }
+
+    fn spend(self: &Arc<Self>, replica: &Arc<Replica>, pages: u32) {
+        let Some(head) = replica.head() else { return };
         replica.note_gaps();
         {
             let warmth = &mut *replica.warmth.lock();
-            let cost = if is_scan { pages.len() as u32 } else { PAGES_PER_MISS };
-            warmth.spent_pages = warmth.spent_pages.saturating_add(cost);
-            warmth.is_wanted |= head.page_count <= PAGES_PER_MISS.max(warmth.spent_pages - 1);
-            warmth.next = chunks[0] + 1;
+            warmth.spent_pages = warmth.spent_pages.saturating_add(pages);
+            // Strictly more, so that one export does not warm a volume.
+            warmth.is_wanted |= self.is_small(head) || warmth.spent_pages > head.page_count;
         }
         self.start_pass(replica);
     }
@@ -138,7 +167,7 @@ impl Edge {
             return;
         }
         // A database grows at its end, so the pass starts there.
-        (warmth.has_pass, warmth.next) = (true, self.chunk_count(head) - 1);
+        (warmth.has_pass, warmth.focus) = (true, self.chunk_count(head) - 1);
         let (edge, replica) = (self.clone(), replica.clone());
         self.env.host.detach(async move {
             let (began, is_done) = (Instant::now(), edge.pass(&replica).await);
@@ -162,10 +191,11 @@ impl Edge {
         let mut unvisited: BTreeSet<_> = (0..self.chunk_count(head)).collect();
         let (mut flights, mut is_done) = (FuturesUnordered::new(), true);
         while is_done {
-            let next = replica.warmth.lock().next;
-            let Some(&chunk) = unvisited.range(next..).next().or(unvisited.first()) else { break };
+            let focus = replica.warmth.lock().focus;
+            let sides = [unvisited.range(focus..).next(), unvisited.range(..focus).next_back()];
+            let nearest = sides.into_iter().flatten().min_by_key(|chunk| chunk.abs_diff(focus));
+            let Some(&chunk) = nearest else { break };
             unvisited.remove(&chunk);
-            replica.warmth.lock().next = chunk + 1;
             let pages = self.pages_of(chunk, head);
             if replica.with_cache(|cache, _| cache.missing(pages).next()).flatten().is_none() {
                 tokio::task::consume_budget().await;

@@ -8,7 +8,7 @@ use fencepost_sim::{Clients, Setup, sale, script};
 use tokio::time::sleep;
 
 use crate::stage::*;
-use crate::warming::{LARGE, bucket_reads, change, load, one_node};
+use crate::warming::{LARGE, bucket_reads, change, crowd, load, one_node};
 
 const ROOMY: u64 = 16 << 20;
 
@@ -19,6 +19,7 @@ fn memory_for_a_fifth() -> Setup {
 /// Loads the volume, and waits until the node has all of it on disk.
 async fn warm(clients: &Clients) {
     load(clients).await;
+    crowd(clients).await;
     change(clients, &[0]).await;
     sleep(ms(10_000)).await;
     assert!(trace::counted("made a checkpoint") > 0);

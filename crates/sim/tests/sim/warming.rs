@@ -39,6 +39,13 @@ pub async fn change(clients: &Clients, pages: &[u32]) {
     clients.transact(&node, &shop(), (pages, pages), (None, retry), ms(0)).await.unwrap();
 }
 
+/// Has two writers queue for a turn, so that the node wants the whole volume.
+pub async fn crowd(clients: &Clients) {
+    let (node, volume) = (clients.cluster.node(0), shop());
+    let turn = async |_| drop(node.engine.begin(&volume, Some(ms(500)), &[]).await.unwrap());
+    join_all((0..2).map(turn)).await;
+}
+
 /// Notes reads of the pages that were uploaded.
 pub fn watch_uploads(clients: &Clients) -> Trap {
     let fits = |request: Request<'_>| request.kind == Kind::Get && request.key.contains(".upload");
@@ -154,12 +161,15 @@ fn idle_volumes_make_room_for_warming_one_that_is_used() {
 }
 
 #[test]
-fn one_transaction_warms_a_whole_volume_and_so_does_the_next_upload() {
+fn writers_that_queue_warm_a_whole_volume_and_so_does_the_next_upload() {
     script(
         || one_node(4000, 0),
         async |clients| {
             load(&clients).await;
-            change(&clients, &[]).await;
+            change(&clients, &[0]).await;
+            sleep(ms(1000)).await;
+            assert_eq!(trace::counted("fetched a chunk"), 0);
+            crowd(&clients).await;
             sleep(ms(1000)).await;
             assert_eq!(trace::counted("fetched a chunk"), 25);
             assert_eq!(bucket_reads(&clients, LARGE).await, 0);
@@ -179,7 +189,7 @@ fn clients_that_read_a_cold_volume_together_share_each_chunk() {
         async |clients| {
             load(&clients).await;
             let (node, reads) = (clients.cluster.node(0), watch_uploads(&clients));
-            node.call("begin", node.engine.begin(&shop(), None, &[])).await.unwrap().unwrap();
+            crowd(&clients).await;
             let scan = async |size| {
                 for pages in Vec::from_iter(LARGE).chunks(size) {
                     clients.read(&node, &shop(), At::Head, pages).await.unwrap().unwrap();
@@ -202,7 +212,7 @@ fn a_miss_does_not_wait_for_the_chunks_ahead_of_it() {
                 |request: Request<'_>| request.kind == Kind::Get && request.key.contains(".upload");
             // The two chunks that the window has room for hang.
             let stuck = Trap::hold(&clients.cluster, is_read);
-            change(&clients, &[]).await;
+            crowd(&clients).await;
             stuck.sprung().await;
             sleep(ms(300)).await;
             assert_eq!(trace::counted("fetched a chunk"), 0);

@@ -1,0 +1,109 @@
+"""Shops whose pages are only in the bucket."""
+
+import json
+import sqlite3
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from hrana import COUNT_TO, HTTP, SELL, SHOP, TEA
+
+SALES = 60_000
+SHOP_BYTES = SALES * 1000
+OLD_SALE = "UPDATE sales SET returns = returns + 1 WHERE id = {} RETURNING returns"
+NEW_SALE = "INSERT INTO sales(receipt) VALUES ('new') RETURNING id"
+# The imported pages. Commits go on meanwhile.
+HOLD_PAGES = {"kind": "hang", "path": ".upload"}
+
+
+@pytest.fixture
+def cold(start_cluster, volume, tmp_path):
+    """One node, which has no page of a large shop."""
+    with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
+        file.executescript(f"""{SHOP};
+            CREATE TABLE sales(id INTEGER PRIMARY KEY, returns DEFAULT 0, receipt);
+            {COUNT_TO.format(SALES)} INSERT INTO sales SELECT i, 0, zeroblob(1000) FROM n""")
+    cluster = start_cluster(nodes=1)
+    cluster.run("import", volume, tmp_path / "shop.db")
+    return cluster
+
+
+def fetch(url):
+    with HTTP.open(url) as answer:
+        return json.load(answer)
+
+
+def store_count(cluster, name):
+    return fetch(f"{cluster.store.url}/_control/stats")[name]
+
+
+def segment_reads(cluster):
+    folders = store_count(cluster, "by_folder")
+    return sum(counts["reads"] for name, counts in folders.items() if "shards" in name)
+
+
+def cached_bytes(cluster):
+    return fetch(f"{cluster.urls[0]}/v1/status")["page_cache_bytes"]
+
+
+def wait_until(holds):
+    deadline = time.monotonic() + 60
+    while not holds():
+        assert time.monotonic() < deadline
+        time.sleep(0.005)
+
+
+def test_one_statement_fetches_only_its_own_pages(cold, stream):
+    before = segment_reads(cold)
+    assert stream(on=cold).one(OLD_SALE.format(SALES // 2)) == 1
+    assert stream(on=cold).one("SELECT sum(returns) FROM sales WHERE id = 30000") == 1
+    assert 0 < segment_reads(cold) - before <= 12
+    assert cached_bytes(cold) < 1 << 20
+
+
+def test_a_shop_is_fetched_whole_once_its_misses_have_cost_as_much(cold, stream):
+    for sale in range(1, SALES, SALES // 70):
+        assert stream(on=cold).one(OLD_SALE.format(sale)) == 1
+    wait_until(lambda: cached_bytes(cold) > SHOP_BYTES)
+
+
+@pytest.mark.parametrize("start", [[], ["PRAGMA user_version = 7"]])
+def test_a_writer_that_waits_for_the_bucket_holds_up_no_other(cold, stream, start):
+    stream(on=cold).run(SELL)
+    cold.set_store_faults(HOLD_PAGES)
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(stream(on=cold).run, *start, SELL, OLD_SALE.format(SALES // 2))
+        wait_until(lambda: store_count(cold, "faulted") > 0)
+        assert stream(on=cold).one(f"{SELL} RETURNING count") == 8
+        assert not waiting.done()
+        cold.set_store_faults()
+    # Its rehearsal saved nothing, and its real run came second.
+    assert waiting.result()[-1] == [(1,)]
+    assert stream(on=cold).one(TEA) == 7
+
+
+def test_an_interactive_transaction_finds_the_likely_pages(cold, stream):
+    till = stream(on=cold)
+    till.run("BEGIN IMMEDIATE")
+    cold.set_store_faults(HOLD_PAGES)
+    assert till.run(SELL, f"SELECT max(id) FROM sales WHERE id > {SALES - 1}")[1] == [(SALES,)]
+    till.run("COMMIT")
+    assert store_count(cold, "faulted") == 0
+
+
+def test_each_of_many_cold_writers_is_saved_once(cold, stream):
+    def sell(number):
+        old = OLD_SALE.format(1 + number * 997)
+        return stream(on=cold).run("BEGIN IMMEDIATE", old, NEW_SALE, "COMMIT")[1:3]
+
+    with ThreadPoolExecutor(20) as pool:
+        results = sorted(pool.map(sell, range(60)))
+    assert results == [[[(1,)], [(SALES + 1 + number,)]] for number in range(60)]
+    assert stream(on=cold).run("SELECT count(*), sum(returns) FROM sales") == [[(SALES + 60, 60)]]
+
+
+def test_a_writer_that_wants_other_pages_at_each_run_is_saved(cold, stream):
+    anywhere = f"(SELECT 1 + abs(random() % {SALES}))"
+    assert stream(on=cold).one(OLD_SALE.format(anywhere)) == 1
+    assert stream(on=cold).one("SELECT sum(returns) FROM sales") == 1
