@@ -44,6 +44,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 
 - [Where a node's memory was](memory.md)
 - [Warming volumes of any size](warming.md)
+- [Cold shops: rehearsals, and when to warm](cold-shops.md)
 - [A disk cache that stays current](disk-cache.md)
 - [The CPU cost of a commit](cpu.md)
 
