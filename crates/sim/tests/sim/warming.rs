@@ -239,7 +239,8 @@ fn a_scan_or_a_bulk_load_leaves_the_hot_pages_in_memory() {
                 clients.commit(&clients.cluster.node(0), &pages).await.unwrap().unwrap();
             }
             assert_eq!(bucket_reads(&clients, 0..20).await, 0);
-            assert!(bucket_reads(&clients, 100..120).await > 0);
+            // The cache of blocks may still have the first pages that the scan read alone.
+            assert!(bucket_reads(&clients, 200..220).await > 0);
         },
     );
 }
