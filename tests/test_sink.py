@@ -173,7 +173,7 @@ def test_a_commit_larger_than_memory_appears_whole_and_once(sink, db):
         "INSERT INTO scans SELECT id, zeroblob(100000) FROM n"
     )
     with sink.start() as process:
-        while not (sink.folder / ".pending/1").exists():
+        while not (sink.folder / ".pending/1-1").exists():
             assert process.poll() is None
         process.kill()
     assert not list(sink.folder.glob("*/*.parquet"))

@@ -63,6 +63,13 @@ impl Cursors {
         new.for_each(|cursor| cursor.snapshot = Some(Lsn::EMPTY));
     }
 
+    /// The same for one volume, if the feed has it.
+    pub fn await_snapshot(&mut self, volume: &str) {
+        if let Some(cursor) = self.volumes.get_mut(volume) {
+            cursor.snapshot = Some(Lsn::EMPTY);
+        }
+    }
+
     /// The cursors from which another stream goes on.
     pub fn resumption(&self) -> Vec<proto::Cursor> {
         let cursor = |(name, progress): (&VolumeName, &Progress)| proto::Cursor {

@@ -93,6 +93,13 @@ impl Follow {
         self
     }
 
+    /// Adds a volume that starts with a [snapshot](Follow::snapshot), whatever the others do.
+    pub fn snapshot_of(mut self, name: &str) -> Self {
+        let from_nothing = proto::Cursor::new(name, Some(Cursor::default()));
+        self.0.cursors.push(proto::Cursor { snapshot: Some(0), ..from_nothing });
+        self.rows()
+    }
+
     /// Like [`Follow::rows`], and other volumes' events may come between the parts of a large commit.
     /// So one volume's bulk delays no other.
     pub fn interleave(mut self) -> Self {
@@ -161,6 +168,9 @@ impl Client {
         cursors.start(std::mem::take(&mut stream.started), true)?;
         if request.rows.as_mut().is_some_and(|rows| std::mem::take(&mut rows.snapshot)) {
             cursors.await_snapshots();
+        }
+        for named in request.cursors.iter().filter(|cursor| cursor.snapshot.is_some()) {
+            cursors.await_snapshot(&named.volume);
         }
         let state = State::Open(Box::new(stream));
         Ok(Feed { client: self.clone(), request, cursors, state, tries: None })
@@ -256,11 +266,18 @@ impl Feed {
         let (client, consumer) = (self.client.clone(), self.request.consumer.clone());
         let cursors: Vec<_> =
             self.cursors.iter().map(|(volume, at)| (volume.clone(), at)).collect();
+        let has_rows = self.request.rows.is_some();
         async move {
             if consumer.is_empty() {
                 return Err(ErrorKind::Invalid("the feed has no consumer name".into()).into());
             }
-            client.save_cursors(&consumer, cursors).await
+            match client.save_cursors(&consumer, cursors).await {
+                // They are saved all the same. That volume gets a snapshot, or is reported.
+                Err(error) if has_rows && matches!(error.kind(), ErrorKind::Expired { .. }) => {
+                    Ok(())
+                }
+                saved => saved,
+            }
         }
     }
 

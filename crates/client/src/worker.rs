@@ -3,10 +3,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_proto::{self as proto, FollowRequest};
+use futures::future::{BoxFuture, OptionFuture};
 
 use crate::{
-    Client, Cursor, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Result, VolumeName,
+    Client, Consumer, Cursor, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Lsn, Result,
+    VolumeName,
 };
+
+/// While a volume waits, the worker looks this often whether an operator has moved its cursor.
+const LOOK_GAP: Duration = Duration::from_secs(5);
 
 /// A feed of this worker's share of a consumer's volumes.
 ///
@@ -17,6 +22,9 @@ pub struct Worker {
     request: FollowRequest,
     feed: Feed,
     lease: Lease,
+    look: Option<BoxFuture<'static, Result<Option<Consumer>>>>,
+    /// Waiting volumes whose saved cursors are ahead of the feed's.
+    skipped: BTreeMap<VolumeName, Lsn>,
 }
 
 impl Client {
@@ -30,7 +38,14 @@ impl Client {
         }
         let feed = self.follow(Follow(FollowRequest { share: Some(0), ..request.clone() })).await?;
         let lease = self.join(&request.consumer, HUNG_AFTER).await?;
-        Ok(Worker { client: self.clone(), request, feed, lease })
+        Ok(Worker {
+            client: self.clone(),
+            request,
+            feed,
+            lease,
+            look: None,
+            skipped: BTreeMap::new(),
+        })
     }
 }
 
@@ -51,9 +66,20 @@ impl Worker {
             if !self.feed.is_inside_commit() {
                 self.take_up_share().await?;
             }
+            if self.look.is_none() && self.feed.troubles().next().is_some() {
+                let (client, name) = (self.client.clone(), self.request.consumer.clone());
+                self.look = Some(Box::pin(async move {
+                    tokio::time::sleep(LOOK_GAP).await;
+                    client.consumer(&name).await
+                }));
+            }
             tokio::select! {
                 biased;
                 () = self.lease.changed(), if !self.feed.is_inside_commit() => {}
+                Some(found) = OptionFuture::from(self.look.as_mut()) => {
+                    self.look = None;
+                    self.note_skips(found?);
+                }
                 event = self.feed.next() => {
                     let ended = || ErrorKind::Unavailable("the node ended the feed".into());
                     return Ok(event?.ok_or_else(ended)?);
@@ -81,14 +107,22 @@ impl Worker {
         self.lease.leave().await
     }
 
+    fn note_skips(&mut self, consumer: Option<Consumer>) {
+        let waiting = BTreeMap::from_iter(self.feed.troubles().map(|it| (&it.volume, it.after)));
+        let saved = consumer.into_iter().flat_map(|consumer| consumer.positions);
+        let ahead = saved.filter(|at| waiting.get(&at.volume).is_some_and(|lsn| *lsn < at.after));
+        self.skipped = ahead.map(|at| (at.volume, at.after)).collect();
+    }
+
     async fn take_up_share(&mut self) -> Result<()> {
         let share = Some(self.lease.take_up()?.0);
-        if share == self.feed.share() {
+        if share == self.feed.share() && self.skipped.is_empty() {
             return Ok(());
         }
         // The node leaves out those of these volumes that are no longer in the share.
-        let delivered: BTreeMap<_, _> =
-            self.feed.checked_cursors().map(|(volume, at)| (volume.as_str(), at)).collect();
+        let skipped = self.skipped.iter().map(|(volume, lsn)| (volume, Cursor::from(*lsn)));
+        let delivered = self.feed.checked_cursors().chain(skipped);
+        let delivered: BTreeMap<_, _> = delivered.map(|(name, at)| (name.as_str(), at)).collect();
         let mut request = FollowRequest { share, ..self.request.clone() };
         request.cursors.retain(|cursor| !delivered.contains_key(cursor.volume.as_str()));
         request
@@ -98,6 +132,7 @@ impl Worker {
         // A cursor at 0 moves nothing, but holds retention back in a volume that had none.
         feed.cursors().for_each(|(volume, _)| self.lease.ack(volume, Cursor::default()));
         self.feed = feed;
+        self.skipped.clear();
         Ok(())
     }
 }

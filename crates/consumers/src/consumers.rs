@@ -175,7 +175,10 @@ impl Consumers {
         let merged = cell.update(merge).await?;
         let lost = self.defend(key, cell.value(), batch).await?;
         let verdict = |(merged, save): (Result<Share>, &Save)| {
-            let oldest = save.cursors.keys().find_map(|volume| lost.get(volume));
+            // A worker's feed tells of that volume, and the worker needs its share for the others.
+            let is_told = !matches!(save.occasion, Occasion::Heartbeat(_));
+            let oldest =
+                save.cursors.keys().find_map(|volume| lost.get(volume)).filter(|_| is_told);
             merged.and_then(|share| {
                 oldest.map_or(Ok(share), |&oldest| Err(Error::Expired { oldest }))
             })

@@ -3,12 +3,14 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from typing import Literal
 
 from ._errors import (
     Diverged,
     Error,
+    Expired,
     FeedGap,
     Invalid,
     NoSuchVolume,
@@ -73,8 +75,10 @@ class Feed:
             self._saver = Lease(nodes, request.consumer, hung_after_s)
         elif request.consumer:
             # From here on, retention spares what this consumer has yet to handle.
+            # In a feed of rows, a volume whose history is gone gets a snapshot, or is reported.
             if self._cursors:
-                save_cursors(nodes, request.consumer, self._cursors)
+                with suppress(Expired) if request.HasField("rows") else nullcontext():
+                    save_cursors(nodes, request.consumer, self._cursors)
             self._saver = Saver(nodes, request.consumer)
         self._events = self._follow(connected=True)
 
@@ -268,7 +272,13 @@ class Feed:
     def _check_share(self) -> None:
         if isinstance(self._saver, Lease) and self._begun.keys() <= self._troubles.keys():
             before, self._share = self._share, self._saver.take_up_share()
-            if self._share != before:
+            skipped = self._saver.skips({v: it.after for v, it in self._troubles.items()})
+            for volume, lsn in skipped.items():
+                self._cursors[volume] = Cursor(lsn, "")
+                del self._troubles[volume]
+                self._begun.pop(volume, None)
+                self._snapshots.pop(volume, None)
+            if self._share != before or skipped:
                 raise _ShareChanged
 
     def _note_begun(self, part: pb.Event) -> None:

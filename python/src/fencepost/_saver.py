@@ -13,6 +13,8 @@ from .v1 import fencepost_pb2 as pb
 
 # The bucket takes one write a second for each consumer.
 _SAVE_EVERY_S = 1.0
+# While a volume waits, a worker looks this often whether an operator has moved its cursor.
+_LOOK_EVERY_S = 5.0
 
 
 def save_cursors(nodes: Nodes, consumer: str, cursors: Mapping[str, int]) -> None:
@@ -79,6 +81,8 @@ class Lease(Saver):
         self._granted = self._following = 0
         # One heartbeat at a time, or an old grant could replace a newer one.
         self._beating = threading.Lock()
+        self._saved: dict[str, int] = {}
+        self._look: threading.Timer | None = None
         super().__init__(nodes, consumer)
         try:
             self.save()
@@ -109,6 +113,25 @@ class Lease(Saver):
         with self._lock:
             self._following, self._is_hung = self._granted, False
             return self._following
+
+    def skips(self, waiting: Mapping[str, int]) -> dict[str, int]:
+        """The saved cursors that are ahead of these, as far as that is known. It does not wait."""
+        if waiting and not (self._look and self._look.is_alive()):
+            self._look = threading.Timer(_LOOK_EVERY_S, self._load_saved)
+            self._look.daemon = True
+            self._look.start()
+        saved = self._saved
+        return {v: saved[v] for v, lsn in waiting.items() if saved.get(v, 0) > lsn}
+
+    def _load_saved(self) -> None:
+        if self._closed.is_set():
+            return
+        try:
+            request = pb.ConsumersRequest(consumer=self._consumer)
+            found = self._nodes.call("Consumers", request, pb.ConsumersReply).consumers
+            self._saved = {at.volume: at.after for each in found for at in each.positions}
+        except Error as error:
+            log.warning("the cursors of %s could not be read: %s", self._consumer, error)
 
     def save(self) -> None:
         with self._beating:

@@ -45,6 +45,8 @@ pub enum Command {
     Delete(Connected<change::Delete>),
     /// Lists named consumers with their lag, or removes one.
     Consumers(Connected<consumers::Args>),
+    /// Moves a named consumer or a sink past commits, and records the gap.
+    Skip(Connected<sink::skip::Args>),
 }
 
 impl Command {
@@ -64,6 +66,7 @@ impl Command {
             Self::Restore(command) => command.run(),
             Self::Delete(command) => command.run(),
             Self::Consumers(command) => command.run(),
+            Self::Skip(command) => command.run(),
         }
     }
 }

@@ -1,9 +1,10 @@
-//! `checkpoint.json`: how far a sink has come, and which files hold the rows of its last step.
+//! `checkpoint.json`: how far a target has come, who may write to it, and which files hold the rows
+//! of its last step. No I/O.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result};
-use fencepost::{Cursor, VolumeName};
+use fencepost::{Cursor, Lsn, Timestamp, VolumeName};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
@@ -12,15 +13,21 @@ use super::columns::Columns;
 pub const CHECKPOINT: &str = "checkpoint.json";
 /// The folder in which files wait for their checkpoint.
 pub const PENDING: &str = ".pending";
-pub const TAKEN: &str = "another `fencepost sink` writes to it";
+/// The folder of the skipped commits. No table's folder has a dot.
+const GAPS: &str = "fencepost.gaps";
+pub const TAKEN: &str =
+    "another `fencepost sink` writes to it; to share a target, start each with --worker";
 /// Starting over among old files would repeat their rows.
 pub const NOT_EMPTY: &str = "it has other files, and no checkpoint.json; choose an empty folder";
 /// What a table's name cannot bring into its folder's.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-');
 /// File systems take 255 bytes. A longer name is cut here, and ends in its hash.
 const NAME_BYTES_MAX: usize = 200;
+/// A worker that has written no checkpoint for this long is forgotten, so that the files which it
+/// left can be deleted. If it lives, it joins again.
+const SILENCE_MAX: Duration = Duration::from_secs(3600);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// As `LSN-CHECKSUM`. `None` until a sink has settled where it starts.
     cursors: Option<BTreeMap<VolumeName, String>>,
@@ -28,21 +35,68 @@ pub struct Checkpoint {
     last_file: u64,
     /// The numbers of the files that it commits, with their tables' folders.
     files: BTreeMap<u64, String>,
+    /// Where those files wait. Earlier releases derived that from the number.
+    #[serde(default)]
+    staged: BTreeMap<u64, String>,
     /// By the table's name.
     #[serde(default)]
     columns: BTreeMap<String, Columns>,
-    /// Only a bucket needs one. A local folder has a lock.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub claim: Option<Claim>,
+    #[serde(default)]
+    claim: Option<Claim>,
+    /// The runs that may commit files, by epoch.
+    #[serde(default)]
+    runs: BTreeMap<u64, Run>,
 }
 
-/// Names the run of a sink that may write the next checkpoint.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Claim {
-    /// Counts runs from 1.
-    pub epoch: u64,
-    /// Tells apart two runs that race for one epoch.
-    pub nonce: u64,
+struct Claim {
+    /// That of the run which joined last. It counts from 1.
+    epoch: u64,
+    /// No two checkpoints are alike, so equal bytes mean that nobody has written in between.
+    nonce: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Run {
+    role: Role,
+    /// When it last wrote a checkpoint, in microseconds since 1970.
+    seen: u64,
+}
+
+/// Whom a run shares the target with.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It replaces all other sinks.
+    Alone,
+    /// It replaces one that is alone.
+    Worker,
+    /// An operator's command, which replaces nobody.
+    Guest,
+}
+
+/// What one checkpoint adds.
+#[derive(Default)]
+pub struct Step {
+    /// For each volume, where the step begins and ends.
+    pub cursors: Vec<(VolumeName, Lsn, Cursor)>,
+    pub files: Vec<Staged>,
+    /// It says where a new target starts, and counts only if no other step has come before it.
+    pub is_first: bool,
+}
+
+/// A file that waits for its checkpoint.
+pub struct Staged {
+    pub path: String,
+    /// `None` for a file of gaps.
+    pub shape: Option<Shape>,
+}
+
+/// A table's columns as they were known before a file was made, and as the file has them.
+pub struct Shape {
+    pub table: String,
+    pub before: Columns,
+    pub after: Columns,
 }
 
 /// Two paths of a file, within the target.
@@ -56,7 +110,9 @@ impl Checkpoint {
         serde_json::from_slice(json).context("its checkpoint.json is damaged")
     }
 
-    pub fn to_json(&self) -> Vec<u8> {
+    /// Bytes that no other checkpoint has.
+    pub fn seal(&mut self, nonce: u64) -> Vec<u8> {
+        self.claim.iter_mut().for_each(|claim| claim.nonce = nonce);
         serde_json::to_vec(self).expect("its keys are text or numbers")
     }
 
@@ -69,42 +125,97 @@ impl Checkpoint {
         texts.map(|(volume, text)| Ok((volume.clone(), text.parse()?))).collect()
     }
 
-    pub fn advance(&mut self, cursors: &[(VolumeName, Cursor)]) {
-        let texts = cursors.iter().map(|(volume, at)| (volume.clone(), at.to_string()));
-        self.cursors.get_or_insert_default().extend(texts);
+    pub fn lsn(&self, volume: &VolumeName) -> Result<Lsn> {
+        let text = self.cursors.as_ref().and_then(|cursors| cursors.get(volume));
+        Ok(text.map(|text| text.parse::<Cursor>()).transpose()?.unwrap_or_default().lsn)
     }
 
-    pub fn columns_mut(&mut self, table: &str) -> &mut Columns {
-        self.columns.entry(table.into()).or_default()
+    pub fn columns(&self, table: &str) -> Columns {
+        self.columns.get(table).cloned().unwrap_or_default()
     }
 
-    /// Lists one more file of a table, and gives the path at which it waits.
-    pub fn add_file(&mut self, table: &str) -> String {
-        self.last_file += 1;
-        self.files.insert(self.last_file, folder_name(table));
-        self.pending_path(self.last_file)
+    /// Adds a run, and gives its epoch.
+    pub fn join(&mut self, role: Role, now: Timestamp) -> u64 {
+        let is_recent = |run: &Run| Duration::from_micros(now.0.abs_diff(run.seen)) < SILENCE_MAX;
+        self.runs.retain(|_, run| match (role, run.role) {
+            (Role::Alone, _) | (Role::Worker, Role::Alone) => false,
+            (Role::Worker, _) => is_recent(run),
+            (Role::Guest, _) => true,
+        });
+        let epoch = self.claim.map_or(1, |claim| claim.epoch + 1);
+        self.claim = Some(Claim { epoch, nonce: 0 });
+        self.runs.insert(epoch, Run { role, seen: now.0 });
+        epoch
+    }
+
+    pub fn has_run(&self, epoch: u64) -> bool {
+        self.runs.contains_key(&epoch)
+    }
+
+    pub fn has_lone_run(&self) -> bool {
+        self.runs.values().any(|run| run.role == Role::Alone)
+    }
+
+    /// Whether no later checkpoint can list this pending file.
+    pub fn disowns(&self, path: &str) -> bool {
+        let last = self.claim.map_or(0, |claim| claim.epoch);
+        epoch_of(path).is_none_or(|epoch| epoch <= last && !self.has_run(epoch))
+    }
+
+    /// The checkpoint after a step of the run with this epoch. `None` if another run came first:
+    /// with some of these commits, with other columns for a table, or to delete these files.
+    pub fn after(&self, step: &Step, epoch: u64, now: Timestamp) -> Result<Option<Self>> {
+        if !self.has_run(epoch) || (step.is_first && !self.is_new()) {
+            return Ok(None);
+        }
+        let mut next = self.clone();
+        next.runs.entry(epoch).and_modify(|run| run.seen = now.0);
+        let cursors = next.cursors.get_or_insert_default();
+        for (volume, from, to) in &step.cursors {
+            if self.lsn(volume)? != *from {
+                return Ok(None);
+            }
+            cursors.insert(volume.clone(), to.to_string());
+        }
+        for Staged { path, shape } in &step.files {
+            if self.disowns(path) || shape.as_ref().is_some_and(|shape| !next.adopt(shape)) {
+                return Ok(None);
+            }
+            next.last_file += 1;
+            let folder = shape.as_ref().map_or(GAPS.into(), |shape| folder_name(&shape.table));
+            next.files.insert(next.last_file, folder);
+            next.staged.insert(next.last_file, path.clone());
+        }
+        Ok(Some(next))
+    }
+
+    /// A table's newest file must have all its columns, with the types that they have been given.
+    fn adopt(&mut self, Shape { table, before, after }: &Shape) -> bool {
+        let known = self.columns.entry(table.clone()).or_default();
+        if known == before {
+            *known = after.clone();
+        }
+        known == after
     }
 
     /// Empties the list of files, and says how each gets into place.
     pub fn take_moves(&mut self) -> Vec<Move> {
         let files = std::mem::take(&mut self.files).into_iter();
+        let run = self.claim.map(|claim| format!("{}-", claim.epoch)).unwrap_or_default();
         Vec::from_iter(files.map(|(number, folder)| Move {
-            from: self.pending_path(number),
+            from: self.staged.remove(&number).unwrap_or(format!("{PENDING}/{run}{number}")),
             to: format!("{folder}/{number:012}.parquet"),
         }))
     }
+}
 
-    /// A run uses again the numbers that the last did not commit, so its epoch is in the path.
-    fn pending_path(&self, number: u64) -> String {
-        match self.claim {
-            Some(Claim { epoch, .. }) => format!("{PENDING}/{epoch}-{number}"),
-            None => format!("{PENDING}/{number}"),
-        }
-    }
+/// Where a run keeps something until it is committed.
+pub fn pending_path(epoch: u64, name: impl std::fmt::Display) -> String {
+    format!("{PENDING}/{epoch}-{name}")
 }
 
 /// The epoch of the run that wrote a pending file.
-pub fn epoch_of(path: &str) -> Option<u64> {
+fn epoch_of(path: &str) -> Option<u64> {
     path.strip_prefix(PENDING)?.strip_prefix('/')?.split_once('-')?.0.parse().ok()
 }
 
@@ -115,4 +226,61 @@ fn folder_name(table: &str) -> String {
     }
     let hash = fencepost_bucket::envelope::checksum(table.as_bytes());
     format!("{name:.NAME_BYTES_MAX$}~{hash:016x}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::columns::{Kind, Typed};
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(0);
+
+    fn step(epoch: u64, volume: &str, (from, to): (u64, u64), kind: Kind) -> Step {
+        let after = Columns { key: Vec::new(), row: vec![Typed { name: "x".into(), kind }] };
+        let shape = Some(Shape { table: "t".into(), before: Columns::default(), after });
+        Step {
+            cursors: vec![(volume.parse().unwrap(), Lsn(from), Lsn(to).into())],
+            files: vec![Staged { path: pending_path(epoch, to), shape }],
+            is_first: false,
+        }
+    }
+
+    #[test]
+    fn of_two_workers_with_the_same_commits_or_other_types_one_commits() {
+        let mut start = Checkpoint::default();
+        let (a, b) = (start.join(Role::Worker, NOW), start.join(Role::Worker, NOW));
+        let first = start.after(&step(a, "shop", (0, 5), Kind::Text), a, NOW).unwrap().unwrap();
+        let fits = |step| first.after(&step, b, NOW).unwrap().is_some();
+        assert!(!fits(step(b, "shop", (0, 7), Kind::Text)));
+        assert!(!fits(step(b, "shop", (6, 7), Kind::Text)));
+        assert!(!fits(step(b, "other", (0, 7), Kind::Real)));
+        assert!(fits(step(b, "shop", (5, 7), Kind::Text)));
+        assert!(fits(step(b, "other", (0, 7), Kind::Text)));
+    }
+
+    #[test]
+    fn a_file_that_may_have_been_deleted_is_never_committed() {
+        let (mut checkpoint, later) = (Checkpoint::default(), Timestamp(7200 * 1_000_000));
+        let frozen = checkpoint.join(Role::Worker, NOW);
+        let old = step(frozen, "shop", (0, 1), Kind::Text);
+        checkpoint.join(Role::Worker, NOW);
+        assert!(!checkpoint.disowns(&old.files[0].path));
+        assert!(!checkpoint.disowns(&pending_path(9, 1)), "that run has joined since");
+        let again = checkpoint.join(Role::Worker, later);
+        assert!(checkpoint.disowns(&old.files[0].path));
+        for epoch in [frozen, again] {
+            assert!(checkpoint.after(&old, epoch, later).unwrap().is_none());
+        }
+    }
+
+    #[test]
+    fn files_of_earlier_releases_are_found() {
+        let claimed = r#", "claim": {"epoch": 3, "nonce": 9}"#;
+        for (claim, path) in [("", ".pending/7"), (claimed, ".pending/3-7")] {
+            let json =
+                format!(r#"{{"cursors": {{}}, "last_file": 7, "files": {{"7": "t"}}{claim}}}"#);
+            let moves = Checkpoint::parse(json.as_bytes()).unwrap().take_moves();
+            assert_eq!((&*moves[0].from, &*moves[0].to), (path, "t/000000000007.parquet"));
+        }
+    }
 }

@@ -9,14 +9,14 @@ use fencepost::{Column, Record, Value};
 use serde::{Deserialize, Serialize};
 
 /// Every column that a table has had, in the order in which they first appeared.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Columns {
     pub key: Vec<Typed>,
     /// Those of `before` and `after`.
     pub row: Vec<Typed>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Typed {
     pub name: String,
     pub kind: Kind,

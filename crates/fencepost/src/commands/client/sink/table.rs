@@ -6,7 +6,7 @@
 use std::{borrow::Cow, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use anyhow::Result;
-use fencepost::{Event, Record, Row, Value};
+use fencepost::{Event, Gap, Record, Row, Value};
 use parquet::basic::{Compression, LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::file::properties::WriterProperties;
@@ -65,11 +65,7 @@ pub fn encode(changes: &[Change], columns: &mut Columns) -> Result<Vec<u8>> {
     let mut fields = Vec::new();
     for (name, kind, value) in FIELDS {
         let cells = changes.iter().map(|change| Some(Cow::Owned(value(change, columns))));
-        let meaning = match name {
-            TIME => Some(LogicalType::timestamp(true, TimeUnit::MICROS)),
-            _ => meaning(kind),
-        };
-        fields.push((field(name, kind, meaning)?, vec![Leaf::new(kind, cells, 0)]));
+        fields.push(plain(name, kind, cells)?);
     }
     let groups = [
         group("key", &columns.key, &keys)?,
@@ -77,8 +73,37 @@ pub fn encode(changes: &[Change], columns: &mut Columns) -> Result<Vec<u8>> {
         group("after", &columns.row, &after)?,
     ];
     fields.splice(GROUPS_AT..GROUPS_AT, groups);
-    let (fields, leaves): (_, Vec<_>) = fields.into_iter().unzip();
+    write(fields)
+}
 
+/// A file with one row, which tells of commits that were skipped.
+pub fn encode_gap(gap: &Gap) -> Result<Vec<u8>> {
+    let cells = [
+        ("volume", Kind::Text, Value::Text(gap.volume.to_string())),
+        ("first_lsn", Kind::Integer, Value::Integer(gap.first.0 as i64)),
+        ("last_lsn", Kind::Integer, Value::Integer(gap.last.0 as i64)),
+        (TIME, Kind::Integer, Value::Integer(gap.time.0 as i64)),
+        ("reason", Kind::Text, Value::Text(gap.reason.clone())),
+    ];
+    let field = |(name, kind, value)| plain(name, kind, [Some(Cow::Owned(value))].into_iter());
+    write(cells.into_iter().map(field).collect::<Result<_>>()?)
+}
+
+/// A column that is in no group.
+fn plain<'a>(
+    name: &str,
+    kind: Kind,
+    cells: impl Iterator<Item = Option<Cow<'a, Value>>>,
+) -> Result<(Arc<Type>, Vec<Leaf<'a>>)> {
+    let meaning = match name {
+        TIME => Some(LogicalType::timestamp(true, TimeUnit::MICROS)),
+        _ => meaning(kind),
+    };
+    Ok((field(name, kind, meaning)?, vec![Leaf::new(kind, cells, 0)]))
+}
+
+fn write(fields: Vec<(Arc<Type>, Vec<Leaf>)>) -> Result<Vec<u8>> {
+    let (fields, leaves): (_, Vec<_>) = fields.into_iter().unzip();
     let schema = Type::group_type_builder("rows").with_fields(fields).build()?;
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));

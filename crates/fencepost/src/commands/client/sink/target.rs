@@ -1,58 +1,185 @@
-//! Where the sink writes, so that files and cursors advance together.
+//! Where sinks write, so that files and cursors advance together.
 //!
-//! A file is first written to `.pending`, where no query looks. One atomic write of `checkpoint.json`
-//! then commits the cursors with the list of those files, and only after that are they moved into place.
-//! After a crash, the listed files are moved and all others deleted, as their rows will come again.
+//! A file is first written to `.pending`, where no query looks. One compare-and-swap of
+//! `checkpoint.json` then commits the cursors with the list of those files, and only after that are
+//! they moved into place. Whoever reads a checkpoint moves its files before it writes the next.
+//!
+//! A step is committed only if each of its volumes is still where the step began. That alone keeps
+//! each row in one file, however many runs write, and whatever they believe about their shares.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use fencepost::Timestamp;
+use fencepost_bucket::{SystemHost, Version};
 use tokio_util::sync::CancellationToken;
 
-use super::{bucket::Bucket, checkpoint::Checkpoint, folder::Folder};
+use super::checkpoint::{Checkpoint, Move, Role, Staged, Step, TAKEN, pending_path};
+use super::{bucket::Bucket, folder::Folder};
 
-pub enum Target {
+/// Spreads out the runs that lost a race for the checkpoint.
+const LOSER_SPREAD: Duration = Duration::from_millis(100);
+
+/// One run's view of a target.
+pub struct Target {
+    place: Place,
+    role: Role,
+    epoch: u64,
+    /// As it was last seen. Its files are in place.
+    checkpoint: Checkpoint,
+    version: Option<Version>,
+    files_staged: u64,
+}
+
+enum Place {
     Folder(Folder),
     Bucket(Bucket),
 }
 
 impl Target {
-    /// Finishes what the last run left undone, and gives its checkpoint.
+    /// Joins the target's runs, and finishes what earlier ones left undone.
     ///
     /// From then on, a bucket that fails is tried again until `give_up` is cancelled.
     pub async fn open(
         name: &Path,
+        role: Role,
         role_credentials: bool,
         give_up: CancellationToken,
-    ) -> Result<(Self, Checkpoint)> {
+    ) -> Result<Self> {
         let text = name.to_string_lossy();
-        match scheme(text.trim_start()) {
-            None => Folder::open(name).map(|(folder, found)| (Self::Folder(folder), found)),
+        let place = match scheme(text.trim_start()) {
+            None => Place::Folder(Folder::open(name, role)?),
             Some(scheme) if scheme.eq_ignore_ascii_case("s3") => {
-                let (bucket, found) = Bucket::open(&text, role_credentials, give_up).await?;
-                Ok((Self::Bucket(bucket), found))
+                Place::Bucket(Bucket::open(&text, role_credentials).await?)
             }
             Some(_) => {
                 bail!("give s3://BUCKET/PREFIX, or a folder; put ./ before one with this name")
             }
+        };
+        let checkpoint = Checkpoint::default();
+        let mut target = Self { place, role, epoch: 0, checkpoint, version: None, files_staged: 0 };
+        target.read().await?;
+        ensure!(role != Role::Guest || !target.checkpoint.is_new(), "no sink has written to it");
+        target.join().await?;
+        if let Place::Bucket(bucket) = &mut target.place {
+            // Under this name, a later run deletes what a crash leaves of it.
+            bucket.prove(&pending_path(target.epoch, "trial")).await?;
+            bucket.give_up = give_up;
+        }
+        Ok(target)
+    }
+
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
+    /// Learns what other runs have committed. Fails if another has replaced this one.
+    pub async fn refresh(&mut self) -> Result<()> {
+        self.read().await?;
+        if !self.checkpoint.has_run(self.epoch) {
+            ensure!(self.role == Role::Worker && !self.checkpoint.has_lone_run(), TAKEN);
+            self.join().await?;
+        }
+        Ok(())
+    }
+
+    /// Stores a file where it waits for its checkpoint, and gives that path.
+    pub async fn stage(&mut self, file: Vec<u8>) -> Result<String> {
+        self.files_staged += 1;
+        let path = pending_path(self.epoch, self.files_staged);
+        match &self.place {
+            Place::Folder(folder) => folder.stage(&path, &file)?,
+            Place::Bucket(bucket) => bucket.create(&path, file.into()).await?,
+        }
+        Ok(path)
+    }
+
+    /// Makes a step's files appear, and moves its cursors. With `false`, go on from the checkpoint's
+    /// cursors: another run came first, or else the step was committed and the answer was lost.
+    pub async fn commit(&mut self, step: Step) -> Result<bool> {
+        while let Some(next) = self.checkpoint.after(&step, self.epoch, now())? {
+            if self.replace(next).await? {
+                return Ok(true);
+            }
+            self.refresh().await?;
+        }
+        self.discard(step.files).await?;
+        Ok(false)
+    }
+
+    /// Deletes files that no checkpoint will list.
+    pub async fn discard(&self, files: Vec<Staged>) -> Result<()> {
+        self.place.delete(Vec::from_iter(files.into_iter().map(|file| file.path))).await
+    }
+
+    async fn join(&mut self) -> Result<()> {
+        loop {
+            let mut next = self.checkpoint.clone();
+            self.epoch = next.join(self.role, now());
+            if self.replace(next).await? {
+                break;
+            }
+            self.read().await?;
+        }
+        let mut strays = match &self.place {
+            Place::Folder(folder) => folder.pending()?,
+            Place::Bucket(bucket) => bucket.pending().await?,
+        };
+        strays.retain(|path| self.checkpoint.disowns(path));
+        self.place.delete(strays).await
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        let found = match &self.place {
+            Place::Folder(folder) => folder.read()?,
+            Place::Bucket(bucket) => bucket.read().await?,
+        };
+        match found {
+            Some((_, version)) if self.version.as_ref() == Some(&version) => Ok(()),
+            Some((json, version)) => self.adopt(Checkpoint::parse(&json)?, version).await,
+            None if self.version.is_some() => bail!("its checkpoint.json has vanished"),
+            None => Ok(()),
         }
     }
 
-    /// Stores a file at the path that [`Checkpoint::add_file`] gave.
-    pub async fn stage(&self, path: &str, file: Vec<u8>) -> Result<()> {
+    async fn replace(&mut self, mut next: Checkpoint) -> Result<bool> {
+        let (json, last) = (next.seal(rand::random()), self.version.as_ref());
+        let won = match &self.place {
+            Place::Folder(folder) => folder.replace(last, &json)?,
+            Place::Bucket(bucket) => bucket.replace(last, json.into()).await?,
+        };
+        let Some(version) = won else {
+            tokio::time::sleep(LOSER_SPREAD.mul_f64(rand::random())).await;
+            return Ok(false);
+        };
+        self.adopt(next, version).await.map(|()| true)
+    }
+
+    async fn adopt(&mut self, mut checkpoint: Checkpoint, version: Version) -> Result<()> {
+        self.place.publish(checkpoint.take_moves()).await?;
+        (self.checkpoint, self.version) = (checkpoint, Some(version));
+        Ok(())
+    }
+}
+
+impl Place {
+    async fn publish(&self, moves: Vec<Move>) -> Result<()> {
         match self {
-            Self::Folder(folder) => folder.stage(path, &file),
-            Self::Bucket(bucket) => bucket.create(path, file.into()).await,
+            Self::Folder(folder) => folder.publish(moves),
+            Self::Bucket(bucket) => bucket.publish(moves).await,
         }
     }
 
-    /// Saves the checkpoint, and makes its files appear.
-    pub async fn commit(&mut self, checkpoint: &mut Checkpoint) -> Result<()> {
+    async fn delete(&self, paths: Vec<String>) -> Result<()> {
         match self {
-            Self::Folder(folder) => folder.commit(checkpoint),
-            Self::Bucket(bucket) => bucket.commit(checkpoint).await,
+            Self::Folder(folder) => folder.delete(&paths),
+            Self::Bucket(bucket) => bucket.delete(&paths).await,
         }
     }
+}
+
+pub fn now() -> Timestamp {
+    SystemHost::shared().now()
 }
 
 /// That of a URL, also of one that lacks a slash.

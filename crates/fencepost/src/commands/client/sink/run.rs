@@ -1,0 +1,324 @@
+//! A running sink: it follows from the target's cursors, and commits a step now and then.
+//!
+//! Whenever the feed and the target may disagree, the feed is dropped, and a new one starts from the
+//! target. That covers a new share, a step that another run beat, and an operator's skip.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{pin::pin, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use fencepost::{Client, Cursor, ErrorKind, Feed, Follow, Lease, Lsn, Trouble, VolumeName};
+use futures::future::OptionFuture;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::{Args, RETRY_AFTER, batch::Batch, checkpoint::Step, target::Target};
+use crate::commands::client::follow::warn;
+use crate::commands::output::{Output, printable};
+
+/// While a volume waits, the sink looks this often whether an operator has moved its cursor.
+const LOOK_GAP: Duration = Duration::from_secs(2);
+/// Lets reports of trouble gather, so that many lead to one step and one new feed.
+const GATHER_FOR: Duration = Duration::from_millis(500);
+
+pub struct Sink<'a> {
+    pub args: &'a Args,
+    pub client: &'a Client,
+    pub out: &'a mut Output,
+    pub target: Target,
+    pub lease: Option<&'a Lease>,
+    pub interrupted: CancellationToken,
+    pub notes: Notes,
+}
+
+/// What outlasts a feed.
+#[derive(Default)]
+pub struct Notes {
+    /// The heads that `--once` has yet to reach.
+    awaited: BTreeMap<VolumeName, Lsn>,
+    /// Those of them that it cannot reach.
+    stuck: BTreeMap<VolumeName, Trouble>,
+    /// The volumes that start with a snapshot, as their first commits have expired.
+    expired: BTreeSet<VolumeName>,
+}
+
+/// One feed, and what it has brought.
+struct Pass {
+    feed: Feed,
+    /// Where the next step begins in each volume.
+    committed: BTreeMap<VolumeName, Lsn>,
+    batch: Batch,
+    /// When the next step is due.
+    due: Option<Instant>,
+    /// Whether the feed is to be replaced after that step.
+    is_outdated: bool,
+    /// When to look for an operator's skip.
+    look_at: Option<Instant>,
+}
+
+impl Sink<'_> {
+    pub async fn run(mut self) -> Result<()> {
+        if self.args.once {
+            let heads = self.client.follow(self.args.heads()).await?;
+            self.notes.awaited = heads.cursors().map(|(name, lsn)| (name.clone(), lsn)).collect();
+        }
+        while !self.interrupted.is_cancelled() {
+            let Some(feed) = self.open().await? else { continue };
+            let committed = feed.cursors().map(|(name, lsn)| (name.clone(), lsn)).collect();
+            self.notes.stuck.clear();
+            feed.cursors().for_each(|(volume, lsn)| self.notes.arrive(volume, lsn));
+            self.ack(feed.checked_cursors());
+            // The first step marks the target as begun, and shows the consumer's lag.
+            let (batch, due) = (Batch::default(), Some(Instant::now()));
+            let mut pass = Pass { feed, committed, batch, due, is_outdated: false, look_at: None };
+            let has_ended = self.pump(&mut pass).await?;
+            let discarded = self.target.discard(pass.batch.into_leftovers()).await;
+            discarded.with_context(|| self.args.cannot_write())?;
+            if has_ended {
+                break;
+            }
+        }
+        match (self.notes.stuck.len(), self.notes.stuck.values().next()) {
+            (count, Some(first)) => {
+                bail!("not every commit was written ({count} waiting): {first}")
+            }
+            (_, None) => Ok(()),
+        }
+    }
+
+    /// `None` if it should be tried again.
+    async fn open(&mut self) -> Result<Option<Feed>> {
+        let share = self.lease.map(Lease::take_up).transpose()?;
+        // After the share is known, so that it has the last step of those who had these volumes.
+        self.target.refresh().await.with_context(|| self.args.cannot_write())?;
+        let begins = self.args.start_at_head && self.target.checkpoint().is_new();
+        let follow = match begins {
+            true => self.args.heads(),
+            false => share.into_iter().fold(self.request()?, Follow::share),
+        };
+        match self.interrupted.run_until_cancelled(self.client.follow(follow)).await {
+            Some(Ok(heads)) if begins => {
+                let cursors =
+                    heads.checked_cursors().map(|(name, at)| (name.clone(), Lsn::EMPTY, at));
+                let step = Step { cursors: cursors.collect(), is_first: true, ..Step::default() };
+                self.target.commit(step).await.with_context(|| self.args.cannot_write())?;
+            }
+            Some(Ok(feed)) => return Ok(Some(feed)),
+            Some(Err(error)) if error.kind().is_transient() && !self.args.once => {
+                warn(&error);
+                self.interrupted.run_until_cancelled(sleep(RETRY_AFTER)).await;
+            }
+            Some(Err(error)) => self.bear_in_only_volume(error)?,
+            None => {}
+        }
+        Ok(None)
+    }
+
+    fn request(&self) -> Result<Follow> {
+        let (Args { table, volume, prefix, .. }, expired) = (self.args, &self.notes.expired);
+        let cursors = self.target.checkpoint().cursors()?;
+        let mut follow = table.iter().fold(Follow::new().interleave(), |all, it| all.table(it));
+        if self.args.snapshot {
+            follow = follow.snapshot();
+        }
+        let has_prefix = |volume: &&VolumeName| {
+            prefix.as_ref().is_some_and(|prefix| volume.as_str().starts_with(prefix))
+        };
+        let known = cursors.keys().filter(has_prefix).chain(volume).chain(expired);
+        for volume in BTreeSet::from_iter(known) {
+            let cursor = cursors.get(volume).copied().unwrap_or_default();
+            follow = match cursor.lsn == Lsn::EMPTY && expired.contains(volume) {
+                true => follow.snapshot_of(volume.as_str()),
+                false => follow.resume(volume.as_str(), cursor),
+            };
+        }
+        Ok(prefix.iter().fold(follow, |all, prefix| all.prefix(prefix)))
+    }
+
+    /// Reads a feed until it must be replaced, and tells whether the sink's work is done.
+    async fn pump(&mut self, pass: &mut Pass) -> Result<bool> {
+        let mut alarm = pin!(sleep(Duration::ZERO));
+        let mut interrupted = pin!(self.interrupted.clone().cancelled_owned());
+        let mut has_ended = false;
+        loop {
+            has_ended |= self.args.once && self.notes.awaited.len() == self.notes.stuck.len();
+            if pass.look_at.take_if(|at| *at <= Instant::now()).is_some() {
+                self.look_for_skips(pass).await?;
+            }
+            if has_ended || pass.batch.is_full() || pass.due.is_some_and(|at| at <= Instant::now())
+            {
+                if !self.step(pass).await? {
+                    return Ok(false);
+                }
+                if has_ended || pass.is_outdated {
+                    return Ok(has_ended);
+                }
+            }
+            let wake_at = pass.due.into_iter().chain(pass.look_at).min();
+            if let Some(at) = wake_at.filter(|at| *at != alarm.deadline()) {
+                alarm.as_mut().reset(at);
+            }
+            tokio::task::consume_budget().await;
+            let next = tokio::select! {
+                biased;
+                () = &mut interrupted => Ok(None),
+                Some(()) = OptionFuture::from(self.lease.map(Lease::changed)) => {
+                    return self.step(pass).await.map(|_| false);
+                }
+                next = pass.feed.next() => next,
+                () = &mut alarm, if wake_at.is_some() => continue,
+            };
+            match next {
+                Ok(Some(event)) => {
+                    if !event.more {
+                        self.notes.arrive(&event.volume, event.head.lsn);
+                    }
+                    pass.batch.add(event);
+                    pass.step_within(self.args.every);
+                }
+                Ok(None) => has_ended = true,
+                Err(error) => match error.trouble() {
+                    Some(trouble) => self.note_trouble(trouble, pass),
+                    None if error.kind().is_transient() && !self.args.once => warn(&error),
+                    None => {
+                        self.step(pass).await?;
+                        return self.bear_in_only_volume(error).map(|()| false);
+                    }
+                },
+            }
+        }
+    }
+
+    fn note_trouble(&mut self, trouble: &Trouble, pass: &mut Pass) {
+        if self.notes.chooses_snapshot(trouble) {
+            pass.is_outdated = true;
+            return pass.step_within(GATHER_FOR);
+        }
+        let hint = "the other volumes go on, and `fencepost skip` moves past it";
+        eprintln!("Warning: {}; {hint}", printable(&trouble.to_string()));
+        if self.args.once && self.notes.awaited.contains_key(&trouble.volume) {
+            self.notes.stuck.insert(trouble.volume.clone(), trouble.clone());
+        }
+        // A skip begins at the target's cursor, so that must reach the commit.
+        pass.step_within(GATHER_FOR);
+        pass.look_at.get_or_insert(Instant::now() + LOOK_GAP);
+    }
+
+    async fn look_for_skips(&mut self, pass: &mut Pass) -> Result<()> {
+        self.target.refresh().await.with_context(|| self.args.cannot_write())?;
+        for Trouble { volume, after, .. } in pass.feed.troubles() {
+            pass.is_outdated |= self.target.checkpoint().lsn(volume)? > *after;
+            pass.look_at = Some(Instant::now() + LOOK_GAP);
+        }
+        if pass.is_outdated {
+            pass.step_within(Duration::ZERO);
+        }
+        Ok(())
+    }
+
+    /// A feed of one volume reports no trouble, but fails. That is final unless a snapshot helps.
+    fn bear_in_only_volume(&mut self, error: fencepost::Error) -> Result<()> {
+        if let ([volume], None) = (&self.args.volume[..], &self.args.prefix) {
+            let (after, cause) = (self.target.checkpoint().lsn(volume)?, error.kind().clone());
+            if self.notes.chooses_snapshot(&Trouble { volume: volume.clone(), after, cause }) {
+                return Ok(());
+            }
+        }
+        Err(error.into())
+    }
+
+    /// Commits the whole commits so far. With `false`, the target's cursors are not the feed's.
+    async fn step(&mut self, pass: &mut Pass) -> Result<bool> {
+        let moved = pass.feed.checked_cursors().filter_map(|(volume, to)| {
+            let from = pass.committed.get(volume).copied().unwrap_or_default();
+            (from != to.lsn).then(|| (volume.clone(), from, to))
+        });
+        let moved = Vec::from_iter(moved);
+        let written = self.write(&mut pass.batch, &moved).await;
+        let Some(rows) = written.with_context(|| self.args.cannot_write())? else {
+            self.notes.await_again(&moved);
+            return Ok(false);
+        };
+        if rows > 0 {
+            self.out.result(|| json!({"rows": rows}), format_args!("Rows written: {rows}."))?;
+            self.out.flush()?;
+        }
+        self.ack(moved.iter().map(|(volume, _, to)| (volume, *to)));
+        self.save(&pass.feed).await?;
+        pass.committed.extend(moved.into_iter().map(|(volume, _, to)| (volume, to.lsn)));
+        pass.due = None;
+        Ok(true)
+    }
+
+    /// Gives the number of rows, unless another run came first.
+    async fn write(
+        &mut self,
+        batch: &mut Batch,
+        moved: &[(VolumeName, Lsn, Cursor)],
+    ) -> Result<Option<u64>> {
+        self.target.refresh().await?;
+        let whole = batch.take_whole(&mut self.target).await?;
+        let step = Step { cursors: moved.to_vec(), files: whole.files, is_first: false };
+        let is_needed = !moved.is_empty() || self.target.checkpoint().is_new();
+        if is_needed && !self.target.commit(step).await? {
+            return Ok(None);
+        }
+        batch.make_room(&mut self.target).await?;
+        Ok(Some(whole.rows))
+    }
+
+    /// A worker's heartbeats save its cursors.
+    fn ack<'v>(&self, cursors: impl Iterator<Item = (&'v VolumeName, Cursor)>) {
+        if let Some(lease) = self.lease {
+            cursors.for_each(|(volume, at)| lease.ack(volume, at));
+        }
+    }
+
+    async fn save(&self, feed: &Feed) -> Result<()> {
+        let (Some(name), None) = (&self.args.consumer, self.lease) else { return Ok(()) };
+        let cursors = feed.checked_cursors().map(|(volume, at)| (volume.clone(), at));
+        match self.client.save_cursors(name.as_str(), cursors).await {
+            Err(error) if error.kind().is_transient() => warn(&error),
+            // They are saved all the same, and the feed reports that volume.
+            Err(error) if matches!(error.kind(), ErrorKind::Expired { .. }) => {}
+            saved => saved?,
+        }
+        Ok(())
+    }
+}
+
+impl Notes {
+    fn arrive(&mut self, volume: &VolumeName, lsn: Lsn) {
+        if self.awaited.get(volume).is_some_and(|head| *head <= lsn) {
+            self.awaited.remove(volume);
+        }
+        self.stuck.remove(volume);
+    }
+
+    /// What a step that failed had reached.
+    fn await_again(&mut self, moved: &[(VolumeName, Lsn, Cursor)]) {
+        for (volume, _, to) in moved {
+            self.awaited.entry(volume.clone()).or_insert(to.lsn);
+        }
+    }
+
+    /// The files have nothing of a volume at 0, so a snapshot makes them right.
+    fn chooses_snapshot(&mut self, Trouble { volume, after, cause }: &Trouble) -> bool {
+        let helps = *after == Lsn::EMPTY && matches!(cause, ErrorKind::Expired { .. });
+        let chooses = helps && self.expired.insert(volume.clone());
+        if chooses {
+            eprintln!(
+                "The first commits of {volume} have expired, so it starts with its current rows."
+            );
+        }
+        chooses
+    }
+}
+
+impl Pass {
+    fn step_within(&mut self, time: Duration) {
+        let by = Instant::now() + time;
+        self.due = Some(self.due.map_or(by, |due| due.min(by)));
+    }
+}
