@@ -202,7 +202,6 @@ def test_values_keep_their_types_through_changes_of_schema(sink, db, volume):
     assert sink.query("items", columns, "ORDER BY lsn") == [
         (volume, 2, "insert", "tea", None, 2**63 - 1, 1.0, None),
         (volume, 3, "update", "tea", 2**63 - 1, 320, 0.25, None),
-        (volume, 6, "update", "tea", 320, 320, 0.25, None),
         (volume, 7, "insert", "jam", None, None, None, "B"),
         (volume, 8, "delete", "tea", 320, None, None, None),
     ]

@@ -80,6 +80,24 @@ def test_http_and_the_command_give_the_same_json(shop, cluster, volume):
     assert printed.splitlines()[1:] == ["  update items id=1  price: 2.0 -> 2.5"]
 
 
+def test_a_change_of_schema_is_one_event_unless_rows_are_restated(shop, cluster, client, volume):
+    steps = ["RENAME name TO title", "ADD stock INT DEFAULT 7", "RENAME TO goods"]
+    shop.run(";".join(f"ALTER TABLE items {step}" for step in steps))
+    shop.run("ALTER TABLE goods DROP price")
+    with client.follow({volume: 2}, rows=True) as feed:
+        renamed, dropped = islice(feed, 2)
+    assert not renamed.rows and not dropped.rows
+    (change,) = renamed.schema
+    assert (change.table, change.renamed_from) == ("goods", "items")
+    assert (change.renamed_columns, change.added_columns) == ({"name": "title"}, {"stock": 7})
+    assert dropped.schema[0].dropped_columns == ("price",)
+    (event,) = islice(http_events(cluster, f"volumes/{volume}/feed?after=2&rows=true"), 1)
+    assert (event["rows"], event["schema"][0]["added_columns"]) == ([], {"stock": 7})
+    with client.follow({volume: 2}, restate=True) as feed:
+        found = [[(row.table, row.op) for row in event.rows] for event in islice(feed, 2)]
+    assert found == [[("items", "delete"), ("goods", "insert")], [("goods", "update")]]
+
+
 def test_transactions_over_http_have_rows_and_no_origin(cluster, client, volume):
     cluster.run("sql", volume, "CREATE TABLE t(x); INSERT INTO t VALUES (1);")
     cluster.run("sql", volume, "UPDATE t SET x = 2; UPDATE t SET x = 3;")

@@ -100,6 +100,13 @@ impl Follow {
         self.rows()
     }
 
+    /// Like [`Follow::rows`], and every row of an altered or renamed table comes again, unless it only
+    /// gains columns that are NULL. This is for a consumer that cannot alter what it has written.
+    pub fn restate(mut self) -> Self {
+        self.0.rows.get_or_insert_default().restate = true;
+        self
+    }
+
     /// Like [`Follow::rows`], and other volumes' events may come between the parts of a large commit.
     /// So one volume's bulk delays no other.
     pub fn interleave(mut self) -> Self {

@@ -1,6 +1,6 @@
 //! What a commit did to the tables of an SQLite database. Serialized, it is the feed's JSON.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use base64::{display::Base64Display, prelude::BASE64_STANDARD};
 use serde::ser::{Serialize, SerializeStruct, Serializer};
@@ -60,7 +60,9 @@ pub struct Row {
 }
 
 /// A table that a commit made, altered or dropped.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+///
+/// Apply it to a copy before the commit's rows, which leave out what it says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct SchemaChange {
     /// The table's name.
     pub table: String,
@@ -68,6 +70,18 @@ pub struct SchemaChange {
     pub before: Option<String>,
     /// The same after the commit.
     pub after: Option<String>,
+    /// Its name before the commit, if that was another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub renamed_from: Option<String>,
+    /// The columns that its rows lose.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub dropped_columns: Vec<String>,
+    /// New names by old ones, for keys too.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub renamed_columns: BTreeMap<String, String>,
+    /// The columns that its rows gain, each with the value that they all get.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub added_columns: BTreeMap<String, Value>,
 }
 
 /// What made a commit whose rows are not those of an ordinary transaction.

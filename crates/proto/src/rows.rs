@@ -6,7 +6,9 @@ use fencepost_core::rows as core;
 use fencepost_core::{Error, Result};
 
 use crate::value::Kind;
-use crate::{Column, Columns, Origin, Record, Row, Rows, SchemaChange, Value};
+use crate::{
+    AddedColumn, Column, Columns, Origin, Record, RenamedColumn, Row, Rows, SchemaChange, Value,
+};
 
 impl From<&core::Rows> for Rows {
     fn from(rows: &core::Rows) -> Self {
@@ -31,11 +33,9 @@ impl From<&core::Rows> for Rows {
             name: column.name.clone(),
             declared_type: column.declared_type.clone(),
         };
-        let change =
-            |core::SchemaChange { table, before, after }| SchemaChange { table, before, after };
         Self {
             origin: Origin::from(rows.origin).into(),
-            schema: rows.schema.iter().cloned().map(change).collect(),
+            schema: rows.schema.iter().cloned().map(Into::into).collect(),
             columns: lists
                 .iter()
                 .map(|list| Columns { columns: list.iter().map(column).collect() })
@@ -71,10 +71,30 @@ impl TryFrom<Rows> for core::Rows {
                 after: row.after.map(record).transpose()?,
             })
         };
-        let change =
-            |SchemaChange { table, before, after }| core::SchemaChange { table, before, after };
-        let schema = rows.schema.into_iter().map(change).collect();
+        let schema = rows.schema.into_iter().map(Into::into).collect();
         Ok(Self { origin, schema, rows: rows.rows.into_iter().map(row).collect::<Result<_>>()? })
+    }
+}
+
+impl From<core::SchemaChange> for SchemaChange {
+    fn from(change: core::SchemaChange) -> Self {
+        let core::SchemaChange { table, before, after, renamed_from, dropped_columns, .. } = change;
+        let renamed = |(before, after)| RenamedColumn { before, after };
+        let added = |(name, value)| AddedColumn { name, value: Some(Value::from(&value)) };
+        let renamed_columns = change.renamed_columns.into_iter().map(renamed).collect();
+        let added_columns = change.added_columns.into_iter().map(added).collect();
+        Self { table, before, after, renamed_from, dropped_columns, renamed_columns, added_columns }
+    }
+}
+
+impl From<SchemaChange> for core::SchemaChange {
+    fn from(change: SchemaChange) -> Self {
+        let SchemaChange { table, before, after, renamed_from, dropped_columns, .. } = change;
+        let renamed = |RenamedColumn { before, after }| (before, after);
+        let added = |AddedColumn { name, value }| (name, value.unwrap_or_default().into());
+        let renamed_columns = change.renamed_columns.into_iter().map(renamed).collect();
+        let added_columns = change.added_columns.into_iter().map(added).collect();
+        Self { table, before, after, renamed_from, dropped_columns, renamed_columns, added_columns }
     }
 }
 

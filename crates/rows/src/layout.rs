@@ -24,13 +24,15 @@ const ROOT_WITHOUT_ROWIDS: u32 = 3;
 /// What `table_xinfo` says of a generated column that is not stored.
 const VIRTUAL: u8 = 2;
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Layout {
     pub format: Format,
     /// The stored ones.
     columns: Arc<[Column]>,
     /// One for each column.
     places: Vec<Place>,
+    /// How many fields a record has at most.
+    fields: usize,
     /// The columns of the primary key, if there is one.
     key: Vec<usize>,
     key_columns: Arc<[Column]>,
@@ -40,7 +42,7 @@ pub struct Layout {
 }
 
 /// What a table's tree is sorted by.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Order {
     Rowid,
     /// The fields with which each record starts.
@@ -50,7 +52,7 @@ pub enum Order {
 }
 
 /// Where a column's value is.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 enum Place {
     /// It is an `INTEGER PRIMARY KEY`.
     Rowid,
@@ -113,10 +115,51 @@ impl Layout {
             format,
             columns: columns.into(),
             places,
+            fields: fields.len(),
             key,
             key_columns,
             key_columns_and_rowid,
             order,
+        })
+    }
+
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    /// The value of a column in the rows that are older than it.
+    pub fn default(&self, column: usize) -> Value {
+        match &self.places[column] {
+            // Every record has a first field.
+            Place::Field { index: 1.., default, .. } => default.clone(),
+            _ => Value::Null,
+        }
+    }
+
+    /// Reads this table's records as rows with the columns of `new`. Each is taken from its source,
+    /// or else has its default. `None` if the rows would not keep their keys.
+    pub fn reshaped(&self, new: &Arc<Self>, sources: &[Option<usize>]) -> Option<Arc<Self>> {
+        let rowid_name = |layout: &Self| layout.key_columns_and_rowid.last().cloned();
+        let keeps_keys =
+            new.key.iter().map(|column| sources[*column]).eq(self.key.iter().copied().map(Some))
+                && (&self.order, self.format.encoding) == (&new.order, new.format.encoding)
+                && rowid_name(self) == rowid_name(new);
+        let place = |(column, source): (usize, &Option<usize>)| match (source, &new.places[column])
+        {
+            (Some(source), _) => self.places[*source].clone(),
+            // No old record reaches this far, as after `ADD COLUMN`.
+            (None, place @ Place::Field { index, .. }) if *index >= self.fields => place.clone(),
+            (None, _) => {
+                Place::Field { index: usize::MAX, default: new.default(column), is_real: false }
+            }
+        };
+        let places = Vec::from_iter(sources.iter().enumerate().map(place));
+        // With the same layout, the pages that a commit left alone need no look.
+        keeps_keys.then(|| match places == new.places && self.format == new.format {
+            true => new.clone(),
+            false => {
+                Self { format: self.format, places, fields: self.fields, ..Self::clone(new) }.into()
+            }
         })
     }
 
@@ -135,7 +178,7 @@ impl Layout {
     /// A row's key and values. `None` if the record is garbled.
     pub fn decode(&self, rowid: i64, record: &[u8]) -> Option<(Record, Record)> {
         let mut fields = Vec::with_capacity(self.places.len());
-        for field in Fields::of(record)?.take(self.places.len() + self.order.fields()) {
+        for field in Fields::of(record)?.take(self.fields) {
             fields.push(field?);
         }
         let value = |place: &Place| match place {

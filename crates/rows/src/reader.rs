@@ -11,14 +11,17 @@ use futures::Stream;
 use crate::marks::{Hints, Marks};
 use crate::pages::{Cache, Pages, Side, Source, fill};
 use crate::survey::{SURVEYED_SHARE, survey};
-use crate::{diff::passes, overflow, schema::Schema};
+use crate::{alteration, diff::passes, overflow, schema::Schema};
 
 /// A part ends with the row that takes it past this size.
 const PART_BYTES: usize = 256 << 10;
 
 /// The tables whose rows are wanted. The default is all but SQLite's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Tables(Arc<[String]>);
+pub struct Tables {
+    names: Arc<[String]>,
+    restates: bool,
+}
 
 impl Tables {
     /// Only these, in any letter case. With no name, all of them.
@@ -28,12 +31,22 @@ impl Tables {
         );
         names.sort_unstable();
         names.dedup();
-        Self(names.into())
+        Self { names: names.into(), restates: false }
+    }
+
+    /// With `restates`, every row comes again when its table is altered, unless it only gains NULLs.
+    #[must_use]
+    pub fn restating(self, restates: bool) -> Self {
+        Self { restates, ..self }
     }
 
     pub(crate) fn contains(&self, name: &str) -> bool {
         let name = name.to_ascii_lowercase();
-        if self.0.is_empty() { !name.starts_with("sqlite_") } else { self.0.contains(&name) }
+        if self.names.is_empty() {
+            !name.starts_with("sqlite_")
+        } else {
+            self.names.contains(&name)
+        }
     }
 }
 
@@ -118,13 +131,18 @@ impl Reader {
             };
             pages.formats[Side::Old as usize] = old.format;
             let new = Schema::read(&mut pages, Side::New, &self.tables, &old).await?;
-            let schema = if Arc::ptr_eq(&old, &new) { Vec::new() } else { old.changes(&new) };
+            let (altered, schema) = match Arc::ptr_eq(&old, &new) {
+                true => Default::default(),
+                false => alteration::compare(&old, &new, &pages, self.tables.restates),
+            };
+            let same = new.tables.values().filter(|_| altered.is_empty()).map(|table| [Some(table); 2]);
+            let pairs = altered.iter().map(|pair| pair.each_ref().map(Option::as_ref)).chain(same);
             // The schema itself shows this, whoever the writer was. A new table rewrites no row.
             let migrates = !commit.head.deleted && schema.iter().any(|table| table.before.is_some());
             let origin = origin(&mut pages, commit).await?.or(migrates.then_some(Origin::Migration));
             let (mut part, mut bytes) = (Rows { origin, schema, rows: Vec::new() }, 0);
             let marks = Marks::find(&mut pages, &old, &mut self.hints).await?;
-            let diffs = Vec::from_iter(old.pairs(&new).flat_map(|tables| passes(tables, &marks)));
+            let diffs = Vec::from_iter(pairs.flat_map(|tables| passes(tables, &marks)));
             for mut diff in diffs {
                 while let Some(row) = diff.next(&mut pages).await? {
                     if bytes >= PART_BYTES {

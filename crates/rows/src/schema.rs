@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use fencepost_core::limits::ROW_BYTES_MAX;
-use fencepost_core::rows::{SchemaChange, Value};
+use fencepost_core::rows::Value;
 use fencepost_core::{Error, Lsn, Page, PageNo, Result};
 use fencepost_dbfile::header::{self, HEADER_BYTES};
 use rustc_hash::FxHashSet;
@@ -156,21 +156,5 @@ impl Schema {
             None => Ok(()),
             Some(_) => Err(format!("it has two tables named {name:?}")),
         }
-    }
-
-    /// Each table that either has, as it is here and in `new`. Those that are gone come first.
-    pub fn pairs<'a>(&'a self, new: &'a Self) -> impl Iterator<Item = [Option<&'a Table>; 2]> {
-        let gone = self.tables.values().filter(|old| !new.tables.contains_key(&old.name));
-        let kept = new.tables.values().map(|new| [self.tables.get(&new.name), Some(new)]);
-        gone.map(|old| [Some(old), None]).chain(kept)
-    }
-
-    pub fn changes(&self, new: &Self) -> Vec<SchemaChange> {
-        let change = |pair: [Option<&Table>; 2]| {
-            let [before, after] = pair.map(|table| table.map(|table| table.sql.to_string()));
-            let table = pair[0].or(pair[1])?.name.to_string();
-            (before != after).then_some(SchemaChange { table, before, after })
-        };
-        self.pairs(new).filter_map(change).collect()
     }
 }

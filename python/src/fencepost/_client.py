@@ -215,6 +215,7 @@ class Client:
         tables: str | Iterable[str] = (),
         snapshot: bool = False,
         interleave: bool = False,
+        restate: bool = False,
         on_trouble: Callable[[Trouble], object] | None = None,
     ) -> Feed:
         """Follows volumes: names start at their heads, and a mapping's after the LSNs given.
@@ -230,15 +231,20 @@ class Client:
         `tables` only theirs. `detail` is then "numbers" by default, and otherwise "changes".
         With `snapshot`, a volume without a cursor past 0 starts with all the rows that it has.
         With `interleave`, other volumes' events may come between those of one large commit.
+        With `restate`, every row of an altered or renamed table comes again.
 
         If one of several volumes has rows that cannot be read, it waits and `on_trouble` is called.
         Without that the error is raised, and the feed can be read on for the other volumes.
         """
         tables = [tables] if isinstance(tables, str) else list(tables)
         row_filter = None
-        if rows or tables or snapshot or interleave:
+        if rows or tables or snapshot or interleave or restate:
             row_filter = pb.RowFilter(
-                tables=tables, report_troubles=True, snapshot=snapshot, interleave=interleave
+                tables=tables,
+                report_troubles=True,
+                snapshot=snapshot,
+                interleave=interleave,
+                restate=restate,
             )
         if detail is None:
             detail = "changes" if row_filter is None else "numbers"

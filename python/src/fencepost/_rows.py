@@ -1,7 +1,7 @@
 """What a commit did to the tables of an SQLite database."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from .v1 import fencepost_pb2 as pb
@@ -29,11 +29,18 @@ class Row:
 
 @dataclass(frozen=True)
 class SchemaChange:
-    """A table's `CREATE TABLE` statement before and after a commit, or None where it has none."""
+    """A table's `CREATE TABLE` statement before and after a commit, or None where it has none.
+
+    Apply the other fields to a copy before the commit's rows, which leave out what they say.
+    """
 
     table: str
     before: str | None
     after: str | None
+    renamed_from: str | None = None
+    dropped_columns: tuple[str, ...] = ()
+    renamed_columns: dict[str, str] = field(default_factory=dict, hash=False)
+    added_columns: dict[str, Value] = field(default_factory=dict, hash=False)
 
 
 def rows_of(rows: pb.Rows) -> Sequence[Row]:
@@ -57,7 +64,18 @@ def rows_of(rows: pb.Rows) -> Sequence[Row]:
 
 
 def schema_of(rows: pb.Rows) -> Sequence[SchemaChange]:
-    return [SchemaChange(c.table, c.before or None, c.after or None) for c in rows.schema]
+    return [
+        SchemaChange(
+            table=change.table,
+            before=change.before or None,
+            after=change.after or None,
+            renamed_from=change.renamed_from if change.HasField("renamed_from") else None,
+            dropped_columns=tuple(change.dropped_columns),
+            renamed_columns={each.before: each.after for each in change.renamed_columns},
+            added_columns={each.name: _value(each.value) for each in change.added_columns},
+        )
+        for change in rows.schema
+    ]
 
 
 def _value(value: pb.Value) -> Value:

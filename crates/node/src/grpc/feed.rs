@@ -37,7 +37,7 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
     let snapshots = request.cursors.iter().zip(&follow.cursors);
     let named = snapshots.filter_map(|(at, (volume, _))| Some((volume.clone(), Lsn(at.snapshot?))));
     let rows = request.rows.as_ref().map(|filter| RowOptions {
-        tables: Tables::named(&filter.tables),
+        tables: Tables::named(&filter.tables).restating(filter.restate),
         reports_troubles: filter.report_troubles,
         interleaves: filter.interleave,
         snapshots: Snapshots { of_all: filter.snapshot, named: named.collect() },

@@ -111,9 +111,9 @@ pub async fn many(
 
 fn wanted(params: &mut Params) -> Result<Wanted> {
     let (rows, tables) = (params.flag("rows")?, params.list::<String>("table")?);
-    let of_all = params.flag("snapshot")?;
-    let rows = (rows || of_all || !tables.is_empty()).then(|| RowOptions {
-        tables: Tables::named(&tables),
+    let (of_all, restates) = (params.flag("snapshot")?, params.flag("restate")?);
+    let rows = (rows || of_all || restates || !tables.is_empty()).then(|| RowOptions {
+        tables: Tables::named(&tables).restating(restates),
         reports_troubles: true,
         // A commit is one event.
         interleaves: false,

@@ -179,6 +179,35 @@ fn a_commit_that_alters_or_drops_a_table_is_a_migration() {
 }
 
 #[test]
+fn a_change_of_schema_gives_no_rows_and_reads_none_unless_sqlite_rewrote_them() {
+    for table in [
+        "(id INTEGER PRIMARY KEY, x, y)",
+        "(id TEXT PRIMARY KEY, x, y) WITHOUT ROWID",
+        "(id, x, y)",
+    ] {
+        let mut rig = Rig::new("");
+        rig.run(&format!(
+            "CREATE TABLE t{table};
+             WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3000)
+             INSERT INTO t SELECT n, printf('%100d', n), -n FROM r"
+        ));
+        for (sql, rows, rewrites) in [
+            ("ALTER TABLE t ADD a REAL DEFAULT 7", 0, false),
+            ("ALTER TABLE t ADD b; ALTER TABLE t RENAME x TO z", 0, false),
+            ("ALTER TABLE t RENAME id TO number", 0, false),
+            ("ALTER TABLE t RENAME TO u", 0, false),
+            ("ALTER TABLE u ADD c; UPDATE u SET c = 1 WHERE y = -5", 1, false),
+            ("ALTER TABLE u DROP z", 0, true),
+        ] {
+            let commit = rig.commit(sql);
+            rig.volume.pages_read.store(0, Relaxed);
+            assert_eq!(rig.check(&commit)[0].rows.len(), rows, "{table}: {sql}");
+            assert!(rewrites || rig.volume.pages_read.load(Relaxed) < 20, "{table}: {sql}");
+        }
+    }
+}
+
+#[test]
 fn imports_and_restores_of_earlier_formats_are_marked() {
     let mut rig = Rig::new("");
     let mut origin = |sql, note: &str| {
@@ -209,9 +238,10 @@ fn old_rows_get_the_default_of_an_added_column_in_every_encoding() {
             let defaults =
                 ["CAST('aé' AS BLOB)", "CAST(12 AS BLOB)", "CAST(x'4142' AS TEXT)", "'é'"];
             for (number, default) in defaults.into_iter().enumerate() {
+                // The rig checks the copy, which takes the value from the change of schema.
                 assert_eq!(
-                    rig.run(&format!("ALTER TABLE t ADD c{number} DEFAULT ({default})")).len(),
-                    1
+                    rig.run(&format!("ALTER TABLE t ADD c{number} DEFAULT ({default})")),
+                    []
                 );
             }
         }

@@ -2,6 +2,7 @@
 
 mod cases;
 mod catch_up;
+mod copy;
 mod damage;
 mod random;
 mod rig;

@@ -1,9 +1,11 @@
 //! For seeded random SQL, the rows of each commit lead to the tables that SQLite reads.
 
-use fencepost_rows::{Reader, Tables};
+use fencepost_core::rows::Value;
+use fencepost_rows::{Reader, Tables, snapshot};
 use futures::executor::block_on;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
+use crate::copy::Copy;
 use crate::rig::Rig;
 
 const COMMITS: usize = 80;
@@ -130,19 +132,32 @@ fn run(seed: u64) -> usize {
             }
         }
         let commit = rig.volume.commit(&rig.bytes(), dice.below(5) == 0);
-        let all = Vec::from_iter(rig.check(&commit).into_iter().flat_map(|part| part.rows));
-        rows += all.len();
-        wanted.push(Vec::from_iter(
-            all.into_iter().filter(|row| ["t0", "T2"].contains(&&*row.table)),
-        ));
+        rows += rig.check(&commit).iter().map(|part| part.rows.len()).sum::<usize>();
+        let mut some = rig.copy.clone();
+        some.0.retain(|table, _| ["t0", "T2"].contains(&&**table));
+        wanted.push(some);
         commits.push(commit);
     }
-    // A reader of some tables, which starts late and reads ahead.
-    let mut reader = Reader::new(Tables::named(&["T0".into(), "t2".into()]));
-    for at in dice.below(20) as usize..COMMITS {
-        block_on(reader.read_ahead(&rig.volume, &commits[at..COMMITS.min(at + 6)])).unwrap();
-        let parts = rig.volume.parts(&mut reader, &commits[at]).unwrap();
-        assert!(parts.iter().flat_map(|part| &part.rows).eq(&wanted[at]), "LSN {}", at + 1);
+    // Readers of some tables, which start late from a snapshot and read ahead.
+    let start = dice.below(20) as usize;
+    for restates in [false, true] {
+        let mut reader =
+            Reader::new(Tables::named(&["T0".into(), "t2".into()]).restating(restates));
+        let mut copy = Copy::default();
+        copy.apply(&rig.volume.parts(&mut reader, &snapshot(commits[start].head)).unwrap());
+        copy.assert_is(&wanted[start]);
+        for at in start + 1..COMMITS {
+            block_on(reader.read_ahead(&rig.volume, &commits[at..COMMITS.min(at + 6)])).unwrap();
+            let mut parts = rig.volume.parts(&mut reader, &commits[at]).unwrap();
+            // A consumer that only appends knows nothing but which columns are NULL.
+            for change in parts[0].schema.iter_mut().filter(|_| restates) {
+                change.added_columns.values_mut().for_each(|value| *value = Value::Null);
+                (change.renamed_from, change.renamed_columns, change.dropped_columns) =
+                    Default::default();
+            }
+            copy.apply(&parts);
+            copy.assert_is(&wanted[at]);
+        }
     }
     rows
 }

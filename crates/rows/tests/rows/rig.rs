@@ -13,6 +13,8 @@ use fencepost_rows::{Reader, Source, Tables};
 use futures::{TryStreamExt, executor::block_on};
 use rusqlite::{Connection, types::ValueRef};
 
+use crate::copy::{Copy, Fields};
+
 /// Every state of a volume.
 pub struct Volume {
     pub states: Vec<Vec<Page>>,
@@ -64,15 +66,12 @@ impl Volume {
     }
 }
 
-/// For each table its rows by key, both as text.
-pub type Content = BTreeMap<String, BTreeMap<String, String>>;
-
 pub struct Rig {
     file: tempfile::NamedTempFile,
     pub db: Connection,
     pub volume: Volume,
     pub reader: Reader,
-    pub copy: Content,
+    pub copy: Copy,
 }
 
 impl Rig {
@@ -84,7 +83,7 @@ impl Rig {
             db,
             volume: Volume::new(),
             reader: Reader::new(Tables::default()),
-            copy: Content::new(),
+            copy: Copy::default(),
         }
     }
 
@@ -116,33 +115,8 @@ impl Rig {
         let parts = self.volume.parts(&mut self.reader, commit).unwrap();
         let afresh = self.volume.parts(&mut Reader::new(Tables::default()), commit).unwrap();
         assert!(parts == afresh, "a new reader gives other rows");
-        for change in &parts[0].schema {
-            assert_eq!(self.copy.contains_key(&change.table), change.before.is_some());
-            self.copy.entry(change.table.clone()).or_default();
-        }
-        for row in parts.iter().flat_map(|part| &part.rows) {
-            let (table, key) = (self.copy.get_mut(&*row.table).unwrap(), text(&row.key));
-            let [before, after] = [&row.before, &row.after].map(|record| record.as_ref().map(text));
-            assert!(before != after, "nothing changed in {key:.200}");
-            assert!(
-                table.remove(&key) == before,
-                "{}: {key:.200} was not {before:.200?}",
-                row.table
-            );
-            table.extend(after.map(|after| (key, after)));
-        }
-        for dropped in parts[0].schema.iter().filter(|change| change.after.is_none()) {
-            assert!(self.copy.remove(&dropped.table).unwrap().is_empty());
-        }
-        let expected = self.content();
-        assert_eq!(Vec::from_iter(self.copy.keys()), Vec::from_iter(expected.keys()));
-        for (name, rows) in &expected {
-            let odd = rows.iter().find(|(key, row)| self.copy[name].get(*key) != Some(row));
-            assert!(
-                odd.is_none() && rows.len() == self.copy[name].len(),
-                "{name} differs: {odd:.300?}"
-            );
-        }
+        self.copy.apply(&parts);
+        self.copy.assert_is(&self.content());
         parts
     }
 
@@ -155,11 +129,11 @@ impl Rig {
         self.names("SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name NOT LIKE 'sqlite%'")
     }
 
-    fn content(&self) -> Content {
-        self.tables().into_iter().map(|table| (table.clone(), self.rows(&table))).collect()
+    fn content(&self) -> Copy {
+        Copy(self.tables().into_iter().map(|table| (table.clone(), self.rows(&table))).collect())
     }
 
-    fn rows(&self, table: &str) -> BTreeMap<String, String> {
+    fn rows(&self, table: &str) -> BTreeMap<Fields, Fields> {
         let columns = self
             .names(&format!("SELECT name FROM pragma_table_xinfo('{table}') WHERE hidden != 2"));
         let key = self
@@ -180,7 +154,7 @@ impl Rig {
             };
             let is_vague = key.is_empty() || key.iter().any(|name| value(name) == Value::Null);
             let key = key.iter().map(String::as_str).chain(is_vague.then_some("rowid"));
-            let entry = |name: &str| entry(name, &value(name));
+            let entry = |name: &str| (name.to_owned(), shown(&value(name)));
             Ok((key.map(entry).collect(), columns.iter().map(|name| entry(name)).collect()))
         });
         rows.unwrap().map(|row| row.unwrap()).collect()
@@ -196,20 +170,20 @@ fn open(file: &tempfile::NamedTempFile, pragmas: &str) -> Connection {
 }
 
 pub fn text(record: &Record) -> String {
-    record.iter().map(|(name, value)| entry(name, value)).collect()
+    record.iter().map(|(name, value)| format!("{name}={} ", shown(value))).collect()
 }
 
-fn entry(name: &str, value: &Value) -> String {
+pub fn shown(value: &Value) -> String {
     match value {
-        Value::Text(text) => format!("{name}='{text}' "),
+        Value::Text(text) => format!("'{text}'"),
         Value::Blob(blob) => format!(
-            "{name}=x{}:{:x} ",
+            "x{}:{:x}",
             blob.len(),
             std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, blob)
         ),
-        Value::InvalidText(text) => format!("{name}='{}'! ", text.escape_ascii()),
-        Value::Integer(integer) => format!("{name}={integer} "),
-        Value::Real(real) => format!("{name}={real:?} "),
-        Value::Null => format!("{name}=null "),
+        Value::InvalidText(text) => format!("'{}'!", text.escape_ascii()),
+        Value::Integer(integer) => integer.to_string(),
+        Value::Real(real) => format!("{real:?}"),
+        Value::Null => "null".into(),
     }
 }

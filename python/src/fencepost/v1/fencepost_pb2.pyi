@@ -419,16 +419,18 @@ class Event(_message.Message):
     def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., trouble: _Optional[_Union[Failure, _Mapping]] = ...) -> None: ...
 
 class RowFilter(_message.Message):
-    __slots__ = ("tables", "report_troubles", "interleave", "snapshot")
+    __slots__ = ("tables", "report_troubles", "interleave", "snapshot", "restate")
     TABLES_FIELD_NUMBER: _ClassVar[int]
     REPORT_TROUBLES_FIELD_NUMBER: _ClassVar[int]
     INTERLEAVE_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    RESTATE_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedScalarFieldContainer[str]
     report_troubles: bool
     interleave: bool
     snapshot: bool
-    def __init__(self, tables: _Optional[_Iterable[str]] = ..., report_troubles: bool = ..., interleave: bool = ..., snapshot: bool = ...) -> None: ...
+    restate: bool
+    def __init__(self, tables: _Optional[_Iterable[str]] = ..., report_troubles: bool = ..., interleave: bool = ..., snapshot: bool = ..., restate: bool = ...) -> None: ...
 
 class Rows(_message.Message):
     __slots__ = ("origin", "schema", "columns", "rows")
@@ -443,14 +445,38 @@ class Rows(_message.Message):
     def __init__(self, origin: _Optional[_Union[Origin, str]] = ..., schema: _Optional[_Iterable[_Union[SchemaChange, _Mapping]]] = ..., columns: _Optional[_Iterable[_Union[Columns, _Mapping]]] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ...) -> None: ...
 
 class SchemaChange(_message.Message):
-    __slots__ = ("table", "before", "after")
+    __slots__ = ("table", "before", "after", "renamed_from", "dropped_columns", "renamed_columns", "added_columns")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     BEFORE_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    RENAMED_FROM_FIELD_NUMBER: _ClassVar[int]
+    DROPPED_COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    RENAMED_COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    ADDED_COLUMNS_FIELD_NUMBER: _ClassVar[int]
     table: str
     before: str
     after: str
-    def __init__(self, table: _Optional[str] = ..., before: _Optional[str] = ..., after: _Optional[str] = ...) -> None: ...
+    renamed_from: str
+    dropped_columns: _containers.RepeatedScalarFieldContainer[str]
+    renamed_columns: _containers.RepeatedCompositeFieldContainer[RenamedColumn]
+    added_columns: _containers.RepeatedCompositeFieldContainer[AddedColumn]
+    def __init__(self, table: _Optional[str] = ..., before: _Optional[str] = ..., after: _Optional[str] = ..., renamed_from: _Optional[str] = ..., dropped_columns: _Optional[_Iterable[str]] = ..., renamed_columns: _Optional[_Iterable[_Union[RenamedColumn, _Mapping]]] = ..., added_columns: _Optional[_Iterable[_Union[AddedColumn, _Mapping]]] = ...) -> None: ...
+
+class RenamedColumn(_message.Message):
+    __slots__ = ("before", "after")
+    BEFORE_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    before: str
+    after: str
+    def __init__(self, before: _Optional[str] = ..., after: _Optional[str] = ...) -> None: ...
+
+class AddedColumn(_message.Message):
+    __slots__ = ("name", "value")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    value: Value
+    def __init__(self, name: _Optional[str] = ..., value: _Optional[_Union[Value, _Mapping]] = ...) -> None: ...
 
 class Columns(_message.Message):
     __slots__ = ("columns",)

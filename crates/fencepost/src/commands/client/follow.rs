@@ -52,6 +52,9 @@ pub struct Args {
     /// Like --rows, and a volume without a cursor starts with all the rows that it has.
     #[arg(long, env = "FENCEPOST_SNAPSHOT", conflicts_with = "start_at_head", value_parser = FalseyValueParser::new())]
     snapshot: bool,
+    /// Like --rows, and every row of an altered or renamed table is printed again.
+    #[arg(long, env = "FENCEPOST_RESTATE", value_parser = FalseyValueParser::new())]
+    restate: bool,
     /// Stops after this many commits.
     #[arg(long, env = "FENCEPOST_LIMIT")]
     limit: Option<u64>,
@@ -69,7 +72,7 @@ enum DetailName {
 
 impl Args {
     fn has_rows(&self) -> bool {
-        self.rows || self.snapshot || !self.table.is_empty()
+        self.rows || self.snapshot || self.restate || !self.table.is_empty()
     }
 
     fn print(&self, event: &Event, out: &mut Output) -> std::io::Result<()> {
@@ -92,6 +95,9 @@ impl Args {
         });
         if self.has_rows() {
             follow = follow.interleave();
+        }
+        if self.restate {
+            follow = follow.restate();
         }
         if self.snapshot {
             follow = follow.snapshot();

@@ -118,7 +118,8 @@ impl Sink<'_> {
     fn request(&self) -> Result<Follow> {
         let (Args { table, volume, prefix, .. }, expired) = (self.args, &self.notes.expired);
         let cursors = self.target.checkpoint().cursors()?;
-        let mut follow = table.iter().fold(Follow::new().interleave(), |all, it| all.table(it));
+        let mut follow =
+            table.iter().fold(Follow::new().interleave().restate(), |all, it| all.table(it));
         if self.args.snapshot {
             follow = follow.snapshot();
         }
