@@ -2,11 +2,13 @@
 //!
 //! Writers run strictly one after another, so the time between two of them limits a volume's rate as
 //! much as their SQL does. Here a writer's commit is sent, the next gets its seat in the turn, and
-//! its SQL starts, all without waking another thread.
+//! its SQL starts, all without waking another thread. While all of them wait, the desk has no
+//! thread, so any number of volumes can have queues.
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::task::{Context, Poll, Wake, Waker};
 
 use futures::channel::{mpsc, oneshot};
 use futures::future::{BoxFuture, FutureExt};
@@ -23,7 +25,40 @@ struct Job {
     waker: AtomicWaker,
 }
 
-/// The thread is there only while it has work.
+/// A future that is polled on a blocking thread each time that it is woken.
+///
+/// It is no task of Tokio's, inside which it could not block on a read.
+struct Shift {
+    /// `None` once it is done.
+    future: Mutex<Option<BoxFuture<'static, ()>>>,
+    /// Not 0 while a thread polls it, or is about to.
+    wakes: AtomicUsize,
+    threads: Handle,
+    runtime: Handle,
+}
+
+impl Wake for Shift {
+    fn wake(self: Arc<Self>) {
+        if self.wakes.fetch_add(1, SeqCst) == 0 {
+            self.threads.clone().spawn_blocking(move || self.work());
+        }
+    }
+}
+
+impl Shift {
+    fn work(self: Arc<Self>) {
+        let (_entered, waker) = (self.runtime.enter(), Waker::from(self.clone()));
+        loop {
+            let (wakes, cx) = (self.wakes.load(SeqCst), &mut Context::from_waker(&waker));
+            self.future.lock().take_if(|future| future.poll_unpin(cx).is_ready());
+            if self.wakes.compare_exchange(wakes, 0, SeqCst, SeqCst).is_ok() {
+                return;
+            }
+        }
+    }
+}
+
+/// It has a [`Shift`] only while it has work.
 #[derive(Default)]
 pub struct Desk(Mutex<Option<mpsc::UnboundedSender<Arc<Job>>>>);
 
@@ -85,11 +120,8 @@ impl Desk {
         let ((sender, receiver), runtime) = (mpsc::unbounded(), Handle::current());
         sender.unbounded_send(job).expect("the receiver is at hand");
         *jobs = Some(sender);
-        threads.spawn_blocking(move || {
-            let _entered = runtime.enter();
-            // Not Tokio's, inside which the work could not block on a read.
-            futures::executor::block_on(serve(receiver));
-        });
+        let future = Mutex::new(Some(serve(receiver).boxed()));
+        Arc::new(Shift { future, wakes: 0.into(), threads: threads.clone(), runtime }).wake();
     }
 }
 
@@ -140,5 +172,19 @@ mod tests {
         assert_eq!(blocked.await, Err(Late::Running));
         assert_eq!(desk.run(&threads, after(60_000), async { 7 }).await, Ok(7));
         release.send(()).unwrap();
+    }
+
+    #[test]
+    fn work_that_waits_leaves_its_thread_to_other_desks() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.max_blocking_threads(1).enable_time().build().unwrap();
+        runtime.block_on(async {
+            let (desks, threads) = ([Desk::default(), Desk::default()], Handle::current());
+            let (deadline, (seat, seated)) =
+                (Instant::now() + Duration::from_secs(60), oneshot::channel());
+            let waits = desks[0].run(&threads, deadline, seated);
+            let seats = desks[1].run(&threads, deadline, async { seat.send(7) });
+            assert_eq!(futures::join!(waits, seats), (Ok(Ok(7)), Ok(Ok(()))));
+        });
     }
 }

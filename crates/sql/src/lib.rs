@@ -26,6 +26,7 @@ mod failure;
 mod ids;
 mod likely;
 pub mod limits;
+pub mod meters;
 mod patience;
 mod pipeline;
 mod recovery;

@@ -16,6 +16,7 @@ use crate::desk::Late;
 use crate::hrana::{StreamRequest, StreamResult};
 use crate::ids::Ids;
 use crate::limits::ANSWER_TIME_MAX;
+use crate::meters::METERS;
 use crate::pipeline::Pipeline;
 use crate::recovery::{Saved, Terms, commit_of, tenure_of};
 use crate::session::{Ending, Session};
@@ -173,7 +174,9 @@ impl Runner {
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
     pub async fn run(&self, request: Request, began: Instant) -> Result<Reply, Failure> {
         let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
-        match (self.run_until(&request, deadline).await, &request.terms) {
+        let outcome = self.run_until(&request, deadline).await;
+        METERS.count_request(&request, outcome.as_ref().err());
+        match (outcome, &request.terms) {
             (Ok(Reply { saved: None, .. }) | Err(_), Terms::Replay(commit)) => {
                 Err(Failure::results_lost(commit))
             }
@@ -205,11 +208,13 @@ impl Runner {
             let misses = if rehearsals < REHEARSALS_MAX { Misses::GiveWay } else { Misses::Wait };
             match self.attempt(next(None, misses), writes).await {
                 Err(failure) if failure.is_cold() => {
+                    METERS.count_rerun("cold");
                     let rehearsal = self.rehearse(next(None, Misses::Rehearse));
                     timeout_at(deadline, rehearsal).await.map_err(|_| late())??;
                     (writes, rehearsals) = (true, rehearsals + 1);
                 }
                 Err(failure) if failure.is_lost() && Instant::now() < deadline => {
+                    METERS.count_rerun(if writes { "conflict" } else { "unforeseen_write" });
                     // Only writers conflict.
                     writes = true;
                 }
@@ -251,8 +256,10 @@ impl Runner {
     /// Runs a writer at its volume's desk.
     async fn in_new_turn(&self, attempt: Attempt) -> Result<Ran, Failure> {
         let (volume, request) = (attempt.volume.clone(), attempt.request.clone());
+        let asked_at = Instant::now();
         let run = volume.desk.run(self.writer_threads.handle(), attempt.deadline, async move {
             let turn = attempt.request.terms.turn(&attempt.remote).await?;
+            METERS.got_turn(asked_at);
             let mut ran = attempt.run(Some(turn))?;
             // This sends the commit and seats the next writer. The request's own task waits.
             let _ = futures::poll!(&mut ran.durable);
@@ -299,7 +306,7 @@ impl Attempt {
         // A rehearsal leaves the writers' connection to them.
         let is_real = misses != Misses::Rehearse;
         let in_turn = is_real && source.as_ref().is_some_and(|source| source.turn.is_some());
-        let was_open = open.is_some();
+        let (was_open, began) = (open.is_some(), Instant::now());
         let session = open.or_else(|| volume.take_session(in_turn));
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
@@ -312,6 +319,7 @@ impl Attempt {
             let results = pipeline.run(&request.requests)?;
             session.finish(&request.id).map(|ending| (session, results, ending))
         });
+        METERS.ran(began);
         let (mut session, results, ending) = outcome?;
         let grown = bytes.saturating_sub(std::mem::replace(&mut session.bytes, bytes));
         let is_open = !session.connection.is_autocommit();

@@ -16,6 +16,7 @@ use crate::disk::{Changed, Disk};
 use crate::failure::{Failure, Stop};
 use crate::ids::Found;
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
+use crate::meters::METERS;
 use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement};
 use crate::transcript::Transcript;
@@ -201,7 +202,11 @@ impl Session {
 
     fn move_to(&mut self, turn: Source, must_restart: bool) -> Result<(), Failure> {
         if must_restart {
-            self.owed = Some(self.transcript.take().ok_or(Failure::lost(turn.head.lsn))?);
+            self.owed = self.transcript.take();
+            if self.owed.is_none() {
+                METERS.count_replay("impossible");
+                return Err(Failure::lost(turn.head.lsn));
+            }
             self.connection.roll_back()?;
         }
         self.show(turn)

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::limits::{IDLE_TIME_MAX, STREAMS_MAX};
+use crate::meters::{METERS, Open};
 use crate::patience::Patience;
 use crate::session::Session;
 use crate::source::Remote;
@@ -84,6 +85,7 @@ struct Held {
     /// The connection with its open transaction.
     session: Option<Session>,
     since: Instant,
+    _open: Option<Open>,
     _texts: Charge,
     _expiry: AbortOnDropHandle<()>,
 }
@@ -161,19 +163,21 @@ impl Streams {
             session.as_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
         let gives_way_at = since + self.patience.lock().of(volume, since);
         let provisional = session.as_mut().and_then(Session::provisional_state);
-        let settings = stream.settings;
+        let (settings, _open) = (stream.settings, session.is_some().then(|| METERS.open()));
         let (number, all, mut locked) = (rand::random(), self.held.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep_until(gives_way_at.min(expires_at)).await;
             let turn =
                 all.lock().get_mut(&number).and_then(|held| held.session.as_mut()?.give_way());
+            METERS.gave_way.inc_by(turn.is_some().into());
             drop(turn);
             sleep_until(expires_at).await;
-            let _dropped_outside_the_lock = all.lock().remove(&number);
+            let held = all.lock().remove(&number);
+            METERS.expired.inc_by(held.is_some_and(|held| held.session.is_some()).into());
         }));
         locked.insert(
             number,
-            Held { volume: volume.clone(), stream, session, since, _texts: texts, _expiry },
+            Held { volume: volume.clone(), stream, session, since, _open, _texts: texts, _expiry },
         );
         Some(Baton::Held { number, settings, provisional })
     }

@@ -17,6 +17,7 @@ mod fields;
 mod incoming;
 mod outgoing;
 mod pool;
+mod shares;
 mod sizes;
 mod standing;
 
@@ -33,6 +34,7 @@ pub use incoming::{Intake, SMALL_BYTES_MAX};
 pub use outgoing::Outgoing;
 pub use pool::Hold;
 use pool::Pool;
+pub use shares::Shares;
 pub use sizes::Budgets;
 use standing::{Standing, Tenant};
 

@@ -117,6 +117,7 @@ impl Meters {
         sheet.add_node(readings);
         sheet.add_lanes(&readings.cluster);
         sheet.add_lag(readings);
+        fencepost_sql::meters::register(&mut sheet.0);
         let mut text = String::new();
         encode(&mut text, &sheet.0).expect("a string takes any text");
         text

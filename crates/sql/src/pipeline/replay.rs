@@ -2,6 +2,7 @@
 
 use super::Pipeline;
 use crate::failure::{Failure, Stop};
+use crate::meters::METERS;
 use crate::transcript::{Step, Told, Transcript};
 
 /// How things stood before a statement.
@@ -72,10 +73,12 @@ impl Pipeline<'_> {
             };
             *self.charge = answer;
             if transcript.digest(told(&outcome, Option::as_ref)?) != *digest {
+                METERS.count_replay("changed");
                 return Err(self.session.lost());
             }
             self.track_functions()?;
         }
+        METERS.count_replay("same");
         self.session.transcript = Some(transcript);
         Ok(())
     }

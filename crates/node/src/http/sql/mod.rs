@@ -29,7 +29,7 @@ use super::request::{self, Params};
 use super::{LSN_HEADER, Refusal, error};
 use crate::access::Keys;
 use crate::api::Caller;
-use crate::bounds::{Budget, Budgets, SMALL_BYTES_MAX, Ticket};
+use crate::bounds::{Budgets, SMALL_BYTES_MAX, Shares, Ticket};
 use crate::{Parts, PeerNetwork};
 
 /// What a value, a list or an object may take while it is decoded.
@@ -41,7 +41,7 @@ const VALUES_MAX: usize = 1 << 20;
 pub struct Sql {
     runner: Runner,
     service: Arc<dyn Service>,
-    requests: Budget,
+    requests: Shares,
     address: String,
     keys: Keys,
     network: PeerNetwork,
@@ -103,7 +103,7 @@ impl Sql {
         Arc::new(Self {
             runner: Runner::new(service.clone()),
             service: service.clone(),
-            requests: Budget::new(budgets.sql_requests),
+            requests: Shares::new(budgets.sql_requests),
             address: address.clone(),
             keys: keys.clone(),
             network: PeerNetwork::new(address.clone(), keys.clone(), tls.clone()),
@@ -169,7 +169,7 @@ impl Sql {
         let Call { endpoint, volume, may_write, id, body } = call.clone();
         let decode = move || {
             let _ticket =
-                sql.requests.admit(3 * body.len() + VALUE_BYTES * count_values(&body)?)?;
+                sql.requests.admit(&volume, 3 * body.len() + VALUE_BYTES * count_values(&body)?)?;
             let body = escapes::undo_needless(&body);
             let PipelineReqBody { baton, requests } = match endpoint {
                 Endpoint::Pipeline => request::decode(&body)?,
@@ -192,7 +192,8 @@ impl Sql {
                 _ticket,
             })
         };
-        Ok(off_thread_if(is_large, decode).await?)
+        let decoded = off_thread_if(is_large, decode).await;
+        decoded.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
     }
 
     async fn run(
