@@ -12,13 +12,13 @@ use fencepost_core::{
 };
 use fencepost_history::History;
 use fencepost_service::{
-    At, CommitsSince, Feed, Follow, LaneStatus, Network, Service, Status, Transaction,
+    At, CommitsSince, Feed, Follow, Homes, LaneStatus, Network, Service, Status, Transaction,
 };
 use futures::stream::BoxStream;
 use tokio::time::{Instant, timeout};
 
 use crate::config::{Config, Env};
-use crate::edge::{Edge, Replicas, in_time};
+use crate::edge::{Directory, Edge, Replicas, in_time};
 use crate::lanes::{Departure, Lanes};
 use crate::links::{Linker, Routes};
 use crate::transport::{Detector, Path};
@@ -37,6 +37,7 @@ pub struct Engine {
     pub(crate) routes: Arc<Routes>,
     pub(crate) lanes: Arc<Lanes>,
     pub(crate) edge: Arc<Edge>,
+    homes: Arc<Directory>,
 }
 
 impl Engine {
@@ -69,7 +70,8 @@ impl Engine {
         Linker::start(env.clone(), routes.clone(), lanes.clone(), replicas.clone());
         env.host.detach(planning::run(env.clone(), lanes.clone(), routes.clone()));
         let edge = Edge::new(env.clone(), routes.clone(), replicas);
-        Arc::new(Self { env, routes, lanes, edge })
+        let homes = Directory::start(edge.clone());
+        Arc::new(Self { env, routes, lanes, edge, homes })
     }
 
     /// Ends feeds and passes this node's lanes on. Other requests are still served.
@@ -187,9 +189,8 @@ impl Service for Engine {
         in_time(self.edge.follow(request)).await
     }
 
-    fn sequencer(&self, volume: &VolumeName) -> Option<String> {
-        let link = self.routes.link_now(volume.shard()).filter(|link| link.hears_directly())?;
-        Some(link.report().sequencer.clone())
+    fn homes(&self) -> Option<&dyn Homes> {
+        Some(&*self.homes)
     }
 
     fn status(&self) -> Status {

@@ -6,6 +6,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod flow;
+mod homes;
 mod judge;
 mod load;
 mod loans;
@@ -19,6 +20,7 @@ mod sequencer;
 mod turns;
 mod volume;
 
+pub use homes::HOME_LAPSE;
 pub use load::{Demand, Load};
 pub use loans::Borrowed;
 pub use messages::*;

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, Head, Lsn, PageSet, Proposal, Result, Shard, Tenure, VolumeName};
+use fencepost_core::{
+    Commit, CommitId, Head, Lsn, PageSet, Proposal, Result, Shard, Tenure, VolumeName,
+};
 use fencepost_history::ShardHistory;
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +92,26 @@ pub enum Question {
     Tenure(Shard),
     /// A few other nodes that have committed to this volume, and so probably cache its pages.
     Writers(VolumeName),
+    /// The nodes that run a volume's SQL. Asking keeps a node among them.
+    Homes {
+        /// The volume.
+        volume: VolumeName,
+        /// The asker joins them if they are fewer than this.
+        seats: usize,
+        /// If set, it joins only in this tenure.
+        only_in: Option<Tenure>,
+    },
+    /// Accept no proposal with this id from now on.
+    Recall {
+        /// The volume.
+        volume: VolumeName,
+        /// The id.
+        id: CommitId,
+        /// The only tenure in which it can be proposed.
+        tenure: Tenure,
+        /// It can be proposed only on a state before this, and conflicts with any later commit.
+        until: Lsn,
+    },
 }
 
 impl Question {
@@ -99,6 +121,8 @@ impl Question {
             Self::Commit { proposal, .. } | Self::Confirm(proposal) => proposal.volume.shard(),
             Self::Head(volume)
             | Self::Writers(volume)
+            | Self::Homes { volume, .. }
+            | Self::Recall { volume, .. }
             | Self::Queued(volume, ..)
             | Self::Peek(volume, _)
             | Self::Turn(volume, ..) => volume.shard(),
@@ -199,6 +223,17 @@ pub enum Answer {
     Tenure(Tenure),
     /// For [`Question::Writers`]: their addresses, of the earliest first.
     Writers(Vec<String>),
+    /// For [`Question::Homes`]: their addresses in order, and a head that need not be fresh.
+    Homes(Vec<String>, Tenure, Head),
+    /// For [`Question::Recall`].
+    Recalled {
+        /// The sequencer's.
+        tenure: Tenure,
+        /// The volume's last durable LSN.
+        durable: Lsn,
+        /// The LSN of its last accepted commit.
+        tip: Lsn,
+    },
 }
 
 /// From a sequencer to a node.

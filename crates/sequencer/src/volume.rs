@@ -2,7 +2,7 @@
 
 use fencepost_core::{Head, Lsn, Stretch};
 
-use crate::{LinkId, loans::Loans, relays::Followers, turns::Turns};
+use crate::{LinkId, homes::Homes, loans::Loans, relays::Followers, turns::Turns};
 
 /// Enough to name one when another has failed and a third asks.
 const WRITERS_KEPT: usize = 3;
@@ -31,6 +31,7 @@ pub(crate) struct Volume {
     pub followers: Followers,
     /// The first few followers that committed.
     pub writers: Vec<LinkId>,
+    pub homes: Homes,
     pub loans: Loans,
     pub turns: Turns,
 }
@@ -91,6 +92,9 @@ impl Volume {
 
     /// Whether this is only the trace of a question about a volume that never existed.
     pub fn is_unused(&self) -> bool {
-        self.tip().lsn == Lsn::EMPTY && self.followers.is_empty() && self.turns.is_empty()
+        self.tip().lsn == Lsn::EMPTY
+            && self.followers.is_empty()
+            && self.turns.is_empty()
+            && !self.homes.has_recalls()
     }
 }

@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod homes;
 mod network;
 mod status;
 
@@ -17,6 +18,7 @@ use fencepost_core::{
 };
 use futures::stream::BoxStream;
 
+pub use homes::{Home, Homes, Permit};
 pub use network::{Connection, Network, PEER_PROTOCOL, Peer};
 pub use status::{LaneStatus, Member, Status};
 
@@ -105,9 +107,8 @@ pub trait Service: Send + Sync {
     /// Follows volumes from their cursors. The first item is [`FeedItem::Started`].
     async fn follow(&self, request: Follow) -> Result<Feed>;
 
-    /// The address of the volume's sequencer, while this node hears it directly. It is only a hint
-    /// of where turns are cheapest, and costs no I/O.
-    fn sequencer(&self, _volume: &VolumeName) -> Option<String> {
+    /// Where volumes' SQL runs. With `None`, all of it runs here.
+    fn homes(&self) -> Option<&dyn Homes> {
         None
     }
 

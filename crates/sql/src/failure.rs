@@ -42,7 +42,7 @@ impl Failure {
 
     /// The request made this commit, but its results cannot be had. To a client that gave no id,
     /// every code but `OUTCOME_UNKNOWN` means that nothing was saved.
-    pub(crate) fn results_lost(commit: &Commit) -> Self {
+    pub fn results_lost(commit: &Commit) -> Self {
         let lsn = commit.lsn();
         if commit.attributes.transaction().is_some() {
             return Self::already_saved(lsn);

@@ -22,6 +22,8 @@ use crate::sqlite::memory::Charge;
 /// An index that is behind reads this many runs of commits at once, each this long.
 const RUNS_AT_ONCE: usize = 8;
 const RUN_COMMITS: u64 = 2048;
+/// A standby looks at a volume's last commits each time that it has taken this many.
+const STANDBY_COMMITS: u64 = 256;
 
 type Indexes = Mutex<FxHashMap<VolumeName, Arc<AsyncMutex<Index>>>>;
 
@@ -49,6 +51,8 @@ struct Entry {
 struct Index {
     /// The last durable state that it covers.
     through: Head,
+    /// The head at a standby's last look.
+    looked_at: Lsn,
     /// Oldest first.
     entries: VecDeque<Entry>,
     lsns: HashMap<Key, Lsn>,
@@ -61,6 +65,25 @@ impl Ids {
         let indexes = Arc::default();
         tokio::spawn(sweep(Arc::downgrade(&indexes)));
         Self(indexes)
+    }
+
+    /// Keeps a volume's index near `head`, so that a standby's first sale need not read the history.
+    pub fn keep_up(&self, remote: Remote, head: Lsn) {
+        let index = self.0.lock().entry(remote.volume.clone()).or_default().clone();
+        let Ok(mut index) = index.try_lock_owned() else { return };
+        index.is_used = true;
+        if head.since(index.looked_at) < STANDBY_COMMITS {
+            return;
+        }
+        index.looked_at = head;
+        // What fails here is done by the next look, or by the first transaction with an id.
+        tokio::spawn(async move {
+            let recent = remote.commits(Lsn(head.0 - STANDBY_COMMITS), head).await?;
+            if recent.iter().any(|commit| commit.attributes.transaction().is_some()) {
+                index.catch_up(&remote, recent[recent.len() - 1].head).await?;
+            }
+            Ok::<_, Error>(())
+        });
     }
 
     /// Looks among the commits that `turn` sees.

@@ -1,45 +1,37 @@
-//! Finds out what became of a request that was passed to a sequencer, which then fell silent.
+//! The terms on which a request runs that another node has passed on.
 //!
-//! Such a request may run only in the tenure that its sender knew. So once a later tenure grants a
-//! turn, the request's commit is in the history or never will be. If it is not, the request runs
-//! afresh. If it is, its results were lost with the sequencer, and a *replay* makes them again: the
+//! It may commit only within its sender's [`Permit`]. So if this node falls silent, the sender can
+//! have the permit's sequencer refuse it, and then find its commit in the history or know that there
+//! never will be one. If there is one, its results were lost, and a *replay* makes them again: the
 //! request runs on the state before that commit, and counts only if it writes the very same bytes.
 
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use fencepost_core::{
-    Base, Commit, CommitId, Error, Have, Head, Lsn, Page, PageNo, PageSet, Proposal, Result, Tenure,
-};
-use fencepost_service::{At, CommitsSince, Outcome, Transaction};
-use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use fencepost_core::{Base, Commit, Error, Have, Head, Page, PageNo, PageSet, Proposal, Result};
+use fencepost_service::{At, CommitsSince, Outcome, Permit, Transaction};
 
-use crate::Failure;
-use crate::source::{Remote, Source};
+use crate::source::{Remote, Source, Turn};
+use crate::{Failure, Request};
 
-/// The pause between two looks at a volume whose sequencer has not changed yet.
-const LOOK_GAP: Duration = Duration::from_millis(100);
-
-/// A commit that is saved, and the tenure in which it was made.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Saved {
-    /// Its LSN.
-    pub lsn: Lsn,
-    /// That of the sequencer which granted its turn.
-    pub tenure: Tenure,
-}
-
-/// The turns in which a request that is known to write may start.
+/// The turns in which a request may commit.
 #[derive(Clone, Default)]
 pub enum Terms {
     /// Any.
     #[default]
     Any,
-    /// Those of one tenure. In another it is [declined](Failure::is_declined).
-    Within(Tenure),
-    /// None, as it has made this commit already. It is replayed.
+    /// Those that the permit covers. In another it is [declined](Failure::is_declined).
+    Within(Permit),
+    /// None, as it has made this commit already. See [`Request::replay`].
     Replay(Arc<Commit>),
+}
+
+impl Request {
+    /// Has it only make the results of its `commit` again.
+    pub fn replay(&mut self, commit: Arc<Commit>) {
+        (self.id, self.will_write) = (commit.id.clone(), true);
+        self.terms = Terms::Replay(commit);
+    }
 }
 
 impl Terms {
@@ -48,42 +40,17 @@ impl Terms {
             Self::Replay(commit) => Box::new(Replay::of(commit, remote).await?),
             Self::Any | Self::Within(_) => remote.begin().await?,
         };
-        match self {
-            Self::Within(tenure) if tenure_of(&*transaction) != *tenure => Err(Failure::declined()),
-            _ => Ok(Source::in_turn(transaction).await?),
-        }
+        let source = Source::in_turn(transaction).await?;
+        source.turn.iter().try_for_each(|turn| self.check(turn))?;
+        Ok(source)
     }
-}
 
-/// A replay has the default, which is earlier than any sequencer's.
-pub fn tenure_of(turn: &dyn Transaction) -> Tenure {
-    turn.base().tip.map(|tip| tip.tenure).unwrap_or_default()
-}
-
-/// The commit with `id`, of a request that was sent after `earlier` and bound to its tenure. It
-/// waits until there is one, or until there never will be.
-pub async fn commit_of(remote: &Remote, id: &CommitId, earlier: Saved) -> Option<Arc<Commit>> {
-    let mut searched = earlier.lsn;
-    loop {
-        let look = async {
-            let (tenure, head) = {
-                let turn = remote.begin().await?;
-                (tenure_of(&*turn), turn.commits_since(Have::default()).await?.durable)
-            };
-            while searched < head {
-                for commit in remote.commits(searched, head).await? {
-                    if commit.id == *id {
-                        return Ok(Some(Some(commit)));
-                    }
-                    searched = commit.lsn();
-                }
-            }
-            Ok::<_, Error>((tenure > earlier.tenure).then_some(None))
-        };
-        match look.await {
-            Ok(Some(verdict)) => return verdict,
-            Ok(None) | Err(_) => sleep(LOOK_GAP).await,
-        }
+    /// Must come before each commit is sent.
+    pub(crate) fn check(&self, turn: &Turn) -> Result<(), Failure> {
+        let Self::Within(permit) = self else { return Ok(()) };
+        let is_covered = turn.transaction.base().tip.is_some_and(|tip| tip.tenure == permit.tenure)
+            && turn.state.lsn < permit.until();
+        if is_covered { Ok(()) } else { Err(Failure::declined()) }
     }
 }
 

@@ -4,7 +4,7 @@ mod rehearsal;
 
 use std::{pin::Pin, sync::Arc};
 
-use fencepost_core::{CommitId, Error, Lsn, PageSet, Proposal, Tenure, VolumeName};
+use fencepost_core::{CommitId, Error, Lsn, PageSet, Proposal, VolumeName};
 use fencepost_service::{Outcome, Service};
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -18,7 +18,7 @@ use crate::ids::Ids;
 use crate::limits::ANSWER_TIME_MAX;
 use crate::meters::METERS;
 use crate::pipeline::Pipeline;
-use crate::recovery::{Saved, Terms, commit_of, tenure_of};
+use crate::recovery::Terms;
 use crate::session::{Ending, Session};
 use crate::source::{Remote, Source, Turn};
 use crate::sqlite::memory::{self, AnswerCharge, Charge, Overdraft};
@@ -63,8 +63,8 @@ pub struct Reply {
     pub results: Vec<StreamResult>,
     /// Its commit, or the durable state that it read. `None` inside a transaction that writes.
     pub lsn: Option<Lsn>,
-    /// The commit that it made.
-    pub saved: Option<Saved>,
+    /// Whether `lsn` is a commit that it made.
+    pub has_saved: bool,
     charge: AnswerCharge,
     _overdraft: Option<Overdraft>,
 }
@@ -123,8 +123,7 @@ struct Ran {
     results: Vec<StreamResult>,
     charge: AnswerCharge,
     overdraft: Option<Overdraft>,
-    /// The tenure of its turn, if it commits.
-    commits: Option<Tenure>,
+    commits: bool,
     /// See [`settle`]. Nothing is sent until it is polled.
     durable: MaybeDone<BoxFuture<'static, Result<Option<Lsn>, Error>>>,
 }
@@ -145,30 +144,9 @@ impl Runner {
         }
     }
 
-    /// The commit that was noted last, if other nodes write the volume so often that all had better
-    /// send their SQL to one.
-    pub fn last_saved_if_busy(&self, volume: &VolumeName) -> Option<Saved> {
-        self.volumes.get(volume).last_saved_if_busy()
-    }
-
-    /// Notes a commit that a client of this node has made, wherever it ran.
-    pub fn note_commit(&self, volume: &VolumeName, saved: Saved) {
-        self.volumes.get(volume).note_commit(saved);
-    }
-
-    /// The terms on which a request can run here, after another node got it and fell silent. That
-    /// node could run it only [within](Terms::Within) the tenure of `earlier`.
-    pub async fn recover(
-        &self,
-        request: &Request,
-        earlier: Saved,
-        began: Instant,
-    ) -> Result<Terms, Failure> {
-        let remote = self.remote(request);
-        match timeout_at(began + ANSWER_TIME_MAX, commit_of(&remote, &request.id, earlier)).await {
-            Ok(commit) => Ok(commit.map_or(Terms::Any, Terms::Replay)),
-            Err(_) => Err(Failure::unknown(request.id.clone())),
-        }
+    /// Gets ready to run a volume's SQL in place of its home. `head` is a recent durable LSN.
+    pub fn stand_by(&self, volume: &VolumeName, head: Lsn) {
+        self.ids.keep_up(self.remote(volume), head);
     }
 
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
@@ -177,7 +155,7 @@ impl Runner {
         let outcome = self.run_until(&request, deadline).await;
         METERS.count_request(&request, outcome.as_ref().err());
         match (outcome, &request.terms) {
-            (Ok(Reply { saved: None, .. }) | Err(_), Terms::Replay(commit)) => {
+            (Ok(Reply { has_saved: false, .. }) | Err(_), Terms::Replay(commit)) => {
                 Err(Failure::results_lost(commit))
             }
             (outcome, _) => outcome,
@@ -185,7 +163,7 @@ impl Runner {
     }
 
     async fn run_until(&self, request: &Arc<Request>, deadline: Instant) -> Result<Reply, Failure> {
-        let remote = self.remote(request);
+        let remote = self.remote(&request.volume);
         let resumed = timeout_at(deadline, self.streams.resume(request, &remote));
         let (stream, open) = resumed.await.map_err(|_| late())??;
         let (mut writes, mut rehearsals) = (request.will_write, 0);
@@ -215,6 +193,10 @@ impl Runner {
                 }
                 Err(failure) if failure.is_lost() && Instant::now() < deadline => {
                     METERS.count_rerun(if writes { "conflict" } else { "unforeseen_write" });
+                    // Its sender may have recalled it, and then every run would be refused.
+                    if writes && matches!(request.terms, Terms::Within(_)) {
+                        return Err(Failure::declined());
+                    }
                     // Only writers conflict.
                     writes = true;
                 }
@@ -223,12 +205,8 @@ impl Runner {
         }
     }
 
-    fn remote(&self, request: &Request) -> Remote {
-        Remote {
-            service: self.service.clone(),
-            volume: request.volume.clone(),
-            ids: self.ids.clone(),
-        }
+    fn remote(&self, volume: &VolumeName) -> Remote {
+        Remote { service: self.service.clone(), volume: volume.clone(), ids: self.ids.clone() }
     }
 
     async fn attempt(&self, mut attempt: Attempt, writes: bool) -> Result<Reply, Failure> {
@@ -245,12 +223,11 @@ impl Runner {
         drop(timeout_at(deadline, &mut durable).await);
         let lsn = match Pin::new(&mut durable).take_output() {
             Some(lsn) => lsn?,
-            None if commits.is_some() => return Err(Failure::unknown(request.id.clone())),
+            None if commits => return Err(Failure::unknown(request.id.clone())),
             None => return Err(late()),
         };
         let baton = self.streams.suspend(&request.volume, stream, open, texts);
-        let saved = lsn.zip(commits).map(|(lsn, tenure)| Saved { lsn, tenure });
-        Ok(Reply { baton, results, lsn, saved, charge, _overdraft: overdraft })
+        Ok(Reply { baton, results, lsn, has_saved: commits, charge, _overdraft: overdraft })
     }
 
     /// Runs a writer at its volume's desk.
@@ -340,8 +317,8 @@ impl Attempt {
             None
         };
         let commits = match &ending {
-            Ending::Commit(turn, _) => Some(tenure_of(&*turn.transaction)),
-            _ => None,
+            Ending::Commit(turn, _) => request.terms.check(turn).map(|()| true)?,
+            _ => false,
         };
         Ok(Ran {
             stream,

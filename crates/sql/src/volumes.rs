@@ -1,17 +1,16 @@
-//! What a node keeps for each volume that has had SQL lately: idle connections, and its pace.
+//! What a node keeps for each volume that has had SQL lately: its desk, and idle connections.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fencepost_core::{Lsn, VolumeName};
+use fencepost_core::VolumeName;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::desk::Desk;
 use crate::limits::node_bytes_max;
-use crate::recovery::Saved;
 use crate::runner::Stage;
 use crate::session::Session;
 use crate::sqlite::memory;
@@ -20,11 +19,6 @@ use crate::sqlite::memory;
 const READERS_MAX: usize = 8;
 /// A volume without requests is forgotten after this, or after twice this.
 const SWEEP_GAP: Duration = Duration::from_secs(15);
-/// A volume is busy while other nodes commit to it this often. Below that, turns seldom queue.
-const BUSY_PER_S: f64 = 25.0;
-/// The rate is measured over at least this long, and is believed for the second.
-const PACE_SPAN: Duration = Duration::from_millis(250);
-const BUSY_SPAN: Duration = Duration::from_secs(5);
 
 pub struct Volumes(Arc<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>);
 
@@ -41,8 +35,6 @@ struct State {
     writer: Option<Session>,
     readers: Vec<Session>,
     is_used: bool,
-    pace: Pace,
-    last_saved: Option<Saved>,
 }
 
 impl Volumes {
@@ -95,60 +87,5 @@ impl Volume {
         let _dropped_outside_the_lock =
             (state.readers.len() > READERS_MAX).then(|| state.readers.remove(0));
         drop(state);
-    }
-
-    pub fn last_saved_if_busy(&self) -> Option<Saved> {
-        let state = self.state.lock();
-        state.last_saved.filter(|_| state.pace.is_busy(Instant::now()))
-    }
-
-    pub fn note_commit(&self, saved: Saved) {
-        let mut state = self.state.lock();
-        state.pace.note(saved.lsn, Instant::now());
-        state.last_saved = Some(saved);
-    }
-}
-
-/// How fast others write a volume, going by the LSNs that this node's own clients get.
-#[derive(Default)]
-struct Pace {
-    /// The start of the measurement, and the commits of this node's clients since.
-    start: Option<(Lsn, Instant)>,
-    own: u64,
-    busy_until: Option<Instant>,
-}
-
-impl Pace {
-    fn note(&mut self, lsn: Lsn, now: Instant) {
-        let (first, since) = *self.start.get_or_insert((lsn, now));
-        self.own += u64::from(lsn > first);
-        if now - since >= PACE_SPAN {
-            let others = lsn.0.saturating_sub(first.0 + self.own);
-            if others as f64 >= BUSY_PER_S * (now - since).as_secs_f64() {
-                self.busy_until = Some(now + BUSY_SPAN);
-            }
-            (self.start, self.own) = (Some((lsn, now)), 0);
-        }
-    }
-
-    fn is_busy(&self, now: Instant) -> bool {
-        self.busy_until.is_some_and(|until| now < until)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_other_nodes_commits_make_a_volume_busy() {
-        let start = Instant::now();
-        let at = |step: u64| start + Duration::from_millis(10 * step);
-        for (lsns_per_step, is_busy) in [(1, false), (2, true)] {
-            let mut pace = Pace::default();
-            (0..100).for_each(|step| pace.note(Lsn(step * lsns_per_step), at(step)));
-            assert_eq!(pace.is_busy(at(100)), is_busy);
-            assert!(!pace.is_busy(at(100) + BUSY_SPAN));
-        }
     }
 }

@@ -8,6 +8,7 @@ mod disk;
 mod eviction;
 mod feed;
 mod foresight;
+mod homes;
 mod misses;
 mod peeks;
 mod portions;
@@ -32,6 +33,7 @@ use tokio::sync::Semaphore;
 
 use crate::{config::Env, links::Routes};
 pub use disk::{Disk, Files};
+pub use homes::Directory;
 pub use replicas::Replicas;
 
 /// Calls to siblings at once. Each takes a connection.

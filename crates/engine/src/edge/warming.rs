@@ -100,6 +100,12 @@ impl Windows {
 }
 
 impl Edge {
+    /// Has all of a volume wanted here, as its standby home does.
+    pub(super) fn keep_warm(self: &Arc<Self>, replica: &Arc<Replica>) {
+        replica.warmth.lock().is_wanted = true;
+        self.start_pass(replica);
+    }
+
     /// Waits for a `turn`. Where writers queue, each miss holds up all of them, and those on other
     /// nodes cannot even miss until their turn comes. So the whole volume is wanted at once.
     pub(super) async fn warm_if_queued<T>(

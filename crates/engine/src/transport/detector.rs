@@ -4,15 +4,16 @@
 //! links and calls to one peer share what is known of it. While this node is late itself, all peers
 //! get longer. So does a lane's sequencer when replacing it is unlikely to help.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use fencepost_bucket::Host;
 use fencepost_core::Lane;
 use fencepost_log::Epoch;
 use fencepost_service::Network;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Call, encode};
 
@@ -219,17 +220,24 @@ impl Detector {
         HESITATION * ((1 << recent) - 1) + HESITATION_IF_MOST_ARE_SLOW * most_are_slow.into()
     }
 
-    /// Makes a call, and gives it up if the peer is silent. An answer may need long work, so a peer
-    /// that owes one is pinged to tell.
+    /// Makes a call, and gives it up if the peer is silent.
     pub async fn ask(&self, address: &str, call: &Call) -> Option<Bytes> {
-        let (health, mut answer) = (self.health(address), self.network.call(address, encode(call)));
+        let (health, answer) = (self.health(address), self.network.call(address, encode(call)));
+        health.asked();
+        match select(answer, pin!(self.suspect(address))).await {
+            Either::Left((answer, _)) => answer.ok().inspect(|_| health.heard()),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Ends when a peer that owes an answer is silent. That may need long work, so it is pinged to tell.
+    pub async fn suspect(&self, address: &str) {
+        let health = self.health(address);
         loop {
             health.asked();
-            if let Ok(answer) = timeout(CALL_LOOK_GAP, &mut answer).await {
-                return answer.ok().inspect(|_| health.heard());
-            }
+            sleep(CALL_LOOK_GAP).await;
             if health.is_silent() {
-                return None;
+                return;
             }
             self.ping(address, &health);
         }

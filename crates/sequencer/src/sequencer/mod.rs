@@ -279,6 +279,15 @@ impl Sequencer {
             }
             Question::Tenure(_) => self.answer(asker, Ok(Answer::Tenure(tenure))),
             Question::Writers(name) => self.answer(asker, Ok(self.writers(&name, asker.link))),
+            Question::Homes { volume, seats, only_in } => {
+                let seats = if only_in.is_none_or(|only| only == tenure) { seats } else { 0 };
+                let homes = self.homes(&volume, asker.link, seats);
+                self.answer(asker, Ok(homes));
+            }
+            Question::Recall { volume, id, tenure, until } => {
+                let recalled = self.recall(&volume, id, tenure, until);
+                self.answer(asker, Ok(recalled));
+            }
             Question::Locate(locate) if !locate.fresh => {
                 self.answer(asker, Ok(self.locate(&locate)))
             }

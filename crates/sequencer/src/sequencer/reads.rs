@@ -1,6 +1,6 @@
 //! What the sequencer tells readers. Only durable commits are shown.
 
-use fencepost_core::{Head, Lsn, Shard, VolumeName};
+use fencepost_core::{CommitId, Head, Lsn, Shard, Tenure, VolumeName};
 
 use super::{Asker, Sequencer, deferred::Deferred};
 use crate::{Answer, LinkId, Locate, Located, Reply, volume::Volume};
@@ -64,6 +64,31 @@ impl Sequencer {
         let links = volume.into_iter().flat_map(|volume| &volume.writers);
         let others = links.filter(|link| **link != except);
         Answer::Writers(others.filter_map(|link| self.addresses.get(link).cloned()).collect())
+    }
+
+    pub(super) fn homes(&mut self, name: &VolumeName, asker: LinkId, seats: usize) -> Answer {
+        let Some(shard) = self.shards.get_mut(&name.shard()) else { return Answer::NotHere };
+        let (tenure, volume, addresses) = (shard.tenure, shard.volume(name), &self.addresses);
+        let links = volume.homes.claim(asker, seats, self.now, |link| addresses.contains_key(link));
+        let homes = links.filter_map(|link| addresses.get(&link).cloned()).collect();
+        Answer::Homes(homes, tenure, volume.head())
+    }
+
+    /// It needs no lease: a deposed sequencer's tip still has all that was saved in its tenure.
+    pub(super) fn recall(
+        &mut self,
+        name: &VolumeName,
+        id: CommitId,
+        of: Tenure,
+        until: Lsn,
+    ) -> Answer {
+        let Some(shard) = self.shards.get_mut(&name.shard()) else { return Answer::NotHere };
+        let (tenure, volume) = (shard.tenure, shard.volume(name));
+        let tip = volume.tip().lsn;
+        if tenure == of {
+            volume.homes.recall(id, until, tip);
+        }
+        Answer::Recalled { tenure, durable: volume.durable, tip }
     }
 
     /// A node that is ahead has most likely had a successor's commits, as through a relay. So it is

@@ -20,7 +20,7 @@ use fencepost_sql::hrana::{
     CursorReqBody, PipelineReqBody, PipelineRespBody, StreamResponse, StreamResult,
 };
 use fencepost_sql::{
-    Baton, Failure, Reply, Request, Runner, Saved, Terms, limits::BODY_BYTES_MAX, will_write,
+    Baton, Failure, Reply, Request, Runner, Terms, limits::BODY_BYTES_MAX, will_write,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -68,7 +68,7 @@ struct Call {
 struct Answered {
     body: Bytes,
     lsn: Option<Lsn>,
-    saved: Option<Saved>,
+    has_saved: bool,
 }
 
 /// A call's request, and the node that holds its stream, if one does.
@@ -127,7 +127,7 @@ impl Sql {
             .route(Call { endpoint, volume: volume.clone(), may_write, id, body: body.into() })
             .await?;
         // As with pages, only a large read is refused, so that downloads do not stop sales.
-        let has_only_read = answered.lsn.is_some() && answered.saved.is_none();
+        let has_only_read = answered.lsn.is_some() && !answered.has_saved;
         if has_only_read && answered.body.len() > SMALL_BYTES_MAX {
             caller.client().check_room()?;
         }
@@ -135,31 +135,26 @@ impl Sql {
         let mut response = (json, answered.body).into_response();
         if let Some(lsn) = answered.lsn {
             response.headers_mut().insert(LSN_HEADER, lsn.0.into());
+            self.service.homes().inspect(|homes| homes.note_lsn(&volume, lsn));
         }
-        if let Some(saved) = answered.saved {
-            self.runner.note_commit(&volume, saved);
+        if answered.has_saved {
             caller.count_commit(began);
         }
         Ok(response)
     }
 
-    /// Runs a call where its stream is held. A busy volume's writers all go to its sequencer, where
-    /// a turn costs no round trip and one connection's cache stays good.
+    /// Runs a call where its stream is held, or else at its volume's home.
     async fn route(self: &Arc<Self>, call: Call) -> Result<Answered, Failure> {
         let began = Instant::now();
         let decoded = self.decode(&call).await?;
-        let is_other = |place: &String| *place != self.address;
-        if let Some(holder) = &decoded.holder {
-            if is_other(holder)
-                && let Some(answer) = self.ask_holder(holder, &call, began).await
-            {
-                return answer;
+        match (self.service.homes(), &decoded.holder) {
+            (Some(homes), None) => return self.run_at_home(homes, call, decoded, began).await,
+            (Some(homes), Some(holder)) if *holder != self.address => {
+                if let Some(answer) = self.ask_holder(homes, holder, &call, began).await {
+                    return answer;
+                }
             }
-        } else if decoded.request.will_write
-            && let Some(earlier) = self.runner.last_saved_if_busy(&call.volume)
-            && let Some(home) = self.service.sequencer(&call.volume).filter(is_other)
-        {
-            return self.run_at_home(&home, &call, decoded, earlier, began).await;
+            _ => {}
         }
         self.run(call.endpoint, decoded, began).await
     }
@@ -243,7 +238,7 @@ fn encode(endpoint: Endpoint, baton: Option<String>, mut reply: Reply) -> Answer
         }
         Endpoint::Cursor => cursor::lines(baton, results),
     };
-    Answered { body: body.expect("results are plain JSON").into(), lsn, saved: reply.saved }
+    Answered { body: body.expect("results are plain JSON").into(), lsn, has_saved: reply.has_saved }
 }
 
 /// Keeps long work off the threads that serve requests.

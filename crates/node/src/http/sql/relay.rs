@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use fencepost_core::{Error, Tenure};
-use fencepost_sql::{Failure, Saved, Terms};
+use fencepost_core::{Commit, CommitId, Error, Lsn};
+use fencepost_service::{Homes, Permit};
+use fencepost_sql::{Failure, Terms, limits::ANSWER_TIME_MAX};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -13,25 +14,35 @@ use super::{Answered, Call, Decoded, Sql};
 use crate::api::DEADLINE;
 use crate::peer::{SQL_ROUTE, Unanswered};
 
-/// How often a node that waits for the sequencer's answer checks that it still is the sequencer.
-const LOOK_GAP: Duration = Duration::from_millis(100);
-/// One that has only passed the volume on answers within this. One that is frozen does not.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
-/// A sequencer declines a call that took longer to reach it, as it might commit long after its
-/// sender has given up. The sender then runs it, so clocks that disagree cost only speed.
+/// A home declines a call that took longer to reach it, as its sender has probably recalled it.
+/// Clocks that disagree cost only speed.
 const TRANSIT_MAX: Duration = Duration::from_secs(2);
+/// A call is passed on so many times at most, and then runs here.
+const PASSES_MAX: usize = 4;
+/// No other node can go on with an open transaction, so a suspected holder gets this much longer.
+const HOLDER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Question {
     call: Call,
-    /// For a sequencer: the only tenure in which the call may run, and when it was sent.
-    terms: Option<(Tenure, SystemTime)>,
+    purpose: Purpose,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Purpose {
+    /// To go on with a stream that the receiver holds.
+    Resume,
+    /// To run at the volume's home.
+    Run { from: String, permit: Permit, sent_at: SystemTime },
+    /// To make the results of its commit at this LSN again.
+    Replay(Lsn),
 }
 
 enum Relayed {
     Answered(Result<Answered, Failure>),
-    /// It has not run and never will.
-    NotRun,
+    /// It has saved nothing and never will, as its permit was too old.
+    Declined,
+    NotSent,
     Silent,
 }
 
@@ -39,57 +50,108 @@ impl Sql {
     /// `None` if the call has not left this node. Its stream then counts as expired.
     pub(super) async fn ask_holder(
         &self,
+        homes: &dyn Homes,
         holder: &str,
         call: &Call,
         began: Instant,
     ) -> Option<Result<Answered, Failure>> {
-        match self.relay(holder, Question { call: call.clone(), terms: None }, began).await {
+        match self.relay(homes, holder, call, Purpose::Resume, began + DEADLINE).await {
             Relayed::Answered(answer) => Some(answer),
-            Relayed::NotRun => None,
+            Relayed::Declined | Relayed::NotSent => None,
             Relayed::Silent if call.may_write.is_err() => Some(Err(Failure::expired())),
             Relayed::Silent => Some(Err(Failure::unknown(call.id.clone()))),
         }
     }
 
-    /// Runs a writer at its volume's sequencer, `home`, or here if that fails. `earlier` is a commit
-    /// of the volume from before the call.
+    /// Runs a call at its volume's home, which may be this node. If a home falls silent, the call is
+    /// recalled, and goes to the next under a new id.
     pub(super) async fn run_at_home(
         &self,
-        home: &str,
-        call: &Call,
+        homes: &dyn Homes,
+        mut call: Call,
         mut decoded: Decoded,
-        earlier: Saved,
         began: Instant,
     ) -> Result<Answered, Failure> {
-        let terms = Some((earlier.tenure, SystemTime::now()));
-        let deposed = async {
-            while self.service.sequencer(&call.volume).is_none_or(|sequencer| sequencer == home) {
-                sleep(LOOK_GAP).await;
+        let (volume, deadline) = (call.volume.clone(), began + ANSWER_TIME_MAX);
+        for _ in 0..PASSES_MAX {
+            let Ok(Some(home)) = timeout_at(deadline, homes.find(&volume)).await else { break };
+            if home.has_standby_here {
+                self.runner.stand_by(&volume, home.permit.after);
             }
-            sleep(HANDOVER_PATIENCE).await;
-        };
-        let relayed = tokio::select! {
-            relayed = self.relay(home, Question { call: call.clone(), terms }, began) => relayed,
-            () = deposed => Relayed::Silent,
-        };
-        decoded.request.terms = match relayed {
-            Relayed::Answered(answer) => return answer,
-            Relayed::NotRun => Terms::Any,
-            Relayed::Silent => self.runner.recover(&decoded.request, earlier, began).await?,
-        };
+            let (from, permit, sent_at) = (self.address.clone(), home.permit, SystemTime::now());
+            let purpose = Purpose::Run { from, permit, sent_at };
+            match self.relay(homes, &home.address, &call, purpose, began + DEADLINE).await {
+                Relayed::Answered(answer) => return answer,
+                Relayed::Declined => homes.note_declined(&volume, permit),
+                Relayed::NotSent => homes.note_failed(&volume, &home.address),
+                Relayed::Silent => {
+                    homes.note_failed(&volume, &home.address);
+                    if let Some(commit) = recall(homes, &call, permit, began + DEADLINE).await? {
+                        return self.replay(homes, &call, decoded, commit, began).await;
+                    }
+                }
+            }
+            call.id = CommitId::from_random(rand::random());
+        }
+        decoded.request.id = call.id;
         self.run(call.endpoint, decoded, began).await
     }
 
-    async fn relay(&self, place: &str, question: Question, began: Instant) -> Relayed {
+    /// Makes a commit's results again, where the volume's pages are now.
+    async fn replay(
+        &self,
+        homes: &dyn Homes,
+        call: &Call,
+        mut decoded: Decoded,
+        commit: Arc<Commit>,
+        began: Instant,
+    ) -> Result<Answered, Failure> {
+        let deadline = began + ANSWER_TIME_MAX;
+        if let Ok(Some(home)) = timeout_at(deadline, homes.find(&call.volume)).await
+            && let purpose = Purpose::Replay(commit.lsn())
+            && let Relayed::Answered(answer) =
+                self.relay(homes, &home.address, call, purpose, deadline).await
+        {
+            return answer.map_err(|_| Failure::results_lost(&commit));
+        }
+        decoded.request.replay(commit);
+        self.run(call.endpoint, decoded, began).await
+    }
+
+    async fn relay(
+        &self,
+        homes: &dyn Homes,
+        place: &str,
+        call: &Call,
+        purpose: Purpose,
+        deadline: Instant,
+    ) -> Relayed {
+        let patience = matches!(purpose, Purpose::Resume).then_some(HOLDER_PATIENCE);
+        let suspected = async {
+            homes.suspect(place).await;
+            if let Some(patience) = patience {
+                sleep(patience).await;
+                homes.suspect(place).await;
+            }
+        };
+        let question = Question { call: call.clone(), purpose };
         let question = postcard::to_stdvec(&question).expect("a call is plain data");
-        let post = self.network.post(SQL_ROUTE, place, question.into());
-        match timeout_at(began + DEADLINE, post).await {
-            Ok(Ok(answer)) => match postcard::from_bytes::<Result<_, Failure>>(&answer) {
-                Ok(Err(failure)) if failure.is_declined() => Relayed::NotRun,
-                Ok(answer) => Relayed::Answered(answer),
-                Err(_) => Relayed::Silent,
-            },
-            Ok(Err(Unanswered::NotSent(_))) => Relayed::NotRun,
+        let post = timeout_at(deadline, self.network.post(SQL_ROUTE, place, question.into()));
+        let posted = tokio::select! {
+            biased;
+            posted = post => posted,
+            () = suspected => return Relayed::Silent,
+        };
+        match posted {
+            Ok(Ok(answer)) => {
+                homes.note_heard(place);
+                match postcard::from_bytes::<Result<_, Failure>>(&answer) {
+                    Ok(Err(failure)) if failure.is_declined() => Relayed::Declined,
+                    Ok(answer) => Relayed::Answered(answer),
+                    Err(_) => Relayed::Silent,
+                }
+            }
+            Ok(Err(Unanswered::NotSent(_))) => Relayed::NotSent,
             Ok(Err(Unanswered::Sent(_))) | Err(_) => Relayed::Silent,
         }
     }
@@ -98,20 +160,39 @@ impl Sql {
     pub async fn answer_peer(self: Arc<Self>, question: Bytes) -> Bytes {
         let began = Instant::now();
         let answer = async {
-            let Question { call, terms } =
+            let Question { call, purpose } =
                 postcard::from_bytes(&question).map_err(|why| Error::Invalid(why.to_string()))?;
             let mut decoded = self.decode(&call).await?;
-            if let Some((tenure, sent_at)) = terms {
-                // A request keeps to its tenure only if it starts in a turn.
-                if !decoded.request.will_write
-                    || sent_at.elapsed().is_ok_and(|transit| transit > TRANSIT_MAX)
-                {
-                    return Err(Failure::declined());
+            match purpose {
+                Purpose::Resume => {}
+                Purpose::Run { from, permit, sent_at } => {
+                    let is_late = sent_at.elapsed().is_ok_and(|transit| transit > TRANSIT_MAX);
+                    let homes = self.service.homes().filter(|_| !is_late);
+                    homes.ok_or_else(Failure::declined)?.host(&call.volume, &from, permit).await;
+                    decoded.request.terms = Terms::Within(permit);
                 }
-                decoded.request.terms = Terms::Within(tenure);
+                Purpose::Replay(lsn) => {
+                    let commits = self.service.commits(&call.volume, lsn.previous(), 1).await?;
+                    let commit = commits.into_iter().find(|commit| commit.id == call.id);
+                    decoded.request.replay(commit.ok_or_else(Failure::declined)?);
+                }
             }
             self.run(call.endpoint, decoded, began).await
         };
         postcard::to_stdvec(&answer.await).expect("an answer is plain data").into()
     }
+}
+
+/// The commit of a call whose home fell silent. With `None` there never will be one.
+async fn recall(
+    homes: &dyn Homes,
+    call: &Call,
+    permit: Permit,
+    deadline: Instant,
+) -> Result<Option<Arc<Commit>>, Failure> {
+    if call.may_write.is_err() {
+        return Ok(None);
+    }
+    let recalled = timeout_at(deadline, homes.recall(&call.volume, &call.id, permit)).await;
+    recalled.ok().and_then(Result::ok).ok_or_else(|| Failure::unknown(call.id.clone()))
 }

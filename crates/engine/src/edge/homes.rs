@@ -1,0 +1,316 @@
+//! Chooses the node that runs a volume's SQL, and so holds its pages: its *home*.
+//!
+//! The volume's sequencer lists a few nodes in the order in which they first needed the volume. A
+//! node passes its clients' SQL to the first of them that it can reach. If it can reach none, it
+//! joins the list. The second node of a busy volume is its *standby*, and keeps the pages warm.
+//!
+//! Nodes may disagree for a while, and then two of them take turns. Only [`Homes::recall`] matters
+//! for a right answer.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use fencepost_core::{Commit, CommitId, Lsn, Result, VolumeName};
+use fencepost_sequencer::{Answer, HOME_LAPSE, Question};
+use fencepost_service::{Home, Homes, Permit};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Mutex as AsyncMutex;
+use tokio::time::{Instant, sleep};
+
+use super::{Edge, in_time, unexpected};
+use crate::transport::{Call, Path};
+
+/// A node that uses a volume asks for its homes this often, which also renews its own place.
+const ASK_GAP: Duration = Duration::from_secs(10);
+/// The pause between two looks at commits that are on their way to the bucket.
+const LOOK_GAP: Duration = Duration::from_millis(20);
+/// A volume is busy while it takes this many commits a second. Below that, turns seldom queue.
+const BUSY_PER_S: f64 = 25.0;
+/// The rate is measured over at least this long, and is believed for the second.
+const PACE_SPAN: Duration = Duration::from_millis(250);
+const BUSY_SPAN: Duration = Duration::from_secs(5);
+/// A home lets its place lapse when one other node has passed it this many requests since its own
+/// clients' last. So a job that visits every shop does not make its node the home of them all.
+const GUEST_REQUESTS_MAX: u32 = 32;
+
+pub struct Directory {
+    edge: Arc<Edge>,
+    volumes: Mutex<FxHashMap<VolumeName, Arc<Entry>>>,
+}
+
+#[derive(Default)]
+struct Entry {
+    known: Mutex<Known>,
+    asking: AsyncMutex<()>,
+}
+
+/// What this node knows of one volume.
+#[derive(Default)]
+struct Known {
+    homes: Vec<String>,
+    /// Those of them that have failed this node, and answered no ping since.
+    failed: Vec<String>,
+    permit: Permit,
+    /// Whether one miss would fetch all of the volume.
+    is_small: bool,
+    /// `None` if the answer is known to be out of date.
+    asked_at: Option<Instant>,
+    /// How many seats this node wanted to be taken, when it asked.
+    asked_for: usize,
+    pace: Pace,
+    /// The requests that each other node has passed here since this node's own clients' last.
+    guests: BTreeMap<String, u32>,
+    is_used: bool,
+}
+
+impl Known {
+    /// The seats that must be taken for this node to have a home, and a standby if the volume is busy.
+    fn seats_wanted(&self) -> usize {
+        1 + self.failed.len() + usize::from(self.pace.is_busy(Instant::now()))
+    }
+
+    fn is_current(&self) -> bool {
+        self.asked_at.is_some_and(|at| at.elapsed() < ASK_GAP)
+            && self.seats_wanted() <= self.asked_for.max(self.homes.len())
+    }
+
+    fn choose(&self, me: &str) -> Option<Home> {
+        let is_busy = self.pace.is_busy(Instant::now());
+        let mut homes = self.homes.iter().filter(|home| !self.failed.contains(home));
+        let home = homes.next().filter(|home| *home != me && (is_busy || !self.is_small))?;
+        let has_standby_here = is_busy && homes.next().is_some_and(|standby| standby == me);
+        Some(Home { address: home.clone(), permit: self.permit, has_standby_here })
+    }
+}
+
+impl Directory {
+    pub fn start(edge: Arc<Edge>) -> Arc<Self> {
+        let this = Arc::new(Self { edge, volumes: Mutex::default() });
+        let swept = this.clone();
+        this.edge.env.host.detach(async move {
+            loop {
+                sleep(HOME_LAPSE).await;
+                let was_used = |entry: &Entry| std::mem::take(&mut entry.known.lock().is_used);
+                swept.volumes.lock().retain(|_, entry| was_used(entry));
+            }
+        });
+        this
+    }
+
+    fn entry(&self, volume: &VolumeName) -> Arc<Entry> {
+        let entry = self.volumes.lock().entry(volume.clone()).or_default().clone();
+        entry.known.lock().is_used = true;
+        entry
+    }
+
+    /// Asks the sequencer, unless its last answer will do. One that is only old serves meanwhile.
+    async fn refresh(&self, volume: &VolumeName, entry: &Arc<Entry>) -> Result<()> {
+        let _asking = match entry.asking.try_lock() {
+            Ok(asking) => asking,
+            Err(_) if entry.known.lock().asked_at.is_some() => return Ok(()),
+            Err(_) => entry.asking.lock().await,
+        };
+        let me = &self.edge.env.config.address;
+        let (seats, only_in) = {
+            let known = entry.known.lock();
+            if known.is_current() {
+                return Ok(());
+            }
+            // A new sequencer's list is empty. Its seats are left to those who have the pages.
+            let is_guest = !known.homes.contains(me) && known.homes.len() > known.failed.len();
+            (known.seats_wanted(), is_guest.then_some(known.permit.tenure))
+        };
+        let question = Question::Homes { volume: volume.clone(), seats, only_in };
+        let (homes, tenure, head) = match self.edge.routes.ask(question).await? {
+            Answer::Homes(homes, tenure, head) => (homes, tenure, head),
+            other => return Err(unexpected(&other)),
+        };
+        let Known { homes: listed, failed, permit, is_small, asked_at, asked_for, .. } =
+            &mut *entry.known.lock();
+        if !homes.is_empty() {
+            *listed = homes;
+        }
+        failed.retain(|home| listed.contains(home));
+        failed.iter().for_each(|home| self.try_again(entry.clone(), home.clone()));
+        (*permit, *is_small) = (Permit { tenure, after: head.lsn }, self.edge.is_small(head));
+        (*asked_at, *asked_for) = (Some(Instant::now()), seats);
+        Ok(())
+    }
+
+    /// Pings a home that has failed, so that no client's request waits to find out about it.
+    fn try_again(&self, entry: Arc<Entry>, home: String) {
+        let detector = self.edge.env.detector.clone();
+        self.edge.env.host.detach(async move {
+            if detector.ask(&home, &Call::Ping).await.is_some() {
+                entry.known.lock().failed.retain(|failed| *failed != home);
+            }
+        });
+    }
+
+    async fn search(
+        &self,
+        volume: &VolumeName,
+        id: &CommitId,
+        permit: Permit,
+    ) -> Result<Option<Arc<Commit>>> {
+        let (mut searched, mut last) = (permit.after, permit.until());
+        loop {
+            let (tenure, until) = (permit.tenure, permit.until());
+            let question =
+                Question::Recall { volume: volume.clone(), id: id.clone(), tenure, until };
+            let (tenure, durable, tip) = match self.edge.routes.ask(question).await? {
+                Answer::Recalled { tenure, durable, tip } => (tenure, durable, tip),
+                other => return Err(unexpected(&other)),
+            };
+            // The permit's sequencer accepts no copy from now on. A later one has all that it saved.
+            match tenure.cmp(&permit.tenure) {
+                std::cmp::Ordering::Less => {}
+                std::cmp::Ordering::Equal => last = last.min(tip),
+                std::cmp::Ordering::Greater => last = last.min(durable),
+            }
+            while searched < durable.min(last) {
+                let count = durable.min(last).since(searched) as usize;
+                let commits = self.edge.commits(volume, searched, count).await?;
+                let Some(end) = commits.last() else { break };
+                searched = end.lsn();
+                if let Some(commit) = commits.into_iter().find(|commit| commit.id == *id) {
+                    return Ok(Some(commit));
+                }
+            }
+            if searched >= last {
+                return Ok(None);
+            }
+            sleep(LOOK_GAP).await;
+        }
+    }
+}
+
+#[async_trait]
+impl Homes for Directory {
+    async fn find(&self, volume: &VolumeName) -> Option<Home> {
+        // A node whose link goes through the bucket reaches no home, and none would reach it.
+        if self.edge.routes.link_now(volume.shard()).is_some_and(|link| link.path == Path::Inbox) {
+            return None;
+        }
+        let (entry, me) = (self.entry(volume), &self.edge.env.config.address);
+        entry.known.lock().guests.clear();
+        let home = loop {
+            in_time(self.refresh(volume, &entry)).await.ok()?;
+            let home = entry.known.lock().choose(me)?;
+            if !self.edge.env.detector.is_silent(&home.address) {
+                break home;
+            }
+            self.note_failed(volume, &home.address);
+        };
+        if home.has_standby_here {
+            let replica = self.edge.replicas.follow(volume);
+            replica.used().inspect(|_| self.edge.keep_warm(&replica));
+        }
+        Some(home)
+    }
+
+    async fn host(&self, volume: &VolumeName, from: &str, permit: Permit) {
+        let entry = self.entry(volume);
+        {
+            let known = &mut *entry.known.lock();
+            let requests = known.guests.entry(from.into()).or_default();
+            *requests = requests.saturating_add(1);
+            if known.guests.values().any(|requests| *requests > GUEST_REQUESTS_MAX) {
+                return;
+            }
+            known.asked_at.take_if(|_| permit.tenure > known.permit.tenure);
+        }
+        // The request itself will meet whatever is wrong.
+        drop(in_time(self.refresh(volume, &entry)).await);
+    }
+
+    fn note_lsn(&self, volume: &VolumeName, lsn: Lsn) {
+        let entry = self.entry(volume);
+        let known = &mut *entry.known.lock();
+        known.permit.after = known.permit.after.max(lsn);
+        known.pace.note(lsn, Instant::now());
+    }
+
+    fn note_declined(&self, volume: &VolumeName, permit: Permit) {
+        let entry = self.entry(volume);
+        let known = &mut *entry.known.lock();
+        known.asked_at.take_if(|_| permit.tenure == known.permit.tenure);
+    }
+
+    fn note_failed(&self, volume: &VolumeName, address: &str) {
+        let entry = self.entry(volume);
+        let known = &mut *entry.known.lock();
+        let is_it = |home: &String| home == address;
+        if known.homes.iter().any(is_it) && !known.failed.iter().any(is_it) {
+            tracing::debug!(%volume, home = address, "passing over a home");
+            known.failed.push(address.into());
+            known.asked_at = None;
+        }
+    }
+
+    async fn suspect(&self, address: &str) {
+        self.edge.env.detector.suspect(address).await;
+    }
+
+    fn note_heard(&self, address: &str) {
+        self.edge.env.detector.health(address).heard();
+    }
+
+    async fn recall(
+        &self,
+        volume: &VolumeName,
+        id: &CommitId,
+        permit: Permit,
+    ) -> Result<Option<Arc<Commit>>> {
+        in_time(async {
+            loop {
+                match self.search(volume, id, permit).await {
+                    Err(error) if error.is_transient() => sleep(LOOK_GAP).await,
+                    outcome => return outcome,
+                }
+            }
+        })
+        .await
+    }
+}
+
+/// How fast a volume is written, going by the LSNs that this node's clients are shown.
+#[derive(Default)]
+struct Pace {
+    start: Option<(Lsn, Instant)>,
+    busy_until: Option<Instant>,
+}
+
+impl Pace {
+    fn note(&mut self, lsn: Lsn, now: Instant) {
+        let (first, since) = *self.start.get_or_insert((lsn, now));
+        if now - since >= PACE_SPAN {
+            if lsn.0.saturating_sub(first.0) as f64 >= BUSY_PER_S * (now - since).as_secs_f64() {
+                self.busy_until = Some(now + BUSY_SPAN);
+            }
+            self.start = Some((lsn, now));
+        }
+    }
+
+    fn is_busy(&self, now: Instant) -> bool {
+        self.busy_until.is_some_and(|until| now < until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_volume_is_busy_for_a_while_after_it_takes_many_commits() {
+        let start = Instant::now();
+        let at = |step: u64| start + Duration::from_millis(50 * step);
+        for (lsns_per_step, is_busy) in [(1, false), (2, true)] {
+            let mut pace = Pace::default();
+            (0..20).for_each(|step| pace.note(Lsn(step * lsns_per_step), at(step)));
+            assert_eq!(pace.is_busy(at(20)), is_busy);
+            assert!(!pace.is_busy(at(20) + BUSY_SPAN));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Where a volume's SQL runs. That affects only its speed.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use fencepost_core::{Commit, CommitId, Lsn, Result, Tenure, VolumeName};
+use serde::{Deserialize, Serialize};
+
+/// A permit is good for so many commits of its volume. That bounds the search for a recalled
+/// request, and how long a sequencer must remember it.
+const PERMIT_COMMITS: u64 = 1 << 16;
+
+/// Where in a volume's history a request that is passed to another node may commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit {
+    /// Only in a turn of this tenure.
+    pub tenure: Tenure,
+    /// It was durable before the request was sent.
+    pub after: Lsn,
+}
+
+impl Permit {
+    /// The first state on which the request may no longer build.
+    pub fn until(&self) -> Lsn {
+        Lsn(self.after.0.saturating_add(PERMIT_COMMITS))
+    }
+}
+
+/// Another node that runs a volume's SQL.
+#[derive(Clone, Debug)]
+pub struct Home {
+    /// The address that it advertises.
+    pub address: String,
+    /// For one request that is passed to it now.
+    pub permit: Permit,
+    /// Whether this node is next in line for a busy volume, and should be ready.
+    pub has_standby_here: bool,
+}
+
+/// One node's knowledge of volumes' homes.
+#[async_trait]
+pub trait Homes: Send + Sync {
+    /// Where a request of this node's own client should run. `None` means here.
+    async fn find(&self, volume: &VolumeName) -> Option<Home>;
+
+    /// Notes a request that the node at `from` has passed to this one.
+    async fn host(&self, volume: &VolumeName, from: &str, permit: Permit);
+
+    /// Notes a durable LSN that an answer has shown.
+    fn note_lsn(&self, volume: &VolumeName, lsn: Lsn);
+
+    /// Notes that a home has declined a request, as its permit was too old.
+    fn note_declined(&self, volume: &VolumeName, permit: Permit);
+
+    /// Notes that a home gave no answer. It is passed over until it answers a ping.
+    fn note_failed(&self, volume: &VolumeName, address: &str);
+
+    /// Ends when the node's failure detector suspects a peer that owes an answer.
+    async fn suspect(&self, address: &str);
+
+    /// Notes that such a peer has answered.
+    fn note_heard(&self, address: &str);
+
+    /// The commit of a request that was passed on under `permit`. With `None` there never will be one.
+    async fn recall(
+        &self,
+        volume: &VolumeName,
+        id: &CommitId,
+        permit: Permit,
+    ) -> Result<Option<Arc<Commit>>>;
+}
