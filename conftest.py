@@ -107,12 +107,15 @@ class Cluster(ExitStack):
             "AWS_ACCESS_KEY_ID": "test",
             "AWS_SECRET_ACCESS_KEY": "test",
         }
-        for name in (f"node-{index}" for index in range(nodes)):
-            place = ["--store", self.store_url, "--cache-dir", str(self.folder / name)]
-            self.nodes.append(self._spawn(name, ["node", *place, *node_args]))
+        for _ in range(nodes):
+            self._spawn_node(node_args)
         for node in self.nodes:
             node.wait_until_serving()
         return self
+
+    def add_node(self, *node_args: str) -> None:
+        self._spawn_node(node_args)
+        self.nodes[-1].wait_until_serving()
 
     def run(self, *args: str | Path) -> str:
         """Runs the binary against this cluster, and returns what it prints."""
@@ -131,6 +134,11 @@ class Cluster(ExitStack):
         """How many puts have reached the store, those that a fault hit too."""
         with HTTP.open(f"{self.store.url}/_control/stats") as answer:
             return int(json.load(answer)["puts"])
+
+    def _spawn_node(self, node_args: Sequence[str]) -> None:
+        name = f"node-{len(self.nodes)}"
+        place = ["--store", self.store_url, "--cache-dir", str(self.folder / name)]
+        self.nodes.append(self._spawn(name, ["node", *place, *node_args]))
 
     def _spawn(self, name: str, command: Sequence[str]) -> Process:
         process = Process(command, dict(self.env), self.folder / f"{name}.log")

@@ -37,7 +37,7 @@ pub struct Engine {
     pub(crate) routes: Arc<Routes>,
     pub(crate) lanes: Arc<Lanes>,
     pub(crate) edge: Arc<Edge>,
-    homes: Arc<Directory>,
+    homes: Directory,
 }
 
 impl Engine {
@@ -70,7 +70,7 @@ impl Engine {
         Linker::start(env.clone(), routes.clone(), lanes.clone(), replicas.clone());
         env.host.detach(planning::run(env.clone(), lanes.clone(), routes.clone()));
         let edge = Edge::new(env.clone(), routes.clone(), replicas);
-        let homes = Directory::start(edge.clone());
+        let homes = Directory::new(edge.clone());
         Arc::new(Self { env, routes, lanes, edge, homes })
     }
 
@@ -190,7 +190,7 @@ impl Service for Engine {
     }
 
     fn homes(&self) -> Option<&dyn Homes> {
-        Some(&*self.homes)
+        Some(&self.homes)
     }
 
     fn status(&self) -> Status {

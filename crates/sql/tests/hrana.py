@@ -24,7 +24,7 @@ class SqlError(Exception):
 class Stream:
     def __init__(self, node, volume, token=None):
         self.node, self.volume, self.token = node, volume, token
-        self.baton = self.lsn = None
+        self.baton = self.lsn = self.home = None
 
     def post(self, route, body):
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
@@ -32,6 +32,7 @@ class Stream:
         try:
             with HTTP.open(Request(url, body, headers), timeout=30) as answer:
                 self.lsn = int(answer.headers.get("Fencepost-Lsn", -1))
+                self.home = answer.headers.get("Fencepost-Home")
                 return answer.read()
         except HTTPError as error:
             raise SqlError(json.load(error), error.code) from None

@@ -36,7 +36,8 @@ const GUEST_REQUESTS_MAX: u32 = 32;
 
 pub struct Directory {
     edge: Arc<Edge>,
-    volumes: Mutex<FxHashMap<VolumeName, Arc<Entry>>>,
+    /// With when those that are not in use were last dropped.
+    volumes: Mutex<(FxHashMap<VolumeName, Arc<Entry>>, Instant)>,
 }
 
 #[derive(Default)]
@@ -85,21 +86,17 @@ impl Known {
 }
 
 impl Directory {
-    pub fn start(edge: Arc<Edge>) -> Arc<Self> {
-        let this = Arc::new(Self { edge, volumes: Mutex::default() });
-        let swept = this.clone();
-        this.edge.env.host.detach(async move {
-            loop {
-                sleep(HOME_LAPSE).await;
-                let was_used = |entry: &Entry| std::mem::take(&mut entry.known.lock().is_used);
-                swept.volumes.lock().retain(|_, entry| was_used(entry));
-            }
-        });
-        this
+    pub fn new(edge: Arc<Edge>) -> Self {
+        Self { edge, volumes: Mutex::new((FxHashMap::default(), Instant::now())) }
     }
 
     fn entry(&self, volume: &VolumeName) -> Arc<Entry> {
-        let entry = self.volumes.lock().entry(volume.clone()).or_default().clone();
+        let (volumes, swept_at) = &mut *self.volumes.lock();
+        if swept_at.elapsed() > HOME_LAPSE {
+            *swept_at = Instant::now();
+            volumes.retain(|_, entry| std::mem::take(&mut entry.known.lock().is_used));
+        }
+        let entry = volumes.entry(volume.clone()).or_default().clone();
         entry.known.lock().is_used = true;
         entry
     }

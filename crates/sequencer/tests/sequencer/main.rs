@@ -2,6 +2,7 @@
 
 mod commits;
 mod flow;
+mod homes;
 mod loans;
 mod overlap;
 mod peeks;

@@ -32,6 +32,8 @@ use crate::api::Caller;
 use crate::bounds::{Budgets, SMALL_BYTES_MAX, Shares, Ticket};
 use crate::{Parts, PeerNetwork};
 
+/// Names the node that ran a request.
+const HOME_HEADER: &str = "fencepost-home";
 /// What a value, a list or an object may take while it is decoded.
 const VALUE_BYTES: usize = 128;
 /// Those in one request: a batch of some 20,000 statements.
@@ -69,6 +71,8 @@ struct Answered {
     body: Bytes,
     lsn: Option<Lsn>,
     has_saved: bool,
+    /// The address of the node that ran it.
+    home: String,
 }
 
 /// A call's request, and the node that holds its stream, if one does.
@@ -133,6 +137,9 @@ impl Sql {
         }
         let json = [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))];
         let mut response = (json, answered.body).into_response();
+        if let Ok(home) = answered.home.try_into() {
+            response.headers_mut().insert(HOME_HEADER, home);
+        }
         if let Some(lsn) = answered.lsn {
             response.headers_mut().insert(LSN_HEADER, lsn.0.into());
             self.service.homes().inspect(|homes| homes.note_lsn(&volume, lsn));
@@ -201,8 +208,8 @@ impl Sql {
         let holder =
             matches!(reply.baton, Some(Baton::Held { .. })).then_some(self.address.as_str());
         let baton = reply.baton.map(|baton| baton::seal(&self.keys, baton, holder));
-        Ok(off_thread_if(reply.bytes() > SMALL_BYTES_MAX, move || encode(endpoint, baton, reply))
-            .await)
+        let (is_large, home) = (reply.bytes() > SMALL_BYTES_MAX, self.address.clone());
+        Ok(off_thread_if(is_large, move || encode(endpoint, baton, reply, home)).await)
     }
 }
 
@@ -218,7 +225,7 @@ fn count_values(body: &[u8]) -> Result<usize, Error> {
     (values <= VALUES_MAX).then_some(values).ok_or_else(too_many)
 }
 
-fn encode(endpoint: Endpoint, baton: Option<String>, mut reply: Reply) -> Answered {
+fn encode(endpoint: Endpoint, baton: Option<String>, mut reply: Reply, home: String) -> Answered {
     let (mut results, lsn) = (std::mem::take(&mut reply.results), reply.lsn);
     for result in &mut results {
         let index = match result {
@@ -238,7 +245,12 @@ fn encode(endpoint: Endpoint, baton: Option<String>, mut reply: Reply) -> Answer
         }
         Endpoint::Cursor => cursor::lines(baton, results),
     };
-    Answered { body: body.expect("results are plain JSON").into(), lsn, has_saved: reply.has_saved }
+    Answered {
+        body: body.expect("results are plain JSON").into(),
+        lsn,
+        has_saved: reply.has_saved,
+        home,
+    }
 }
 
 /// Keeps long work off the threads that serve requests.
