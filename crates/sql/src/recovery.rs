@@ -12,7 +12,8 @@ use fencepost_core::{Base, Commit, Error, Have, Head, Page, PageNo, PageSet, Pro
 use fencepost_service::{At, CommitsSince, Outcome, Permit, Transaction};
 
 use crate::source::{Remote, Source, Turn};
-use crate::{Failure, Request};
+use crate::words::cannot_commit;
+use crate::{Baton, Failure, Request};
 
 /// The turns in which a request may commit.
 #[derive(Clone, Default)]
@@ -27,6 +28,12 @@ pub enum Terms {
 }
 
 impl Request {
+    /// With `false`, it is known that no run of it saves anything.
+    pub fn may_commit(&self) -> bool {
+        let is_open = matches!(self.baton, Baton::Held { is_open: true, .. });
+        self.may_write.is_ok() && !(is_open && cannot_commit(&self.requests))
+    }
+
     /// Has it only make the results of its `commit` again.
     pub fn replay(&mut self, commit: Arc<Commit>) {
         (self.id, self.will_write) = (commit.id.clone(), true);

@@ -34,6 +34,8 @@ pub enum Baton {
         settings: Settings,
         /// The state that its open transaction has shown, if that may not be saved.
         provisional: Option<Head>,
+        /// Whether it has an open transaction.
+        is_open: bool,
     },
 }
 
@@ -106,7 +108,7 @@ impl Streams {
     ) -> Result<(Stream, Option<Session>), Failure> {
         let (number, settings, provisional) = match request.baton {
             Baton::Free(settings) => return Ok((Stream::new(settings), None)),
-            Baton::Held { number, settings, provisional } => (number, settings, provisional),
+            Baton::Held { number, settings, provisional, .. } => (number, settings, provisional),
         };
         let (mut held, now) = (self.held.lock().remove(&number), Instant::now());
         let expires_at = held.as_mut().and_then(|held| held.session.as_mut()?.expires_at());
@@ -163,7 +165,8 @@ impl Streams {
             session.as_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
         let gives_way_at = since + self.patience.lock().of(volume, since);
         let provisional = session.as_mut().and_then(Session::provisional_state);
-        let (settings, _open) = (stream.settings, session.is_some().then(|| METERS.open()));
+        let (settings, is_open) = (stream.settings, session.is_some());
+        let _open = is_open.then(|| METERS.open());
         let (number, all, mut locked) = (rand::random(), self.held.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep_until(gives_way_at.min(expires_at)).await;
@@ -179,6 +182,6 @@ impl Streams {
             number,
             Held { volume: volume.clone(), stream, session, since, _open, _texts: texts, _expiry },
         );
-        Some(Baton::Held { number, settings, provisional })
+        Some(Baton::Held { number, settings, provisional, is_open })
     }
 }

@@ -63,6 +63,29 @@ pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
     }
 }
 
+/// Whether the requests cannot commit, if they start in an open transaction. Of two statements, the
+/// first could roll that back and the second commit by itself.
+pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
+    let mut statements = Vec::new();
+    for request in requests {
+        match request {
+            StreamRequest::Execute(execute) => statements.push(&execute.stmt),
+            StreamRequest::Batch(batch) => {
+                statements.extend(batch.batch.steps.iter().map(|step| &step.stmt))
+            }
+            StreamRequest::Sequence(_) => return false,
+            _ => {}
+        }
+    }
+    let stays_inside = |stmt: &&Stmt| {
+        let first =
+            stmt.sql.iter().flat_map(|sql| sql.split_whitespace()).next().unwrap_or_default();
+        let words = ["SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH", "ROLLBACK"];
+        words.iter().any(|word| spells(first, &[word]))
+    };
+    statements.len() <= 1 && statements.iter().all(stays_inside)
+}
+
 /// Whether this is libSQL's `BEGIN READONLY`, which SQLite lacks or takes for a name.
 pub fn begins_read_only(sql: &str) -> bool {
     spells(sql, &["BEGIN", "READONLY"])

@@ -145,6 +145,20 @@ def test_a_woken_home_saves_no_request_that_has_failed_elsewhere(own_cluster, st
     assert (at_home.run("SELECT * FROM stock"), at_home.lsn) == ([[("tea", 0)]], 13)
 
 
+def test_only_a_commit_is_in_doubt_when_its_home_freezes(own_cluster, stream):
+    home, [first, _] = open_shop(own_cluster, stream)
+    updating, committing, leaving = tills = [stream(first, own_cluster) for _ in range(3)]
+    for till in tills:
+        till.run("BEGIN", TEA)
+    home.pause()
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        updating.run(SELL)
+    with pytest.raises(SqlError, match="OUTCOME_UNKNOWN"):
+        committing.run(RICE, "COMMIT")
+    leaving.run("ROLLBACK")
+    assert leaving.one(f"{SELL} RETURNING count") == 9
+
+
 @pytest.mark.parametrize("hangs", [False, True], ids=["refused", "hanging"])
 def test_nodes_that_cannot_dial_the_home_share_another(start_cluster, stream, hangs):
     cluster = start_cluster(nodes=2)

@@ -157,7 +157,7 @@ impl Sql {
         match (self.service.homes(), &decoded.holder) {
             (Some(homes), None) => return self.run_at_home(homes, call, decoded, began).await,
             (Some(homes), Some(holder)) if *holder != self.address => {
-                if let Some(answer) = self.ask_holder(homes, holder, &call, began).await {
+                if let Some(answer) = self.ask_holder(homes, holder, &call, &decoded, began).await {
                     return answer;
                 }
             }

@@ -47,19 +47,21 @@ enum Relayed {
 }
 
 impl Sql {
-    /// `None` if the call has not left this node. Its stream then counts as expired.
+    /// `None` if there is no answer, and the call cannot have committed. Its stream then counts as expired.
     pub(super) async fn ask_holder(
         &self,
         homes: &dyn Homes,
         holder: &str,
         call: &Call,
+        decoded: &Decoded,
         began: Instant,
     ) -> Option<Result<Answered, Failure>> {
         match self.relay(homes, holder, call, Purpose::Resume, began + DEADLINE).await {
             Relayed::Answered(answer) => Some(answer),
             Relayed::Declined | Relayed::NotSent => None,
-            Relayed::Silent if call.may_write.is_err() => Some(Err(Failure::expired())),
-            Relayed::Silent => Some(Err(Failure::unknown(call.id.clone()))),
+            Relayed::Silent => {
+                decoded.request.may_commit().then(|| Err(Failure::unknown(call.id.clone())))
+            }
         }
     }
 
