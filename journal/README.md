@@ -55,6 +55,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [The Rust client](client.md)
 - [Clients keep their pages, and are sent changes](client-cache.md)
 - [One page cache for a process](shared-page-cache.md)
+- [New tills on a cold shop](cold-tills.md)
 - [Metrics and the status page](status.md)
 
 ## SQL

@@ -19,6 +19,10 @@ use crate::{
 };
 use crate::{VolumeName, error::Fault, route::Tries, settle::fits_a_message};
 
+/// A waiter's cache may fill while other writers commit. However empty it is at first, it is worth
+/// this many of their commits.
+const WAITER_BEHIND_MIN: u64 = 256;
+
 /// A view of a volume to build one commit on. What it reads is provisional until it is
 /// [`Outcome::Done`]. Dropping it gives up its turn.
 ///
@@ -132,6 +136,9 @@ impl Client {
                 _ => held = Some(self.cache.held(volume, pages)),
             }
         }
+        if let Some(held) = held.as_mut().filter(|_| waiter.is_some()) {
+            held.have.behind_max = held.have.behind_max.max(WAITER_BEHIND_MIN);
+        }
         let held = held.as_ref();
         let begun = self.nodes.ask_within(tries, |this| async move {
             let session = this.node.session(this.by).await?;
@@ -222,6 +229,7 @@ impl Attempt {
         let queued = &mut self.queued;
         fill(view, pages, |missing| async move {
             let began = Instant::now();
+            place.client.upkeep.with(&place.volume, |volume| volume.missed_at = Some(began));
             let fetched = place.fetch(number, &missing).await?;
             place.client.note_miss(&place.volume, began.elapsed(), std::mem::take(queued));
             Ok(fetched)

@@ -4,12 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 
-use crate::{Client, VolumeName, upkeep::Volume};
+use crate::{
+    Client, VolumeName,
+    upkeep::{Upkeep, Volume},
+};
 
 /// 1 MiB. One such request is in flight at a time, so a commit waits for at most one on a thin link.
 const BATCH_PAGES: usize = 256;
 /// How often the task asks for changes. A hot volume makes most of one update in this time.
 const REFRESH_GAP: Duration = Duration::from_millis(200);
+/// An attempt that has missed no page for this long has most likely ended.
+const QUIET: Duration = Duration::from_millis(10);
+const QUIET_WAITS_MAX: usize = 5;
 const FAILURE_GAP: Duration = Duration::from_secs(2);
 /// Far from the node, the task ends when its volume has had no transaction for this long.
 const IDLE_MAX: Duration = Duration::from_secs(600);
@@ -25,9 +31,22 @@ pub async fn run(Client { nodes, cache, upkeep }: Client, volume: VolumeName) {
         if !pause.is_zero() {
             sleep(pause).await;
         }
+        give_way(&upkeep, &volume).await;
     }
     // Another client that shares the cache may start it again.
     upkeep.with(&volume, Volume::end_prefetch);
+}
+
+/// Waits while an attempt is missing pages. Each of its misses would otherwise wait behind a batch,
+/// and all the volume's writers with it. The wait is bounded, as only this task ends the misses.
+async fn give_way(upkeep: &Upkeep, name: &VolumeName) {
+    let is_missing = |volume: &mut Volume| volume.missed_at.is_some_and(|at| at.elapsed() < QUIET);
+    for _ in 0..QUIET_WAITS_MAX {
+        if !upkeep.with(name, is_missing) {
+            break;
+        }
+        sleep(QUIET).await;
+    }
 }
 
 /// Fetches one batch, and gives the pause before the next. `None` if there is to be none.

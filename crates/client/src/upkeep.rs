@@ -64,6 +64,8 @@ pub struct Volume {
     /// When the cache last had an update, and when a transaction last began.
     pub current_at: Instant,
     pub used_at: Instant,
+    /// When an attempt last began or ceased to wait for a page.
+    pub missed_at: Option<Instant>,
     pub trees: Trees,
 }
 
@@ -128,8 +130,8 @@ impl State {
             self.volumes.retain(|_, volume| volume.has_task);
         }
         let now = Instant::now();
-        let (debt, has_task, trees) = Default::default();
-        let new = Volume { debt, has_task, current_at: now, used_at: now, trees };
+        let (debt, has_task, missed_at, trees) = Default::default();
+        let new = Volume { debt, has_task, current_at: now, used_at: now, missed_at, trees };
         self.volumes.entry(name.clone()).or_insert(new)
     }
 }
@@ -147,6 +149,7 @@ impl Client {
         // The first miss alone cannot tell a distant node from a cold one.
         let is_far = state.round_trip.replace(round_trip).is_some() && round_trip >= FAR;
         let volume = state.volume(name);
+        volume.missed_at = Some(Instant::now());
         volume.debt += queued + if is_far { round_trip } else { Duration::ZERO };
         if volume.debt > DEBT_MAX && !std::mem::replace(&mut volume.has_task, true) {
             tokio::spawn(prefetch::run(self.clone(), name.clone()));

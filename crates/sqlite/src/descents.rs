@@ -49,5 +49,9 @@ pub fn is_interior(page: PageNo, content: &Page) -> bool {
 }
 
 fn interior(page: PageNo, content: Page) -> Option<Node> {
-    Node::parse(page, content, PAGE_BYTES).filter(|node| !node.is_leaf)
+    node(page, content).filter(|node| !node.is_leaf)
+}
+
+pub fn node(page: PageNo, content: Page) -> Option<Node> {
+    Node::parse(page, content, PAGE_BYTES)
 }

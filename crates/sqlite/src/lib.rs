@@ -21,4 +21,5 @@ mod remote;
 mod sharing;
 mod state;
 mod statement;
+mod tops;
 mod turn;

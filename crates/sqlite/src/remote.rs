@@ -6,8 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fencepost_client::{At, Attempt, Client, Error, ErrorKind, Head, Lsn, PageNo, View};
+use fencepost_client::{
+    At, Attempt, Client, Error, ErrorKind, Head, Lsn, PAGE_BYTES, PageNo, View,
+};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     fault::Result,
@@ -16,20 +19,25 @@ use crate::{
     process::{Bound, Process},
     sharing::Member,
     state::{Durable, State},
+    tops,
 };
 
 /// How long, and how often, to ask whether a tip has become durable.
 const DURABLE_WAIT: Duration = Duration::from_secs(1);
 const DURABLE_POLL: Duration = Duration::from_millis(5);
+/// The tops of the trees may take 16 MiB, or an eighth of the cache if that is less.
+const TOP_PAGES_MAX: u64 = 4096;
 
 pub struct Remote {
     pub options: Options,
     client: Bound<Member>,
+    /// The fetch of the trees' [tops](crate::tops), which starts with the first long wait for a turn.
+    tops: Option<Bound<AbortOnDropHandle<fencepost_client::Result<()>>>>,
 }
 
 impl Remote {
     pub fn new(options: Options) -> Result<Self> {
-        Ok(Self { client: connect(&options)?, options })
+        Ok(Self { client: connect(&options)?, tops: None, options })
     }
 
     pub fn process(&self) -> &'static Process {
@@ -39,7 +47,7 @@ impl Remote {
     /// Gives a forked child connections of its own.
     pub fn follow_fork(&mut self) -> Result<()> {
         if !self.process().is_current() {
-            self.client = connect(&self.options)?;
+            (self.client, self.tops) = (connect(&self.options)?, None);
         }
         Ok(())
     }
@@ -91,7 +99,7 @@ impl Remote {
         turn: Duration,
         patience: &Patience,
     ) -> Result<(Attempt, Head)> {
-        let (driver, served) = (&self.process().driver, Cell::new(None));
+        let (process, served) = (self.process(), Cell::new(None));
         let (client, volume) = (self.client.get()?.client(), self.options.volume.as_str());
         let begin = client.wait_for_turn(volume, pages, turn);
         let head = async {
@@ -99,9 +107,17 @@ impl Remote {
         };
         let mut both = pin!(async { tokio::try_join!(begin, head) });
         loop {
-            match driver.block_on(async { timeout(CHECK_EVERY, &mut both).await }) {
+            match process.driver.block_on(async { timeout(CHECK_EVERY, &mut both).await }) {
                 Ok(answers) => return Ok(answers?),
                 Err(_) => patience.check(served.get())?,
+            }
+            // Until the node has answered, the wait is for the network and not for other writers.
+            if self.tops.is_none() && served.get().is_some_and(|at| at.elapsed() >= CHECK_EVERY) {
+                let pages = (self.options.page_cache.0 / PAGE_BYTES as u64 / 8).min(TOP_PAGES_MAX);
+                let fetch =
+                    tops::fetch(client.clone(), self.options.volume.clone(), pages as usize);
+                let _inside = process.driver.enter();
+                self.tops = Some(process.bind(AbortOnDropHandle::new(tokio::spawn(fetch))));
             }
         }
     }

@@ -2,6 +2,7 @@
 
 import os
 import sqlite3
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -120,3 +121,25 @@ def test_a_forked_child_leaves_its_parents_cache_alone(connect):
             os._exit(1)
     assert os.waitpid(child, 0)[1] == 0
     assert one(first, "SELECT sum(price) FROM items") == 50 * ROWS
+
+
+def test_a_writer_that_waits_fetches_the_tops_of_the_trees(start_cluster, connect, volume):
+    cluster = filled(start_cluster(nodes=1), volume)
+    holder, waiter = connect(on=cluster), connect(on=cluster)
+
+    def is_cached(row):
+        # A new connection has no misses behind it, and so reads nothing ahead.
+        with closing(connect(on=cluster)) as db:
+            before = reads(cluster)
+            assert one(db, "SELECT price FROM items WHERE id = ?", row) == 100
+            return reads(cluster) - before == 1
+
+    assert not any(map(is_cached, [1000, 1500]))
+    holder.execute("BEGIN IMMEDIATE")
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(reprice, waiter, 1, "id = 1")
+        # Each of these rows is in a leaf of its own.
+        has_come = any(time.sleep(0.2) or is_cached(row) for row in range(20, 900, 8))
+        holder.execute("COMMIT")
+        waiting.result()
+    assert has_come
