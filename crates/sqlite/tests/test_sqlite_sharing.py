@@ -130,6 +130,7 @@ def test_a_writer_that_waits_fetches_the_tops_of_the_trees(start_cluster, connec
     def is_cached(row):
         # A new connection has no misses behind it, and so reads nothing ahead.
         with closing(connect(on=cluster)) as db:
+            one(db, "SELECT count(*) FROM sqlite_schema")
             before = reads(cluster)
             assert one(db, "SELECT price FROM items WHERE id = ?", row) == 100
             return reads(cluster) - before == 1
