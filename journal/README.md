@@ -65,6 +65,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Read-ahead that follows the b-tree](read-ahead.md)
 - [A `connect` that cannot lose an update](python-connect.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md)
+- [Deferred transactions, silent clients, and queues that starve other volumes](deferred-transactions.md)
 - [SQL: which results are final, and which settings last](sql-final-results.md)
 - [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin
 

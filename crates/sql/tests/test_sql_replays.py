@@ -140,6 +140,22 @@ def test_silence_alone_changes_nothing_and_gains_no_time(till):
             till.run(SELL)
 
 
+def test_a_slow_client_finishes_on_a_busy_row(till, stream):
+    def sell():
+        [_, [(count,)]] = till.run("BEGIN IMMEDIATE", TEA)
+        time.sleep(1)
+        till.run(f"UPDATE stock SET count = {count - 1}", "COMMIT")
+
+    with busy(stream, SELL) as others:
+        try:
+            sell()
+        except SqlError as error:
+            assert error.code == "SQLITE_BUSY"
+            sell()
+        sell()
+    assert till.one(TEA) == 10 - 2 - len(others)
+
+
 @pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
 def test_the_python_client_reads_and_writes_on_a_busy_volume(till, stream, cluster, volume, begin):
     till.run("CREATE TABLE visits(x)")
