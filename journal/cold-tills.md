@@ -29,6 +29,9 @@ The nodes were those from before rehearsals changed their warming. All four vari
 | Tops alone | 786; 850; 862 | 2.5; 1.5; 2.4 | 5.0; 1.9; 3.4 | none; 8; none |
 | Both | 838; 844; 902 | 2.7; 1.2; 0.9 | 4.2; 1.6; 1.2 | none; 7; 6 |
 
+With the nodes' new warming there were only two runs of each, at a load of 100-140. They show fewer misses (1,775 and 971 with both, 2,590 and 2,689 with neither),
+and no gain in time: all four were 5-9 s behind at the tenth second. A shop of 2 GiB was not run.
+
 ## Left
 
 - The aim was a p99 under 200 ms from the fourth second on. It was not reached on that machine. 40 tills that each wait for a commit sell about 450 a second,
