@@ -153,6 +153,10 @@ async fn grpc_codes(mut rpc: FencepostClient<Channel>, token: &str) -> Vec<Optio
         code!(commit_stream, stream::iter([part])),
         code!(restore, RestoreRequest { volume: "v", base: 3u64 }),
         code!(save_cursors, proto::SaveCursorsRequest { consumer: "c".into(), cursors: cursors() }),
+        code!(skip, {
+            let gap = proto::Gap { volume: "v".into(), first: 2, last: 2, ..Default::default() };
+            proto::SkipRequest { consumer: "c".into(), gap: Some(gap) }
+        }),
         code!(remove_consumer, proto::ConsumersRequest { consumer: "c".into() }),
     ]
 }
@@ -165,7 +169,7 @@ async fn every_grpc_call_checks_its_token() {
     let mut rpc = FencepostClient::connect(site.cluster.node(0).url()).await.unwrap();
     let commit = proto::CommitRequest { volume: "v".into(), base: 1, ..Default::default() };
     for (token, status, code) in bad_tokens(&site).await {
-        assert_eq!(grpc_codes(rpc.clone(), &token).await, [Some(code); 13]);
+        assert_eq!(grpc_codes(rpc.clone(), &token).await, [Some(code); 14]);
         if status == 401 {
             let status = rpc.session(bearing(&token, stream::empty())).await.unwrap_err();
             assert_eq!(status.code(), tonic::Code::Unauthenticated);
@@ -184,8 +188,8 @@ async fn every_grpc_call_checks_its_token() {
     session.call(begin("v", 0)).await.unwrap();
     assert_eq!(session.finish(commit).await.unwrap_err().code(), "forbidden");
     let reading = grpc_codes(rpc.clone(), &reader).await;
-    assert_eq!(reading, [&[None; 8][..], &[Some("forbidden"); 5]].concat());
-    assert_eq!(grpc_codes(rpc, &writer).await, [None; 13]);
+    assert_eq!(reading, [&[None; 8][..], &[Some("forbidden"); 6]].concat());
+    assert_eq!(grpc_codes(rpc, &writer).await, [None; 14]);
 }
 
 #[tokio::test]
@@ -214,7 +218,7 @@ async fn a_token_sees_only_its_own_volumes() {
     save(&chain, "c", "store-7").await.json();
     save(&admin, "c", "hq").await.json();
     let positions = &send(get(&chain, "/v1/consumers/c")).await.json()["positions"];
-    assert_eq!(*positions, json!([{"volume": "store-7", "after": 1, "head": 1}]));
+    assert_eq!(*positions, json!([{"volume": "store-7", "after": 1, "head": 1, "lag_seconds": 0}]));
 }
 
 #[tokio::test]

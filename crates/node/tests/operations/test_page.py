@@ -36,7 +36,9 @@ def test_it_shows_lanes_lag_and_live_traffic(lagging, visit):
     page = visit(lagging.urls[0])
     expect(page.locator("#health")).to_have_text("Serving")
     expect(page.locator("#lanes td").nth(1)).to_have_text(f"127.0.0.1:{lagging.nodes[0].port}")
-    expect(page.locator("#consumers td")).to_have_text(["audit", "1", "290", "store-7"])
+    expect(page.locator("#consumers td")).to_have_text(
+        ["audit", "1", "290", "store-7", re.compile(r"^\d+$")]
+    )
     expect(page.locator("#subscribers td").first).to_have_text(lagging.stalled)
 
     client = fencepost.Client(lagging.urls)
