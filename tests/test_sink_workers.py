@@ -238,3 +238,27 @@ def test_a_new_sink_starts_from_a_snapshot_only_where_history_has_expired(
     with shared.start("--worker", "--consumer", "shared", "--table", "items") as worker:
         until(shared.files, worker)
     assert shared.query("items", "origin, after.pence") == [("snapshot", 2)]
+
+
+@pytest.mark.parametrize("step", [".pending/", "checkpoint.json", "/sales/"])
+def test_a_worker_whose_bucket_hangs_gives_up_its_volumes_and_repeats_no_row(
+    start_cluster, binary, volume, tmp_path, step
+):
+    sink = BucketSink(start_cluster(nodes=1), binary, volume, tmp_path)
+    options = ["--worker", "--consumer", "lake", "--every", "0", "--hung-after", "3"]
+    sell(sink, volume, 1)
+    with sink.start(*options, key="hung", stderr=subprocess.PIPE) as hung:
+        until(lambda: sink.files() and not sink.paths("/.pending"), hung)
+        sink.cluster.set_store_faults({"kind": "hang", "client": "hung", "path": step})
+        sell(sink, volume, 2)
+        assert b"still trying" in hung.stderr.readline()
+        with sink.start(*options) as healthy:
+            sell(sink, volume, 3)
+            until(lambda: sold(sink) == [1, 2, 3], hung, healthy)
+            # The requests that hung now take effect.
+            sink.cluster.set_store_faults()
+            healthy.terminate()
+            assert healthy.wait() == 0
+        sell(sink, volume, 4)
+        until(lambda: 4 in sold(sink), hung)
+    assert sold(sink) == [1, 2, 3, 4]

@@ -147,8 +147,10 @@ impl Sink<'_> {
             if pass.look_at.take_if(|at| *at <= Instant::now()).is_some() {
                 self.look_for_skips(pass).await?;
             }
-            if has_ended || pass.batch.is_full() || pass.due.is_some_and(|at| at <= Instant::now())
-            {
+            if has_ended {
+                pass.step_within(Duration::ZERO);
+            }
+            if pass.batch.is_full() || pass.is_due() {
                 if !self.step(pass).await? {
                     return Ok(false);
                 }
@@ -235,7 +237,7 @@ impl Sink<'_> {
             let from = pass.committed.get(volume).copied().unwrap_or_default();
             (from != to.lsn).then(|| (volume.clone(), from, to))
         });
-        let moved = Vec::from_iter(moved);
+        let (moved, is_hurried) = (Vec::from_iter(moved), pass.batch.is_full());
         let written = self.write(&mut pass.batch, &moved).await;
         let Some(rows) = written.with_context(|| self.args.cannot_write())? else {
             self.notes.await_again(&moved);
@@ -246,9 +248,13 @@ impl Sink<'_> {
             self.out.flush()?;
         }
         self.ack(moved.iter().map(|(volume, _, to)| (volume, *to)));
-        self.save(&pass.feed).await?;
         pass.committed.extend(moved.into_iter().map(|(volume, _, to)| (volume, to.lsn)));
-        pass.due = None;
+        // A save can take a second, which a sink that catches up must not spend on each step.
+        // The step that `--every` asks for still comes, and saves.
+        if !is_hurried || pass.is_due() {
+            self.save(&pass.feed).await?;
+            pass.due = None;
+        }
         Ok(true)
     }
 
@@ -318,6 +324,10 @@ impl Notes {
 }
 
 impl Pass {
+    fn is_due(&self) -> bool {
+        self.due.is_some_and(|at| at <= Instant::now())
+    }
+
     fn step_within(&mut self, time: Duration) {
         let by = Instant::now() + time;
         self.due = Some(self.due.map_or(by, |due| due.min(by)));
