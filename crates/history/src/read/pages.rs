@@ -161,21 +161,24 @@ impl Reader<'_> {
             // Commit by commit, so that each block of an upload is needed once.
             rows.sort_by_key(|(_, row)| (row.lsn, row.page));
         }
-        let buffer = |(chain, image): (&Vec<Row>, &Page)| match chain.is_empty() {
-            true => Vec::new(),
-            false => image.to_vec(),
-        };
-        let buffers = chains.iter().zip(&*images).map(buffer).collect();
-        let patch: Visit<Vec<Vec<u8>>> = |buffers, position, rows| {
+        // Buffers are made where the rows are decoded. The first touch of new memory costs more
+        // than decoding does, and would hold up the async threads.
+        let patch: Visit<Vec<(Page, Vec<u8>)>> = |pages, position, rows| {
+            let (image, buffer) = &mut pages[position];
+            if buffer.is_empty() {
+                *buffer = image.to_vec();
+            }
             for row in rows {
                 if let Content::Bytes { offset, data } = &row.content {
-                    buffers[position][usize::from(*offset)..][..data.len()].copy_from_slice(data);
+                    buffer[usize::from(*offset)..][..data.len()].copy_from_slice(data);
                 }
             }
         };
-        let buffers = self.visit(rows, buffers, patch).await?;
-        for (buffer, image) in buffers.into_iter().zip(images).filter(|(b, _)| !b.is_empty()) {
-            *image = buffer.into();
+        let pages = images.iter().map(|image| (image.clone(), Vec::new())).collect();
+        for ((_, buffer), image) in self.visit(rows, pages, patch).await?.into_iter().zip(images) {
+            if !buffer.is_empty() {
+                *image = buffer.into();
+            }
         }
         Ok(())
     }
