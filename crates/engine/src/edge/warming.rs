@@ -24,6 +24,10 @@ use tokio::time::{Instant, timeout};
 use super::{Edge, archive::Purpose, in_time, replica::Replica};
 use crate::config::Config;
 
+/// One statement may have this many misses, so each counts only for its request to the bucket. A
+/// later one also counts for its client's wait, which is worth this many more requests.
+const FIRST_MISSES: u32 = 32;
+const LATER_MISS_REQUESTS: u32 = 7;
 /// This many misses that a sibling answers cost what one does that the bucket answers.
 const COPIES_PER_MISS: u32 = 8;
 /// A turn that takes this long to come is held by another node.
@@ -134,8 +138,10 @@ impl Edge {
         is_scan: bool,
     ) {
         let Some((_, chunks)) = self.chunks_lacking(replica, pages) else { return };
-        let requests = chunks.len() as u32 * self.env.config.tuning.small_pages;
-        self.spend(replica, if is_scan { pages.len() as u32 } else { requests });
+        let request = self.env.config.tuning.small_pages;
+        let is_early = replica.warmth.lock().spent_pages < FIRST_MISSES * request;
+        let requests = chunks.len() as u32 + if is_early { 0 } else { LATER_MISS_REQUESTS };
+        self.spend(replica, if is_scan { pages.len() as u32 } else { requests * request });
         replica.warmth.lock().focus = chunks[0];
     }
 
