@@ -27,8 +27,6 @@ const ASK_AGAIN: Duration = Duration::from_secs(5);
 /// So a volume is warmed at the pace of its use.
 const ALONG_FIRST: usize = 8;
 const ALONG_MAX: usize = 64;
-/// None come along of a volume with more chunks than this.
-const ALONG_CHUNKS_MAX: u32 = 4;
 
 /// What a sibling has of the pages asked for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -152,8 +150,7 @@ impl Edge {
 
     /// A large volume is warmed from the bucket, which spares the sibling's network link.
     fn pages_along(&self, replica: &Replica, wanted: &[PageNo]) -> Vec<PageNo> {
-        let pages_max = ALONG_CHUNKS_MAX * self.env.config.tuning.chunk_pages;
-        let Some(head) = replica.head().filter(|head| head.page_count <= pages_max) else {
+        let Some(head) = replica.head().filter(|head| self.has_few_chunks(*head)) else {
             return Vec::new();
         };
         if !self.has_room_to_warm() {

@@ -30,6 +30,8 @@ const FIRST_MISSES: u32 = 32;
 const LATER_MISS_REQUESTS: u32 = 7;
 /// This many misses that a sibling answers cost what one does that the bucket answers.
 const COPIES_PER_MISS: u32 = 8;
+/// See [`Edge::has_few_chunks`].
+const FEW_CHUNKS: u32 = 4;
 /// A turn that takes this long to come is held by another node.
 const QUEUED: Duration = Duration::from_millis(250);
 /// Chunks in flight in the background, at least and at most. They may take this part of the cache.
@@ -137,7 +139,8 @@ impl Edge {
         pages: &[PageNo],
         is_scan: bool,
     ) {
-        let Some((_, chunks)) = self.chunks_lacking(replica, pages) else { return };
+        let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return };
+        replica.warmth.lock().is_wanted |= is_scan && self.has_few_chunks(head);
         let request = self.env.config.tuning.small_pages;
         let is_early = replica.warmth.lock().spent_pages < FIRST_MISSES * request;
         let requests = chunks.len() as u32 + if is_early { 0 } else { LATER_MISS_REQUESTS };
@@ -156,7 +159,7 @@ impl Edge {
         {
             let warmth = &mut *replica.warmth.lock();
             warmth.spent_pages = warmth.spent_pages.saturating_add(pages);
-            // Strictly more, so that one export does not warm a volume.
+            // Strictly more, so that one export does not warm a large volume.
             warmth.is_wanted |= self.is_small(head) || warmth.spent_pages > head.page_count;
         }
         self.start_pass(replica);
@@ -166,6 +169,11 @@ impl Edge {
     /// pass. That costs about as much as one page.
     pub(super) fn is_small(&self, head: Head) -> bool {
         head.page_count <= self.env.config.tuning.small_pages
+    }
+
+    /// Whether a volume is modest enough to be warmed by its first scan, or copied from a sibling.
+    pub(super) fn has_few_chunks(&self, head: Head) -> bool {
+        self.chunk_count(head) <= FEW_CHUNKS
     }
 
     /// Starts a pass if the volume is wanted and may lack pages.
