@@ -68,6 +68,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Deferred transactions, silent clients, and queues that starve other volumes](deferred-transactions.md)
 - [SQL: which results are final, and which settings last](sql-final-results.md)
 - [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin
+- [A shop has a home](homes.md), and how a request is recalled from one that falls silent
 
 ## Feeds
 
