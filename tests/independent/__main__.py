@@ -11,11 +11,12 @@ from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
-from . import lake_checks, ledger_checks, record, recorder, shop_checks
+from . import bank_checks, lake_checks, ledger_checks, record, recorder, shop_checks
 from .checks import CHECKS, tally
 from .clients import RECOVERY_S
 from .companions import Companions
 from .faults import Faults
+from .migrations import migrating
 from .model import Model
 from .rig import NODES_MIN, STORE, Rig
 from .wire import Target
@@ -52,7 +53,7 @@ def check_record(args: argparse.Namespace) -> int:
 def judge(entries: list[record.Entry]) -> int:
     model = Model(entries)
     counts, checks = tally(model), CHECKS
-    parts = [shop_checks, ledger_checks] if model.run["shops"] else []
+    parts = [shop_checks, ledger_checks, bank_checks] if model.run["shops"] else []
     for part in parts + ([lake_checks] if model.of("sink") else []):
         counts, checks = counts | part.tally(model), checks + part.CHECKS
     print(json.dumps(dict(sorted(counts.items()))))
@@ -87,7 +88,10 @@ def run_locally(args: argparse.Namespace) -> int:
         with recorder.clients(target, args.seed, args.processes, args.transact) as met_retention:
             companions = Companions(rig, target)
             faults = Faults(rig, journal, args.seed, companions)
-            with sinks.running(args.seed) if sinks else nullcontext():
+            with (
+                sinks.running(args.seed) if sinks else nullcontext(),
+                migrating(rig, target, args.seed) if target.banks else nullcontext(),
+            ):
                 faults.run(args.seconds)
             if args.retention:
                 met_retention.wait(RETENTION_WAIT_S)

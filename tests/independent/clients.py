@@ -35,10 +35,12 @@ def current_heads(user: "User", volumes: list[str]) -> dict[str, int]:
     return {volume: user.heads[volume] for volume in volumes}
 
 
-def read_whole_log(wire: Wire, node: str, volume: str, after: int = 0) -> list[Entry]:
+def read_whole_log(
+    wire: Wire, node: str, volume: str, after: int = 0, kind: str = "log"
+) -> list[Entry]:
     commits: list[Entry] = []
     while True:
-        page = insist(partial(wire.get, "log", node, volume, "/commits", after=after, limit=1000))
+        page = insist(partial(wire.get, kind, node, volume, "/commits", after=after, limit=1000))
         if not page["answer"].get("commits"):
             return commits
         commits += page["answer"]["commits"]

@@ -10,7 +10,7 @@ from functools import partial
 from itertools import product
 from multiprocessing.synchronize import Event
 
-from . import consumers, ledgers, shops
+from . import banks, consumers, ledgers, shops
 from .clients import User, insist, read_whole_log
 from .follower import Follower, follow_to_head
 from .sql import load_extension
@@ -50,6 +50,10 @@ def work_ledgers(target: Target, seed: int, stop: Event) -> None:
     wire = Wire(target, "clerks")
     rewrite = partial(repeat, User(wire, "rewriter", seed), ledgers.rewrite_the_office, stop)
     run_all([*ledgers.staff(wire, seed, stop), rewrite])
+
+
+def work_banks(target: Target, seed: int, stop: Event) -> None:
+    run_all(banks.staff(Wire(target, "tellers"), seed, stop))
 
 
 def watch_shops(target: Target, seed: int, stop: Event) -> None:
@@ -101,7 +105,9 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
     clock = time.time() - time.monotonic()
     options = {"transact": transact, "consumers": target.consumers, "retention": target.retention}
     names = {"nodes": target.nodes, "volumes": target.volumes, "shops": target.shops}
-    wire.journal.add("run", clock=clock, ledgers=target.ledgers, **names, **options)
+    wire.journal.add(
+        "run", clock=clock, ledgers=target.ledgers, banks=target.banks, **names, **options
+    )
     spawn = multiprocessing.get_context("spawn")
     stop, met_retention = spawn.Event(), spawn.Event()
     workers = [
@@ -115,7 +121,8 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
     if target.shops:
         shops.create(User(wire, "opener", seed), target.shops, shops.SCHEMA)
         shops.create(User(wire, "opener", seed), target.ledgers, ledgers.SCHEMA)
-        for job in (watch_shops, work_ledgers):
+        banks.create(User(wire, "opener", seed))
+        for job in (watch_shops, work_ledgers, work_banks):
             workers.append(spawn.Process(target=job, args=(target, seed, stop), daemon=True))
         for way, index in product(("extension", "http"), range(max(1, processes // 2))):
             cashiers = partial(work_shops, target, way, index, seed, stop)
@@ -167,5 +174,7 @@ def audit(target: Target, seed: int) -> None:
         shops.audit(User(wire, f"audit-{shop[-4:]}", seed), shop)
     for ledger in target.ledgers:
         ledgers.audit(User(wire, f"audit-{ledger[-5:]}", seed), ledger)
+    for bank in target.banks:
+        banks.audit(User(wire, f"audit-{bank[-5:]}", seed), bank)
     if target.consumers:
         consumers.audit(User(wire, "audit", seed))

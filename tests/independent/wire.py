@@ -49,6 +49,12 @@ class Target:
         return [self.databases + name for name in ("books", "office") if self.extension]
 
     @property
+    def banks(self) -> list[str]:
+        """No follower of a prefix and no sink takes these."""
+        prefix = self.prefix.removesuffix("-") + "bank-"
+        return [prefix + name for name in ("vault", "branch") if self.extension]
+
+    @property
     def tills(self) -> str:
         """The prefix of the volumes that open during the run."""
         return self.prefix.removesuffix("-") + "."
