@@ -3,21 +3,22 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use fencepost_client::limits::INLINE_BYTES_MAX;
-use fencepost_client::{At, Attempt, Client, Commit, ErrorKind, Lsn, Page, PageNo, Write};
+use fencepost_client::{
+    At, Attempt, Client, Commit, ErrorKind, Lsn, Page, PageNo, Write, changed_bytes,
+};
 
 use crate::free::FreeList;
 use crate::layer::Layer;
 use crate::mirror::{Mirror, download};
 use crate::model::{Model, usable_bytes};
-use crate::staging::{Slice, Staging, writes};
+use crate::staging::{Slice, Staging};
 use crate::table::Table;
 use crate::{Job, Stop};
 
-/// A slice travels inside its commit, so the next writer need not wait for an upload.
-const SLICE_BYTES: usize = INLINE_BYTES_MAX / 8 * 7;
+/// After a slice, the writers get this many times as long as it took, to work off their queue.
+const REST: u32 = 3;
 /// If writers change the index faster than slices carry it, those double, up to this many times.
-const DOUBLINGS_MAX: u32 = 4;
+const DOUBLINGS_MAX: u32 = 2;
 /// How often the build catches up with the writers before it gives up.
 const PASSES_MAX: u32 = 30;
 /// The longest that others wait if this process is paused in its turn.
@@ -44,7 +45,8 @@ struct Build {
 
 enum Progress {
     Lost,
-    Slice,
+    /// With the time from the start of its turn until it was saved.
+    Slice(Duration),
     Published(Lsn),
 }
 
@@ -63,7 +65,10 @@ pub async fn run(client: Client, job: Job) -> Result<Lsn> {
     loop {
         match build.advance().await? {
             Progress::Published(lsn) => return Ok(lsn),
-            Progress::Slice => failures = 0,
+            Progress::Slice(took) => {
+                failures = 0;
+                tokio::time::sleep(took.min(TURN) * REST).await;
+            }
             Progress::Lost => {
                 failures += 1;
                 ensure!(failures < FAILURES_MAX, Stop::Overtaken("turn after turn was lost"));
@@ -112,7 +117,7 @@ impl Build {
     }
 
     async fn in_turn(&mut self, mut attempt: Attempt) -> Result<Progress> {
-        let may_publish = self.is_staged;
+        let (began, may_publish) = (Instant::now(), self.is_staged);
         if may_publish {
             let (tip, written) = (attempt.head(), self.mirror.pages_written);
             let Ok(reached) = tokio::time::timeout(TIP_WAIT, self.mirror.reach(tip.lsn)).await
@@ -133,8 +138,9 @@ impl Build {
         ensure!(is_alike, Stop::Overtaken("the database was replaced"));
         let read = async |page| Ok(attempt.read(&[page]).await?.remove(0));
         let mut free = FreeList::read(first, self.usable, read).await?;
-        let bytes_max = SLICE_BYTES << (self.passes / 2).min(DOUBLINGS_MAX);
-        let slice = self.staging.slice(&self.model.layer, &self.mirror, &mut free, bytes_max)?;
+        let pages_max = self.job.slice_pages << (self.passes / 2).min(DOUBLINGS_MAX);
+        let slice =
+            self.staging.slice(&self.model.layer, &self.mirror.foreign, &mut free, pages_max)?;
         if let Some(places) = slice.whole.as_ref().filter(|_| may_publish) {
             return self.publish(attempt, free, &slice, places).await.map(Progress::Published);
         }
@@ -147,7 +153,7 @@ impl Build {
         self.staging.note_saved(slice);
         self.passes += u32::from(may_publish);
         ensure!(self.passes < PASSES_MAX, "the table changes faster than its index can be sent");
-        Ok(Progress::Slice)
+        Ok(Progress::Slice(began.elapsed()))
     }
 
     /// The mirror has the state of the turn.
@@ -171,10 +177,16 @@ impl Build {
         self.commit(attempt, all, draft.page_count()).await
     }
 
+    /// What turns the mirror's pages into these.
     fn writes(&self, pages: &[(PageNo, Page)]) -> Result<Vec<Write>> {
         let mut all = Vec::new();
         for (page, data) in pages {
-            all.extend(writes(&self.mirror, *page, data)?);
+            let old = self.mirror.layer.read(*page)?;
+            // A new page goes whole, so that every cache can take it up.
+            match old.iter().all(|byte| *byte == 0) {
+                true => all.push(Write::whole(*page, data.clone())),
+                false => all.extend(changed_bytes(*page, &old, data)),
+            }
         }
         Ok(all)
     }

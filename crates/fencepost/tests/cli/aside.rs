@@ -78,7 +78,7 @@ async fn sql(http: &reqwest::Client, node: &str, volume: &str, sql: &str) {
 
 fn job(volume: &str, sql: &str, mut on_commit: impl FnMut(Lsn) + Send + 'static) -> Job {
     let on_commit = Box::new(move |_, lsn: Option<Lsn>| on_commit(lsn.unwrap()));
-    Job { volume: volume.into(), sql: sql.into(), also: Vec::new(), on_commit }
+    Job { volume: volume.into(), sql: sql.into(), slice_pages: 300, also: Vec::new(), on_commit }
 }
 
 fn query(db: &Connection, sql: &str) -> Vec<Value> {
@@ -191,13 +191,22 @@ const LARGE: &str = "CREATE TABLE lines(id INTEGER PRIMARY KEY, name, filler);
     INSERT INTO lines SELECT i, printf(\"%0400d\", i * 7919 % 10007), zeroblob(600) FROM n";
 const BY_NAME: &str = "CREATE UNIQUE INDEX by_name ON lines(name)";
 
-/// Runs a command after the build's second slice, and checks every state.
-async fn build_with(shell: &Shell, volume: &str, meanwhile: &str) -> anyhow::Result<Lsn> {
+async fn build_with(shell: &Shell, volume: &str, command: &str) -> anyhow::Result<Lsn> {
+    let run = |start| _ = shell.ok(&format!("V={volume}; START={start}; {command}"));
+    build_around(shell, volume, run).await
+}
+
+/// Calls `meanwhile` after the build's second slice, with its snapshot's LSN. Checks every state.
+async fn build_around(
+    shell: &Shell,
+    volume: &str,
+    meanwhile: impl FnOnce(Lsn),
+) -> anyhow::Result<Lsn> {
     shell.ok(&format!(
         "fencepost sql {volume} '{LARGE}'
         fencepost sql {volume} 'UPDATE lines SET name = -id WHERE id % 50 = 0'"
     ));
-    let client = Client::new(&shell.cluster.urls()[0]).unwrap();
+    let client = Client::new(&shell.cluster.urls().join(",")).unwrap();
     let start = client.head(volume).await.unwrap().lsn;
     let ((reached, mut is_due), (resume, resumed)) =
         (tokio::sync::mpsc::channel(1), mpsc::channel());
@@ -209,13 +218,13 @@ async fn build_with(shell: &Shell, volume: &str, meanwhile: &str) -> anyhow::Res
     });
     let interfere = async {
         is_due.recv().await.unwrap();
-        shell.ok(&format!("V={volume}; START={start}; {meanwhile}"));
+        meanwhile(start);
         resume.send(()).unwrap();
     };
     let (built, ()) = tokio::join!(build_index(&client, job), interfere);
     let db = check_every_state(&client, volume, start, &shell.folder.path().join(volume)).await;
     let found = query(&db, "SELECT name FROM sqlite_schema WHERE name = 'by_name'");
-    assert_eq!(found.len(), usize::from(built.is_ok()), "{meanwhile}: {built:?}");
+    assert_eq!(found.len(), usize::from(built.is_ok()), "{volume}: {built:?}");
     built
 }
 
@@ -282,4 +291,14 @@ async fn copies_of_the_command_build_a_large_shops_index_aside_and_once() {
             shell.ok(&format!("fencepost log {shop}")).contains("builds the index by_name");
         assert_eq!(is_aside, shop == "shop-large");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_build_goes_on_through_another_node() {
+    let shell = Shell::on(Options::new(BINARY, 2)).await;
+    let kill = || {
+        shell.ok("fencepost sql shop 'DELETE FROM lines WHERE id < 900'");
+        shell.cluster.kill(0);
+    };
+    build_around(&shell, "shop", |_| kill()).await.unwrap();
 }

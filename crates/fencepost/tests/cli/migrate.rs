@@ -1,5 +1,7 @@
 //! `fencepost migrate`.
 
+use axum::http::{StatusCode, Uri};
+
 use super::Shell;
 
 const RAISE: &str = "echo 'UPDATE prices SET cents = cents + 1' > raise.sql";
@@ -86,4 +88,38 @@ async fn a_table_is_rebuilt_with_foreign_keys_off() {
         );
     }
     assert_eq!(shell.json("fencepost sql shop 'SELECT * FROM lines, stock'").len(), 1);
+}
+
+/// A node that says of every transaction that its outcome is unknown. It passes on those that
+/// `is_sent`, and all reads.
+async fn doubtful_node(shell: &Shell, is_sent: bool) -> String {
+    let node = shell.cluster.urls().remove(0);
+    let answer = move |uri: Uri, body: String| async move {
+        let writes = body.contains("BEGIN IMMEDIATE");
+        if is_sent || !writes {
+            let http = reqwest::Client::builder().no_proxy().build().unwrap();
+            let answer = http.post(format!("{node}{uri}")).body(body).send().await.unwrap();
+            if !writes {
+                return (answer.status(), answer.text().await.unwrap());
+            }
+        }
+        (StatusCode::GATEWAY_TIMEOUT, r#"{"error": "outcome_unknown", "message": "lost"}"#.into())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    address
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_answer_is_settled_by_the_record_or_else_reported_as_unknown() {
+    let shell = with_shops(1).await;
+    shell.ok(RAISE);
+    let command = "fencepost migrate raise.sql --volume shop-1 --node";
+    let output =
+        shell.run(&format!("{command} {} --timeout 1", doubtful_node(&shell, false).await));
+    assert_eq!((output.status.code(), cents(&shell, 1)), (Some(3), 100.into()), "{output:?}");
+    let report = shell.ok(&format!("{command} {}", doubtful_node(&shell, true).await));
+    assert!(report.starts_with("shop-1  migrated"), "{report}");
+    assert_eq!(cents(&shell, 1), 101);
 }

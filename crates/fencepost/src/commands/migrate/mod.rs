@@ -48,13 +48,14 @@ pub fn run(args: Args) -> Result<()> {
         let (steps, volumes) = (Step::all(&scripts), args.volumes(client).await?);
         let (http, nodes) = (args.connect.http(PATIENCE)?, args.connect.urls()?);
         let mut report = Report::new(volumes.len(), args.connect.json)?;
-        let builds = Semaphore::new(args.builds.into());
+        let (builds, bar) = (Semaphore::new(args.builds.into()), report.bar.clone());
         let migrate = async |volume: VolumeName| {
             let mut shop = Shop {
                 stream: Stream::over(http.clone(), nodes.clone(), volume.clone()),
                 volume: volume.as_str(),
                 client,
                 builds: &builds,
+                bar: &bar,
                 steps: &steps,
                 timeout: Duration::from_secs(args.connect.timeout),
                 was_listed: args.prefix.is_some(),
@@ -93,7 +94,9 @@ struct Report {
 
 impl Report {
     fn new(volumes: usize, json: bool) -> Result<Self> {
-        let style = ProgressStyle::with_template("{wide_bar} {pos} of {len} volumes, {eta} left")?;
+        let style = ProgressStyle::with_template(
+            "{bar:30} {pos} of {len} volumes, {eta} left  {wide_msg}",
+        )?;
         let bar = ProgressBar::new(volumes as u64).with_style(style);
         let counts = ["migrated", "current", "failed", "unknown"].map(|state| (state, 0)).into();
         Ok(Self { out: Output::new(json), bar, counts })
@@ -107,6 +110,7 @@ impl Report {
             Err(_) => "failed",
         };
         *self.counts.entry(state).or_default() += 1;
+        self.bar.set_message("");
         self.bar.inc(1);
         let (mut line, mut text) =
             (json!({"volume": volume.as_str(), "state": state}), format!("{volume}  {state}"));

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost::Client;
-use fencepost_aside::{Job, Stop, build_index};
+use fencepost_aside::{Job, SLICE_PAGES, Stop, build_index};
 use fencepost_sql::hrana::{self, Stmt, StmtResult, Value};
+use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
 
 use super::step::{Step, checked_table};
@@ -28,6 +29,7 @@ pub struct Shop<'a> {
     pub client: &'a Client,
     /// Limits the indexes that are built aside at once, as each needs a copy of its volume.
     pub builds: &'a Semaphore,
+    pub bar: &'a ProgressBar,
     pub steps: &'a [Step<'a>],
     /// How long one step is tried while nodes fail.
     pub timeout: Duration,
@@ -38,7 +40,7 @@ pub struct Shop<'a> {
 impl Shop<'_> {
     /// Returns whether any step was missing.
     pub async fn migrate(&mut self) -> Result<bool> {
-        let (mut first_missing, mut since, mut doubt) = (None, Instant::now(), None);
+        let (mut first_missing, mut since, mut is_in_doubt) = (None, Instant::now(), false);
         let mut reached = 0;
         loop {
             let error = match self.next_step().await {
@@ -46,7 +48,7 @@ impl Shop<'_> {
                 Ok(Some(next)) => {
                     first_missing.get_or_insert(next);
                     if std::mem::replace(&mut reached, next) != next {
-                        (since, doubt) = (Instant::now(), None);
+                        (since, is_in_doubt) = (Instant::now(), false);
                     }
                     let name = &self.steps[next].script.name;
                     match self.apply(next).await.with_context(|| name.clone()) {
@@ -62,16 +64,14 @@ impl Shop<'_> {
                 }
                 Err(error) => error,
             };
-            let code = error_code(&error).to_owned();
-            if !["outcome_unknown", "unavailable", "overloaded", "conflict"].contains(&&*code) {
-                return Err(error);
-            }
-            let is_late = since.elapsed() >= self.timeout;
-            match (code == "outcome_unknown", is_late) {
-                (true, true) => return Err(error),
-                (false, true) => return Err(doubt.unwrap_or(error)),
-                (true, false) => doubt = Some(error),
-                (false, false) => {}
+            let code = error_code(&error);
+            is_in_doubt |= code == "outcome_unknown";
+            let may_pass =
+                ["outcome_unknown", "unavailable", "overloaded", "conflict"].contains(&code);
+            if !may_pass || since.elapsed() >= self.timeout {
+                // Whatever ends the tries, an earlier one may still be saved.
+                let unknown = || refusal("outcome_unknown", &format!("{error:#}"));
+                return Err(if is_in_doubt { unknown() } else { error });
             }
             self.stream.prefer_next_node();
             tokio::time::sleep(PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
@@ -146,12 +146,19 @@ impl Shop<'_> {
         let (_permit, mut builds) = (self.builds.acquire().await?, 0);
         // Another copy of the command may have got there first.
         while self.next_step().await? == Some(at) {
-            let also = self.steps[at].record(self.steps[..at].last()).into();
+            let also = self.steps[at].record(self.steps[..at].last(), self.was_listed).into();
+            let (bar, volume, mut commits) = (self.bar.clone(), self.volume.to_owned(), 0);
+            bar.set_message(format!("{volume}: sorting an index"));
+            let on_commit = Box::new(move |_, _| {
+                commits += 1;
+                bar.set_message(format!("{volume}: sent part {commits} of an index"));
+            });
             let job = Job {
                 volume: self.volume.into(),
                 sql: sql.into(),
+                slice_pages: SLICE_PAGES,
                 also,
-                on_commit: Box::new(|_, _| {}),
+                on_commit,
             };
             let Err(error) = build_index(self.client, job).await else { return Ok(()) };
             builds += 1;
@@ -170,7 +177,7 @@ impl Shop<'_> {
 
     async fn transact(&mut self, at: usize) -> Result<()> {
         let step = &self.steps[at];
-        let record = step.record(self.steps[..at].last());
+        let record = step.record(self.steps[..at].last(), self.was_listed);
         let foreign_keys = format!("PRAGMA foreign_keys = {}", u8::from(step.script.foreign_keys));
         let opening = [foreign_keys, "BEGIN IMMEDIATE".into()].into_iter().chain(record);
         let mut batch = Vec::from_iter(opening.map(|sql| Stmt::new(sql, false)));

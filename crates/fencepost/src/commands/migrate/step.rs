@@ -6,6 +6,9 @@ use crate::commands::sql::text::starts_with;
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS fencepost_migrations(
   name TEXT NOT NULL, step INTEGER NOT NULL, checksum TEXT NOT NULL, time TEXT NOT NULL,
   PRIMARY KEY (name, step)) WITHOUT ROWID";
+/// Whether the database had anything before that.
+const EXISTED: &str = "EXISTS (SELECT 1 FROM sqlite_schema WHERE name != 'fencepost_migrations')
+  OR EXISTS (SELECT 1 FROM fencepost_migrations)";
 /// Makes `PRAGMA foreign_key_check` fail, where by itself it only lists rows.
 const CHECK_KEYS: &str = "UPDATE fencepost_migrations SET checksum = NULL
   WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check(?))";
@@ -55,9 +58,9 @@ impl<'a> Step<'a> {
     }
 
     /// Statements that insert the step's row. They fail if it is there, or if a restore has taken
-    /// back the step before.
-    pub fn record(&self, before: Option<&Self>) -> [String; 2] {
-        let is_due = before.map_or("1".into(), |before| {
+    /// back the step before, or if a volume that `must_exist` has been deleted.
+    pub fn record(&self, before: Option<&Self>, must_exist: bool) -> [String; 2] {
+        let is_due = before.map_or(if must_exist { EXISTED } else { "1" }.into(), |before| {
             let (name, step) = (literal(&before.script.name), before.number);
             format!(
                 "EXISTS (SELECT 1 FROM fencepost_migrations WHERE (name, step) = ({name}, {step}))"
