@@ -69,6 +69,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [SQL: which results are final, and which settings last](sql-final-results.md)
 - [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent
+- [Changing every shop, and an index that is built aside](jobs-aside.md)
 
 ## Feeds
 

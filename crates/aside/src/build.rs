@@ -3,22 +3,26 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use fencepost_client::{
-    At, Attempt, Client, Commit, ErrorKind, Lsn, Page, PageNo, Write, changed_bytes,
-};
+use fencepost_client::limits::INLINE_BYTES_MAX;
+use fencepost_client::{At, Attempt, Client, Commit, ErrorKind, Lsn, Page, PageNo, Write};
 
 use crate::free::FreeList;
 use crate::layer::Layer;
 use crate::mirror::{Mirror, download};
 use crate::model::{Model, usable_bytes};
-use crate::staging::{Slice, Staging};
+use crate::staging::{Slice, Staging, writes};
 use crate::table::Table;
 use crate::{Job, Stop};
 
-/// After a slice, the writers get this many times as long as it took, to work off their queue.
-const REST: u32 = 3;
+/// A slice travels inside its commit, so it reaches the nodes' caches. After an upload, the first
+/// sales would wait for the bucket at each page of the index. See `journal/jobs-aside.md`.
+const SLICE_BYTES: usize = INLINE_BYTES_MAX / 8 * 7;
+/// A long wait for the turn shows that writers queue. The build then rests this many times as long,
+/// except in its last passes, which must be quick to end at all.
+const REST: u32 = 12;
+const REST_MAX: Duration = Duration::from_secs(3);
 /// If writers change the index faster than slices carry it, those double, up to this many times.
-const DOUBLINGS_MAX: u32 = 2;
+const DOUBLINGS_MAX: u32 = 4;
 /// How often the build catches up with the writers before it gives up.
 const PASSES_MAX: u32 = 30;
 /// The longest that others wait if this process is paused in its turn.
@@ -41,12 +45,13 @@ struct Build {
     /// Whether the volume has all of the model's index.
     is_staged: bool,
     passes: u32,
+    /// The shortest wait for a turn so far, which is about the round trip to the sequencer.
+    least_wait: Duration,
 }
 
 enum Progress {
     Lost,
-    /// With the time from the start of its turn until it was saved.
-    Slice(Duration),
+    Slice,
     Published(Lsn),
 }
 
@@ -59,16 +64,22 @@ pub async fn run(client: Client, job: Job) -> Result<Lsn> {
     staging.survey(&model.layer, model.index.root, usable)?;
     let table = Table::new(&base, model.index.table_root, usable)?;
     let mirror = Mirror::new(&client, &job.volume, &base, *snapshot.head(), table).await?;
-    let mut build =
-        Build { client, job, usable, mirror, model, staging, is_staged: false, passes: 0 };
+    let mut build = Build {
+        client,
+        job,
+        usable,
+        mirror,
+        model,
+        staging,
+        is_staged: false,
+        passes: 0,
+        least_wait: Duration::MAX,
+    };
     let mut failures = 0;
     loop {
         match build.advance().await? {
             Progress::Published(lsn) => return Ok(lsn),
-            Progress::Slice(took) => {
-                failures = 0;
-                tokio::time::sleep(took.min(TURN) * REST).await;
-            }
+            Progress::Slice => failures = 0,
             Progress::Lost => {
                 failures += 1;
                 ensure!(failures < FAILURES_MAX, Stop::Overtaken("turn after turn was lost"));
@@ -91,8 +102,15 @@ impl Build {
         let layer = &self.mirror.layer;
         let known = FreeList::read(layer.read(0)?, self.usable, async |page| Ok(layer.read(page)?));
         let wanted = Vec::from_iter([0].into_iter().chain(known.await?.trunks()));
+        let asked = Instant::now();
         let attempt = self.client.begin(&self.job.volume, &wanted, Some(TURN)).await?;
-        self.in_turn(attempt).await.or_else(|error| {
+        let waited = asked.elapsed();
+        self.least_wait = self.least_wait.min(waited);
+        let progress = self.in_turn(attempt).await;
+        if self.passes < 2 && matches!(progress, Ok(Progress::Slice)) {
+            tokio::time::sleep(REST_MAX.min((waited - self.least_wait) * REST)).await;
+        }
+        progress.or_else(|error| {
             let kind = error.downcast_ref::<fencepost_client::Error>().map(|error| error.kind());
             let saved_nothing = matches!(
                 kind,
@@ -117,7 +135,7 @@ impl Build {
     }
 
     async fn in_turn(&mut self, mut attempt: Attempt) -> Result<Progress> {
-        let (began, may_publish) = (Instant::now(), self.is_staged);
+        let may_publish = self.is_staged;
         if may_publish {
             let (tip, written) = (attempt.head(), self.mirror.pages_written);
             let Ok(reached) = tokio::time::timeout(TIP_WAIT, self.mirror.reach(tip.lsn)).await
@@ -138,9 +156,8 @@ impl Build {
         ensure!(is_alike, Stop::Overtaken("the database was replaced"));
         let read = async |page| Ok(attempt.read(&[page]).await?.remove(0));
         let mut free = FreeList::read(first, self.usable, read).await?;
-        let pages_max = self.job.slice_pages << (self.passes / 2).min(DOUBLINGS_MAX);
-        let slice =
-            self.staging.slice(&self.model.layer, &self.mirror.foreign, &mut free, pages_max)?;
+        let bytes_max = SLICE_BYTES << (self.passes / 2).min(DOUBLINGS_MAX);
+        let slice = self.staging.slice(&self.model.layer, &self.mirror, &mut free, bytes_max)?;
         if let Some(places) = slice.whole.as_ref().filter(|_| may_publish) {
             return self.publish(attempt, free, &slice, places).await.map(Progress::Published);
         }
@@ -153,7 +170,7 @@ impl Build {
         self.staging.note_saved(slice);
         self.passes += u32::from(may_publish);
         ensure!(self.passes < PASSES_MAX, "the table changes faster than its index can be sent");
-        Ok(Progress::Slice(began.elapsed()))
+        Ok(Progress::Slice)
     }
 
     /// The mirror has the state of the turn.
@@ -177,16 +194,10 @@ impl Build {
         self.commit(attempt, all, draft.page_count()).await
     }
 
-    /// What turns the mirror's pages into these.
     fn writes(&self, pages: &[(PageNo, Page)]) -> Result<Vec<Write>> {
         let mut all = Vec::new();
         for (page, data) in pages {
-            let old = self.mirror.layer.read(*page)?;
-            // A new page goes whole, so that every cache can take it up.
-            match old.iter().all(|byte| *byte == 0) {
-                true => all.push(Write::whole(*page, data.clone())),
-                false => all.extend(changed_bytes(*page, &old, data)),
-            }
+            all.extend(writes(&self.mirror, *page, data)?);
         }
         Ok(all)
     }

@@ -32,10 +32,6 @@ use std::time::Duration;
 
 use fencepost_client::{Client, Lsn};
 
-/// 8 MiB. A commit of this size is uploaded, so the writers' caches are sent only its pages' numbers.
-/// Small ones would carry the whole index to every connection. See `journal/jobs-aside.md`.
-pub const SLICE_PAGES: usize = 2048;
-
 /// An index to build.
 pub struct Job {
     /// The database.
@@ -44,8 +40,6 @@ pub struct Job {
     pub sql: String,
     /// Short statements that become part of the commit that adds the index.
     pub also: Vec<String>,
-    /// How many of the index's pages one commit carries at first: usually [`SLICE_PAGES`].
-    pub slice_pages: usize,
     /// Told of each commit that was sent: how long it took, and its LSN unless that is unknown.
     pub on_commit: Box<dyn FnMut(Duration, Option<Lsn>) + Send>,
 }

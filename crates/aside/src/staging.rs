@@ -5,14 +5,17 @@
 //! lost its place, or if one of its children has moved.
 
 use anyhow::{Context, Result, ensure};
-use fencepost_client::{Page, PageNo};
+use fencepost_client::{Page, PageNo, Write, changed_bytes};
 use fencepost_dbfile::btree::{Node, pointer};
 use rustc_hash::FxHashMap;
 
 use crate::free::FreeList;
 use crate::layer::{Layer, Pages};
+use crate::mirror::Mirror;
 use crate::table::MALFORMED;
 
+/// What a write counts as in a commit, beside its bytes.
+const WRITE_BYTES: usize = 16;
 /// When the database must grow, it grows by this many pages and an eighth more than the index lacks.
 /// Other writers use those up before they come to the index's.
 const SPARE_PAGES: usize = 256;
@@ -72,16 +75,16 @@ impl Staging {
         Ok(())
     }
 
-    /// The next pages to write, up to `pages_max`. It makes room for all of the index.
+    /// The next pages to write, up to about `bytes_max` of changes. It makes room for all of the index.
     pub fn slice(
         &mut self,
         model: &Layer,
-        foreign: &Pages,
+        mirror: &Mirror,
         free: &mut FreeList,
-        pages_max: usize,
+        bytes_max: usize,
     ) -> Result<Slice> {
-        let mut vacant = self.vacant_places(foreign, free)?.into_iter();
-        let mut slice = Slice::default();
+        let mut vacant = self.vacant_places(&mirror.foreign, free)?.into_iter();
+        let (mut slice, mut bytes) = (Slice::default(), 0);
         let mut places = FxHashMap::with_capacity_and_hasher(self.order.len(), Default::default());
         for page in &self.order {
             let piece = &self.pieces[page];
@@ -92,14 +95,19 @@ impl Staging {
             if piece.targets.as_ref() == Some(&targets) {
                 continue;
             }
-            if slice.pages.len() == pages_max {
-                return Ok(slice);
-            }
             let mut data = model.read(*page)?.to_vec();
             for (link, target) in links.iter().zip(&targets) {
                 data[link.at..][..4].copy_from_slice(&(target + 1).to_be_bytes());
             }
-            slice.pages.push((place, data.into()));
+            let data = Page::from(data);
+            bytes += writes(mirror, place, &data)?
+                .iter()
+                .map(|write| write.data.len() + WRITE_BYTES)
+                .sum::<usize>();
+            if bytes > bytes_max {
+                return Ok(slice);
+            }
+            slice.pages.push((place, data));
             slice.pieces.push((*page, targets));
         }
         Ok(Slice { whole: Some(self.order.iter().map(|page| places[page]).collect()), ..slice })
@@ -145,6 +153,18 @@ impl Staging {
             (piece.place, piece.targets) = (Some(place), Some(targets));
         }
     }
+}
+
+/// What turns the mirror's page into `data`.
+pub fn writes(mirror: &Mirror, page: PageNo, data: &Page) -> Result<Vec<Write>> {
+    let old = mirror.layer.read(page)?;
+    // A new page goes whole, so that every cache can take it up.
+    let is_new = old.iter().all(|byte| *byte == 0);
+    Ok(if is_new {
+        vec![Write::whole(page, data.clone())]
+    } else {
+        changed_bytes(page, &old, data)
+    })
 }
 
 fn links(page: PageNo, data: Page, is_overflow: bool, usable: usize) -> Option<Vec<Link>> {

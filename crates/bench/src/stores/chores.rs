@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use fencepost_aside::{Job, SLICE_PAGES, build_index};
+use fencepost_aside::{Job, build_index};
 use fencepost_check::{Rule, Verdict};
 use fencepost_client::Client;
 use tokio::task::JoinSet;
@@ -182,11 +182,7 @@ async fn build_aside(client: &Client, store: &Store, sql: &str) -> Result<Vec<Ro
     let on_commit = Box::new(move |took: Duration, lsn| {
         ledger.answered_unseen(clock::now() - clock::micros(took.as_secs_f64()), lsn)
     });
-    build_index(
-        client,
-        Job { volume, sql: sql.into(), slice_pages: SLICE_PAGES, also: Vec::new(), on_commit },
-    )
-    .await?;
+    build_index(client, Job { volume, sql: sql.into(), also: Vec::new(), on_commit }).await?;
     Ok(Vec::new())
 }
 

@@ -78,7 +78,7 @@ async fn sql(http: &reqwest::Client, node: &str, volume: &str, sql: &str) {
 
 fn job(volume: &str, sql: &str, mut on_commit: impl FnMut(Lsn) + Send + 'static) -> Job {
     let on_commit = Box::new(move |_, lsn: Option<Lsn>| on_commit(lsn.unwrap()));
-    Job { volume: volume.into(), sql: sql.into(), slice_pages: 300, also: Vec::new(), on_commit }
+    Job { volume: volume.into(), sql: sql.into(), also: Vec::new(), on_commit }
 }
 
 fn query(db: &Connection, sql: &str) -> Vec<Value> {

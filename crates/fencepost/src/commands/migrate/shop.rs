@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost::Client;
-use fencepost_aside::{Job, SLICE_PAGES, Stop, build_index};
+use fencepost_aside::{Job, Stop, build_index};
 use fencepost_sql::hrana::{self, Stmt, StmtResult, Value};
 use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
@@ -153,13 +153,7 @@ impl Shop<'_> {
                 commits += 1;
                 bar.set_message(format!("{volume}: sent part {commits} of an index"));
             });
-            let job = Job {
-                volume: self.volume.into(),
-                sql: sql.into(),
-                slice_pages: SLICE_PAGES,
-                also,
-                on_commit,
-            };
+            let job = Job { volume: self.volume.into(), sql: sql.into(), also, on_commit };
             let Err(error) = build_index(self.client, job).await else { return Ok(()) };
             builds += 1;
             match error.downcast_ref() {

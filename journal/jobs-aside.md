@@ -1,0 +1,61 @@
+# Changing every shop, and an index that is built aside
+
+All times are from a shared machine of 32 cores, at a load average of 35 to 115, with a bucket of 20-80 ms. Each is one run.
+
+## The problem
+
+Head office had no command for all shops. And `CREATE INDEX` on a shop of 600 MiB failed over HTTP, or stopped its tills for 6-12 s through the extension.
+
+## Once for each shop
+
+Transaction ids last 10 minutes, and a restore does not free them. So the record is a row in the shop, which the script's transaction inserts first.
+Its primary key refuses a second run. Its `NOT NULL` refuses a step whose predecessor a restore has taken back. Every doubt then has one answer: read the table,
+and send the first step that it lacks. There is no lock, lease or state file.
+
+2,000 small shops took 4.3 s, 32 at a time, and 0.3 s when all were current. With two copies running and a node killed under them, each shop had the script exactly once.
+
+## Where the index waits until it is whole
+
+Only the last of these was built. The others were dropped on paper.
+
+| design | why not |
+|---|---|
+| A partial index that grows by a watermark | Every slice changes the schema, and inserts all over the index while it holds the turn. |
+| A placeholder table `WITHOUT ROWID` owns the pages | It must be a sound tree after every slice, its keys cannot be NULL, feeds show its rows, and a killed build leaves it behind. |
+| A placeholder blob owns them | Each page of a chain starts with a pointer, so the last commit would write every page again. |
+| **Free pages** | SQLite ignores what a free leaf holds. Nothing is reserved, so nothing needs cleaning up. |
+
+Sales may take a page that holds a piece of the index. The feed shows that, and the piece goes elsewhere. SQLite allocates from the first trunk, so the build fills
+the last ones, and puts new trunks first.
+
+To catch up, an imposter table would need the index's expressions, collations and uniqueness worked out beside SQLite. Instead the changed rows are deleted and inserted
+on a local copy that has the real index. The feed of rows could not supply them, as it leaves out the rowid of a table with another key. So `table.rs` compares cells.
+
+## How the slices travel
+
+`fencepost bench --scenario chores --stores 1 --hot-mib 600 --nodes 3`, at 300 sales a second, with and without `--sql-over-http`. The last two rows had a debug build of the generator,
+and are read from its lines for each second: the highest p99 of a second, from the build's start until the tills were level again.
+
+| slices | tills over HTTP | 40 tills through the extension |
+|---|---|---|
+| inline, 896 KiB, back to back (`72faf01`) | 22.7 s; p99 341 ms, worst 431 ms | They fell to 120-230 sales a second, were 17 s behind at the end, and never recovered. |
+| uploaded, 8 MiB, resting three times as long (`UPLOADED`) | 465 ms while it was sent, then 8 s of almost no sales; 9 failed | 2.2 s while it was sent, then 4.8 s |
+| inline, resting by the wait for the turn | PACED |
+
+An inline commit goes to every connection's cache, so 40 tills each receive the whole index, in their turns. An uploaded one only names its pages, which looked like the cure.
+That guess was wrong: the nodes then lack the pages too, and once the index is there each sale waits for the bucket. So slices are inline, and the build rests when writers queue.
+
+The command itself, without the rests, on a table of 593 MiB beside 300 sales a second over HTTP, of six rows each:
+
+| index | took | sales' p99 | worst | |
+|---|---|---|---|---|
+| on a random key, 100 MiB | 22.8 s | 312 ms | 462 ms | 156 commits. Each new row goes to another leaf, which is the worst case for catching up. |
+| on the item, 65 MiB | 25.9 s | 179 ms | 284 ms | The command was killed and started again, and then its node was killed. The shop grew by 1.09 times the index. |
+
+No sale failed, the table had every acknowledged row, and `integrity_check` was ok at the end. At every LSN it is checked only on the tests' small databases.
+
+## What is left
+
+- A node could leave out of a cache's update the bytes of pages that the cache lacks. Tills of the extension would then pay nothing for a slice.
+- `auto_vacuum` needs pointer maps for the staged pages, and UTF-16 needs text bound bit for bit. Both fall back to an ordinary transaction.
+- Any change of the schema starts a build again, also one to another table.
