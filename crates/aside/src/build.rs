@@ -23,6 +23,7 @@ const REST: u32 = 12;
 const REST_MAX: Duration = Duration::from_secs(3);
 /// If writers change the index faster than slices carry it, those double, up to this many times.
 const DOUBLINGS_MAX: u32 = 4;
+const PASSES_PER_DOUBLING: u32 = 4;
 /// How often the build catches up with the writers before it gives up.
 const PASSES_MAX: u32 = 30;
 /// The longest that others wait if this process is paused in its turn.
@@ -156,7 +157,7 @@ impl Build {
         ensure!(is_alike, Stop::Overtaken("the database was replaced"));
         let read = async |page| Ok(attempt.read(&[page]).await?.remove(0));
         let mut free = FreeList::read(first, self.usable, read).await?;
-        let bytes_max = SLICE_BYTES << (self.passes / 2).min(DOUBLINGS_MAX);
+        let bytes_max = SLICE_BYTES << (self.passes / PASSES_PER_DOUBLING).min(DOUBLINGS_MAX);
         let slice = self.staging.slice(&self.model.layer, &self.mirror, &mut free, bytes_max)?;
         if let Some(places) = slice.whole.as_ref().filter(|_| may_publish) {
             return self.publish(attempt, free, &slice, places).await.map(Progress::Published);
