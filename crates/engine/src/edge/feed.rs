@@ -1,7 +1,7 @@
 //! A feed is a cursor for each volume. Nothing is queued for it, so a slow one costs no memory and
 //! cannot be skipped.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use futures::{
 };
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
-use super::portions::{Brake, Lent};
+use super::portions::{Brake, FETCH_BYTES, Lent};
 use super::replica::{After, Replica};
 use super::{Edge, alerts::Alerts, catalog::Discovery, in_time};
 
@@ -27,10 +27,8 @@ const UNPROVEN_MAX: Duration = Duration::from_secs(5);
 /// The commits of one item, so that the volumes of a feed take turns.
 const ITEM_COMMITS_MAX: usize = 1024;
 const ITEM_BYTES_MAX: usize = 512 << 10;
-/// The volumes asked of the archive at once.
+/// The volumes asked of the archive at once, unless the feed is one of portions.
 const FETCHES_MAX: usize = 8;
-/// The same in a feed of portions, whose reader works on many volumes at once.
-const PORTION_FETCHES_MAX: usize = 64;
 /// A read of the archive that takes longer, waiting for its share included, ends the feed.
 const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the start of a feed waits to learn whether its cursor has expired or diverged.
@@ -67,6 +65,8 @@ struct Cursors {
     deleted: usize,
     /// For a feed of portions.
     lent: Option<Lent>,
+    /// What was fetched for a volume while the reader had its last portion.
+    ahead: BTreeMap<usize, Result<Vec<Arc<Commit>>>>,
 }
 
 impl Edge {
@@ -88,7 +88,10 @@ impl Edge {
             ticks,
             heartbeat_at: now,
             deleted: 0,
-            lent: request.in_portions.then(Lent::default),
+            lent: request
+                .in_portions
+                .then(|| Lent::new(self.lent_bytes.clone(), self.env.config.window_bytes)),
+            ahead: BTreeMap::new(),
         };
         feed.add(request.cursors).await?;
         match request.prefix {
@@ -183,10 +186,8 @@ impl Cursors {
                 _ = self.ticks.tick() => Box::pin(self.tick()).await?,
                 Some((number, fetched)) = self.fetches.next() => {
                     self.volumes[number].is_behind = false;
-                    match fetched {
-                        Some(commits) => Some(self.deliver_fetched(number, commits)?),
-                        None => self.look(number)?,
-                    }
+                    self.ahead.extend(fetched.map(|commits| (number, commits)));
+                    self.look(number)?
                 }
                 number = alerts.next() => self.look(number)?,
             };
@@ -199,8 +200,23 @@ impl Cursors {
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
         let volume = &mut self.volumes[number];
-        if volume.is_behind || volume.brake.strong_count() > 0 {
+        if volume.is_behind {
             return Ok(None);
+        }
+        if volume.brake.strong_count() > 0 {
+            // With few volumes behind, nothing else would overlap the wait for the bucket.
+            let has_room = self.ahead.len() + self.fetches.len() + self.behind.len() < FETCHES_MAX;
+            if has_room
+                && !self.ahead.contains_key(&number)
+                && let After::Gap(_) = volume.replica.after(volume.cursor.lsn, 0, 0)
+            {
+                volume.is_behind = true;
+                self.behind.push_back(number);
+            }
+            return Ok(None);
+        }
+        if let Some(commits) = self.ahead.remove(&number) {
+            return self.deliver_fetched(number, commits).map(Some);
         }
         match volume.replica.after(volume.cursor.lsn, ITEM_COMMITS_MAX, ITEM_BYTES_MAX) {
             After::Commits(commits, _) if commits.is_empty() => Ok(None),
@@ -238,7 +254,8 @@ impl Cursors {
     ) -> Result<FeedItem> {
         let volume = self.volumes[number].replica.volume.clone();
         let Some(lent) = &self.lent else { return Ok(FeedItem::Commits(volume, commits?)) };
-        let brake = lent.lend(&self.alerts, number, fetched_bytes);
+        let charge = (fetched_bytes > 0).then(|| lent.charge(fetched_bytes));
+        let brake = Brake::new(&self.alerts, number, charge);
         self.volumes[number].brake = Arc::downgrade(&brake);
         Ok(FeedItem::Portion(Portion { volume, commits, brake }))
     }
@@ -275,17 +292,14 @@ impl Cursors {
     }
 
     fn start_fetches(&mut self) {
-        let fetches_max = match &self.lent {
-            None => FETCHES_MAX,
-            Some(lent) if lent.has_room() => PORTION_FETCHES_MAX,
-            Some(_) => return,
-        };
-        while self.fetches.len() < fetches_max
+        while self.lent.as_ref().map_or(self.fetches.len() < FETCHES_MAX, Lent::has_room)
             && let Some(number) = self.behind.pop_front()
         {
             let Followed { replica, cursor, .. } = &self.volumes[number];
             let (edge, replica, after) = (self.edge.clone(), replica.clone(), cursor.lsn);
+            let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
             let fetch = async move {
+                let _charge = charge;
                 let fetched = timeout(FETCH_PATIENCE, edge.missed_commits(&replica, after)).await;
                 (number, fetched.unwrap_or_else(|_| Some(Err(super::out_of_time()))))
             };

@@ -48,6 +48,8 @@ pub struct Edge {
     windows: warming::Windows,
     pressure: eviction::Pressure,
     copying: Semaphore,
+    /// What all feeds of portions hold of the archive.
+    lent_bytes: Arc<std::sync::atomic::AtomicUsize>,
 }
 
 impl Edge {
@@ -58,6 +60,7 @@ impl Edge {
             windows: warming::Windows::new(&env.config),
             pressure: eviction::Pressure::default(),
             copying: Semaphore::new(COPYING_MAX),
+            lent_bytes: Arc::default(),
             env,
             routes,
             replicas,

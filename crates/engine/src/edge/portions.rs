@@ -2,41 +2,78 @@
 //!
 //! A volume gets its next portion once the last has been dropped. So a volume that is slow to handle
 //! has nothing queued for it, and the feed is never left unread for its sake.
+//!
+//! Portions from a window cost no memory of their own. Those from the archive do, so all feeds of a
+//! node share a budget for them. Feeds that are not read can use it up, and then slow the others down
+//! to the few portions that each is sure of.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+
 use super::alerts::Alerts;
 
-/// No more is fetched from the archive while the reader has this much of it.
-const FETCHED_BYTES_MAX: usize = 64 << 20;
+/// The fetches and fetched portions that a feed may always have, and the most that it may.
+const PORTIONS_MIN: usize = 8;
+const PORTIONS_MAX: usize = 256;
+/// What a fetch counts as until its size is known.
+pub const FETCH_BYTES: usize = 2 << 20;
 
-/// What a feed's reader holds of the archive. Commits from a window cost no memory of their own.
-#[derive(Clone, Default)]
-pub struct Lent(Arc<AtomicUsize>);
+/// What one feed has fetched from the archive, or is fetching.
+#[derive(Clone)]
+pub struct Lent {
+    portions: Arc<AtomicUsize>,
+    node_bytes: Arc<AtomicUsize>,
+    node_bytes_max: usize,
+}
+
+/// One fetch or portion, which counts until this is dropped.
+pub struct Charge {
+    lent: Lent,
+    bytes: usize,
+}
 
 /// Keeps a volume's next portion back until it is dropped.
 pub struct Brake {
     alerts: Arc<Alerts>,
     number: usize,
-    lent: Lent,
-    bytes: AtomicUsize,
+    charge: Mutex<Option<Charge>>,
 }
 
 impl Lent {
-    pub fn has_room(&self) -> bool {
-        self.0.load(Relaxed) < FETCHED_BYTES_MAX
+    pub fn new(node_bytes: Arc<AtomicUsize>, node_bytes_max: usize) -> Self {
+        Self { portions: Arc::default(), node_bytes, node_bytes_max }
     }
 
-    pub fn lend(&self, alerts: &Arc<Alerts>, number: usize, bytes: usize) -> Arc<Brake> {
-        self.0.fetch_add(bytes, Relaxed);
-        Arc::new(Brake { alerts: alerts.clone(), number, lent: self.clone(), bytes: bytes.into() })
+    pub fn has_room(&self) -> bool {
+        let has_bytes = self.node_bytes.load(Relaxed) < self.node_bytes_max;
+        self.portions.load(Relaxed) < if has_bytes { PORTIONS_MAX } else { PORTIONS_MIN }
+    }
+
+    pub fn charge(&self, bytes: usize) -> Charge {
+        self.portions.fetch_add(1, Relaxed);
+        self.node_bytes.fetch_add(bytes, Relaxed);
+        Charge { lent: self.clone(), bytes }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.lent.portions.fetch_sub(1, Relaxed);
+        self.lent.node_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Brake {
+    pub fn new(alerts: &Arc<Alerts>, number: usize, charge: Option<Charge>) -> Arc<Self> {
+        Arc::new(Self { alerts: alerts.clone(), number, charge: charge.into() })
     }
 }
 
 impl fencepost_service::Brake for Brake {
     fn lighten(&self) {
-        self.lent.0.fetch_sub(self.bytes.swap(0, Relaxed), Relaxed);
+        self.charge.lock().take();
         self.alerts.raise(self.number);
     }
 }
@@ -49,6 +86,6 @@ impl Drop for Brake {
 
 impl std::fmt::Debug for Brake {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Brake").field("bytes", &self.bytes).finish_non_exhaustive()
+        f.debug_struct("Brake").finish_non_exhaustive()
     }
 }
