@@ -1,7 +1,7 @@
 //! A feed is a cursor for each volume. Nothing is queued for it, so a slow one costs no memory and
 //! cannot be skipped.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -65,8 +65,6 @@ struct Cursors {
     deleted: usize,
     /// For a feed of portions.
     lent: Option<Lent>,
-    /// What was fetched for a volume while the reader had its last portion.
-    ahead: BTreeMap<usize, Result<Vec<Arc<Commit>>>>,
 }
 
 impl Edge {
@@ -91,7 +89,6 @@ impl Edge {
             lent: request
                 .in_portions
                 .then(|| Lent::new(self.lent_bytes.clone(), self.env.config.window_bytes)),
-            ahead: BTreeMap::new(),
         };
         feed.add(request.cursors).await?;
         match request.prefix {
@@ -186,8 +183,10 @@ impl Cursors {
                 _ = self.ticks.tick() => Box::pin(self.tick()).await?,
                 Some((number, fetched)) = self.fetches.next() => {
                     self.volumes[number].is_behind = false;
-                    self.ahead.extend(fetched.map(|commits| (number, commits)));
-                    self.look(number)?
+                    match fetched {
+                        Some(commits) => Some(self.deliver_fetched(number, commits)?),
+                        None => self.look(number)?,
+                    }
                 }
                 number = alerts.next() => self.look(number)?,
             };
@@ -200,23 +199,8 @@ impl Cursors {
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
         let volume = &mut self.volumes[number];
-        if volume.is_behind {
+        if volume.is_behind || volume.brake.strong_count() > 0 {
             return Ok(None);
-        }
-        if volume.brake.strong_count() > 0 {
-            // With few volumes behind, nothing else would overlap the wait for the bucket.
-            let has_room = self.ahead.len() + self.fetches.len() + self.behind.len() < FETCHES_MAX;
-            if has_room
-                && !self.ahead.contains_key(&number)
-                && let After::Gap(_) = volume.replica.after(volume.cursor.lsn, 0, 0)
-            {
-                volume.is_behind = true;
-                self.behind.push_back(number);
-            }
-            return Ok(None);
-        }
-        if let Some(commits) = self.ahead.remove(&number) {
-            return self.deliver_fetched(number, commits).map(Some);
         }
         match volume.replica.after(volume.cursor.lsn, ITEM_COMMITS_MAX, ITEM_BYTES_MAX) {
             After::Commits(commits, _) if commits.is_empty() => Ok(None),

@@ -17,13 +17,12 @@ use fencepost_core::{
 };
 use fencepost_rows::{Reader, Source, Tables, check_header};
 use fencepost_service::{At, FeedItem};
-use futures::future::BoxFuture;
-use futures::{FutureExt, Stream, StreamExt};
+use futures::stream::{Stream, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::{runtime::Handle, time::sleep};
 
 use super::Caller;
-use super::streams::{detached, detached_on, taken_by_client};
+use super::streams::{detached_on, taken_by_client};
 use crate::bounds::Hold;
 pub use merge::Merge;
 pub use shared::Decoders;
@@ -125,18 +124,8 @@ impl Database {
     /// The rows of consecutive commits.
     fn parts(&self, mut rest: &[Arc<Commit>]) -> impl Stream<Item = Result<Item>> {
         try_stream! {
-            let mut ahead: Option<BoxFuture<Result<Vec<Parts>>>> = None;
             while !rest.is_empty() {
-                let run = match ahead.take() {
-                    Some(run) => run.await?,
-                    None => self.run(rest).await?,
-                };
-                // The next run is decoded while this one is sent.
-                if run.len() < rest.len() && run.iter().all(|parts| matches!(parts, Parts::One(_))) {
-                    let (database, next) = (self.clone(), rest[run.len()..].to_vec());
-                    ahead = Some(detached(async move { database.run(&next).await }).boxed());
-                }
-                'commits: for parts in run {
+                'commits: for parts in self.run(rest).await? {
                     let commit = rest.split_off_first().expect("each is a commit's");
                     let mut sent = 0;
                     while let Some(part) = parts.get(sent) {
