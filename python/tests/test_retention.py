@@ -42,3 +42,36 @@ def test_history_expires_up_to_a_named_cursor_and_no_further(start_cluster):
     with pytest.raises(fencepost.Expired):
         next(client.follow({"free": 5}))
     assert int(client.snapshot("free").read(0)[:8]) == heads["free"]
+
+
+def test_an_expired_and_a_malformed_volume_wait_while_another_delivers(start_cluster):
+    cluster = start_cluster(nodes=1, latency="0")
+    client = fencepost.Client(cluster.urls)
+    cluster.run("retention", "1s", "--short")
+    cluster.run("sql", "shop-old", "CREATE TABLE t(id INTEGER PRIMARY KEY, x)")
+    while True:
+        cluster.run("sql", "shop-old", "REPLACE INTO t VALUES (1, randomblob(50000));" * 20)
+        try:
+            client.snapshot("shop-old", 1)
+        except fencepost.Expired:
+            break
+    cluster.run("retention", "30d")
+    # The node's window may still have the first commits.
+    cluster.nodes[0].stop()
+    cluster.nodes[0].start()
+    for name in ("shop-bad", "shop-good"):
+        cluster.run("sql", name, "CREATE TABLE t(x)")
+    client.commit("shop-bad", 1, [fencepost.Write(1, b"\x07" * fencepost.PAGE_BYTES)])
+
+    with client.follow(prefix="shop-", rows=True, on_trouble=lambda _: None) as feed:
+        while len(feed.troubles) < 2:
+            cluster.run("sql", "shop-good", "INSERT INTO t VALUES (1)")
+            next(feed)
+        found = {name: (each.after, type(each.error)) for name, each in feed.troubles.items()}
+        assert found == {
+            "shop-old": (0, fencepost.Expired),
+            "shop-bad": (1, fencepost.MalformedDatabase),
+        }
+        cluster.run("sql", "shop-good", "INSERT INTO t VALUES (2)")
+        assert any(row.after == {"x": 2} for event in feed for row in event.rows)
+        assert (feed.cursors["shop-old"], feed.cursors["shop-bad"]) == (0, 1)
