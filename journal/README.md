@@ -77,6 +77,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Cursors that name their state](cursors-with-checksums.md)
 - [Rows from pages](rows.md)
 - [A feed of rows that is behind](late-row-feeds.md)
+- [A feed of many volumes' rows](row-feeds-of-many-volumes.md)
 - [A replica and a sink that survive `kill -9`](replica-and-sink.md)
 - [Sinks as workers, hung workers, and skips](sink-workers.md)
 - [A replica that no reader holds up](replica-wal.md)
