@@ -1,6 +1,6 @@
 # Changing every shop, and an index that is built aside
 
-All times are from a shared machine of 32 cores, at a load average of 35 to 115, with a bucket of 20-80 ms. Each is one run.
+All times are from a shared machine of 32 cores, at a load average of 30 to 115, with a bucket of 20-80 ms. Each is one run.
 
 ## The problem
 
@@ -33,14 +33,18 @@ on a local copy that has the real index. The feed of rows could not supply them,
 
 ## How the slices travel
 
-`fencepost bench --scenario chores --stores 1 --hot-mib 600 --nodes 3`, at 300 sales a second, with and without `--sql-over-http`. The last two rows had a debug build of the generator,
+`fencepost bench --scenario chores --stores 1 --hot-mib 600 --nodes 3`, at 300 sales a second, with and without `--sql-over-http`. All rows but the first had a debug build of the generator,
 and are read from its lines for each second: the highest p99 of a second, from the build's start until the tills were level again.
 
 | slices | tills over HTTP | 40 tills through the extension |
 |---|---|---|
 | inline, 896 KiB, back to back (`72faf01`) | 22.7 s; p99 341 ms, worst 431 ms | They fell to 120-230 sales a second, were 17 s behind at the end, and never recovered. |
-| uploaded, 8 MiB, resting three times as long (`UPLOADED`) | 465 ms while it was sent, then 8 s of almost no sales; 9 failed | 2.2 s while it was sent, then 4.8 s |
-| inline, resting by the wait for the turn | PACED |
+| uploaded, 8 MiB, resting three times as long (`1c7f1c5`) | 465 ms while it was sent, then 8 s of almost no sales; 9 failed | 2.2 s while it was sent, then 4.8 s |
+| inline, resting by the wait for the turn (`c0ed2b0`) | 60 s; 995 ms, at the last commit | 45 s; 796 ms, at the last commit |
+| the same, with slices that double after four passes and not two (kept) | 20 s; 209 ms | 23 s; 245 ms |
+
+The load on the machine fell from about 110 to about 35 between the last two rows, so they do not show what the later doubling gains by itself. At a load of 115,
+the extension's tills could not hold 300 sales a second even before the build; that run was stopped.
 
 An inline commit goes to every connection's cache, so 40 tills each receive the whole index, in their turns. An uploaded one only names its pages, which looked like the cure.
 That guess was wrong: the nodes then lack the pages too, and once the index is there each sale waits for the bucket. So slices are inline, and the build rests when writers queue.
