@@ -46,6 +46,13 @@ and are read from its lines for each second: the highest p99 of a second, from t
 The load on the machine fell from about 110 to about 35 between the last two rows, so they do not show what the later doubling gains by itself. At a load of 115,
 the extension's tills could not hold 300 sales a second even before the build; that run was stopped.
 
+All but the first of those runs gave no report, as they were stopped early. Two whole runs of the kept design, side by side and with the same generator, had no wrong answer:
+
+| tills | the build took | sales' p99 | worst |
+|---|---|---|---|
+| over HTTP | 27.3 s | 257 ms | 379 ms |
+| through the extension | 32.2 s | 623 ms | 717 ms |
+
 An inline commit goes to every connection's cache, so 40 tills each receive the whole index, in their turns. An uploaded one only names its pages, which looked like the cure.
 That guess was wrong: the nodes then lack the pages too, and once the index is there each sale waits for the bucket. So slices are inline, and the build rests when writers queue.
 
