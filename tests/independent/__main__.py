@@ -81,7 +81,7 @@ def run_locally(args: argparse.Namespace) -> int:
         if args.extension:
             from .lakes import Sinks  # Only this needs pyarrow.
 
-            sinks = Sinks(rig, target)
+            sinks = Sinks(rig, target, args.seed)
         if args.bench:
             load = (f"--scale={args.bench}", f"--seconds={max(args.seconds, 45)}", "--warmup=0")
             bench = rig.spawn("bench", "bench", "--json", *load, "--patience=45", "--node", *urls)

@@ -98,7 +98,7 @@ def columns_keep_their_types(model: Model) -> Findings:
 def sinks_keep_trying(model: Model) -> Findings:
     faults = [fault for fault in model.of("fault") if fault["name"] in FAULTS_OF_THE_BUCKET]
     for life in model.of("sink"):
-        is_starting = life["lake"] == "bucket" and not life["wrote"]
+        is_starting = life["lake"].startswith("bucket") and not life["wrote"]
         has_no_bucket = any(f["t0"] < life["t1"] and life["t0"] < f["t1"] for f in faults)
         is_displaced = TAKEN in life["said"] and (life["is_replaced"] or is_starting)
         if life["is_last"]:

@@ -1,4 +1,4 @@
-"""Two sinks, to a folder and to the bucket, which are killed and replaced. This needs pyarrow."""
+"""Sinks to a folder, to the bucket and as workers, which are killed. This needs pyarrow."""
 
 import json
 import os
@@ -133,24 +133,52 @@ class Sink:
         self.lake.read()
 
 
+class Workers(Sink):
+    """Several run at once. Some are frozen until the others have taken their volumes."""
+
+    def harass(self, seed: int, stop: threading.Event) -> None:
+        rng = random.Random(f"{seed} {self.lake.name}")
+        while not stop.wait(0.2):
+            life = self._start("--worker", "--consumer=lake")
+            while life.process.poll() is None and not life.has_written() and not stop.wait(0.05):
+                pass
+            stop.wait(rng.uniform(0, 6) if life.has_written() else 0)
+            if life.has_written() and rng.random() < 0.5:
+                life.process.send_signal(signal.SIGSTOP)
+                stop.wait(rng.uniform(2, 15))
+                life.process.send_signal(signal.SIGCONT)
+                stop.wait(3)
+            life.end()
+            self.lake.glance()
+
+
 def in_the_bucket(endpoint: str) -> Any:
     keys = {"access_key": "analyst", "secret_key": "any", "region": "us-east-1"}
     return fs.S3FileSystem(endpoint_override=endpoint, scheme="http", request_timeout=2, **keys)
 
 
 class Sinks:
-    def __init__(self, rig: Rig, target: Target) -> None:
+    def __init__(self, rig: Rig, target: Target, seed: int) -> None:
         journal, url = Journal(target.folder, "sinks"), f"{STORE}-lake"
         folder = str(rig.folder.resolve() / "lake")
         local = Lake(journal, "folder", fs.LocalFileSystem(), folder)
         remote = Lake(journal, "bucket", in_the_bucket(rig.store.url), url.removeprefix("s3://"))
         self._all = [Sink(rig, target, local, folder), Sink(rig, target, remote, url)]
+        if seed % 2:
+            place, files = f"{STORE}-shared", in_the_bucket(rig.store.url)
+            shared = Lake(journal, "bucket-shared", files, place.removeprefix("s3://"))
+        else:
+            place = f"{folder}-shared"
+            shared = Lake(journal, "folder-shared", fs.LocalFileSystem(), place)
+        self._workers = Workers(rig, target, shared, place)
+        self._all.append(self._workers)
 
     @contextmanager
     def running(self, seed: int) -> Iterator[None]:
         stop = threading.Event()
         with ThreadPoolExecutor() as pool:
             jobs = [pool.submit(sink.harass, seed, stop) for sink in self._all]
+            jobs += [pool.submit(self._workers.harass, seed + n, stop) for n in (1000, 2000)]
             try:
                 yield
             finally:
