@@ -54,3 +54,22 @@ A skip must name the LSN just after the cursor. "Skip whatever is next" would sk
 
 The time of the commit at the cursor would be free to keep, but it is wrong for a quiet shop: one sale after a night's rest would show as hours. The right time is that of the next commit, which takes a look into history.
 That could be 14,000 looks for each measurement, just when a consumer needs the node to catch up. So they are limited, and the other cursors show the age of the head, which is never too much.
+
+## Ten minutes behind on 1,000 shops
+
+The shops were small: 4,000 items and 8,000 lines each. A sale changed 11 rows. Two nodes of three threads, with caches of 1 GiB that had not been restarted, ran on the stand-in at 20-80 ms.
+The sink wrote to a folder, beside 1,000 sales a second over HTTP. It counted as level when every shop's cursor was at a head of 10 s before. After each run, the files had as many sales as the cursors had commits, and none twice.
+All times are from a shared machine of 32 cores, whose load average is given.
+
+| sinks | sales behind | level after | sinks' CPU | nodes' CPU, with the sales | load |
+|---|---|---|---|---|---|
+| 1 | 600,000 | 73 s | 24 s | 140 s | 79 |
+| 1 | 590,664 | 63 s | 27 s | 142 s | 87 |
+| 2 workers | 673,267 | 129 s | 33 s | 198 s | 123 |
+
+The nodes use five times the sink's CPU, so on a full machine a second worker has nothing to gain. Whether workers help on separate machines was not measured, nor were large shops or cold nodes.
+
+In the sink, `memcmp` and `Record::get` took 29% of the samples. Each commit brings its own copy of the columns' names, and the encoder goes over 64 MiB of rows once for each column. Rows now share one copy from their arrival.
+In four alternating runs of 115,000 to 153,000 commits, a commit cost the sink 52 and 48 µs before, and 48 and 39 µs after. CPU time was read in whole seconds, so that gain is rough.
+
+A lone sink with `--consumer` also waited for a save after each 64 MiB, and a save can take a second. It now saves once for each `--every`. That was found by reading, and not timed.

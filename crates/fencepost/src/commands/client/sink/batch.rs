@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use anyhow::Result;
-use fencepost::{Event, VolumeName};
+use fencepost::{Event, Row, VolumeName};
 
 use super::checkpoint::{Shape, Staged};
 use super::table::{self, Change};
@@ -81,11 +81,14 @@ impl Lot {
     fn add(&mut self, mut event: Event, first: u64) -> usize {
         let (rows, commit) = (std::mem::take(&mut event.rows.rows), Rc::new(event));
         let mut bytes = if rows.is_empty() { 0 } else { size_of::<Event>() + commit.note.len() };
-        for (seq, row) in (first..).zip(rows) {
+        for (seq, mut row) in (first..).zip(rows) {
             self.rows += 1;
             bytes += row.weight_bytes();
-            let change = Change { commit: commit.clone(), seq, row };
-            self.tables.entry(change.row.table.clone()).or_default().push(change);
+            let changes = self.tables.entry(row.table.clone()).or_default();
+            if let Some(last) = changes.last() {
+                share_columns(&mut row, &last.row);
+            }
+            changes.push(Change { commit: commit.clone(), seq, row });
         }
         self.held_bytes += bytes;
         bytes
@@ -114,5 +117,16 @@ impl Lot {
             self.files.push(Staged { path, shape });
         }
         Ok(std::mem::take(&mut self.held_bytes))
+    }
+}
+
+/// Each commit brings its own copy of its tables' columns. With one copy for all rows, the encoder
+/// finds a column's name in the processor's cache.
+fn share_columns(row: &mut Row, last: &Row) {
+    let known = [&last.key].into_iter().chain(&last.before).chain(&last.after);
+    for record in [&mut row.key].into_iter().chain(&mut row.before).chain(&mut row.after) {
+        if let Some(same) = known.clone().find(|known| known.columns == record.columns) {
+            record.columns = same.columns.clone();
+        }
     }
 }
