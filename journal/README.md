@@ -92,6 +92,7 @@ describe the code when they were written. The [manual](../README.md#manual) desc
 - [Checking every answer at the peak, with a lean generator](checking-under-load.md)
 - [Measuring the real job: SQL sales on store-sized databases](stores-benchmark.md)
 - [One command for a benchmark on hundreds of machines](fleet.md)
+- [The chain in SQL, on separate machines](chain-in-sql.md)
 - [The runs on 400 nodes](fleet-figures.md)
 - [Measuring release 0.2 against 0.1](round-figures.md), and [the figures of 0.1](figures-0.1.md)
 - [The baseline](baseline.md)
