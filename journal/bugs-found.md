@@ -114,3 +114,10 @@ The pages were right, as the checksum covers them. A grant's commits now join a 
 `preview::tests::a_lost_tip_does_not_go_on_from_a_commit_that_was_saved_again`
 
 The first guess was an excerpt that had grown to all pages, which leaves out commits without writes. That was not this seed's cause, but such a grant is no longer shown either.
+
+## A code that SQLite shortens
+
+The outside check (972a910, seed 9124) saw a `VACUUM` fail with `SQLITE_BUSY` when its node was killed, where the manual promised `SQLITE_BUSY_SNAPSHOT`. Nothing was saved.
+The message shows that the extension had returned the longer code. `VACUUM` runs statements of its own, and passes on what `sqlite3_step` returns, which is only the primary code unless
+the connection has extended codes on. Turning them on would change every code that the application sees. So the manual now has this case, and the check allows the short code only for a `VACUUM`
+with the message of a lost transaction.
