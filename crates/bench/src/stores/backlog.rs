@@ -13,8 +13,10 @@ use crate::clock::{self, Micros, SECOND};
 use crate::ledger;
 use crate::rig::Rig;
 
-/// Sales in flight while a backlog is made. A node queues up to 256 for one volume.
-const RUSH_TILLS: u64 = 192;
+/// Sales in flight while a backlog is made, for each store and in all. A node queues up to 256 for
+/// one volume.
+const RUSH_TILLS_EACH: usize = 192;
+const RUSH_TILLS_MAX: usize = 640;
 /// A consumer has caught up when it has every commit that was acknowledged this long ago.
 const LAG_MAX: Micros = SECOND / 2;
 /// How often it looks whether it has.
@@ -32,9 +34,10 @@ impl Stores {
 
     /// Makes `count` further sales over HTTP, evenly over the stores and as fast as they go.
     pub async fn rush(&self, rig: &Rig, count: u64) -> Result<()> {
+        let tills = RUSH_TILLS_MAX.min(RUSH_TILLS_EACH * self.all.len());
         let lane = |first: u64| async move {
             let mut rng = SmallRng::seed_from_u64(rig.seed.rotate_left(32) ^ first);
-            for sale in (first..count).step_by(RUSH_TILLS as usize) {
+            for sale in (first..count).step_by(tills) {
                 let number = (sale % self.all.len() as u64) as usize;
                 let (store, seed) = (self.all[number].clone(), rng.random());
                 let node = number % rig.urls.len();
@@ -45,7 +48,7 @@ impl Stores {
             }
             anyhow::Ok(())
         };
-        try_join_all((0..RUSH_TILLS).map(lane)).await.map(drop)
+        try_join_all((0..tills as u64).map(lane)).await.map(drop)
     }
 
     /// Follows all stores' rows from `start` until it has caught up. The audit checks what it got.
