@@ -31,4 +31,19 @@ one for each till whose own connection broke. The benchmark's tills send no id, 
 
 ## Consumers that are far behind
 
-`--scenario late` makes its backlog with 192 further tills over HTTP, whose sales are in the books like any other. Waiting for 200,000 sales at 300 a second would take 11 minutes.
+`--scenario late` makes its backlog with up to 640 further tills over HTTP, whose sales are in the books like any other. Waiting for 200,000 sales at 300 a second would take 11 minutes.
+
+## Before and after, on one quiet machine
+
+Three runs of each build, on different machines of 32 cores, so the builds did not alternate. 4d8166c is before homes, rehearsals and the changes to feeds. The first run of each waited longest for its host.
+
+| | 4d8166c | 061dfa6 |
+|---|---|---|
+| A cold shop of 300 MiB over HTTP: seconds until the p99 stays under 200 ms | 5, 2, 1 | 2, 1, 1 |
+| Its p99 over 20 s, in ms | 1,763, 620, 343 | 552, 168, 131 |
+| The same through the extension: seconds | 11, 5, 5 | 8, 3, 3 |
+| Its p99, in ms | 4,358, 2,234, 2,099 | 2,329, 1,004, 1,142 |
+| A feed of rows 100,000 sales behind: commits a second | 4,430, 5,801, 5,906 | 5,988, 4,893, 4,493 |
+
+So the late feed of one volume has gained nothing. The runs of 061dfa6 shared their machine with a cold shop of 2 GiB, and the others did not.
+Three runs of the sink on 1,000 shops gave no figure. They were probably ended by their limit of 220 s, as 192 tills take about that long to make 600,000 sales.
