@@ -47,3 +47,4 @@ Three runs of each build, on different machines of 32 cores, so the builds did n
 
 So the late feed of one volume has gained nothing. The runs of 061dfa6 shared their machine with a cold shop of 2 GiB, and the others did not.
 Three runs of the sink on 1,000 shops gave no figure. They were probably ended by their limit of 220 s, as 192 tills take about that long to make 600,000 sales.
+With 640 tills (0cde625), the sink was level in 35.6, 36.6 and 38.6 s.
