@@ -1,7 +1,9 @@
 //! The limits on a client's SQL. A request past one fails as a whole, and saves nothing.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
+
+pub use fencepost_account::set_memory;
+pub(crate) use fencepost_account::{connection_bytes_max, node_bytes_max};
 
 /// How long a request's SQL may run, and how long a transaction may keep other writers waiting.
 pub const RUN_TIME_MAX: Duration = Duration::from_secs(5);
@@ -33,24 +35,6 @@ pub const VALUE_BYTES_MAX: usize = 8 << 20;
 pub const PATTERN_BYTES_MAX: usize = 500;
 /// The pages that one request may change: 64 MiB.
 pub const CHANGED_PAGES_MAX: usize = 16_384;
-
-/// It is the process's, as SQLite's allocator is.
-static NODE_BYTES_MAX: AtomicUsize = AtomicUsize::new(1 << 30);
-
-/// Sets the memory for all connections and answers. The last third is kept for small requests.
-pub fn set_memory(bytes: usize) {
-    NODE_BYTES_MAX.store(bytes / 3 * 2, Relaxed);
-}
-
-/// With this much in all connections and answers, only small requests are served.
-pub(crate) fn node_bytes_max() -> usize {
-    NODE_BYTES_MAX.load(Relaxed)
-}
-
-/// What SQLite may allocate for one connection: cached and changed pages, sorts and temporary tables.
-pub(crate) fn connection_bytes_max() -> usize {
-    (node_bytes_max() / 2).min(256 << 20)
-}
 
 /// The rows of one answer, roughly as JSON.
 pub(crate) fn answer_bytes_max() -> usize {

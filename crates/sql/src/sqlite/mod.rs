@@ -8,7 +8,6 @@ mod connection;
 mod drops;
 mod guard;
 mod intent;
-pub mod memory;
 mod naming;
 mod noting;
 mod searches;
@@ -21,6 +20,7 @@ use std::ffi::{CStr, CString, c_char};
 use std::sync::Once;
 
 pub use connection::{Connection, out_of_memory};
+pub use fencepost_account as memory;
 pub use intent::text_writes;
 use libsqlite3_sys as sys;
 pub use statement::Statement;

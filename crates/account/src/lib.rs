@@ -1,4 +1,4 @@
-//! SQLite's allocator, which bounds the memory of each connection and of all together.
+//! Bounds the memory that SQLite takes in a node, for each piece of work and for all together.
 //!
 //! SQLite's own limit is for the whole process, so one greedy statement would fail everybody's.
 //!
@@ -7,17 +7,15 @@
 //!
 //! It also keeps the deadline where SQLite looks for no interruption, as in its parser.
 
-use std::alloc::{self, Layout};
+#[allow(unsafe_code, reason = "SQLite's interface is C")]
+mod allocator;
+
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
-use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 
+pub use allocator::install;
 use fencepost_core::PAGE_BYTES;
-use libsqlite3_sys as sys;
 use tokio::time::Instant;
-
-use crate::limits::{connection_bytes_max, node_bytes_max};
 
 /// What a request may still take once the node is past its limit, until it is half as far again.
 const SMALL_REQUEST_BYTES: usize = 4 << 20;
@@ -28,29 +26,118 @@ pub const STACK_BYTES: usize = 64 << 20;
 const STACK_DEPTH_MAX: usize = STACK_BYTES / 16;
 /// The clock is read at every this many allocations, and at each one that is larger than two pages.
 const ALLOCATIONS_PER_LOOK: u32 = 64;
-/// Each block starts with its size.
-const PREFIX_BYTES: usize = 8;
 
 static NODE_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// Whether a request has the [`Overdraft`], and how much of `NODE_BYTES` it has taken with that.
 static IS_OVERDRAWN: AtomicBool = AtomicBool::new(false);
 static OVERDRAWN_BYTES: AtomicUsize = AtomicUsize::new(0);
 
-/// The account of the connection that this thread is running.
+/// It is the process's, as SQLite's allocator is.
+static NODE_BYTES_MAX: AtomicUsize = AtomicUsize::new(1 << 30);
+
+/// Sets the memory for all connections and answers. The last third is kept for small requests.
+pub fn set_memory(bytes: usize) {
+    NODE_BYTES_MAX.store(bytes / 3 * 2, Relaxed);
+}
+
+/// With this much in all connections and answers, only small requests are served.
+pub fn node_bytes_max() -> usize {
+    NODE_BYTES_MAX.load(Relaxed)
+}
+
+/// What SQLite may allocate for one connection: cached and changed pages, sorts and temporary tables.
+pub fn connection_bytes_max() -> usize {
+    (node_bytes_max() / 2).min(256 << 20)
+}
+
+/// What one piece of work may take. Past it, SQLite finds itself out of memory.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    /// What SQLite may hold at once.
+    pub bytes: usize,
+    /// How deep in the stack it may allocate. The thread needs several times as much.
+    pub stack_bytes: usize,
+    /// From then on it gets no memory.
+    pub deadline: Option<Instant>,
+    /// Whether it may take the [`Overdraft`] when the node is full.
+    pub may_overdraw: bool,
+}
+
+impl Allowance {
+    /// That of a client's connection, on a thread with [`STACK_BYTES`].
+    pub fn of_connection() -> Self {
+        let (bytes, stack_bytes) = (connection_bytes_max(), STACK_DEPTH_MAX);
+        Self { bytes, stack_bytes, deadline: None, may_overdraw: true }
+    }
+}
+
+/// Why SQLite was refused memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The work needs more memory or stack than its allowance.
+    TooLarge,
+    /// Its deadline has passed.
+    Late,
+    /// The node has no room now.
+    NodeFull,
+}
+
+/// The account of the work that this thread is running.
 #[derive(Clone, Copy)]
 struct Account {
     bytes: usize,
     bytes_at_start: usize,
     stack_start: usize,
-    deadline: Option<Instant>,
+    allowance: Allowance,
     allocations: u32,
     has_overdraft: bool,
+    /// The first, if there has been any.
+    refusal: Option<Refusal>,
 }
 
 impl Account {
+    /// Runs `work` on an account that starts with `bytes`, and gives that account as it ends.
+    fn run<T>(bytes: usize, allowance: Allowance, work: impl FnOnce() -> T) -> (T, Self) {
+        let outer = ACCOUNT.replace(Some(Self {
+            bytes,
+            bytes_at_start: bytes,
+            stack_start: stack(),
+            allowance,
+            allocations: 0,
+            has_overdraft: false,
+            refusal: None,
+        }));
+        (work(), ACCOUNT.replace(outer).expect("the work leaves its account in place"))
+    }
+
+    fn take(&mut self, bytes: usize) -> Result<(), Refusal> {
+        self.allocations = self.allocations.wrapping_add(1);
+        let looks = self.allocations.is_multiple_of(ALLOCATIONS_PER_LOOK) || bytes > 2 * PAGE_BYTES;
+        let (total, allowance) = (self.bytes + bytes, self.allowance);
+        if total > allowance.bytes || self.stack_start.abs_diff(stack()) > allowance.stack_bytes {
+            return Err(Refusal::TooLarge);
+        }
+        if looks && allowance.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            // The next allocation looks again.
+            self.allocations = self.allocations.wrapping_sub(1);
+            return Err(Refusal::Late);
+        }
+        let grown = total.saturating_sub(self.bytes_at_start);
+        if !self.draw(bytes, has_room(node_bytes() + bytes, grown)) {
+            return Err(Refusal::NodeFull);
+        }
+        self.bytes = total;
+        Ok(())
+    }
+
+    fn overdraft(&self) -> Option<Overdraft> {
+        self.has_overdraft.then(|| Overdraft(()))
+    }
+
     /// Whether `bytes` more may be had, as the node `has_room` or else by the overdraft.
     fn draw(&mut self, bytes: usize, has_room: bool) -> bool {
-        self.has_overdraft = self.has_overdraft || (!has_room && !IS_OVERDRAWN.swap(true, SeqCst));
+        let needs_it = !has_room && self.allowance.may_overdraw;
+        self.has_overdraft = self.has_overdraft || (needs_it && !IS_OVERDRAWN.swap(true, SeqCst));
         if self.has_overdraft {
             OVERDRAWN_BYTES.fetch_add(bytes, Relaxed);
         }
@@ -74,23 +161,32 @@ thread_local! {
 
 /// Runs `work` on a connection that has `bytes`, and keeps that count current.
 pub fn metered<T>(bytes: &mut usize, work: impl FnOnce() -> T) -> (T, Option<Overdraft>) {
-    ACCOUNT.set(Some(Account {
-        bytes: *bytes,
-        bytes_at_start: *bytes,
-        stack_start: stack(),
-        deadline: None,
-        allocations: 0,
-        has_overdraft: false,
-    }));
-    let result = work();
-    let account = ACCOUNT.take().expect("metered work does not nest");
+    let (result, account) = Account::run(*bytes, Allowance::of_connection(), work);
     *bytes = account.bytes;
-    (result, account.has_overdraft.then(|| Overdraft(())))
+    (result, account.overdraft())
+}
+
+/// Runs `work` that keeps none of SQLite's memory, and says why it was refused some, if it was.
+pub fn within<T>(allowance: Allowance, work: impl FnOnce() -> T) -> (T, Option<Refusal>) {
+    let (result, account) = Account::run(0, allowance, work);
+    drop(account.overdraft());
+    (result, account.refusal)
+}
+
+/// Lets a step of metered work have what it asks for. It must be one whose needs are known.
+pub fn unmetered<T>(step: impl FnOnce() -> T) -> T {
+    let account = ACCOUNT.take();
+    let result = step();
+    ACCOUNT.set(account);
+    result
 }
 
 /// From then on, the [`metered`] work gets no more memory.
-pub(super) fn set_deadline(deadline: Instant) {
-    ACCOUNT.set(ACCOUNT.get().map(|account| Account { deadline: Some(deadline), ..account }));
+pub fn set_deadline(deadline: Instant) {
+    if let Some(mut account) = ACCOUNT.get() {
+        account.allowance.deadline = Some(deadline);
+        ACCOUNT.set(Some(account));
+    }
 }
 
 /// What all connections and answers take now.
@@ -168,19 +264,11 @@ fn stack() -> usize {
 
 fn take(bytes: usize) -> bool {
     if let Some(mut account) = ACCOUNT.get() {
-        account.bytes += bytes;
-        account.allocations = account.allocations.wrapping_add(1);
-        let looks =
-            account.allocations.is_multiple_of(ALLOCATIONS_PER_LOOK) || bytes > 2 * PAGE_BYTES;
-        let grown = account.bytes.saturating_sub(account.bytes_at_start);
-        if account.bytes > connection_bytes_max()
-            || (looks && account.deadline.is_some_and(|deadline| Instant::now() >= deadline))
-            || account.stack_start.abs_diff(stack()) > STACK_DEPTH_MAX
-            || !account.draw(bytes, has_room(node_bytes() + bytes, grown))
-        {
+        let refusal = account.take(bytes).err();
+        ACCOUNT.set(Some(Account { refusal: account.refusal.or(refusal), ..account }));
+        if refusal.is_some() {
             return false;
         }
-        ACCOUNT.set(Some(account));
     }
     NODE_BYTES.fetch_add(bytes, Relaxed);
     true
@@ -194,88 +282,4 @@ fn give_back(bytes: usize) {
         }
         ACCOUNT.set(Some(Account { bytes: account.bytes.saturating_sub(bytes), ..account }));
     }
-}
-
-pub(super) fn install() {
-    let methods = sys::sqlite3_mem_methods {
-        xMalloc: Some(allocate),
-        xFree: Some(free),
-        xRealloc: Some(reallocate),
-        xSize: Some(size),
-        xRoundup: Some(round_up),
-        xInit: Some(start),
-        xShutdown: None,
-        pAppData: null_mut(),
-    };
-    let codes = unsafe {
-        [
-            sys::sqlite3_config(sys::SQLITE_CONFIG_MALLOC, &raw const methods),
-            // SQLite's own count takes one lock for all threads.
-            sys::sqlite3_config(sys::SQLITE_CONFIG_MEMSTATUS, 0),
-            sys::sqlite3_config(sys::SQLITE_CONFIG_URI, 0),
-        ]
-    };
-    assert_eq!(codes, [sys::SQLITE_OK; 3], "SQLite was in use before the node started");
-}
-
-fn layout(bytes: usize) -> Layout {
-    Layout::from_size_align(PREFIX_BYTES + bytes, PREFIX_BYTES)
-        .expect("SQLite asks for under 2 GiB")
-}
-
-/// Hands SQLite a block of which `taken` bytes have just been counted.
-unsafe fn hand_out(block: *mut u8, bytes: usize, taken: usize) -> *mut c_void {
-    if block.is_null() {
-        give_back(taken);
-        return null_mut();
-    }
-    unsafe {
-        block.cast::<usize>().write(bytes);
-        block.add(PREFIX_BYTES).cast()
-    }
-}
-
-unsafe extern "C" fn allocate(bytes: c_int) -> *mut c_void {
-    let bytes = bytes as usize;
-    if take(bytes) {
-        unsafe { hand_out(alloc::alloc(layout(bytes)), bytes, bytes) }
-    } else {
-        null_mut()
-    }
-}
-
-unsafe extern "C" fn reallocate(old: *mut c_void, bytes: c_int) -> *mut c_void {
-    unsafe {
-        let (old_bytes, bytes) = (size(old) as usize, bytes as usize);
-        let growth = bytes.saturating_sub(old_bytes);
-        if !take(growth) {
-            return null_mut();
-        }
-        let block = old.byte_sub(PREFIX_BYTES).cast();
-        let block = alloc::realloc(block, layout(old_bytes), PREFIX_BYTES + bytes);
-        if !block.is_null() {
-            give_back(old_bytes.saturating_sub(bytes));
-        }
-        hand_out(block, bytes, growth)
-    }
-}
-
-unsafe extern "C" fn free(old: *mut c_void) {
-    unsafe {
-        let bytes = size(old) as usize;
-        give_back(bytes);
-        alloc::dealloc(old.byte_sub(PREFIX_BYTES).cast(), layout(bytes));
-    }
-}
-
-unsafe extern "C" fn size(block: *mut c_void) -> c_int {
-    unsafe { block.byte_sub(PREFIX_BYTES).cast::<usize>().read() as c_int }
-}
-
-extern "C" fn round_up(bytes: c_int) -> c_int {
-    (bytes + 7) & !7
-}
-
-extern "C" fn start(_: *mut c_void) -> c_int {
-    sys::SQLITE_OK
 }
