@@ -25,11 +25,40 @@ pub const SCHEMA_FORMAT: usize = 44;
 pub const LARGEST_ROOT: usize = 52;
 /// Where the number of the text's encoding is.
 pub const TEXT_ENCODING: usize = 56;
+const USER_VERSION: usize = 60;
+const APPLICATION_ID: usize = 68;
 
 /// SQLite reads just these bytes when it takes a lock, and keeps its cache if they are unchanged.
 pub const VERSION: Range<usize> = 24..40;
 /// No header is filled with this, as it would count more pages than a volume has.
 pub const VERSION_UNSEEN: u8 = 0xEE;
+
+/// What SQLite settles for a connection when it first meets a database, and never looks at again.
+/// The default is that of a database which it makes by itself.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Format {
+    /// 0 for UTF-8, which the header has as 1 once there is a table.
+    encoding: u32,
+    auto_vacuum: bool,
+    reserved_bytes: u8,
+}
+
+impl Format {
+    /// That of the database with this first page.
+    pub fn of(first: &[u8]) -> Self {
+        Self {
+            encoding: number(first, TEXT_ENCODING).saturating_sub(1),
+            auto_vacuum: number(first, LARGEST_ROOT) != 0,
+            reserved_bytes: first[RESERVED],
+        }
+    }
+}
+
+/// Whether this is the first page that SQLite makes as soon as it locks an empty file for writing,
+/// with nothing added.
+pub fn is_blank(first: &[u8]) -> bool {
+    [SCHEMA_COOKIE, USER_VERSION, APPLICATION_ID].iter().all(|at| number(first, *at) == 0)
+}
 
 /// Whether the page starts as every SQLite database does.
 pub fn is_sqlite(first: &[u8]) -> bool {

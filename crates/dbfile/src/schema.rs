@@ -3,7 +3,11 @@
 //! SQLite keeps it for as long as the header's schema cookie is unchanged. But an import, a restore,
 //! a lost tip or a bucket that is put back can bring the same cookie with another schema, and
 //! writing by the old one would corrupt the database. So the schema table's own pages decide.
+//!
+//! FTS5 keeps each table's settings by a cookie of its own, with the same flaw. It drops them with the
+//! schema, so the pages that hold them count as the schema's too.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use fencepost_core::{Page, PageNo};
@@ -11,7 +15,10 @@ use fencepost_core::{Page, PageNo};
 use crate::btree::{Cell, Node, pointer, varint};
 use crate::header::{self, HEADER_BYTES};
 
-/// The pages of the schema table in one state. Its root is the first page.
+/// How the statement ends that makes an FTS5 table's settings, but for the quote after its name.
+const SETTINGS_SQL: [&[u8]; 2] = [b"_config", b"(k PRIMARY KEY, v) WITHOUT ROWID"];
+
+/// The pages of the schema table and of FTS5's settings in one state.
 #[derive(Default)]
 pub struct Schema {
     /// The first page is here without its header, which every commit changes.
@@ -20,34 +27,38 @@ pub struct Schema {
     is_garbled: bool,
 }
 
-/// What a page is to the page that points to it.
-#[derive(Clone, Copy)]
-enum Link {
-    Child,
-    /// It continues a row that is too long for its leaf.
-    Overflow,
+/// A b-tree that is walked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tree {
+    /// Its root is the first page.
+    Schema,
+    Settings,
+}
+
+struct Walk<R> {
+    read: R,
+    usable: usize,
+    pages: BTreeMap<PageNo, Page>,
+}
+
+/// Why a walk ended early.
+enum Halt<E> {
+    Garbled,
+    Unread(E),
 }
 
 impl Schema {
-    /// Walks the table. `read` gives `None` for a page past the end.
+    /// Walks the tables. `read` gives `None` for a page past the end.
     pub fn read<E>(mut read: impl FnMut(PageNo) -> Result<Option<Page>, E>) -> Result<Self, E> {
-        let mut schema = Self::default();
-        let Some(first) = read(0)? else { return Ok(schema) };
-        let usable = header::usable_bytes(&first);
-        let mut unread = vec![(0, Link::Child)];
-        while let Some((page, link)) = unread.pop() {
-            let start = if page == 0 { HEADER_BYTES } else { 0 };
-            let data = read(page)?.filter(|_| !schema.pages.contains_key(&page));
-            let found = data.zip(usable).and_then(|(data, usable)| {
-                Some((links(page, &data, usable, link)?, data.slice(start..)))
-            });
-            let Some((links, content)) = found else {
-                return Ok(Self { is_garbled: true, ..schema });
-            };
-            schema.pages.insert(page, content);
-            unread.extend(links);
+        let Some(first) = read(0)? else { return Ok(Self::default()) };
+        let Some(usable) = header::usable_bytes(&first) else {
+            return Ok(Self { is_garbled: true, ..Self::default() });
+        };
+        let mut walk = Walk { read, usable, pages: BTreeMap::new() };
+        match walk.trees() {
+            Err(Halt::Unread(error)) => Err(error),
+            walked => Ok(Self { pages: walk.pages, is_garbled: walked.is_err() }),
         }
-        Ok(schema)
     }
 
     /// Whether what SQLite parsed from this schema holds for `next` too.
@@ -74,17 +85,53 @@ pub fn root_page(row: Cell<'_>) -> Option<PageNo> {
     bytes.iter().fold(0, |number, byte| number << 8 | u32::from(*byte)).checked_sub(1)
 }
 
-/// The pages that `page` points to.
-fn links(page: PageNo, data: &Page, usable: usize, link: Link) -> Option<Vec<(PageNo, Link)>> {
-    if let Link::Overflow = link {
-        return Some(pointer(data, 0).map(|next| (next, link)).into_iter().collect());
+impl<E, R: FnMut(PageNo) -> Result<Option<Page>, E>> Walk<R> {
+    fn trees(&mut self) -> Result<(), Halt<E>> {
+        let mut unread = vec![(0, Tree::Schema)];
+        while let Some((page, tree)) = unread.pop() {
+            let node = Node::parse(page, self.keep(page)?, self.usable);
+            let node = node.filter(|node| node.has_rowids == (tree == Tree::Schema));
+            let node = node.ok_or(Halt::Garbled)?;
+            for index in (0..=node.cells).filter(|_| !node.is_leaf) {
+                unread.push((node.child(index).ok_or(Halt::Garbled)?, tree));
+            }
+            for index in 0..node.cells {
+                let cell = node.cell(index).ok_or(Halt::Garbled)?;
+                let record = self.record(cell)?;
+                if tree == Tree::Schema && makes_settings(&record) {
+                    let root = root_page(Cell { local: &record, ..cell });
+                    unread.extend(root.map(|root| (root, Tree::Settings)));
+                }
+            }
+        }
+        Ok(())
     }
-    let node = Node::parse(page, data.clone(), usable).filter(|node| node.has_rowids)?;
-    if !node.is_leaf {
-        return (0..=node.cells).map(|index| Some((node.child(index)?, link))).collect();
+
+    /// As in SQLite, the cell's size ends its chain, whatever the last page points to.
+    fn record<'a>(&mut self, cell: Cell<'a>) -> Result<Cow<'a, [u8]>, Halt<E>> {
+        let (mut record, mut next) = (Cow::from(cell.local), cell.overflow);
+        while record.len() < cell.size {
+            let page = self.keep(next.ok_or(Halt::Garbled)?)?;
+            let length = (cell.size - record.len()).min(self.usable - 4);
+            record.to_mut().extend_from_slice(&page[4..][..length]);
+            next = pointer(&page, 0);
+        }
+        Ok(record)
     }
-    let cells: Vec<_> = (0..node.cells).map(|index| node.cell(index)).collect::<Option<_>>()?;
-    Some(cells.iter().filter_map(|cell| Some((cell.overflow?, Link::Overflow))).collect())
+
+    /// No sound database has a page twice.
+    fn keep(&mut self, page: PageNo) -> Result<Page, Halt<E>> {
+        let data = (self.read)(page).map_err(Halt::Unread)?.ok_or(Halt::Garbled)?;
+        let content = data.slice(if page == 0 { HEADER_BYTES } else { 0 }..);
+        if self.pages.insert(page, content).is_none() { Ok(data) } else { Err(Halt::Garbled) }
+    }
+}
+
+/// A row of the schema table ends with its statement. In UTF-16 every other byte of that end is 0.
+fn makes_settings(record: &[u8]) -> bool {
+    let [name, columns] = SETTINGS_SQL.map(|text| text.iter().rev());
+    let mut letters = record.iter().rev().filter(|byte| **byte != 0);
+    letters.by_ref().take(columns.len()).eq(columns) && letters.skip(1).take(name.len()).eq(name)
 }
 
 #[cfg(test)]
@@ -122,6 +169,38 @@ mod tests {
         for tables in [1, 3, 40, 1500] {
             let (file, pages) = database(&mut rng, tables);
             assert_eq!(schema(&file).pages().collect::<Vec<_>>(), pages);
+        }
+    }
+
+    #[test]
+    fn a_chain_ends_with_its_row_whatever_its_last_page_points_to() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let db = rusqlite::Connection::open(file.path()).unwrap();
+        let column = "c".repeat(6000);
+        let script = format!("CREATE TABLE t({column}); INSERT INTO t VALUES(zeroblob(99000))");
+        db.execute_batch(&script).unwrap();
+        let mut file = std::fs::read(file.path()).unwrap();
+        assert_eq!(schema(&file).pages().collect::<Vec<_>>(), [0, 2]);
+        file[2 * PAGE_BYTES + 3] = 4;
+        assert_eq!(schema(&file).pages().collect::<Vec<_>>(), [0, 2]);
+    }
+
+    #[test]
+    fn a_schema_ends_with_a_setting_of_fts5_but_not_with_a_row() {
+        for (encoding, name_length) in [("UTF-8", 1), ("UTF-16le", 1), ("UTF-16be", 3000)] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let db = rusqlite::Connection::open(file.path()).unwrap();
+            let after = |sql: &str| {
+                db.execute_batch(&sql.replace('@', &"t".repeat(name_length))).unwrap();
+                schema(&std::fs::read(file.path()).unwrap())
+            };
+            let first = after(&format!(
+                "PRAGMA encoding = '{encoding}'; CREATE TABLE shop_config(k PRIMARY KEY, v);
+                CREATE VIRTUAL TABLE old USING fts5(a); ALTER TABLE old RENAME TO @"
+            ));
+            let rows = "INSERT INTO @ VALUES ('tea'); INSERT INTO shop_config VALUES (1, 2)";
+            assert!(first.survives(&after(rows)));
+            assert!(!first.survives(&after("INSERT INTO @(@, rank) VALUES ('rank', 'bm25(2)')")));
         }
     }
 

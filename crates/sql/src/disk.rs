@@ -9,22 +9,20 @@ use std::ffi::c_int;
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Write};
 use fencepost_dbfile::file::{File, Reporting};
-use fencepost_dbfile::header::{self, SCHEMA_COOKIE};
+use fencepost_dbfile::header::{self, Format, SCHEMA_COOKIE};
 use fencepost_dbfile::{Draft, Schema};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Failure;
-use crate::limits::CHANGED_PAGES_MAX;
+use crate::limits::{CHANGED_PAGES_MAX, cache_bytes_max, connection_bytes_max};
 use crate::source::{Remote, Source, are_same};
-use crate::sqlite::memory::Charge;
+use crate::sqlite::{memory::Charge, out_of_memory};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 /// Pages in one read from the node. Many more would count as a scan, and wait their turn.
 const READ_PAGES: usize = 128;
-/// A writer keeps this many pages, and then starts afresh.
-const KNOWN_PAGES_MAX: usize = 16_384;
 
 pub struct Disk {
     remote: Remote,
@@ -40,7 +38,9 @@ pub struct Disk {
     /// Its first page, as stored.
     first: Option<Page>,
     /// What SQLite has parsed its schema from, if that is known.
-    schema: Option<Schema>,
+    schema: Option<(Schema, Charge)>,
+    /// `None` until it has shown a state.
+    format: Option<Format>,
     /// Whether SQLite's own cache may hold pages of another state.
     is_stale: bool,
     draft: Draft,
@@ -48,8 +48,19 @@ pub struct Disk {
     /// as the node would have to apply every commit that is not durable yet to make them again.
     known: FxHashMap<PageNo, Page>,
     known_charge: Charge,
+    /// Set once there are too many of those to keep past the next commit.
+    is_full: bool,
     /// Why a call from SQLite failed.
     pub failure: Option<Failure>,
+}
+
+/// How much of what SQLite has learnt from one state holds in the next.
+#[derive(PartialEq, Eq)]
+pub enum Holds {
+    Schema,
+    Format,
+    /// The connection is of no more use.
+    Nothing,
 }
 
 /// What a request's transactions have changed.
@@ -69,10 +80,12 @@ impl Disk {
             shown: Default::default(),
             first: None,
             schema: None,
+            format: None,
             is_stale: false,
             draft: Draft::default(),
             known: FxHashMap::default(),
             known_charge: Charge::default(),
+            is_full: false,
             failure: None,
         }
     }
@@ -97,21 +110,39 @@ impl Disk {
     }
 
     /// Moves to a state. SQLite may hold a lock only if the disk [`shows`](Self::shows) it already.
-    /// Says whether the schema that SQLite has parsed still holds.
-    pub fn show(&mut self, source: Source) -> Result<bool, Failure> {
-        let is_same = self.shows(&source);
+    pub fn show(&mut self, source: Source) -> Result<Holds, Failure> {
+        let is_same = self.shows(&source) && self.format.is_some();
         (self.shown, self.source) = (source.head, Some(source));
         if is_same {
-            return Ok(true);
+            return Ok(Holds::Schema);
         }
         self.is_stale = true;
         self.forget();
         self.first = self.fetch(0)?;
         self.first.as_deref().map_or(Ok(()), check_header)?;
-        let schema = Schema::read(|page| self.page(page))?;
-        let survives = self.schema.as_ref().is_some_and(|last| last.survives(&schema));
-        self.schema = Some(schema);
-        Ok(survives)
+        let format = self.first.as_deref().map(Format::of).unwrap_or_default();
+        if *self.format.get_or_insert(format) != format {
+            return Ok(Holds::Nothing);
+        }
+        let (last, next) = (self.schema.take(), self.read_schema()?);
+        let survives = last.is_some_and(|(last, _)| last.survives(&next.0));
+        self.schema = Some(next);
+        Ok(if survives { Holds::Schema } else { Holds::Format })
+    }
+
+    fn read_schema(&mut self) -> Result<(Schema, Charge), Failure> {
+        let (mut charge, mut bytes) = (Charge::default(), 0);
+        let schema = Schema::read(|page| {
+            bytes += PAGE_BYTES;
+            let fits = charge.add(PAGE_BYTES) && bytes <= connection_bytes_max();
+            if fits { self.page(page) } else { Err(out_of_memory()) }
+        })?;
+        Ok((schema, charge))
+    }
+
+    /// No schema then survives the next move.
+    pub fn distrust_schema(&mut self) {
+        self.schema = None;
     }
 
     /// Takes the draft. The caller must then say what state it [`made`](Self::made).
@@ -133,11 +164,9 @@ impl Disk {
         let written =
             Vec::from_iter(draft.pages().filter_map(|page| Some((page, draft.get(page)?.clone()))));
         let writes = draft.into_writes(|page| self.known.get(&page).cloned());
-        if page_count < self.shown.page_count || self.known.len() + written.len() > KNOWN_PAGES_MAX
-        {
+        self.learn(written);
+        if page_count < self.shown.page_count || self.is_full {
             self.forget();
-        } else {
-            self.learn(written);
         }
         Ok(Some(Changed { writes, page_count }))
     }
@@ -145,11 +174,12 @@ impl Disk {
     fn learn(&mut self, pages: impl IntoIterator<Item = (PageNo, Page)>) {
         let before = self.known.len();
         self.known.extend(pages);
-        self.known_charge.add((self.known.len() - before) * PAGE_BYTES);
+        let has_room = self.known_charge.add((self.known.len() - before) * PAGE_BYTES);
+        self.is_full |= !has_room || self.known.len() * PAGE_BYTES > cache_bytes_max();
     }
 
     fn forget(&mut self) {
-        (self.known, self.known_charge) = Default::default();
+        (self.known, self.known_charge, self.is_full) = Default::default();
     }
 
     /// Names the state that SQLite has made. If its commit is lost, no turn will bring that name.
@@ -176,7 +206,7 @@ impl Disk {
             return Ok(self.known.get(&page).cloned());
         }
         let content = self.fetch_all(&[page])?.pop();
-        if self.is_in_turn() && self.known.len() < KNOWN_PAGES_MAX {
+        if self.is_in_turn() && !self.is_full {
             self.learn(content.clone().map(|content| (page, content)));
         }
         Ok(content)

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use crate::hrana;
 use crate::limits::RUN_TIME_MAX;
 
-/// No client sees this code.
+/// No client sees these codes.
 const DECLINED: &str = "DECLINED";
 const COLD: &str = "COLD";
+const WORN: &str = "WORN";
 
 /// The end of a whole request, and of its stream. Nothing of it is saved, unless `error` is
 /// [`Error::OutcomeUnknown`]. [`Error::Identical`] says that an earlier sending was saved.
@@ -71,6 +72,19 @@ impl Failure {
 
     pub(crate) fn is_cold(&self) -> bool {
         self.code == COLD
+    }
+
+    /// What earlier requests have left on a connection is in this one's way, so it needs a new one.
+    pub(crate) fn worn() -> Self {
+        Self::new(WORN, Error::Unavailable, "the connection does not fit the request")
+    }
+
+    pub(crate) fn is_worn(&self) -> bool {
+        self.code == WORN
+    }
+
+    pub(crate) fn is_out_of_memory(&self) -> bool {
+        self.code == "SQLITE_NOMEM"
     }
 
     pub(crate) fn is_too_slow(&self) -> bool {

@@ -36,6 +36,11 @@ pub const PATTERN_BYTES_MAX: usize = 500;
 /// The pages that one request may change: 64 MiB.
 pub const CHANGED_PAGES_MAX: usize = 16_384;
 
+/// The unchanged pages that a connection keeps. SQLite gives none of them up when memory runs out.
+pub(crate) fn cache_bytes_max() -> usize {
+    (connection_bytes_max() / 4).min(32 << 20)
+}
+
 /// The rows of one answer, roughly as JSON.
 pub(crate) fn answer_bytes_max() -> usize {
     (node_bytes_max() / 8).min(32 << 20)

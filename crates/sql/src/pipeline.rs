@@ -323,6 +323,9 @@ impl Pipeline<'_> {
         if self.session.needs_turn_for(statement)? {
             self.enter_turn()?;
         }
+        if statement.checks_integrity {
+            self.session.connection.refresh_full_text()?;
+        }
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         while self.session.connection.step(statement)? {
             if wants_rows {

@@ -36,6 +36,8 @@ const THREADS_MAX: usize = 512;
 const READERS_MAX: usize = 64;
 /// Readers give way to the node's own threads, and to writers, for whom other writers wait.
 const NICENESS: i32 = 5;
+/// A request that runs out of memory gets a new connection, if its first came with more than this.
+const INHERITED_BYTES_MAX: usize = 1 << 20;
 
 /// One pipeline.
 pub struct Request {
@@ -103,6 +105,8 @@ struct Attempt {
     open: Option<Session>,
     deadline: Instant,
     misses: Misses,
+    /// Whether it may use an idle connection.
+    may_inherit: bool,
 }
 
 /// What a run does about a page that the node lacks.
@@ -166,7 +170,7 @@ impl Runner {
         let remote = self.remote(&request.volume);
         let resumed = timeout_at(deadline, self.streams.resume(request, &remote));
         let (stream, open) = resumed.await.map_err(|_| late())??;
-        let (mut writes, mut rehearsals) = (request.will_write, 0);
+        let (mut writes, mut rehearsals, mut may_inherit) = (request.will_write, 0, true);
         let next = |open, misses| Attempt {
             request: request.clone(),
             remote: remote.clone(),
@@ -177,6 +181,7 @@ impl Runner {
             open,
             deadline,
             misses,
+            may_inherit: true,
         };
         if open.is_some() {
             // Its client has seen some results already, and must decide afresh if it is lost.
@@ -184,7 +189,8 @@ impl Runner {
         }
         loop {
             let misses = if rehearsals < REHEARSALS_MAX { Misses::GiveWay } else { Misses::Wait };
-            match self.attempt(next(None, misses), writes).await {
+            match self.attempt(Attempt { may_inherit, ..next(None, misses) }, writes).await {
+                Err(failure) if failure.is_worn() => may_inherit = false,
                 Err(failure) if failure.is_cold() => {
                     METERS.count_rerun("cold");
                     let rehearsal = self.rehearse(next(None, Misses::Rehearse));
@@ -278,15 +284,16 @@ impl Attempt {
 
     /// It blocks. A `source` is given unless the open transaction has one.
     fn run(self, source: Option<Source>) -> Result<Ran, Failure> {
-        let Self { request, remote, runtime, volume, streams, mut stream, open, deadline, misses } =
-            self;
+        let Self { request, remote, runtime, volume, streams, mut stream, open, .. } = self;
+        let Self { deadline, misses, may_inherit, .. } = self;
         // A rehearsal leaves the writers' connection to them.
         let is_real = misses != Misses::Rehearse;
         let in_turn = is_real && source.as_ref().is_some_and(|source| source.turn.is_some());
         let (was_open, began) = (open.is_some(), Instant::now());
-        let session = open.or_else(|| volume.take_session(in_turn));
+        let session = open.or_else(|| may_inherit.then(|| volume.take_session(in_turn))?);
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
+        let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
         let (outcome, overdraft) = memory::metered(&mut bytes, || {
             let mut session = session.map_or_else(|| Session::open(remote.clone(), runtime), Ok)?;
             session.connection.disk().gives_way = misses == Misses::GiveWay;
@@ -297,7 +304,10 @@ impl Attempt {
             session.finish(&request.id).map(|ending| (session, results, ending))
         });
         METERS.ran(began);
-        let (mut session, results, ending) = outcome?;
+        let (mut session, results, ending) = match outcome {
+            Err(failure) if is_burdened && failure.is_out_of_memory() => Err(Failure::worn()),
+            outcome => outcome,
+        }?;
         let grown = bytes.saturating_sub(std::mem::replace(&mut session.bytes, bytes));
         let is_open = !session.connection.is_autocommit();
         // The overdraft ends with the answer, and an open transaction's memory does not.

@@ -12,7 +12,7 @@ use fencepost_core::{Attributes, Changes, CommitId, Head, PageSet, Proposal, Res
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
-use crate::disk::{Changed, Disk};
+use crate::disk::{Changed, Disk, Holds};
 use crate::failure::{Failure, Stop};
 use crate::ids::Found;
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
@@ -156,7 +156,12 @@ impl Session {
     fn show(&mut self, source: Source) -> Result<(), Failure> {
         self.is_inherited = false;
         self.keep_within(source.turn.as_ref().map(|turn| turn.ends_at));
-        if self.connection.disk().show(source)? { Ok(()) } else { self.connection.forget_schema() }
+        match self.connection.disk().show(source)? {
+            Holds::Schema => Ok(()),
+            Holds::Format => self.connection.look_afresh(),
+            Holds::Nothing if self.was_open => Err(self.lost()),
+            Holds::Nothing => Err(Failure::worn()),
+        }
     }
 
     /// Must come before each statement is prepared.

@@ -1,6 +1,6 @@
 //! A connection to one [`Disk`], with its prepared statements.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, CString, c_int};
 use std::ptr::{null, null_mut};
 use std::rc::Rc;
 
@@ -16,11 +16,11 @@ use super::{Statement, codes, memory, searches, text, vfs, watchdog::Watchdog};
 use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
-use crate::limits::{VALUE_BYTES_MAX, connection_bytes_max, node_bytes_max};
+use crate::limits::{VALUE_BYTES_MAX, cache_bytes_max, connection_bytes_max, node_bytes_max};
 
 /// Nothing leaves memory before a commit, and a malformed page is noticed when it is read.
 const SETUP: &CStr = c"PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;
-    PRAGMA cache_size = -32768; PRAGMA cache_spill = OFF; PRAGMA cell_size_check = ON";
+    PRAGMA cache_spill = OFF; PRAGMA cell_size_check = ON";
 /// The clock is read after this many of SQLite's instructions.
 const INSTRUCTIONS_PER_LOOK: c_int = 200;
 /// With this many statements kept, all are dropped.
@@ -56,7 +56,10 @@ impl Connection {
             }
             let (db, handle) = (this.db, (&raw mut this.handle).cast());
             sys::sqlite3_file_control(db, null(), sys::SQLITE_FCNTL_FILE_POINTER, handle);
-            this.run_own(SETUP).map_err(|_| out_of_memory())?;
+            let cache = CString::new(format!("PRAGMA cache_size = -{}", cache_bytes_max() >> 10));
+            for sql in [SETUP, &cache.expect("a number has no NUL")] {
+                this.run_own(sql).map_err(|_| out_of_memory())?;
+            }
             this.configure(sys::SQLITE_DBCONFIG_DEFENSIVE, 1);
             sys::sqlite3_limit(db, sys::SQLITE_LIMIT_LENGTH, VALUE_BYTES_MAX as c_int);
             sys::sqlite3_limit(db, sys::SQLITE_LIMIT_SQL_LENGTH, VALUE_BYTES_MAX as c_int);
@@ -160,21 +163,58 @@ impl Connection {
         self.run_own(c"ROLLBACK")
     }
 
-    /// Has SQLite parse the schema again, whatever its cookie says.
-    pub fn forget_schema(&mut self) -> Result<(), Failure> {
+    /// Has SQLite read the header now, and parse the schema again whatever its cookie says.
+    ///
+    /// A transaction takes the database for empty if it was so at the connection's last look. If
+    /// that is out of date, `ROLLBACK TO` its outermost savepoint empties the database.
+    pub fn look_afresh(&mut self) -> Result<(), Failure> {
         self.kept.clear();
-        self.run_own(c"PRAGMA writable_schema = RESET")
+        self.run_own(c"PRAGMA writable_schema = RESET")?;
+        // A damaged header is for the client's own statement to report.
+        if !self.try_own(c"PRAGMA schema_version")? {
+            self.disk().distrust_schema();
+        }
+        Ok(())
+    }
+
+    /// Has each FTS5 table drop what it has kept of an earlier state. It does that for a query, but
+    /// not for an integrity check.
+    pub fn refresh_full_text(&mut self) -> Result<(), Stop> {
+        let list = r#"SELECT format('SELECT 1 FROM main."%w" WHERE rowid = 0', name)
+            FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%fts5%'"#;
+        let Some(mut list) = self.prepare(list)?.0 else { return Ok(()) };
+        while self.step(&mut list)? {
+            if let Ok(Value::Text { value }) = list.value(0)
+                && let Ok(query) = CString::new(value.as_bytes())
+            {
+                // What is wrong with the table is for the check to report.
+                self.try_own(&query)?;
+            }
+        }
+        Ok(())
     }
 
     fn run_own(&mut self, sql: &CStr) -> Result<(), Failure> {
+        self.exec(sql).map_err(|stop| match stop {
+            Stop::Statement(error) => Failure::new(&error.code, Error::Invalid, error.message),
+            Stop::Request(failure) => failure,
+        })
+    }
+
+    /// Says whether it succeeded, unless the request must end.
+    fn try_own(&mut self, sql: &CStr) -> Result<bool, Failure> {
+        match self.exec(sql) {
+            Err(Stop::Request(failure)) => Err(failure),
+            outcome => Ok(outcome.is_ok()),
+        }
+    }
+
+    fn exec(&mut self, sql: &CStr) -> Result<(), Stop> {
         self.guard.is_off.set(true);
         let code =
             unsafe { sys::sqlite3_exec(self.db, sql.as_ptr(), None, null_mut(), null_mut()) };
         self.guard.is_off.set(false);
-        self.check(code).map_err(|stop| match stop {
-            Stop::Statement(error) => Failure::new(&error.code, Error::Invalid, error.message),
-            Stop::Request(failure) => failure,
-        })
+        self.check(code)
     }
 
     /// The first statement of the text, unless there is none, and the text after it.
@@ -185,6 +225,7 @@ impl Connection {
         let (mut raw, mut tail, start) = (null_mut(), null(), sql.as_ptr().cast());
         let saw_pragma = self.guard.saw_pragma.take();
         self.guard.drops.take();
+        self.guard.saw_check.take();
         let code = unsafe {
             sys::sqlite3_prepare_v2(self.db, start, sql.len() as c_int, &mut raw, &mut tail)
         };
@@ -192,7 +233,13 @@ impl Connection {
         self.guard.saw_pragma.set(saw_pragma || is_pragma);
         let is_reusable = !is_pragma && !self.guard.drops.has_table();
         let cascades_from = self.guard.drops.take();
-        let statement = (!raw.is_null()).then(|| Statement { raw, is_reusable, cascades_from });
+        let checks_integrity = self.guard.saw_check.take();
+        let statement = (!raw.is_null()).then(|| Statement {
+            raw,
+            is_reusable,
+            cascades_from,
+            checks_integrity,
+        });
         self.check(code)?;
         Ok((statement, sql.get(tail.addr().wrapping_sub(start.addr())..).unwrap_or_default()))
     }

@@ -30,6 +30,9 @@ const HARMLESS: [&str; 14] = [
 ];
 /// Settings that a stream keeps to itself.
 const OF_A_STREAM: [&str; 2] = ["defer_foreign_keys", "foreign_keys"];
+/// The integrity checks, as pragmas and as table functions.
+const CHECKS: [&str; 4] =
+    ["integrity_check", "quick_check", "pragma_integrity_check", "pragma_quick_check"];
 /// Tuning that frameworks send to every database. The node does its own.
 const IGNORED: [&str; 9] = [
     "busy_timeout",
@@ -52,6 +55,7 @@ pub struct Guard {
     pub is_stepping: Cell<bool>,
     /// A pragma does its work when it is prepared, so it must be prepared each time.
     pub saw_pragma: Cell<bool>,
+    pub saw_check: Cell<bool>,
     pub refusal: Cell<Option<&'static str>>,
     /// How often SQLite has asked whether it is late.
     pub looks: Cell<u64>,
@@ -68,6 +72,7 @@ impl Guard {
             is_off,
             is_stepping,
             saw_pragma,
+            saw_check: Cell::new(false),
             refusal,
             looks: Cell::new(0),
             plain,
@@ -85,6 +90,9 @@ impl Guard {
             name.is_some_and(|name| names.iter().any(|other| other.eq_ignore_ascii_case(name)))
         };
         self.drops.note(action, first);
+        if matches!(action, sys::SQLITE_PRAGMA | sys::SQLITE_READ) && is_among(&CHECKS, first) {
+            self.saw_check.set(true);
+        }
         let refusal = match action {
             // VACUUM attaches a nameless database in memory while it runs.
             sys::SQLITE_ATTACH if self.is_stepping.get() && first == Some("") => None,

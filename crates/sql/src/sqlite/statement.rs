@@ -15,6 +15,7 @@ pub struct Statement {
     pub(super) is_reusable: bool,
     /// The table that it drops, if foreign keys make that reach other tables.
     pub cascades_from: Option<String>,
+    pub checks_integrity: bool,
 }
 
 impl Statement {

@@ -1,0 +1,96 @@
+"""A request gets the same answer whatever its node's connections have seen before."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream
+
+TRIAL = "SAVEPOINT trial; PRAGMA user_version = 7; ROLLBACK TO trial; RELEASE trial"
+FORMAT = "SELECT encoding, auto_vacuum FROM pragma_encoding, pragma_auto_vacuum"
+
+
+@pytest.fixture
+def load(cluster, volume, tmp_path_factory):
+    """Imports the database that a script makes."""
+
+    def load(script, on=cluster):
+        path = tmp_path_factory.mktemp("import") / "shop.db"
+        with closing(sqlite3.connect(path)) as db:
+            db.executescript(script)
+        on.run("import", volume, path)
+
+    return load
+
+
+def test_a_trial_run_on_a_new_connection_leaves_the_shop_whole(load, stream):
+    load(SHOP)
+    assert stream().script(TRIAL).one(TEA) == 10
+
+
+def test_a_trial_run_on_a_connection_that_saw_no_shop_leaves_it_whole(load, stream):
+    stream().run("BEGIN IMMEDIATE", "SELECT * FROM sqlite_schema", "ROLLBACK")
+    load(SHOP)
+    assert stream().script(TRIAL).one(TEA) == 10
+
+
+def test_a_trial_run_on_a_deleted_shop_leaves_a_sound_database(cluster, volume, till):
+    cluster.run("delete", volume)
+    assert till.script(TRIAL).script(SHOP).one("PRAGMA integrity_check") == "ok"
+
+
+@pytest.mark.parametrize("encodings", [("UTF-16le", "UTF-8"), ("UTF-8", "UTF-16be")])
+def test_sales_go_on_after_an_import_in_another_encoding(load, stream, encodings):
+    for encoding in encodings:
+        load(f"PRAGMA encoding = '{encoding}'; {SHOP}")
+        assert stream().one(TEA) == 10
+        stream().run(SELL)
+        assert stream().run(TEA, FORMAT) == [[(9,)], [(encoding, 0)]]
+
+
+def test_an_open_transaction_is_lost_to_an_import_in_another_encoding(load, till):
+    till.run("BEGIN", TEA)
+    load(f"PRAGMA encoding = 'UTF-16le'; {SHOP}")
+    with pytest.raises(SqlError, match="SQLITE_BUSY"):
+        till.run(SELL)
+
+
+@pytest.mark.parametrize("setting", ["encoding = 'UTF-16le'", "auto_vacuum = FULL"])
+def test_a_shop_that_is_made_again_is_like_any_new_one(cluster, volume, load, stream, setting):
+    load(f"PRAGMA {setting}; {SHOP}")
+    stream().run(SELL)
+    cluster.run("delete", volume)
+    assert stream().script(SHOP).run(FORMAT) == [[("UTF-8", 0)]]
+
+
+def test_searches_follow_the_ranking_of_the_last_import(load, stream):
+    for weights, best in [("9, 1", 1), ("1, 9", 2)]:
+        load(
+            "CREATE VIRTUAL TABLE notes USING fts5(title, body);"
+            f"INSERT INTO notes(notes, rank) VALUES ('rank', 'bm25({weights})');"
+            "INSERT INTO notes VALUES ('jam', 'x'), ('x', 'jam'), (1, 1), (2, 2), (3, 3)"
+        )
+        assert stream().one("SELECT rowid FROM notes('jam') ORDER BY rank LIMIT 1") == best
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+@pytest.mark.parametrize("check", ["PRAGMA integrity_check", "SELECT * FROM pragma_quick_check"])
+def test_a_check_finds_a_full_text_index_sound_after_others_wrote_to_it(stream, begin, check):
+    add = "INSERT INTO notes VALUES ('jam')"
+    stream().script(f"CREATE VIRTUAL TABLE notes USING fts5(title); {add}")
+    for _ in range(2):
+        stream().run(begin, "SELECT * FROM notes('jam')", "COMMIT")
+        stream(1).run(add)
+        assert stream().run(begin, check, "COMMIT")[1] == [("ok",)]
+
+
+def test_cached_pages_take_nothing_from_a_small_nodes_requests(start_cluster, load, volume):
+    cluster = start_cluster(nodes=1, node_args=["--memory", "900MiB"])
+    rows = f"{COUNT_TO.format(12_000)} SELECT zeroblob(3500) AS image FROM n"
+    load(f"CREATE TABLE photos AS {rows}", on=cluster)
+    reader = Stream(cluster.urls[0], volume)
+    # It takes about 29 of the 33 MiB that a request may have.
+    sort = f"{COUNT_TO.format(29)} SELECT i FROM n ORDER BY -i, printf('%.900000c', 'x')"
+    assert len(reader.run(sort)[0]) == 29
+    assert reader.one("SELECT sum(length(image)) FROM photos") == 12_000 * 3500
+    assert len(reader.run(sort)[0]) == 29
