@@ -57,6 +57,11 @@ pub struct Database {
     sqlite_is_stale: bool,
     /// SQLite has no cache before its first lock, and does not check it then.
     has_locked: bool,
+    /// Whether SQLite found a database when it last looked, or has made one since.
+    sqlite_has_pages: bool,
+    /// Whether this lock has changed that. SQLite notes before it locks whether the database is
+    /// empty, and if so a `ROLLBACK TO` of the outermost savepoint empties it.
+    sqlite_is_mistaken: bool,
     /// Whether the last transaction read, and then found that it was too late to write.
     lost_race: bool,
     turn_is_spare: bool,
@@ -97,6 +102,8 @@ impl Database {
             shown: State::default(),
             sqlite_is_stale: false,
             has_locked: false,
+            sqlite_has_pages: false,
+            sqlite_is_mistaken: false,
             lost_race: false,
             turn_is_spare: false,
             reruns: 0,
@@ -161,6 +168,10 @@ impl Database {
             self.sqlite_is_stale = std::mem::replace(&mut self.has_locked, true);
             self.shown = state;
         }
+        self.sqlite_is_stale |= self.lens.pass_old_cookies(&self.shown);
+        let has_pages = self.shown.first.as_deref().is_some_and(header::is_sqlite);
+        self.sqlite_is_mistaken = has_pages != self.sqlite_has_pages;
+        self.sqlite_has_pages = has_pages;
         Ok(())
     }
 
@@ -221,6 +232,9 @@ impl Database {
         if self.claim.is_some() {
             return Ok(());
         }
+        if std::mem::take(&mut self.sqlite_is_mistaken) && self.connection.is_in_transaction() {
+            return Err(Fault::again());
+        }
         self.connection.allow_unlocking();
         let claim =
             self.remote.process().claim(self.connection.id(), &self.remote.options.volume)?;
@@ -270,25 +284,31 @@ impl Database {
         else {
             return Ok(());
         };
-        let shown = shown.clone();
+        let (shown, is_new) = (shown.clone(), self.shown.first.is_none());
+        self.sqlite_has_pages = true;
+        if is_new && lens::is_blank(&shown) {
+            // SQLite makes a first page at any write lock, and that alone is to make no volume.
+            self.sqlite_is_stale = true;
+            return Ok(());
+        }
         let schema = Schema::read(|page| self.page(page)).map_err(|fault| self.fail(fault))?;
         let mut draft = std::mem::take(&mut self.draft);
         self.end_turn(|this, turn| {
             if with_others || this.connection.writes_another_file() {
                 return Err(two_databases());
             }
-            if this.shown.first.is_none() {
-                // SQLite has made this first page itself, so its cookie is not shifted.
-                this.lens = Lens::default();
-                this.lens.accept(&this.shown, Schema::default());
-            }
-            let stored = this.lens.store(&shown)?;
-            this.sqlite_is_stale |= this.lens.show(&stored) != shown;
+            // The cookie is not shifted in a first page that SQLite has made itself.
+            let lens = if is_new { &Lens::default() } else { &this.lens };
+            let stored = lens.store(&shown)?;
+            this.sqlite_is_stale |= lens.show(&stored) != shown;
             // SQLite cuts the file only after it has committed.
             draft.truncate(header::page_count(&stored));
             draft.write(0, stored);
             turn.commit(&this.remote, draft, &this.note.text)
         })?;
+        if is_new {
+            self.lens.start_again();
+        }
         self.lens.accept(&self.shown, schema);
         self.note = Note::default();
         Ok(())

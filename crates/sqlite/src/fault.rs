@@ -35,6 +35,11 @@ impl Fault {
         Self::new(sys::SQLITE_BUSY_SNAPSHOT, message)
     }
 
+    /// SQLite is to run a statement again that has done nothing yet.
+    pub fn again() -> Self {
+        Self::new(sys::SQLITE_SCHEMA, "")
+    }
+
     pub fn is_lost(&self) -> bool {
         self.code == sys::SQLITE_BUSY_SNAPSHOT
     }

@@ -1,5 +1,7 @@
 //! The ways in which SQLite sees the database header differently from how it is stored.
 
+use std::ops::Range;
+
 use fencepost_client::{Page, PageNo};
 use fencepost_dbfile::Schema;
 use fencepost_dbfile::header::{
@@ -11,10 +13,18 @@ use crate::{
     state::State,
 };
 
+/// The header's numbers from the schema cookie to the application's id.
+const SETTINGS: Range<usize> = SCHEMA_COOKIE..72;
+
 /// Whether SQLite wrote `first` to commit. A rollback writes the change counter that was there.
 pub fn is_commit(first: &[u8], before: &State) -> bool {
     let counter = |page: &[u8]| number(page, CHANGE_COUNTER);
     before.first.as_deref().map(counter) != Some(counter(first))
+}
+
+/// Whether `first` is that of a database in which nothing has been made or set.
+pub fn is_blank(first: &[u8]) -> bool {
+    header::page_count(first) == 1 && first[SETTINGS].iter().all(|byte| *byte == 0)
 }
 
 pub fn other_page_size() -> Fault {
@@ -30,19 +40,40 @@ pub struct Lens {
     shift: u32,
     /// The cookie that SQLite last saw, and the schema that went with it.
     last: Option<(u32, Schema)>,
+    /// SQLite may still have a schema under this cookie or a lower one, from before a deletion.
+    old_cookie: Option<u32>,
 }
 
 impl Lens {
     /// Notes the state that SQLite will read next.
     pub fn observe(&mut self, state: &State, schema: Schema) {
         if let Some((shown, last)) = &self.last {
-            let least = shown.wrapping_add((!last.survives(&schema)).into());
-            let lack = least.wrapping_sub(self.cookie(state));
-            if lack.cast_signed() > 0 {
-                self.shift = self.shift.wrapping_add(lack);
-            }
+            self.raise(state, shown.wrapping_add((!last.survives(&schema)).into()));
         }
         self.accept(state, schema);
+    }
+
+    /// Notes that SQLite has committed a first page of its own, whose cookie began again at 0.
+    pub fn start_again(&mut self) {
+        self.old_cookie = self.last.as_ref().map(|(shown, _)| *shown).filter(|shown| *shown > 0);
+        self.shift = 0;
+    }
+
+    /// Mends what [`Self::start_again`] did, which only a new lock can. Returns whether it had to.
+    pub fn pass_old_cookies(&mut self, state: &State) -> bool {
+        let Some(old) = self.old_cookie.take() else { return false };
+        self.raise(state, old.wrapping_add(1));
+        if let Some((_, schema)) = self.last.take() {
+            self.accept(state, schema);
+        }
+        true
+    }
+
+    fn raise(&mut self, state: &State, least: u32) {
+        let lack = least.wrapping_sub(self.cookie(state));
+        if lack.cast_signed() > 0 {
+            self.shift = self.shift.wrapping_add(lack);
+        }
     }
 
     /// Notes a state whose schema SQLite knows, as it does after its own commit.

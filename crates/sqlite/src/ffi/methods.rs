@@ -16,6 +16,9 @@ impl Reporting for Journal {
 
 impl Reporting for Database {
     fn fail(&mut self, mut fault: Fault) -> c_int {
+        if fault.code == sys::SQLITE_SCHEMA {
+            return fault.code;
+        }
         let code = if self.should_rerun(&fault) {
             // SQLite answers this code by rolling back and running the statement again.
             sys::SQLITE_SCHEMA

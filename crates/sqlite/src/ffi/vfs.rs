@@ -72,8 +72,7 @@ unsafe extern "C" fn open(
         let opened = if is_database {
             open_database(name, file, flags)
         } else if flags & sys::SQLITE_OPEN_MAIN_JOURNAL != 0 {
-            install(file, &methods::JOURNAL, Journal::new());
-            Ok(flags)
+            Journal::new().map(|journal| install(file, &methods::JOURNAL, journal)).map(|()| flags)
         } else {
             // What is left is the super-journal of a commit to several databases.
             Err(two_databases())

@@ -1,0 +1,67 @@
+"""Open connections, when their volume stops or starts being empty."""
+
+import sqlite3
+from contextlib import suppress
+
+import pytest
+from volumes import assert_sound, fails, one, sell, tea
+
+
+def undo(db, statement, *afterwards):
+    db.execute("SAVEPOINT trial")
+    with suppress(sqlite3.Error):
+        db.execute(statement)
+    for step in "ROLLBACK TO trial", *afterwards, "RELEASE trial":
+        db.execute(step)
+
+
+@pytest.mark.parametrize("afterwards", [[], ["CREATE TABLE later(x)"]])
+@pytest.mark.parametrize("last_look", ["none", "deleted"])
+def test_a_rollback_to_a_savepoint_keeps_the_tables(
+    connect, cluster, volume, shop, last_look, afterwards
+):
+    db, statement = connect(), "PRAGMA user_version = 3"
+    if last_look == "deleted":
+        cluster.run("delete", volume)
+        assert one(db, "SELECT count(*) FROM sqlite_schema") == 0
+        cluster.run("restore", volume, "--lsn", "1")
+        statement = "CREATE TABLE stock(x)"
+    undo(db, statement, *afterwards)
+    assert tea(connect(1)) == 10
+    assert_sound(db)
+
+
+def test_a_rollback_to_a_savepoint_on_a_volume_that_was_just_deleted(
+    connect, cluster, volume, shop
+):
+    tea(shop)
+    cluster.run("delete", volume)
+    undo(shop, "PRAGMA user_version = 3", "CREATE TABLE later(x)")
+    assert one(connect(1), "SELECT name FROM sqlite_schema") == "later"
+    assert_sound(shop)
+
+
+@pytest.mark.parametrize("between", ["PRAGMA user_version = 1", "BEGIN IMMEDIATE; COMMIT"])
+def test_no_schema_outlives_a_deletion(connect, cluster, volume, between):
+    def make(*tables):
+        return "".join(f"CREATE TABLE {name} AS SELECT '{name}' AS x;" for name in tables)
+
+    db = connect()
+    db.executescript(make("a", "b"))
+    assert one(db, "SELECT x FROM a") == "a"
+    cluster.run("delete", volume)
+    db.executescript(between)
+    connect(1).executescript(make("b", "a"))
+    assert one(db, "SELECT x FROM a") == "a"
+    db.execute("CREATE TABLE c(x)")
+    assert one(connect(2), "PRAGMA schema_version") == 3
+
+
+def test_a_transaction_that_changes_nothing_leaves_a_volume_deleted(connect, cluster, volume, shop):
+    cluster.run("delete", volume)
+    shop.executescript("BEGIN IMMEDIATE; COMMIT; BEGIN IMMEDIATE; COMMIT")
+    with fails("SQLITE_CANTOPEN"):
+        connect(1, mode="rw")
+    shop.executescript("CREATE TABLE stock(item, count); INSERT INTO stock VALUES('tea', 5)")
+    sell(shop)
+    assert tea(connect(1)) == 4
