@@ -130,6 +130,14 @@ class Cluster(ExitStack):
         request = Request(url, json.dumps(faults).encode(), method="PUT")
         HTTP.open(request).close()
 
+    def s3(self, method: str, key: str, body: bytes | None = None) -> bytes:
+        """Gets, puts or deletes an object. The store has no secret, so any signature will do."""
+        credential = "Credential=operator/20270101/us-east-1/s3/aws4_request"
+        proof = f"AWS4-HMAC-SHA256 {credential}, SignedHeaders=host, Signature=0"
+        url = f"{self.store.url}/{self.store_url.removeprefix('s3://')}/{key}"
+        with HTTP.open(Request(url, body, {"Authorization": proof}, method=method)) as answer:
+            return bytes(answer.read())
+
     def store_puts(self) -> int:
         """How many puts have reached the store, those that a fault hit too."""
         with HTTP.open(f"{self.store.url}/_control/stats") as answer:

@@ -1,10 +1,12 @@
 //! Named consumers, whose cursors the bucket keeps.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{ops::RangeInclusive, time::Duration};
 
 use fencepost_proto::{self as proto, ConsumersRequest, SaveCursorsRequest};
+use tonic::{Response, Status};
 
-use crate::{Client, Cursor, Gap, Lsn, Result, Timestamp, VolumeName};
+use crate::{Client, Cursor, Error, Gap, Lsn, Result, Timestamp, VolumeName, node::Rpc};
 
 /// A named consumer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,7 +83,7 @@ impl Client {
     }
 
     /// Moves a consumer's cursor past commits that it has not handled, and records the gap. They
-    /// must begin just after the cursor. A repeat changes nothing.
+    /// must begin just after the cursor. A repeat changes nothing, so repeat it after `OutcomeUnknown`.
     pub async fn skip(
         &self,
         consumer: &str,
@@ -98,19 +100,29 @@ impl Client {
             reason: reason.into(),
         };
         let request = &proto::SkipRequest { consumer: consumer.into(), gap: Some(gap) };
-        let skipped = self
-            .nodes
-            .ask(|this| this.node.call(this.by, async |mut rpc| rpc.skip(request.clone()).await));
-        skipped.await.map(drop)
+        self.change_consumer(async |mut rpc| rpc.skip(request.clone()).await).await
     }
 
-    /// Forgets a named consumer.
+    /// Forgets a named consumer. After `OutcomeUnknown` it may yet be forgotten: call this again.
     pub async fn remove_consumer(&self, name: &str) -> Result<()> {
         let request = &only(name)?;
-        let removed = self.nodes.ask(|this| {
-            this.node.call(this.by, async |mut rpc| rpc.remove_consumer(request.clone()).await)
+        self.change_consumer(async |mut rpc| rpc.remove_consumer(request.clone()).await).await
+    }
+
+    /// Once a try may have taken effect, only success settles it.
+    async fn change_consumer<F>(&self, change: impl Fn(Rpc) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<Response<proto::Empty>, Status>>,
+    {
+        let (change, is_in_doubt) = (&change, &AtomicBool::new(false));
+        let changed = self.nodes.ask(|this| async move {
+            let tried = this.node.call(this.by, change).await;
+            tried.inspect_err(|fault| _ = is_in_doubt.fetch_or(fault.leaves_doubt(), Relaxed))
         });
-        removed.await.map(drop)
+        match changed.await {
+            Err(error) if is_in_doubt.load(Relaxed) => Err(Error::unknown_change(error)),
+            changed => changed.map(drop),
+        }
     }
 }
 

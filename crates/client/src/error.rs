@@ -80,6 +80,11 @@ impl Error {
         Self { kind: ErrorKind::OutcomeUnknown { id }, doubt, trouble: None }
     }
 
+    /// For a change that is no commit, and so has no id of its own.
+    pub(crate) fn unknown_change(last: Self) -> Self {
+        Self::unknown(CommitId::stand_in(0), last.kind, None)
+    }
+
     pub(crate) fn is_conflict(&self) -> bool {
         self.kind.is_conflict()
     }
@@ -104,7 +109,15 @@ impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (&self.kind, self.doubt.as_ref().map(|doubt| &doubt.last_failure)) {
             (ErrorKind::OutcomeUnknown { id }, Some(last)) => {
-                write!(f, "the commit with id {:?} may or may not be saved: ", id.as_str())?;
+                match id.is_stand_in() {
+                    true => {
+                        f.write_str("the change may yet take effect; make it again to be sure")?
+                    }
+                    false => {
+                        write!(f, "the commit with id {:?} may or may not be saved", id.as_str())?
+                    }
+                }
+                f.write_str(": ")?;
                 match last {
                     ErrorKind::OutcomeUnknown { .. } => f.write_str("the nodes cannot tell yet"),
                     last => last.fmt(f),

@@ -31,7 +31,7 @@ impl Backlog {
         volumes: BTreeSet<VolumeName>,
         now: Timestamp,
     ) -> Result<Self> {
-        Ok(Self { heads: crate::heads(service, volumes).await?, times: BTreeMap::new(), now })
+        Ok(Self { heads: service.heads(volumes).await?, times: BTreeMap::new(), now })
     }
 
     /// Looks up when the commits after these cursors were made.
@@ -41,8 +41,14 @@ impl Backlog {
             let is_head_next = commits == 1 && self.head_time(volume).is_some();
             (commits > 0 && !is_head_next).then_some((Reverse(commits), volume, after))
         });
-        let chosen = BTreeSet::from_iter(ranked).into_iter().take(LOOKS_MAX);
-        let chosen = Vec::from_iter(chosen.map(|(_, volume, after)| (volume.clone(), after)));
+        let mut chosen = BTreeSet::new();
+        for cursor in ranked {
+            if chosen.insert(cursor) && chosen.len() > LOOKS_MAX {
+                chosen.pop_last();
+            }
+        }
+        let chosen =
+            Vec::from_iter(chosen.into_iter().map(|(_, volume, after)| (volume.clone(), after)));
         let looks = stream::iter(chosen).map(|(volume, after)| async move {
             let next = service.head(&volume, At::Lsn(after.next())).await;
             (volume, after, next)

@@ -77,8 +77,10 @@ impl Consumers {
     }
 
     /// Moves a cursor past the commits just after it, and records them. A repeat changes nothing.
-    pub async fn skip(&self, name: &str, gap: Gap) -> Result<()> {
-        let cursors = [(gap.volume.clone(), gap.last.into())].into();
+    ///
+    /// `last` is the state at the gap's end.
+    pub async fn skip(&self, name: &str, gap: Gap, last: Cursor) -> Result<()> {
+        let cursors = [(gap.volume.clone(), last)].into();
         self.write(name, cursors, Occasion::Skip(gap)).await.map(drop)
     }
 

@@ -56,7 +56,7 @@ pub enum Error {
     #[error("{0}")]
     Unavailable(String),
     #[error(
-        "the commit may or may not be saved; send it again unchanged, with its id, to find out"
+        "it may or may not be saved; send it again unchanged, a commit with its id, to find out"
     )]
     OutcomeUnknown { id: CommitId },
     /// An object in the bucket is missing or corrupt.

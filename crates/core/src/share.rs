@@ -13,6 +13,14 @@ pub struct Share(pub u64);
 const _: () = assert!(Shard::COUNT == u64::BITS as usize);
 
 impl Share {
+    /// Every shard.
+    pub const ALL: Self = Self(u64::MAX);
+
+    /// The shards in the set.
+    pub fn shards(self) -> impl Iterator<Item = Shard> {
+        Shard::all().filter(move |shard| self.0 >> shard.index() & 1 == 1)
+    }
+
     /// Whether the volume's shard is in the set.
     pub fn covers(self, volume: &VolumeName) -> bool {
         self.0 >> volume.shard().index() & 1 == 1

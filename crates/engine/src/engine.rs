@@ -1,5 +1,6 @@
 //! Puts a node's parts together, and presents them to its faces.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use async_trait::async_trait;
 use fencepost_bucket::{Store, Urgency};
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
-    Bulk, Changes, Commit, Have, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal, Result,
+    Bulk, Changes, Commit, Have, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal, Result, Share,
     VolumeName, Write,
 };
 use fencepost_history::History;
@@ -125,7 +126,11 @@ impl Service for Engine {
         after: &str,
         limit: usize,
     ) -> Result<Vec<(VolumeName, Head)>> {
-        in_time(self.edge.list(prefix, after, limit, false)).await
+        in_time(self.edge.list(Share::ALL, prefix, after, limit, false)).await
+    }
+
+    async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>> {
+        in_time(self.edge.heads(volumes)).await
     }
 
     async fn head(&self, volume: &VolumeName, at: At) -> Result<Head> {

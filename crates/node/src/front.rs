@@ -46,13 +46,7 @@ pub struct Front {
 impl Front {
     pub fn new(parts: Parts, budgets: &Budgets, stopping: CancellationToken) -> Self {
         let observer = Observer::new(parts.service.clone(), parts.store.clone(), parts.tls.clone());
-        let node = Arc::new(Node::new(
-            parts.service.clone(),
-            observer,
-            parts.gate.clone(),
-            budgets,
-            stopping,
-        ));
+        let node = Arc::new(Node::new(parts.service.clone(), observer, budgets, stopping));
         let sql = http::Sql::new(&parts, budgets);
         Self { parts, node, http: http::router(sql.clone()), sql, grpc: grpc::Service::new() }
     }

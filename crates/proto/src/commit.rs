@@ -16,6 +16,16 @@ pub fn writes(writes: Vec<Write>) -> Result<Vec<core::Write>> {
     writes.into_iter().map(TryInto::try_into).collect()
 }
 
+/// The same with copies of their data. A node keeps commits for long, and a write would pin the whole
+/// message that brought it.
+pub fn owned_writes(received: Vec<Write>) -> Result<Vec<core::Write>> {
+    let mut writes = writes(received)?;
+    for write in &mut writes {
+        write.data = bytes::Bytes::copy_from_slice(&write.data);
+    }
+    Ok(writes)
+}
+
 impl From<core::Write> for Write {
     fn from(write: core::Write) -> Self {
         let offset = (!write.is_whole() || write.offset != 0).then_some(write.offset.into());
@@ -112,11 +122,7 @@ impl CommitRequest {
         let origin = origin.ok_or_else(|| {
             Error::Invalid(format!("there is no origin {} for a commit", self.origin))
         })?;
-        let mut writes = writes(self.writes)?;
-        for write in &mut writes {
-            // A node keeps commits for long, and a write would pin a whole receive buffer.
-            write.data = bytes::Bytes::copy_from_slice(&write.data);
-        }
+        let writes = owned_writes(self.writes)?;
         Ok(Proposal {
             volume: self.volume.parse()?,
             id: if self.id.is_empty() { new_id() } else { self.id.parse()? },

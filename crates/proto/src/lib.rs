@@ -13,7 +13,7 @@ mod generated {
     tonic::include_proto!("fencepost.v1");
 }
 
-pub use commit::{base, writes};
+pub use commit::{base, owned_writes, writes};
 pub use event::{checksum, checksum_bytes, page_runs, page_set, state};
 pub use failure::{FAILURE_TRAILER, error_of, status_of};
 pub use generated::*;

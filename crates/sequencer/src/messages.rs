@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::flow::Terms;
 
+/// The volumes in one answer to [`Question::List`] or [`Question::Heads`].
+pub const LISTED_MAX: usize = 1024;
+
 /// One node's connection to a sequencer. It delivers in order and never twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -66,6 +69,8 @@ pub enum Question {
     Confirm(Arc<Proposal>),
     /// A fresh head.
     Head(VolumeName),
+    /// Fresh heads of volumes of one shard, whether they exist or not.
+    Heads(Shard, Vec<VolumeName>),
     /// The fresh heads of one shard's volumes, in name order.
     List {
         /// The shard.
@@ -127,7 +132,7 @@ impl Question {
             | Self::Peek(volume, _)
             | Self::Turn(volume, ..) => volume.shard(),
             Self::Locate(locate) => locate.volume.shard(),
-            Self::List { shard, .. } | Self::Tenure(shard) => *shard,
+            Self::List { shard, .. } | Self::Heads(shard, _) | Self::Tenure(shard) => *shard,
         }
     }
 }
@@ -211,7 +216,7 @@ pub enum Answer {
     NotHere,
     /// For [`Question::Head`].
     Head(Head),
-    /// For [`Question::List`].
+    /// For [`Question::List`] and [`Question::Heads`].
     Listed(Vec<(VolumeName, Head)>),
     /// For [`Question::Locate`].
     Located(Located),

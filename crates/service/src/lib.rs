@@ -9,6 +9,7 @@ mod homes;
 mod network;
 mod status;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -44,6 +45,9 @@ pub trait Service: Send + Sync {
         after: &str,
         limit: usize,
     ) -> Result<Vec<(VolumeName, Head)>>;
+
+    /// Fresh heads: LSN 0 for a volume that never existed, and its deletion for a deleted one.
+    async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>>;
 
     /// The volume's size and checksum at one state.
     async fn head(&self, volume: &VolumeName, at: At) -> Result<Head>;

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from . import _commit, _saver, _session, _sqlite_file
-from ._errors import Invalid, NoSuchVolume
+from ._errors import Error, Invalid, NoSuchVolume, OutcomeUnknown, Unreachable
 from ._feed import DETAILS, Detail, Feed, Trouble
 from ._nodes import Node, Nodes
 from ._snapshot import Snapshot
@@ -292,8 +292,27 @@ class Client:
         }
 
     def remove_consumer(self, consumer: str) -> None:
-        """Forgets a named consumer, which then no longer holds retention back."""
-        self._nodes.call("RemoveConsumer", pb.ConsumersRequest(consumer=consumer), pb.Empty)
+        """Forgets a named consumer, which then no longer holds retention back.
+
+        After `OutcomeUnknown` it may yet be forgotten: call this again.
+        """
+        request, in_doubt = pb.ConsumersRequest(consumer=consumer), False
+
+        def remove(node: Node) -> None:
+            nonlocal in_doubt
+            try:
+                node.call("RemoveConsumer", request, pb.Empty)
+            except (Unreachable, OutcomeUnknown) as error:
+                in_doubt = True
+                raise Unreachable(str(error)) from error
+
+        try:
+            self._nodes.insist(remove)
+        except Error as error:
+            if in_doubt:
+                why = f"consumer {consumer} may yet be removed; the last try failed with: {error}"
+                raise OutcomeUnknown(why) from error
+            raise
 
     def _last(self, volume: str) -> tuple[int, bool]:
         """The last LSN used under this name, and whether the volume exists."""

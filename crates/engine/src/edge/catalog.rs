@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
-use fencepost_core::{Result, VolumeName};
+use fencepost_core::{Result, Share, VolumeName};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 
@@ -97,7 +97,7 @@ fn list(edge: Arc<Edge>, catalog: &Arc<Catalog>) -> impl Future<Output = Result<
     async move {
         let version = edge.routes.new_volumes.lock().version();
         // Deleted volumes count: their commits are history too.
-        let listed = in_time(edge.list(&prefix, "", usize::MAX, true)).await;
+        let listed = in_time(edge.list(Share::ALL, &prefix, "", usize::MAX, true)).await;
         let Some(catalog) = catalog.upgrade() else { return Ok(()) };
         let state = &mut *catalog.state.lock();
         state.listing = None;

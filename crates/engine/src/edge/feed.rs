@@ -149,7 +149,8 @@ impl Cursors {
     /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
     async fn add_prefix(&mut self, prefix: &str, from_head: bool) -> Result<()> {
         self.discovery = Some(self.edge.catalogs.join(&self.edge, prefix));
-        let listed = self.edge.list(prefix, "", usize::MAX, true).await?;
+        let share = self.share.unwrap_or(Share::ALL);
+        let listed = self.edge.list(share, prefix, "", usize::MAX, true).await?;
         let start = |(volume, head): (_, fencepost_core::Head)| {
             (volume, Some(if from_head { head.into() } else { Cursor::default() }))
         };

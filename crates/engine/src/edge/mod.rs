@@ -9,6 +9,7 @@ mod eviction;
 mod feed;
 mod foresight;
 mod homes;
+mod listings;
 mod misses;
 mod peeks;
 mod portions;
@@ -44,6 +45,7 @@ pub struct Edge {
     routes: Arc<Routes>,
     pub replicas: Arc<Replicas>,
     catalogs: catalog::Catalogs,
+    listings: listings::Listings,
     disk: Option<disk::DiskCache>,
     windows: warming::Windows,
     pressure: eviction::Pressure,
@@ -56,6 +58,7 @@ impl Edge {
     pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
         let edge = Arc::new(Self {
             catalogs: catalog::Catalogs::default(),
+            listings: listings::Listings::default(),
             disk: disk::DiskCache::open(&env),
             windows: warming::Windows::new(&env.config),
             pressure: eviction::Pressure::default(),

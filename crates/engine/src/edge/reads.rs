@@ -1,11 +1,10 @@
-//! Heads, listings, pages and ranges of commits.
+//! Heads, pages and ranges of commits.
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, Error, Head, Lsn, Page, PageNo, Result, Shard, VolumeName};
+use fencepost_core::{Commit, Error, Head, Lsn, Page, PageNo, Result, VolumeName};
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::At;
-use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use super::replica::{After, Replica};
@@ -53,26 +52,6 @@ impl Edge {
             head if head.lsn < lsn => Err(Error::NoSuchLsn { lsn, head: head.lsn }),
             head => Ok(head),
         }
-    }
-
-    pub async fn list(
-        &self,
-        prefix: &str,
-        after: &str,
-        limit: usize,
-        deleted: bool,
-    ) -> Result<Vec<(VolumeName, Head)>> {
-        let list = |shard| async move {
-            let (prefix, after) = (prefix.into(), after.into());
-            match self.routes.ask(Question::List { shard, prefix, after, limit, deleted }).await? {
-                Answer::Listed(volumes) => Ok(volumes),
-                other => Err(unexpected(&other)),
-            }
-        };
-        let mut volumes = try_join_all(Shard::all().map(list)).await?.concat();
-        volumes.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        volumes.truncate(limit);
-        Ok(volumes)
     }
 
     pub async fn head(self: &Arc<Self>, volume: &VolumeName, at: At) -> Result<Head> {

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use fencepost_core::limits::NAME_PART_BYTES_MAX;
-use fencepost_sequencer::{Question, Request};
+use fencepost_sequencer::{LISTED_MAX, Question, Request};
 use serde::de::DeserializeOwned;
 
 use super::{Call, FromLane, Hello, Opening, ToLane};
@@ -55,6 +55,9 @@ impl Bounded for ToLane {
             Self::Request(Request::Ask(_, Question::List { prefix, after, .. })) => {
                 prefix.len().max(after.len()) <= NAME_PART_BYTES_MAX
             }
+            Self::Request(Request::Ask(_, Question::Heads(shard, volumes))) => {
+                volumes.len() <= LISTED_MAX && volumes.iter().all(|name| name.shard() == *shard)
+            }
             Self::Request(Request::Ask(_, Question::Turn(.., terms))) => terms.lapse <= LAPSE_MAX,
             _ => true,
         }
@@ -62,7 +65,7 @@ impl Bounded for ToLane {
 }
 
 impl Bounded for FromLane {
-    /// A listing has all of a shard's volumes, and a grant all of a volume's queued commits.
+    /// A grant has all of a volume's queued commits.
     const BYTES_MAX: usize = 64 << 20;
 }
 

@@ -1,11 +1,12 @@
 //! `fencepost token`.
 
+use std::io::{Write, stdout};
 use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use fencepost_core::VolumeName;
-use fencepost_node::access::{Authority, Grant, Keys, Scope, guard};
+use fencepost_node::access::{Authority, Grant, Keys, Scope, guard, revoke};
 
 use super::store_options::StoreOptions;
 
@@ -31,6 +32,11 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_CA", group = "what", value_parser = BoolishValueParser::new())]
     ca: bool,
 
+    /// Issue no token, but have every node refuse this one within 10 seconds.
+    #[arg(long, env = "FENCEPOST_TOKEN_REVOKE", group = "what", value_name = "TOKEN")]
+    #[arg(hide_env_values = true)]
+    revoke: Option<String>,
+
     /// Allow commits as well as reads.
     #[arg(long, env = "FENCEPOST_TOKEN_WRITE", value_parser = BoolishValueParser::new())]
     write: bool,
@@ -49,8 +55,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (store, identity) = args.store.open_existing().await?;
     let keys = Keys::new(&identity);
     if args.ca {
-        print!("{}", Authority::new(&keys)?.pem());
-        return Ok(());
+        return Ok(write!(stdout(), "{}", Authority::new(&keys)?.pem())?);
+    }
+    if let Some(token) = args.revoke {
+        return revoke(&store, &keys, token.trim()).await.context("cannot revoke the token");
     }
     guard(&store).await.context("cannot record in the bucket that the store has issued a token")?;
     let prefix = args.prefix.map(|prefix| prefix.to_string()).unwrap_or_default();
@@ -61,8 +69,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         consumer: args.consumer.map(|name| name.to_string()),
         expires_s: expires.as_secs_f64().ceil() as u64,
     };
-    println!("{}", keys.issue(&grant));
-    Ok(())
+    Ok(writeln!(stdout(), "{}", keys.issue(&grant))?)
 }
 
 pub fn lifetime(text: &str) -> anyhow::Result<Duration> {

@@ -4,6 +4,7 @@ use clap::builder::BoolishValueParser;
 use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
 use fencepost_log::Report;
+use fencepost_node::access::Tokens;
 use serde_json::{Value, json};
 
 use super::{output::Output, store_options::StoreOptions};
@@ -46,6 +47,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn check(options: &StoreOptions) -> anyhow::Result<Report> {
     let (store, _) = options.open_existing().await?;
     retention(&store).await?;
+    Tokens::read(&store).await?;
     LanePlan::read(&store).await?;
     check_expiry(&store).await?;
     Consumers::new(store.clone()).list().await?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fencepost_cluster::Options;
 use fencepost_core::{Error, Lsn};
 use fencepost_proto::fencepost_client::FencepostClient;
 use fencepost_proto::{
@@ -10,7 +11,7 @@ use fencepost_proto::{
 use futures::{channel::mpsc, stream};
 use tonic::{Code, Streaming, transport::Channel};
 
-use crate::site::{Site, pages};
+use crate::site::{BINARY, Site, pages};
 
 on_both_stores!(
     a_streamed_commit_is_exported_and_followed_in_parts,
@@ -141,6 +142,34 @@ async fn a_streamed_commit_is_exported_and_followed_in_parts(site: Site) {
         assert!(events.iter().all(|event| event.head().unwrap().lsn == Lsn(1)));
         assert!(events.iter().flat_map(|event| &event.writes).eq(&expected));
     }
+}
+
+#[tokio::test]
+async fn a_streamed_commit_keeps_only_its_writes() {
+    let site = Site::with(Options::new(BINARY, 1)).await;
+    let parts = (0..2000).map(|page| proto::CommitPart {
+        commit: Some(proto::CommitRequest {
+            writes: (0..page.min(1) * 50).map(whole).collect(),
+            ..commit(0)
+        }),
+        writes: vec![proto::Write { page, offset: Some(0), data: vec![1].into() }],
+        end: page == 1999,
+    });
+    client(&site, 0).await.commit_stream(stream::iter(parts)).await.unwrap();
+    let status = format!("/proc/{}/status", site.cluster.node(0).process().pid());
+    let status = std::fs::read_to_string(status).unwrap();
+    let peak_kib = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    assert!(peak_kib.parse::<u64>().unwrap() < 250 << 10, "{peak_kib} KiB for 400 MB of messages");
+}
+
+#[tokio::test]
+async fn a_log_checks_its_cursor_at_the_head_too() {
+    let site = Site::with(Options::new(BINARY, 1)).await;
+    site.fill("v", 0, 0, 1).await;
+    let checksum = vec![7; 16].into();
+    let request = proto::LogRequest { volume: "v".into(), after: 1, limit: 1, checksum };
+    let status = client(&site, 0).await.log(request).await.unwrap_err();
+    assert!(matches!(error_of(&status), Some(Error::Diverged { .. })), "{status}");
 }
 
 async fn a_bad_stream_commits_nothing(site: Site) {

@@ -1,54 +1,44 @@
 //! Decides from a request's head whether it may come in, and with what grant.
 
-use std::sync::{Arc, Once};
-use std::{net::IpAddr, time::Duration};
+use std::{net::IpAddr, sync::Arc};
 
 use axum::http::{HeaderMap, HeaderName, Request, header, uri::Authority};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Result};
-use tokio::time::sleep;
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{Grant, Keys, marker};
-
-/// How often a node that asks for no token looks whether its store has issued one.
-const LOOK_GAP: Duration = Duration::from_secs(3);
+use super::policy::{Policy, no_token};
+use super::{Grant, Keys, Pass, Tokens};
 
 /// A node's policy for clients. It lets programs on this machine do anything, until it demands
 /// tokens. It never goes back.
 pub struct Gate {
-    store: Store,
-    /// Cancelled once every request needs a token.
-    guarded: CancellationToken,
-    first_token: Once,
-    _watch: AbortOnDropHandle<Option<()>>,
+    policy: Arc<Policy>,
+    /// Whether it demands tokens before the store has issued one.
+    is_guarded: bool,
+    _watch: AbortOnDropHandle<()>,
 }
 
 impl Gate {
     /// A gate that is not guarded from the start will be once the store has issued a token.
-    pub fn new(store: Store, is_guarded: bool) -> Self {
-        let guarded = CancellationToken::new();
-        if is_guarded {
-            guarded.cancel();
-        }
-        let watch =
-            guarded.clone().run_until_cancelled_owned(watch(store.clone(), guarded.clone()));
-        let _watch = AbortOnDropHandle::new(tokio::spawn(watch));
-        Self { store, guarded, first_token: Once::new(), _watch }
+    pub fn new(store: Store, tokens: Tokens, is_guarded: bool) -> Self {
+        let policy = Arc::new(Policy::new(store, tokens));
+        let _watch = AbortOnDropHandle::new(tokio::spawn(policy.clone().watch()));
+        Self { policy, is_guarded, _watch }
     }
 
-    /// Resolves, with the reason, once what was let in without a token must end.
-    pub(crate) fn closed(&self) -> impl Future<Output = Error> + use<> {
-        // A child, so that streams do not all contend for one lock.
-        let guarded = self.guarded.child_token();
-        async move {
-            guarded.cancelled().await;
-            no_token()
-        }
+    /// Takes it as proved that the store has issued a token, even if the bucket does not show that.
+    pub fn note_token(&self) {
+        self.policy.issued.cancel();
     }
 
-    pub(crate) fn admit<B>(&self, keys: &Keys, request: &Request<B>) -> Result<Arc<Grant>> {
+    /// Resolves once the store has issued a token.
+    pub fn first_token(&self) -> impl Future<Output = ()> + use<> {
+        self.policy.issued.clone().cancelled_owned()
+    }
+
+    pub(crate) fn admit<B>(&self, keys: &Keys, request: &Request<B>) -> Result<Pass> {
         let headers = request.headers();
         let host = request.uri().authority().map(Authority::as_str).or(text(headers, header::HOST));
         if is_foreign_page(request, host) {
@@ -56,41 +46,26 @@ impl Gate {
                 "a web page from another origin cannot use a node".into(),
             ));
         }
-        match token(headers).and_then(|token| keys.check(&token)) {
+        let grant = match token(headers).and_then(|token| keys.check(&token)) {
             Ok(grant) => {
-                self.first_token.call_once(|| self.guard_store());
-                Ok(Arc::new(grant))
+                self.note_token();
+                grant
             }
-            Err(refusal) if self.guarded.is_cancelled() => Err(refusal),
+            Err(refusal) if self.is_guarded || self.policy.issued.is_cancelled() => {
+                return Err(refusal);
+            }
             // A page can point its own host name at 127.0.0.1, and so share the node's origin.
-            Err(_) if !host.is_none_or(is_loopback) || is_proxied(headers) => Err(Error::Forbidden(
-                "a node that asks for no token answers only to localhost or a loopback address, \
-                 and to no proxy; behind one, start it with --guard"
-                    .into(),
-            )),
-            Err(_) => Ok(Arc::new(Grant::everything())),
-        }
-    }
-
-    /// A valid token proves that the store has issued one, even if that left no marker.
-    fn guard_store(&self) {
-        self.guarded.cancel();
-        let store = self.store.clone();
-        tokio::spawn(async move {
-            while marker::guard(&store).await.is_err() {
-                sleep(LOOK_GAP).await;
+            Err(_) if !host.is_none_or(is_loopback) || is_proxied(headers) => {
+                return Err(Error::Forbidden(
+                    "a node that asks for no token answers only to localhost or a loopback \
+                     address, and to no proxy; behind one, start it with --guard"
+                        .into(),
+                ));
             }
-        });
-    }
-}
-
-async fn watch(store: Store, guarded: CancellationToken) {
-    loop {
-        sleep(LOOK_GAP).await;
-        if marker::is_guarded(&store).await == Ok(true) {
-            tracing::info!("the store has issued a token, so this node demands one from now on");
-            return guarded.cancel();
-        }
+            Err(_) => Grant::everything(),
+        };
+        self.policy.check(&grant)?;
+        Ok(Pass { grant: Arc::new(grant), policy: self.policy.clone() })
     }
 }
 
@@ -137,12 +112,4 @@ fn token(headers: &HeaderMap) -> Result<String> {
         _ => None,
     };
     token.ok_or_else(no_token)
-}
-
-fn no_token() -> Error {
-    Error::Unauthenticated(
-        "send `Authorization: Bearer TOKEN`, or give a client FENCEPOST_TOKEN; `fencepost token` \
-         issues one, and once it has, every node of the store demands one"
-            .into(),
-    )
 }

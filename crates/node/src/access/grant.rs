@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 const EXPIRY_CHECK: Duration = Duration::from_secs(60);
 
 /// The volumes that a token covers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Scope {
     /// Those whose names start with this. Empty covers all.
@@ -19,7 +19,7 @@ pub enum Scope {
 }
 
 /// A token's claims.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Grant {
     /// The volumes that it may read.
     pub scope: Scope,

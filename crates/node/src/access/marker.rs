@@ -1,20 +1,55 @@
-//! The object that says that a store has issued a token. Only its existence counts.
+//! What the bucket says about tokens: whether one has been issued, and which are revoked.
+//!
+//! The first token leaves two objects, `guarded` and the list of revoked tokens. Either one counts,
+//! so a key that cannot be read neither keeps a node open nor stops an open one.
+
+use std::time::Duration;
 
 use fencepost_bucket::Store;
 use fencepost_core::Result;
+use futures::future::try_join;
+
+use super::revoked::Revoked;
 
 const KEY: &str = "guarded";
 const TEXT: &str = "This store has issued a token, so every node of it demands one.\n";
 
-/// Whether the store has issued a token.
-pub async fn is_guarded(store: &Store) -> Result<bool> {
+/// A node takes changes without a token for this long after it began a read that found no marker.
+pub(super) const OPEN_LEASE: Duration = Duration::from_secs(8);
+
+/// The store's tokens, as a node finds them at its start.
+pub struct Tokens {
+    pub(super) are_issued: bool,
+    pub(super) revoked: Revoked,
+    /// The uptime at which the reads began.
+    pub(super) read_at: Duration,
+}
+
+impl Tokens {
+    /// Reads both objects.
+    pub async fn read(store: &Store) -> Result<Self> {
+        let read_at = store.host().uptime();
+        let (is_marked, revoked) = try_join(is_marked(store), Revoked::read(store)).await?;
+        let are_issued = is_marked || revoked.is_some();
+        Ok(Self { are_issued, revoked: revoked.unwrap_or_default(), read_at })
+    }
+}
+
+pub(super) async fn is_marked(store: &Store) -> Result<bool> {
     Ok(store.get(KEY).await?.is_some())
 }
 
-/// Has every node of the store demand a token from now on. Only the first call needs to write.
+pub(super) async fn mark(store: &Store) -> Result<()> {
+    try_join(store.create(KEY, TEXT.into()), Revoked::begin(store)).await.map(drop)
+}
+
+/// Has every node of the store demand a token. The first call writes, and then waits until no node
+/// can still take a change without one.
 pub async fn guard(store: &Store) -> Result<()> {
-    if is_guarded(store).await? {
-        return Ok(());
+    if !is_marked(store).await? {
+        mark(store).await?;
+        // Clocks differ in rate by under a tenth.
+        tokio::time::sleep(OPEN_LEASE.mul_f64(1.1)).await;
     }
-    store.create(KEY, TEXT.into()).await.map(drop)
+    Ok(())
 }

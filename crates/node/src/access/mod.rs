@@ -4,10 +4,15 @@ mod gate;
 mod grant;
 mod keys;
 mod marker;
+mod pass;
+mod policy;
+mod revoked;
 mod tls;
 
 pub use gate::Gate;
 pub use grant::{Grant, Scope};
 pub use keys::Keys;
-pub use marker::{guard, is_guarded};
+pub use marker::{Tokens, guard};
+pub(crate) use pass::Pass;
+pub use revoked::revoke;
 pub use tls::{Authority, Tls};

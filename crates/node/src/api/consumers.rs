@@ -1,38 +1,65 @@
 //! Named consumers.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use fencepost_consumers::{Backlog, CheckedCursors, Cursors, Heartbeat, heads};
-use fencepost_core::{Cursor, Error, Gap, Lsn, Result, Share, VolumeName};
+use fencepost_consumers::{Backlog, CheckedCursors, Heartbeat, Roll};
+use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use tokio::time::Instant;
 
-use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, feed::check_cursors};
+use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, feed::check_cursors, new_id, since};
+use crate::bounds::Ticket;
 
 /// The cursors of one save whose checksums are looked up side by side.
 const CHECKS_AT_ONCE: usize = 512;
 
 /// A consumer, with those of its volumes that the caller may read.
+#[derive(serde::Serialize)]
 pub struct Consumer {
     pub name: String,
     pub positions: Vec<Position>,
     /// Empty in a list of all consumers.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub gaps: Vec<Gap>,
 }
 
 #[derive(serde::Serialize)]
 pub struct Position {
-    pub volume: VolumeName,
     pub after: Lsn,
     pub head: Lsn,
     pub lag_seconds: u64,
+    pub volume: VolumeName,
+}
+
+/// Consumers with their lag. It spells out the positions of one at a time, as all may have millions.
+pub struct Survey {
+    found: <Roll as IntoIterator>::IntoIter,
+    backlog: Backlog,
+    gaps: Vec<Gap>,
+}
+
+impl Iterator for Survey {
+    type Item = Consumer;
+
+    fn next(&mut self) -> Option<Consumer> {
+        let (name, cursors) = self.found.next()?;
+        let position = |(volume, &after): (&VolumeName, &Lsn)| Position {
+            head: self.backlog.head(volume),
+            lag_seconds: self.backlog.seconds(volume, after),
+            volume: volume.clone(),
+            after,
+        };
+        let positions = cursors.iter().map(position).collect();
+        Some(Consumer { name, positions, gaps: self.gaps.clone() })
+    }
 }
 
 impl Caller {
     pub async fn save_cursors(&self, name: &str, cursors: CheckedCursors) -> Result<()> {
         let bytes = cursors.len() * CURSOR_BYTES;
         let save = async {
-            self.check_save(name, &cursors).await?;
+            let cursors = self.check_save(name, cursors).await?;
             self.node().consumers.save(name, cursors).await
         };
         self.answer(bytes, save).await
@@ -47,7 +74,7 @@ impl Caller {
     ) -> Result<Share> {
         let bytes = cursors.len() * CURSOR_BYTES;
         let save = async {
-            self.check_save(name, &cursors).await?;
+            let cursors = self.check_save(name, cursors).await?;
             self.node().consumers.heartbeat(name, cursors, heartbeat).await
         };
         self.answer(bytes, save).await
@@ -63,65 +90,82 @@ impl Caller {
     ) -> Result<()> {
         self.grant().may_steer(name)?;
         self.grant().may_read(&volume)?;
-        let consumers = &self.node().consumers;
-        let skip = async {
-            let head = heads(&**self.service(), [volume.clone()].into()).await?[&volume].lsn;
+        let (consumers, began) = (&self.node().consumers, Instant::now());
+        let check = async {
+            let head = self.service().heads([volume.clone()].into()).await?[&volume];
             let gap = Gap { volume, first, last, time: consumers.now(), reason };
-            gap.check(head)?;
-            consumers.skip(name, gap).await
+            gap.check(head.lsn)?;
+            self.checked(&gap.volume, last.into(), head).await.map(|last| (gap, last))
         };
-        self.answer(0, skip).await
+        let (gap, last) = self.answer(0, check).await?;
+        self.change(began, consumers.skip(name, gap, last)).await
+    }
+
+    /// Admits and times a write that does harm if it lands after a refusal. A save does none, as it
+    /// only names commits that were handled.
+    async fn change<T>(&self, began: Instant, write: impl Future<Output = Result<T>>) -> Result<T> {
+        let _ticket = self.admit(0)?;
+        since(began, write).await.map_err(|error| match error.is_transient() {
+            true => Error::OutcomeUnknown { id: new_id() },
+            false => error,
+        })
     }
 
     /// Cursors never move back, so one past the head or from a lost history would skip commits for
-    /// good.
-    async fn check_save(&self, name: &str, cursors: &CheckedCursors) -> Result<()> {
+    /// good. Those that move are given back with their checksums, by which the consumer will learn of
+    /// a bucket that is put back. The others may be many and old, and are not looked up.
+    async fn check_save(&self, name: &str, mut cursors: CheckedCursors) -> Result<CheckedCursors> {
         self.grant().may_steer(name)?;
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
-        let heads = heads(&**self.service(), cursors.keys().cloned().collect());
-        let (heads, ()) = try_join(heads, self.check_advancing(name, cursors)).await?;
-        match heads.into_iter().find(|(volume, head)| cursors[volume].lsn > head.lsn) {
-            Some((volume, head)) => {
-                Err(Error::NoSuchLsn { lsn: cursors[&volume].lsn, head: head.lsn })
+        let heads = self.service().heads(cursors.keys().cloned().collect());
+        let (heads, saved) = try_join(heads, self.node().consumers.load(name)).await?;
+        let saved = saved.unwrap_or_default();
+        let mut checks = Vec::new();
+        for (volume, cursor) in &mut cursors {
+            let head = heads[volume];
+            if cursor.lsn > head.lsn {
+                return Err(Error::NoSuchLsn { lsn: cursor.lsn, head: head.lsn });
             }
-            None => Ok(()),
+            if cursor.lsn > saved.get(volume).map_or(Lsn::EMPTY, |at| at.lsn) {
+                checks.push(async move {
+                    self.checked(volume, *cursor, head).await.map(|checked| *cursor = checked)
+                });
+            }
+        }
+        stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
+        Ok(cursors)
+    }
+
+    /// The cursor with the history's checksum, unless it has another.
+    async fn checked(&self, volume: &VolumeName, cursor: Cursor, head: Head) -> Result<Cursor> {
+        match cursor.lsn == head.lsn {
+            true => cursor.check(volume, &head).map(|()| head.into()),
+            false => self.compare(volume, cursor).await,
         }
     }
 
     /// Refuses a cursor whose checksum is not the history's.
     pub async fn check_cursor(&self, volume: &VolumeName, cursor: Cursor) -> Result<()> {
         self.grant().may_read(volume)?;
-        self.answer(0, self.compare(volume, cursor)).await
+        if cursor.checksum.is_some() {
+            self.answer(0, self.compare(volume, cursor)).await?;
+        }
+        Ok(())
     }
 
-    /// The same for those of a save that move. Their commits have just been delivered, so a cache
-    /// has them, whereas a consumer's other cursors may be many and old.
-    async fn check_advancing(&self, name: &str, cursors: &CheckedCursors) -> Result<()> {
-        if cursors.values().all(|cursor| cursor.checksum.is_none()) {
-            return Ok(());
-        }
-        let saved = self.node().consumers.load(name).await?.unwrap_or_default();
-        let advancing = cursors
-            .iter()
-            .filter(|(v, cursor)| Some(&cursor.lsn) > saved.get(*v).map(|at| &at.lsn));
-        let checks: Vec<_> =
-            advancing.map(|(volume, cursor)| self.compare(volume, *cursor)).collect();
-        stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
-    }
-
-    async fn compare(&self, volume: &VolumeName, cursor: Cursor) -> Result<()> {
-        if cursor.checksum.is_none() {
-            return Ok(());
-        }
+    async fn compare(&self, volume: &VolumeName, cursor: Cursor) -> Result<Cursor> {
         match self.service().head(volume, At::Lsn(cursor.lsn)).await {
             // Nothing is left to compare with, and whatever uses the cursor says that it expired.
-            Err(Error::Expired { .. }) => Ok(()),
-            state => cursor.check(volume, &state?),
+            Err(Error::Expired { .. }) => Ok(cursor),
+            // Damage must not stand in the way of a skip past it.
+            Err(Error::Damaged { .. }) if cursor.checksum.is_none() => Ok(cursor),
+            Err(error) => Err(error),
+            Ok(state) => cursor.check(volume, &state).map(|()| state.into()),
         }
     }
 
     /// The consumer with this name, if there is one. Without a name, all of them.
-    pub async fn consumers(&self, name: Option<&str>) -> Result<Vec<Consumer>> {
+    pub async fn consumers(&self, name: Option<&str>) -> Result<Survey> {
         let find = async {
             let found = match name {
                 Some(name) => Vec::from_iter(self.cursors(name).await?.map(|cursors| {
@@ -133,36 +177,33 @@ impl Caller {
                     self.node().consumers.list().await?
                 }
             };
-            let volumes = found.iter().flat_map(|(_, cursors)| cursors.keys().cloned());
+            let mut volumes = BTreeSet::new();
+            volumes.extend(found.iter().flat_map(|(_, cursors)| cursors.keys().cloned()));
             let (service, now) = (&**self.service(), self.node().consumers.now());
-            let mut backlog = Backlog::new(service, volumes.collect(), now).await?;
+            let mut backlog = Backlog::new(service, volumes, now).await?;
             let all = Vec::from_iter(found.iter().map(|(_, cursors)| &**cursors));
             backlog.date(service, &all).await;
             let mut gaps = match name {
                 Some(name) => self.node().consumers.gaps(name).await?,
                 None => Vec::new(),
             };
-            gaps.retain(|gap| self.grant().may_read(&gap.volume).is_ok());
-            let position = |(volume, &after): (&VolumeName, &Lsn)| Position {
-                head: backlog.head(volume),
-                lag_seconds: backlog.seconds(volume, after),
-                volume: volume.clone(),
-                after,
-            };
-            let consumer = |(name, cursors): (String, Arc<Cursors>)| Consumer {
-                name,
-                positions: cursors.iter().map(position).collect(),
-                gaps: gaps.clone(),
-            };
-            Ok(found.into_iter().map(consumer).collect())
+            gaps.retain(|gap| self.grant().covers(&gap.volume));
+            Ok(Survey { found: found.into_iter(), backlog, gaps })
         };
         self.answer(LOOKUP_BYTES, find).await
+    }
+
+    /// Counts a survey that is to be spelled out all at once.
+    pub fn admit_whole(&self, survey: &Survey) -> Result<Ticket> {
+        let positions = survey.found.as_slice().iter().map(|(_, cursors)| cursors.len());
+        self.client().check_room()?;
+        self.node().large_reads.admit(positions.sum::<usize>() * CURSOR_BYTES)
     }
 
     /// Tells whether there was such a consumer.
     pub async fn remove_consumer(&self, name: &str) -> Result<bool> {
         self.grant().may_steer(name)?;
-        self.answer(0, self.node().consumers.remove(name)).await
+        self.change(Instant::now(), self.node().consumers.remove(name)).await
     }
 
     /// Fills in a consumer's saved cursors for the volumes that `follow` covers and has no cursor
@@ -212,7 +253,7 @@ impl Caller {
         self.grant().may_observe().or_else(|_| self.grant().may_steer(name))?;
         let mut cursors = self.node().consumers.load(name).await?;
         if let Some(cursors) = &mut cursors {
-            cursors.retain(|volume, _| self.grant().may_read(volume).is_ok());
+            cursors.retain(|volume, _| self.grant().covers(volume));
         }
         Ok(cursors)
     }

@@ -19,7 +19,7 @@ use fencepost_core::{
     Resize, Result, VolumeName, Write,
 };
 use fencepost_service::{At, Service};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -31,7 +31,7 @@ pub use feed::{Detail, Part, Step, Wanted};
 pub use rows::{RowOptions, RowPart, Snapshots};
 pub use streams::detached;
 
-use crate::access::{Gate, Grant};
+use crate::access::Pass;
 use crate::bounds::{Budget, Budgets, Client, SMALL_BYTES_MAX, Ticket, check_name_part};
 use crate::observe::{Observer, Operation};
 
@@ -65,7 +65,6 @@ pub struct Node {
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
     decoders: rows::Decoders,
-    gate: Arc<Gate>,
     stopping: CancellationToken,
 }
 
@@ -73,7 +72,6 @@ impl Node {
     pub fn new(
         service: Arc<dyn Service>,
         observer: Observer,
-        gate: Arc<Gate>,
         budgets: &Budgets,
         stopping: CancellationToken,
     ) -> Self {
@@ -87,7 +85,6 @@ impl Node {
             diffs: Default::default(),
             restores: Default::default(),
             decoders: rows::Decoders::new(budgets.decoders),
-            gate,
             stopping,
         }
     }
@@ -100,7 +97,7 @@ pub struct Caller(Arc<Visit>);
 /// Behind one pointer, as each call clones its caller.
 struct Visit {
     node: Arc<Node>,
-    grant: Arc<Grant>,
+    grant: Pass,
     client: Arc<Client>,
 }
 
@@ -112,7 +109,7 @@ pub struct Listing {
 }
 
 impl Caller {
-    pub fn new(node: Arc<Node>, grant: Arc<Grant>, client: Arc<Client>) -> Self {
+    pub fn new(node: Arc<Node>, grant: Pass, client: Arc<Client>) -> Self {
         Self(Arc::new(Visit { node, grant, client }))
     }
 
@@ -124,7 +121,7 @@ impl Caller {
         &self.node().service
     }
 
-    pub fn grant(&self) -> &Grant {
+    pub fn grant(&self) -> &Pass {
         &self.0.grant
     }
 
@@ -175,7 +172,7 @@ impl Caller {
         let (prefix, limit) = (self.grant().narrow(prefix)?, entries(limit));
         let mut volumes =
             self.answer(limit * ENTRY_BYTES, self.service().list(prefix, after, limit + 1)).await?;
-        volumes.retain(|(name, _)| self.grant().may_read(name).is_ok());
+        volumes.retain(|(name, _)| self.grant().covers(name));
         let next = (volumes.len() > limit).then(|| volumes[limit - 1].0.clone());
         volumes.truncate(limit);
         Ok(Listing { volumes, next })
@@ -290,21 +287,18 @@ impl Caller {
     pub fn ended(&self) -> impl Future<Output = Error> + Send + use<> {
         // A child, so that streams do not all contend for one lock.
         let stopping = self.node().stopping.child_token();
-        let expired = match self.grant().is_tokenless() {
-            true => self.node().gate.closed().left_future(),
-            false => self.grant().expired().right_future(),
-        };
+        let withdrawn = self.grant().withdrawn();
         async move {
             tokio::select! {
                 () = stopping.cancelled() => {
                     Error::Unavailable("this node is stopping; use another".into())
                 }
-                error = expired => error,
+                error = withdrawn => error,
             }
         }
     }
 
-    /// Cuts a stream short when the token expires or the node stops. `last` makes its last item.
+    /// Cuts a stream short when the token ends or the node stops. `last` makes its last item.
     pub fn while_allowed<T: Send + 'static>(
         &self,
         items: impl futures::Stream<Item = T> + Send + 'static,

@@ -188,7 +188,10 @@ impl Fencepost for Face {
             let commits = caller.log(&volume, Lsn(request.after), request.limit as usize).await?;
             let after =
                 Cursor { lsn: Lsn(request.after), checksum: proto::checksum(&request.checksum)? };
-            commits.first().map_or(Ok(()), |next| after.check_next(&volume, next))?;
+            match commits.first() {
+                Some(next) => after.check_next(&volume, next)?,
+                None => caller.check_cursor(&volume, after).await?,
+            }
             let events = commits.iter().map(|commit| proto::Event::numbers(&volume, commit));
             Ok(proto::LogReply { events: events.collect() })
         })
@@ -249,8 +252,9 @@ impl Fencepost for Face {
     ) -> Reply<proto::ConsumersReply> {
         serve(request, async |caller, request| {
             let name = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
-            let consumers = caller.consumers(name).await?.into_iter().map(consumer).collect();
-            Ok(proto::ConsumersReply { consumers })
+            let survey = caller.consumers(name).await?;
+            let _ticket = caller.admit_whole(&survey)?;
+            Ok(proto::ConsumersReply { consumers: survey.map(consumer).collect() })
         })
         .await
     }
@@ -322,7 +326,7 @@ fn writes(
 ) -> BoxStream<'static, Result<Vec<Write>>> {
     Box::pin(async_stream::try_stream! {
         loop {
-            yield proto::writes(part.writes)?;
+            yield proto::owned_writes(part.writes)?;
             if part.end {
                 break;
             }

@@ -1,10 +1,13 @@
 //! Named consumers.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, convert::Infallible, iter::once};
 
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, body::Body};
 use fencepost_consumers::{CURSORS_MAX, CheckedCursors, Heartbeat};
 use fencepost_core::{Cursor, Lsn, Share, VolumeName};
+use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -14,6 +17,9 @@ use crate::api::{Caller, Consumer};
 
 /// With room to spare, so that a few cursors too many get the error that names their limit.
 const VALUES_MAX: usize = 2 * CURSORS_MAX;
+
+/// What a list that is being sent counts as: the heads, and the consumers in its buffers.
+const LIST_BYTES: usize = 4 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,16 +56,26 @@ impl CursorBody {
     }
 }
 
-pub async fn list(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Value>> {
+/// The list is sent one consumer at a time, as the client takes it.
+pub async fn list(Extension(caller): Extension<Caller>, params: Params) -> Answer<Response> {
     params.finish()?;
-    let consumers: Value = caller.consumers(None).await?.into_iter().map(show).collect();
-    Ok(Json(json!({"consumers": consumers})))
+    let entries = caller.consumers(None).await?.enumerate().map(|(index, consumer)| {
+        let entry = serde_json::to_string(&consumer).expect("a consumer is plain JSON");
+        if index == 0 { entry } else { format!(",{entry}") }
+    });
+    let parts = once(r#"{"consumers":["#.into()).chain(entries).chain(once("]}".into()));
+    let ticket = caller.admit_stream(LIST_BYTES)?;
+    let body = stream::iter(parts).map(move |part| {
+        let _counted = &ticket;
+        Ok::<_, Infallible>(part)
+    });
+    Ok(([(header::CONTENT_TYPE, "application/json")], Body::from_stream(body)).into_response())
 }
 
-pub async fn one(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Value>> {
+pub async fn one(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Consumer>> {
     let name = name(params)?;
-    let found = caller.consumers(Some(&name)).await?.pop();
-    Ok(Json(show(found.unwrap_or(Consumer { name, positions: Vec::new(), gaps: Vec::new() }))))
+    let found = caller.consumers(Some(&name)).await?.next();
+    Ok(Json(found.unwrap_or(Consumer { name, positions: Vec::new(), gaps: Vec::new() })))
 }
 
 pub async fn save(
@@ -100,12 +116,4 @@ pub async fn remove(Extension(caller): Extension<Caller>, params: Params) -> Ans
 fn name(params: Params) -> fencepost_core::Result<String> {
     let name = params.path("consumer")?;
     params.finish().map(|()| name)
-}
-
-fn show(consumer: Consumer) -> Value {
-    let mut shown = json!({"name": consumer.name, "positions": consumer.positions});
-    if !consumer.gaps.is_empty() {
-        shown["gaps"] = json!(consumer.gaps);
-    }
-    shown
 }

@@ -10,6 +10,7 @@
 //! | `hot`, `quiet` | Transactions finish, and feeds wake, in bursts as with a real engine. Their feeds have 300 and about 10 sales a second. |
 //! | any other | It has 2 GiB of zeros, and its feed has commits of one page without end. |
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -21,7 +22,7 @@ use fencepost_core::{
     Base, Bulk, Changes, Commit, Error, Head, Lsn, Page, PageNo, PageSet, Proposal, Result,
     VolumeName, Write, limits::PAGES_MAX, zero_page,
 };
-use fencepost_node::access::{Gate, Keys, Tls};
+use fencepost_node::access::{Gate, Keys, Tls, Tokens};
 use fencepost_node::{Parts, Server};
 use fencepost_service::{
     At, Connection, Feed, FeedItem, Follow, Outcome, Peer, Service, Status, Transaction,
@@ -52,7 +53,11 @@ impl Scripted {
         server.open(Parts {
             service: engine.clone(),
             peer: engine.clone(),
-            gate: Arc::new(Gate::new(store.clone(), false)),
+            gate: Arc::new(Gate::new(
+                store.clone(),
+                Tokens::read(&store).now_or_never().unwrap().unwrap(),
+                false,
+            )),
             store,
             address,
             keys,
@@ -121,6 +126,10 @@ fn commit(lsn: u64, writes: Vec<Write>) -> Arc<Commit> {
 impl Service for Scripted {
     async fn list(&self, _: &str, _: &str, _: usize) -> Result<Vec<(VolumeName, Head)>> {
         Ok(Vec::new())
+    }
+
+    async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>> {
+        Ok(volumes.into_iter().map(|volume| (volume, commit(1, Vec::new()).head)).collect())
     }
 
     async fn head(&self, volume: &VolumeName, _: At) -> Result<Head> {

@@ -293,6 +293,11 @@ impl Sequencer {
             }
             Question::Locate(locate) => self.defer(asker, 0, Deferred::Locate(locate)),
             Question::Head(name) => self.defer(asker, 0, Deferred::Head(name)),
+            Question::Heads(_, names) => {
+                let head = |name| self.head(&name).map(|head| (name, head));
+                let listed = names.into_iter().filter_map(head).collect();
+                self.defer(asker, 0, Deferred::Fixed(Ok(Answer::Listed(listed))));
+            }
             Question::List { shard, prefix, after, limit, deleted } => {
                 let listed = self.list(shard, &prefix, &after, limit, deleted);
                 self.defer(asker, 0, Deferred::Fixed(Ok(Answer::Listed(listed))));

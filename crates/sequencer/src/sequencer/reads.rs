@@ -24,14 +24,17 @@ impl Sequencer {
         limit: usize,
         deleted: bool,
     ) -> Vec<(VolumeName, Head)> {
+        let is_listed = |head: Head| head.exists() || (deleted && head.deleted);
         let mut listed: Vec<_> = (self.shards[&shard].volumes.iter())
             .filter(|(name, _)| name.as_str().starts_with(prefix) && name.as_str() > after)
-            .map(|(name, volume)| (name.clone(), volume.head()))
-            .filter(|(_, head)| head.exists() || (deleted && head.deleted))
+            .filter(|(_, volume)| is_listed(volume.head()))
             .collect();
-        listed.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        listed.truncate(limit);
-        listed
+        if limit < listed.len() {
+            listed.select_nth_unstable_by_key(limit, |(name, _)| *name);
+            listed.truncate(limit);
+        }
+        listed.sort_unstable_by_key(|(name, _)| *name);
+        listed.into_iter().map(|(name, volume)| (name.clone(), volume.head())).collect()
     }
 
     pub(super) fn locate(&self, locate: &Locate) -> Answer {

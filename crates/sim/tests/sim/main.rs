@@ -9,6 +9,7 @@ mod feeds;
 mod frozen;
 mod inbox;
 mod lanes;
+mod listings;
 mod outages;
 mod overlap;
 mod past;

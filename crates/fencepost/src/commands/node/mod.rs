@@ -1,38 +1,31 @@
 //! `fencepost node`.
 
 mod disk;
+mod first_token;
 mod hangup;
+mod log;
 mod memory;
 mod options;
 
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
-use std::{io::IsTerminal, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use fencepost_bucket::{Identity, Store, check_format, prove_conditions};
 use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
-use fencepost_node::access::{Gate, Keys, is_guarded};
+use fencepost_node::access::{Gate, Keys, Tokens};
 use fencepost_node::{Parts, PeerNetwork, Server};
 use futures::future::try_join;
-use tracing_subscriber::EnvFilter;
 
 pub use options::Args;
 
-/// `FENCEPOST_LOG` is applied over this.
-const LOG_DEFAULT: &str = "info";
 const RETRY_WAIT: Duration = Duration::from_millis(50);
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let chosen = std::env::var("FENCEPOST_LOG").unwrap_or_default();
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::new(format!("{LOG_DEFAULT},{chosen}")))
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_target(false)
-        .init();
+    let _log = log::start().context("cannot start the log's thread")?;
     fencepost_cluster::raise_open_file_limit();
     args.store.s3().warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
     check_cache_dir(&args)?;
@@ -70,7 +63,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let store = args.store.open()?;
     let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
-    let (identity, has_tokens) = tokio::select! {
+    let (identity, tokens) = tokio::select! {
         joined = join(&store) => joined?,
         () = &mut stop => return Ok(()),
     };
@@ -80,7 +73,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let network = Arc::new(PeerNetwork::new(address.clone(), keys.clone(), tls.clone()));
     let engine = Engine::start(config(&args, &memory, &address, &identity), store.clone(), network);
     let (service, peer) = (engine.clone(), engine.clone());
-    let gate = Arc::new(Gate::new(store.clone(), has_tokens || args.is_guarded()));
+    let gate = Arc::new(Gate::new(store.clone(), tokens, args.is_guarded()));
+    first_token::remember(&args.cache_dir, &identity, &gate);
     server.open(Parts { service, peer, store, address, keys, tls, gate });
     let scheme = if args.demands_tls() { "https" } else { "http" };
     tracing::info!("serving {} at {scheme}://{}", args.store.store, server.address());
@@ -116,11 +110,11 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
 }
 
 /// Waits for the store, however long it is away. It gives up on one that is unfit or too new, or
-/// that refuses this node's keys. Also tells whether the store has issued a token.
-async fn join(store: &Store) -> anyhow::Result<(Identity, bool)> {
+/// that refuses this node's keys. Also reads what it says about tokens.
+async fn join(store: &Store) -> anyhow::Result<(Identity, Tokens)> {
     let (manifest, mut wait) = (Manifest::key(Lane::FIRST), RETRY_WAIT);
     loop {
-        let settle = try_join(Identity::establish(store), is_guarded(store));
+        let settle = try_join(Identity::establish(store), Tokens::read(store));
         let (format, trial, settled) =
             tokio::join!(check_format(store, &manifest), prove_conditions(store), settle);
         let errors = [format.as_ref().err(), trial.as_ref().err(), settled.as_ref().err()];

@@ -1,0 +1,96 @@
+//! Questions about many volumes at once.
+//!
+//! They share each link with commits, and no flow control holds them back. So each costs a sequencer
+//! about what it returns, and a node has only a few under way for each shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+
+use fencepost_core::{Error, Head, Result, Shard, Share, VolumeName};
+use fencepost_sequencer::{Answer, LISTED_MAX, Question};
+use futures::future::try_join_all;
+use tokio::{sync::Semaphore, sync::oneshot, time::timeout};
+
+use super::{Edge, in_time, out_of_time, unexpected};
+
+const UNDER_WAY_MAX: usize = 2;
+/// Well below a request's time, so that a question that is sent is also waited for.
+const WAIT_MAX: Duration = Duration::from_secs(4);
+
+type Listed = Vec<(VolumeName, Head)>;
+
+/// The questions that may be under way, by shard.
+pub struct Listings([Arc<Semaphore>; Shard::COUNT]);
+
+impl Default for Listings {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Arc::new(Semaphore::new(UNDER_WAY_MAX))))
+    }
+}
+
+impl Edge {
+    /// The first `limit` volumes of a share, in order.
+    pub async fn list(
+        &self,
+        share: Share,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+        deleted: bool,
+    ) -> Result<Listed> {
+        let mut unread = Vec::from_iter(share.shards().map(|shard| (shard, after.to_owned())));
+        let mut volumes = Listed::new();
+        while !unread.is_empty() {
+            // Names are spread evenly, so few shards need a second question.
+            let each = ((limit / unread.len()).min(LISTED_MAX) * 3 / 2 + 8).min(LISTED_MAX);
+            let questions = unread.drain(..).map(|(shard, after)| {
+                let prefix = prefix.into();
+                self.ask_many(Question::List { shard, prefix, after, limit: each, deleted })
+            });
+            let answers = try_join_all(questions).await?;
+            let cut_at = Vec::from_iter(answers.iter().filter_map(|a| a.get(each - 1)).cloned());
+            volumes.extend(answers.into_iter().flatten());
+            volumes.sort_by(|a, b| a.0.cmp(&b.0));
+            volumes.truncate(limit);
+            let may_add = |last: &VolumeName| {
+                volumes.len() < limit || volumes.last().is_some_and(|(end, _)| last < end)
+            };
+            let lasts = cut_at.into_iter().map(|(last, _)| last).filter(may_add);
+            unread.extend(lasts.map(|last| (last.shard(), last.to_string())));
+        }
+        Ok(volumes)
+    }
+
+    pub async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>> {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for volume in volumes {
+            by_shard.entry(volume.shard()).or_default().push(volume);
+        }
+        let questions = by_shard.iter().flat_map(|(&shard, volumes)| {
+            volumes.chunks(LISTED_MAX).map(move |some| Question::Heads(shard, some.into()))
+        });
+        let answers = try_join_all(questions.map(|question| self.ask_many(question))).await?;
+        Ok(answers.into_iter().flatten().collect())
+    }
+
+    async fn ask_many(&self, question: Question) -> Result<Listed> {
+        let shard = question.shard();
+        // A shard without a sequencer is unavailable, which is no overload.
+        self.routes.link(shard).await?;
+        let place = timeout(WAIT_MAX, self.listings.0[shard.index()].clone().acquire_owned()).await;
+        let place = place.map_err(|_| {
+            Error::Overloaded(
+                "too many requests ask about many volumes; wait, then try again".into(),
+            )
+        })?;
+        let (routes, (done, answer)) = (self.routes.clone(), oneshot::channel());
+        // The sequencer does the work even if the caller has gone, so the place is kept until then.
+        self.env.host.detach(async move {
+            drop((done.send(in_time(routes.ask(question)).await), place));
+        });
+        match answer.await.map_err(|_| out_of_time())?? {
+            Answer::Listed(volumes) => Ok(volumes),
+            other => Err(unexpected(&other)),
+        }
+    }
+}

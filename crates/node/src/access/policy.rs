@@ -1,0 +1,132 @@
+//! A node's view of the store's tokens, which it keeps fresh.
+
+use std::{sync::Arc, time::Duration};
+
+use fencepost_bucket::Store;
+use fencepost_core::{Error, Result};
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::marker::{self, OPEN_LEASE, Tokens};
+use super::{Grant, revoked::Revoked};
+
+/// Between two reads of the same object, until the store has issued a token and after that.
+const OPEN_LOOK_GAP: Duration = Duration::from_secs(2);
+const LOOK_GAP: Duration = Duration::from_secs(5);
+
+pub(super) struct Policy {
+    store: Store,
+    /// Cancelled once the store has issued a token. It never goes back.
+    pub issued: CancellationToken,
+    /// The uptime at which the last read began that found no sign of a token.
+    open_at: Mutex<Duration>,
+    revoked: watch::Sender<Revoked>,
+}
+
+impl Policy {
+    pub fn new(store: Store, tokens: Tokens) -> Self {
+        let issued = CancellationToken::new();
+        if tokens.are_issued {
+            issued.cancel();
+        }
+        let (open_at, revoked) = (tokens.read_at.into(), watch::Sender::new(tokens.revoked));
+        Self { store, issued, open_at, revoked }
+    }
+
+    /// Never ends. While the list cannot be read, the last one stays in force.
+    pub async fn watch(self: Arc<Self>) {
+        let marker = async {
+            while !self.issued.is_cancelled() {
+                self.look(marker::is_marked(&self.store)).await;
+            }
+            // The news may have come by a token alone: one of release 0.1, or one that is newer
+            // than a copy that was put back.
+            while !matches!(marker::is_marked(&self.store).await, Ok(true))
+                && marker::mark(&self.store).await.is_err()
+            {
+                sleep(LOOK_GAP).await;
+            }
+        };
+        let list = async {
+            loop {
+                self.look(self.read_list()).await;
+            }
+        };
+        tokio::join!(marker, list);
+    }
+
+    async fn look(&self, finds_token: impl Future<Output = Result<bool>>) {
+        match self.issued.is_cancelled() {
+            true => sleep(LOOK_GAP).await,
+            false => drop(self.issued.run_until_cancelled(sleep(OPEN_LOOK_GAP)).await),
+        }
+        let began = self.store.host().uptime();
+        match finds_token.await {
+            Ok(true) if !self.issued.is_cancelled() => {
+                tracing::info!("the store has issued a token, so every node demands one");
+                self.issued.cancel();
+            }
+            Ok(false) => {
+                let mut open_at = self.open_at.lock();
+                *open_at = began.max(*open_at);
+            }
+            Err(error @ Error::Damaged { .. }) => tracing::error!("{error}"),
+            _ => {}
+        }
+    }
+
+    async fn read_list(&self) -> Result<bool> {
+        let Some(list) = Revoked::read(&self.store).await? else { return Ok(false) };
+        self.revoked.send_if_modified(|known| std::mem::replace(known, list) != *known);
+        Ok(true)
+    }
+
+    /// Whether a grant that was admitted still holds.
+    pub fn check(&self, grant: &Grant) -> Result<()> {
+        match grant.is_tokenless() {
+            true if self.issued.is_cancelled() => Err(no_token()),
+            true => Ok(()),
+            false => grant.check_unexpired().and_then(|()| self.revoked.borrow().check(grant)),
+        }
+    }
+
+    /// The same for a change, which a node without tokens takes only while it can tell that none
+    /// has been issued.
+    pub fn check_change(&self, grant: &Grant) -> Result<()> {
+        self.check(grant)?;
+        if grant.is_tokenless() && self.store.host().uptime() > *self.open_at.lock() + OPEN_LEASE {
+            let why = "this node cannot read its object store; try again, or use another node";
+            return Err(Error::Unavailable(why.into()));
+        }
+        Ok(())
+    }
+
+    /// Resolves, with the reason, once [`Policy::check`] fails.
+    pub fn withdrawn(&self, grant: Arc<Grant>) -> impl Future<Output = Error> + use<> {
+        // A child, so that streams do not all contend for one lock.
+        let (issued, mut revoked) = (self.issued.child_token(), self.revoked.subscribe());
+        async move {
+            if grant.is_tokenless() {
+                issued.cancelled().await;
+                return no_token();
+            }
+            let listed = async {
+                let list = revoked.wait_for(|list| list.check(&grant).is_err()).await.ok()?;
+                list.check(&grant).err()
+            };
+            tokio::select! {
+                error = grant.expired() => error,
+                Some(error) = listed => error,
+            }
+        }
+    }
+}
+
+pub(super) fn no_token() -> Error {
+    Error::Unauthenticated(
+        "send `Authorization: Bearer TOKEN`, or give a client FENCEPOST_TOKEN; `fencepost token` \
+         issues one, and once it has, every node of the store demands one"
+            .into(),
+    )
+}

@@ -1,0 +1,101 @@
+"""A token's rights end when it does, and a node without tokens closes with the first one."""
+
+import json
+import time
+from http.client import HTTPConnection
+
+import pytest
+
+import fencepost
+
+COMMITS = "/v1/volumes/shop/commits"
+SQL = "/v1/volumes/shop/sql/v3/pipeline"
+COMMIT = {"base": 0, "page_count": 1}
+BODIES = {
+    COMMITS: COMMIT,
+    SQL: {"requests": [{"type": "sequence", "sql": "CREATE TABLE late(a)"}]},
+    "/v1/consumers/audit": {"cursors": {"shop": 0}},
+}
+
+
+def begin(node, path, body, token):
+    """Sends a request's head, and gives a function that sends the rest and gives the status."""
+    link, content = HTTPConnection("127.0.0.1", node.port, timeout=30), json.dumps(body).encode()
+    link.putrequest("POST", path)
+    link.putheader("Authorization", f"Bearer {token}")
+    link.putheader("Transfer-Encoding", "chunked")
+    link.endheaders()
+
+    def send(part):
+        link.send(b"%x\r\n%s\r\n" % (len(part), part))
+
+    def finish():
+        send(content)
+        send(b"")
+        status = link.getresponse().status
+        link.close()
+        return status
+
+    finish.keep_alive = lambda: send(b" ")
+    return finish
+
+
+def post(node, path, body, token=""):
+    return begin(node, path, body, token)()
+
+
+@pytest.mark.parametrize("end", ["expiry", "revocation"])
+def test_a_request_that_is_still_arriving_ends_with_its_token(start_cluster, eventually, end):
+    cluster = start_cluster(nodes=1, node_args=["--guard", "--private-network"])
+    [node], life = cluster.nodes, "4s" if end == "expiry" else "1h"
+    token = cluster.run("token", "--all", "--write", "--expires", life).strip()
+    begun = [begin(node, path, body, token) for path, body in BODIES.items()]
+    if end == "revocation":
+        cluster.run("token", "--revoke", token)
+
+    def has_ended():
+        for request in begun:
+            request.keep_alive()
+        return post(node, SQL, {"requests": []}, token) == 401
+
+    eventually(has_ended)
+    assert [finish() for finish in begun] == [401] * len(BODIES)
+
+
+def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_cluster):
+    cluster = start_cluster(nodes=2)
+    leaked = cluster.run("token", "--volume", "shop", "--write").strip()
+    other = cluster.run("token", "--all", "--write").strip()
+    assert post(cluster.nodes[0], COMMITS, COMMIT, leaked) == 200
+    with fencepost.Client(cluster.urls[1], token=leaked) as client, client.follow("shop") as feed:
+        cluster.run("token", "--revoke", leaked + "\r\n")
+        revoked_at = time.monotonic()
+        with pytest.raises(fencepost.Error, match="revoked"):
+            next(iter(feed))
+        assert time.monotonic() - revoked_at < 10
+    cluster.nodes[0].kill()
+    cluster.nodes[0].start()
+    assert post(cluster.nodes[0], COMMITS, {"base": 1}, leaked) == 401
+    assert post(cluster.nodes[1], COMMITS, {"base": 1}, other) == 200
+
+
+@pytest.mark.parametrize("unread", [["guarded"], ["revoked"], ["guarded", "revoked"]])
+def test_nothing_commits_without_a_token_once_one_is_issued(start_cluster, unread):
+    cluster = start_cluster(nodes=1)
+    outages = ({"kind": "outage", "client": "test", "path": key} for key in unread)
+    cluster.set_store_faults(*outages)
+    cluster.env["AWS_ACCESS_KEY_ID"] = "operator"
+    cluster.run("token", "--all")
+    assert post(cluster.nodes[0], COMMITS, COMMIT) == (401 if len(unread) == 1 else 503)
+
+
+def test_a_node_remembers_the_first_token_when_an_older_copy_is_put_back(start_cluster, eventually):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    cluster.run("token", "--all")
+    eventually(lambda: post(node, SQL, {"requests": []}) == 401)
+    node.stop()
+    for key in ("guarded", "revoked"):
+        cluster.s3("DELETE", key)
+    node.start()
+    assert post(node, COMMITS, COMMIT) == 401
