@@ -6,7 +6,7 @@ use base64::{display::Base64Display, prelude::BASE64_STANDARD};
 use serde::ser::{Serialize, SerializeStruct, Serializer};
 
 /// One of SQLite's values.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 #[allow(missing_docs, reason = "these are SQLite's storage classes")]
 pub enum Value {
     #[default]
@@ -138,7 +138,20 @@ impl std::str::FromStr for Origin {
     }
 }
 
-/// SQLite has no NaN.
+/// Values are equal if they are stored alike, so -0.0 is not 0.0.
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Null, Self::Null) => true,
+            (Self::Integer(a), Self::Integer(b)) => a == b,
+            (Self::Real(a), Self::Real(b)) => a.to_bits() == b.to_bits(),
+            (Self::Text(a), Self::Text(b)) => a == b,
+            (Self::Blob(a), Self::Blob(b)) | (Self::InvalidText(a), Self::InvalidText(b)) => a == b,
+            _ => false,
+        }
+    }
+}
+
 impl Eq for Value {}
 
 impl Value {

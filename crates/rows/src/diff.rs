@@ -35,6 +35,8 @@ pub struct Diff<'a> {
     is_same_layout: bool,
     /// The second of two changes that one step has found.
     queued: Option<Row>,
+    /// Whether the writer's order is not known.
+    infers_order: bool,
     /// Every key of the new tree, once they have been needed for lack of an order.
     new_keys: Option<FxHashSet<Vec<u8>>>,
 }
@@ -51,18 +53,28 @@ struct Tree<'a> {
 type Taken = (Arc<str>, Record, Record);
 
 /// The passes that give a table's changes. A key is always deleted before it is inserted again.
-pub fn passes<'a>(tables: [Option<&'a Table>; 2], marks: &'a Marks) -> Vec<Diff<'a>> {
-    let [Some(old), Some(new)] = tables else { return vec![Diff::new(tables, marks, Pass::All)] };
-    let marks = if let Order::Unknown(_) = old.layout.order { &Marks::All } else { marks };
+pub async fn passes<'a>(
+    pages: &mut Pages<'_>,
+    tables: [Option<&'a Table>; 2],
+    marks: &'a Marks,
+) -> Result<Vec<Diff<'a>>> {
+    let whole = |tables| Diff::new(tables, marks, Pass::All);
+    let [Some(old), Some(new)] = tables else { return Ok(vec![whole(tables)]) };
+    let (order, is_unknown) = (&old.layout.order, matches!(old.layout.order, Order::Unknown(_)));
+    let marks = if is_unknown { &Marks::All } else { marks };
     if Arc::ptr_eq(&old.layout, &new.layout) && old.root == new.root && !marks.has(old.root) {
-        Vec::new()
+        return Ok(Vec::new());
     } else if !old.layout.sorts_like(&new.layout) {
-        [[Some(old), None], [None, Some(new)]].map(|one| Diff::new(one, marks, Pass::All)).into()
-    } else if old.layout.has_loose_keys() || new.layout.has_loose_keys() {
-        [Pass::Deletes, Pass::InsertsAndUpdates].map(|pass| Diff::new(tables, marks, pass)).into()
-    } else {
-        vec![Diff::new(tables, marks, Pass::All)]
+        return Ok([[Some(old), None], [None, Some(new)]].map(whole).into());
     }
+    let infers_order =
+        is_unknown || (order.is_doubtful() && !Box::pin(whole(tables).keeps_order(pages)).await?);
+    // An order that is not known may also have changed, which moves keys.
+    let passes = match infers_order || old.layout.has_loose_keys() || new.layout.has_loose_keys() {
+        true => &[Pass::Deletes, Pass::InsertsAndUpdates][..],
+        false => &[Pass::All],
+    };
+    Ok(passes.iter().map(|pass| Diff { infers_order, ..Diff::new(tables, marks, *pass) }).collect())
 }
 
 impl<'a> Diff<'a> {
@@ -72,14 +84,51 @@ impl<'a> Diff<'a> {
         };
         let is_same_layout = old.zip(new).is_some_and(is_same);
         let (old, new) = (Tree::new(Side::Old, old), Tree::new(Side::New, new));
-        Self { old, new, marks, pass, is_same_layout, queued: None, new_keys: None }
+        Self {
+            old,
+            new,
+            marks,
+            pass,
+            is_same_layout,
+            queued: None,
+            infers_order: false,
+            new_keys: None,
+        }
+    }
+
+    /// Whether the keys that are deleted or inserted come in the order that the statement names. Then
+    /// none of them comes twice, whatever the writer's order is.
+    async fn keeps_order(mut self, pages: &mut Pages<'_>) -> Result<bool> {
+        let layout = &self.new.table.expect("both trees are there").layout;
+        let Order::Key(key) = &layout.order else { return Ok(false) };
+        let mut last: Option<Vec<u8>> = None;
+        while let Some(order) = self.reach_difference(pages).await? {
+            let [old, new] = self.take(pages, order).await?;
+            if old.zip(new).is_some_and(|((_, old, _), (_, new, _))| old == new) {
+                continue;
+            }
+            let tree = if order.is_le() { &self.old } else { &self.new };
+            let (_, record) = tree.last.as_ref().expect("a row has just been taken");
+            let before = |last: Vec<u8>| compare(&last, record, key, layout.format.encoding);
+            if last.replace(record.clone()).is_some_and(|last| before(last) != Some(Ordering::Less))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The next row of each tree whose row does not sort after the other's.
+    async fn take(&mut self, pages: &mut Pages<'_>, order: Ordering) -> Result<[Option<Taken>; 2]> {
+        let old = if order.is_le() { Some(self.old.take(pages).await?) } else { None };
+        let new = if order.is_ge() { Some(self.new.take(pages).await?) } else { None };
+        Ok([old, new])
     }
 
     pub async fn next(&mut self, pages: &mut Pages<'_>) -> Result<Option<Row>> {
         while self.queued.is_none() {
             let Some(order) = self.reach_difference(pages).await? else { break };
-            let old = if order.is_le() { Some(self.old.take(pages).await?) } else { None };
-            let new = if order.is_ge() { Some(self.new.take(pages).await?) } else { None };
+            let [old, new] = self.take(pages, order).await?;
             let (delete, other) = changes(old, new);
             self.queued = other.filter(|_| self.pass != Pass::Deletes);
             if delete.is_some() && self.pass != Pass::InsertsAndUpdates {
@@ -135,7 +184,9 @@ impl<'a> Diff<'a> {
                     let a = pages.key(Side::Old, a, fields).await?;
                     let b = pages.key(Side::New, b, fields).await?;
                     let order = match order {
-                        Order::Key(key) => compare(&a, &b, key, table.layout.format.encoding),
+                        Order::Key(key) if !self.infers_order => {
+                            compare(&a, &b, key, table.layout.format.encoding)
+                        }
                         _ => {
                             Box::pin(infer_order(pages, table, &mut self.new_keys, [&a, &b]))
                                 .await?
@@ -148,8 +199,8 @@ impl<'a> Diff<'a> {
     }
 }
 
-/// Sorts an old row against a new one without their collation. The keys that both trees have are in
-/// one order in both, so the old row comes first unless the new tree has its key further on.
+/// Sorts an old row against a new one without their collation. The old row comes first unless the new
+/// tree has its key. If the order has changed, a key that has moved is deleted and inserted.
 async fn infer_order(
     pages: &mut Pages<'_>,
     table: &Table,
@@ -238,11 +289,11 @@ impl<'a> Tree<'a> {
         let cell = self.walk.cell(pages)?;
         let record = pages.record(self.side, cell).await?;
         let ascends = self.last.as_ref().is_none_or(|(rowid, last)| match &layout.order {
-            Order::Key(key) => {
+            Order::Key(key) if !layout.order.is_doubtful() => {
                 compare(last, &record, key, layout.format.encoding) == Some(Ordering::Less)
             }
             Order::Rowid => *rowid < cell.rowid,
-            Order::Unknown(_) => true,
+            Order::Key(_) | Order::Unknown(_) => true,
         });
         let decoded = layout.decode(cell.rowid, &record).filter(|_| ascends);
         let (key, values) = decoded.ok_or_else(|| pages.garbled(self.side, self.walk.page()))?;

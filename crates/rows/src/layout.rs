@@ -2,12 +2,14 @@
 //!
 //! SQLite itself reads the `CREATE TABLE` statement, in a database in memory. The statement is
 //! planted in that database's schema and never run, so it may name functions and collations that
-//! only its writer has.
+//! only its writer has. Only `PRAGMA` statements ask about it, as a table can hide a pragma's function.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use fencepost_account::{Allowance, Refusal, unmetered, within};
 use fencepost_core::rows::{Column, Record, Value};
 use rusqlite::{Connection, Result, types::ValueRef};
+use tokio::time::Instant;
 
 use crate::pages::Format;
 use crate::record::{Collation, Field, Fields, Sorting};
@@ -23,6 +25,14 @@ const ROOT_WITH_ROWIDS: u32 = 2;
 const ROOT_WITHOUT_ROWIDS: u32 = 3;
 /// What `table_xinfo` says of a generated column that is not stored.
 const VIRTUAL: u8 = 2;
+/// Far more than the longest statement takes.
+const PARSE_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// Why a statement gave no layout.
+pub enum Unparsed {
+    Unreadable(rusqlite::Error),
+    Refused(Refusal),
+}
 
 #[derive(Clone, PartialEq)]
 pub struct Layout {
@@ -66,8 +76,18 @@ enum Place {
 }
 
 impl Layout {
-    pub fn parse(name: &str, sql: &str, format: Format) -> Result<Self> {
-        let db = Connection::open_in_memory()?;
+    /// It takes what a client's connection may, and so needs the stack of a thread that runs SQL.
+    pub fn parse(name: &str, sql: &str, format: Format) -> Result<Self, Unparsed> {
+        let db = Connection::open_in_memory().map_err(Unparsed::Unreadable)?;
+        let deadline = Some(Instant::now() + PARSE_TIME_MAX);
+        let allowance = Allowance { deadline, ..Allowance::of_connection() };
+        match within(allowance, move || Self::ask(db, name, sql, format)) {
+            (_, Some(refusal)) => Err(Unparsed::Refused(refusal)),
+            (layout, None) => layout.map_err(Unparsed::Unreadable),
+        }
+    }
+
+    fn ask(db: Connection, name: &str, sql: &str, format: Format) -> Result<Self> {
         // A default may cast between text and bytes.
         db.pragma_update(None, "encoding", format.encoding.name())?;
         db.execute_batch(SCAFFOLD)?;
@@ -79,20 +99,24 @@ impl Layout {
             db.execute_batch("PRAGMA writable_schema = RESET")
         };
         plant(ROOT_WITH_ROWIDS)?;
-        let kind = "SELECT NOT wr FROM pragma_table_list(?) WHERE type = 'table'";
-        let has_rowids: bool = db.query_row(kind, [name], |row| row.get(0))?;
+        let kinds = pragma(&db, "table_list", Some(name), |row| {
+            Ok((row.get::<_, String>("type")? == "table").then_some(!row.get::<_, bool>("wr")?))
+        })?;
+        let has_rowids = *kinds.first().ok_or(rusqlite::Error::QueryReturnedNoRows)?;
         if !has_rowids {
             plant(ROOT_WITHOUT_ROWIDS)?;
         }
-        let stored =
-            format!("SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != {VIRTUAL}");
-        let (columns, ranks): (Vec<_>, Vec<u16>) = all(&db, &stored, name, |row| {
-            Ok((Column { name: row.get(0)?, declared_type: row.get(1)? }, row.get::<_, u16>(2)?))
+        let stored = pragma(&db, "table_xinfo", Some(name), |row| {
+            let column = Column { name: row.get("name")?, declared_type: row.get("type")? };
+            let rank: u16 = row.get("pk")?;
+            Ok((row.get::<_, u8>("hidden")? != VIRTUAL).then_some((column, rank)))
         })?;
+        let (columns, ranks): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
         let mut key = Vec::from_iter((0..columns.len()).filter(|column| ranks[*column] > 0));
         key.sort_by_key(|column| ranks[*column]);
-        let indexes = "SELECT name FROM pragma_index_list(?) WHERE origin = 'pk'";
-        let key_index: Vec<String> = all(&db, indexes, name, |row| row.get(0))?;
+        let key_index: Vec<String> = pragma(&db, "index_list", Some(name), |row| {
+            Ok((row.get::<_, String>("origin")? == "pk").then_some(row.get("name")?))
+        })?;
 
         let (fields, order) = match has_rowids {
             true => (columns.iter().map(|column| column.name.clone()).collect(), Order::Rowid),
@@ -213,12 +237,19 @@ impl Order {
             Self::Unknown(fields) => *fields,
         }
     }
+
+    /// Whether it has a collation that a writer may have replaced with its own of the same name.
+    pub fn is_doubtful(&self) -> bool {
+        matches!(self, Self::Key(key) if key.iter().any(|by| by.collation != Collation::Binary))
+    }
 }
 
 /// For a table `WITHOUT ROWID`: the column in each field of its records, and their order.
 fn fields_and_order(db: &Connection, table: &str, format: Format) -> Result<(Vec<String>, Order)> {
-    let query = "SELECT name, key, coll, \"desc\" FROM pragma_index_xinfo(?)";
-    let fields: Vec<(String, bool, String, bool)> = all(db, query, table, |row| row.try_into())?;
+    let fields: Vec<(String, bool, String, bool)> =
+        pragma(db, "index_xinfo", Some(table), |row| {
+            Ok(Some((row.get("name")?, row.get("key")?, row.get("coll")?, row.get("desc")?)))
+        })?;
     let key = fields.iter().filter(|(_, is_key, ..)| *is_key).map(|(.., name, is_descending)| {
         let is_descending = *is_descending && format.has_descending_keys;
         Collation::named(name).map(|collation| Sorting { collation, is_descending })
@@ -234,8 +265,8 @@ fn defaults(
     index: Option<&String>,
 ) -> Result<Vec<Value>> {
     // Stand-ins for the writer's own. `collation_needed` would not be called in a UTF-16 database.
-    let mut list = db.prepare("SELECT name FROM pragma_collation_list")?;
-    let collations: Vec<String> = list.query_map([], |row| row.get(0))?.collect::<Result<_>>()?;
+    let collations: Vec<String> =
+        pragma(db, "collation_list", None, |row| row.get("name").map(Some))?;
     for name in collations.iter().filter(|name| Collation::named(name).is_none()) {
         db.create_collation(name.as_str(), str::cmp)?;
     }
@@ -251,17 +282,28 @@ fn defaults(
             ValueRef::Text(text) => Field::Text(text),
             ValueRef::Blob(blob) => Field::Blob(blob),
         };
-        (0..columns.len()).map(|at| Ok(field(row.get_ref(at)?).value(Default::default()))).collect()
+        let value = |at| Ok(field(row.get_ref(at)?).value(Default::default()));
+        unmetered(|| (0..columns.len()).map(value).collect())
     })
 }
 
-fn all<T, C: FromIterator<T>>(
+/// What `pick` takes from the rows of a pragma.
+///
+/// Rows are read without an account, as `rusqlite` panics if SQLite lacks the memory to convert a
+/// text. None is longer than the statement.
+fn pragma<T>(
     db: &Connection,
-    query: &str,
-    table: &str,
-    each: impl FnMut(&rusqlite::Row<'_>) -> Result<T>,
-) -> Result<C> {
-    db.prepare(query)?.query_map([table], each)?.collect()
+    name: &str,
+    table: Option<&str>,
+    pick: impl Fn(&rusqlite::Row<'_>) -> Result<Option<T>>,
+) -> Result<Vec<T>> {
+    let mut picked = Vec::new();
+    let each = |row: &rusqlite::Row<'_>| unmetered(|| pick(row)).map(|it| picked.extend(it));
+    match table {
+        Some(table) => db.pragma(None, name, table, each)?,
+        None => db.pragma_query(None, name, each)?,
+    }
+    Ok(picked)
 }
 
 /// By <https://sqlite.org/datatype3.html#determination_of_column_affinity>.

@@ -4,11 +4,14 @@
 //! holds keys, and a search for one of them passes through that page. So a written page belongs to
 //! the table in which the search for its first key meets it. If there is none, it was an index's or
 //! free. Only overflow pages have no keys, and are left to [`overflow`](crate::overflow).
+//!
+//! A writer may have replaced `NOCASE` or `RTRIM`, and then a search can miss. So before a page counts
+//! as no table's, it is also looked up in the inner pages of the tables that are sorted by those.
 
 use std::cmp::Ordering;
 
 use fencepost_core::{Error, PageNo, Result};
-use fencepost_dbfile::btree::Node;
+use fencepost_dbfile::btree::{Cell, Node};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::layout::Order;
@@ -16,7 +19,7 @@ use crate::overflow::{self, Parents};
 use crate::pages::{Pages, READ_PAGES_MAX, Side};
 use crate::record::{Fields, compare};
 use crate::schema::{Schema, Table};
-use crate::walk::DEPTH_MAX;
+use crate::walk::{DEPTH_MAX, Next, Walk};
 
 /// Pages of the old state under which something may have changed.
 pub enum Marks {
@@ -39,6 +42,8 @@ struct Marker<'a, 'p> {
     marked: FxHashSet<PageNo>,
     /// The pages through which the last search went.
     path: Vec<PageNo>,
+    /// The parent of each page in the tables whose order is doubtful, once that has been needed.
+    doubtful: Option<Parents>,
 }
 
 impl Hints {
@@ -68,7 +73,7 @@ impl Marks {
             *page < end && !pages.old.outside.contains(page) && !schema.pages.contains(page)
         };
         let unknown: Vec<_> = pages.written.iter().filter(is_unknown).collect();
-        let mut marker = Marker { pages, schema, hints, marked, path: Vec::new() };
+        let mut marker = Marker { pages, schema, hints, marked, path: Vec::new(), doubtful: None };
         let mut keyless = FxHashSet::default();
         for chunk in unknown.chunks(READ_PAGES_MAX) {
             marker.pages.fetch(Side::Old, chunk.into()).await?;
@@ -101,8 +106,10 @@ impl Marker<'_, '_> {
         let hint = self.hints.roots.get(&page).copied();
         let tables = self.schema.tables.values();
         let likely = tables.clone().find(|table| table.root == page || Some(table.root) == hint);
+        let mut whole = None;
         for table in likely.into_iter().chain(tables) {
-            if self.search(table, page, &node).await? {
+            self.pages.pace().await;
+            if self.search(table, page, &node, &mut whole).await? {
                 self.marked.extend(self.path.iter().chain([&page]));
                 if hint != Some(table.root) {
                     self.hints.roots.insert(page, table.root);
@@ -110,12 +117,33 @@ impl Marker<'_, '_> {
                 return Ok(true);
             }
         }
-        self.pages.old.outside.insert(page);
+        if node.has_rowids || !self.climb(page).await? {
+            self.pages.old.outside.insert(page);
+        }
         Ok(true)
     }
 
-    /// Whether a search of `table` for the first key in `node` comes to that page.
-    async fn search(&mut self, table: &Table, page: PageNo, node: &Node) -> Result<bool> {
+    /// Marks the way to a page of a table whose order is doubtful, and says whether it is one.
+    async fn climb(&mut self, page: PageNo) -> Result<bool> {
+        let parents = match &mut self.doubtful {
+            Some(parents) => parents,
+            unread => unread.insert(Box::pin(doubtful_parents(self.pages, self.schema)).await?),
+        };
+        let way = std::iter::successors(Some(page), |page| parents.get(page).copied());
+        let is_found = parents.contains_key(&page);
+        self.marked.extend(way.take(DEPTH_MAX + 1).filter(|_| is_found));
+        Ok(is_found)
+    }
+
+    /// Whether a search of `table` for the first key in `node` comes to that page. If that key goes
+    /// on in overflow pages, its record is kept in `whole` for the next table.
+    async fn search(
+        &mut self,
+        table: &Table,
+        page: PageNo,
+        node: &Node,
+        whole: &mut Option<Vec<u8>>,
+    ) -> Result<bool> {
         self.path.clear();
         let (format, order) = (table.layout.format, &table.layout.order);
         // A table that cannot be searched is compared whole, and needs no marks.
@@ -123,12 +151,15 @@ impl Marker<'_, '_> {
             && node.cells > 0
             && node.has_rowids == (*order == Order::Rowid);
         let Some(first) = node.cell(0).filter(|_| fits) else { return Ok(table.root == page) };
-        let key = match self.pages.key(Side::Old, first, order.fields()).await {
-            Ok(key) if node.has_rowids || Fields::has(&key, order.fields()) => key,
-            // The overflow pages that a free page points to have been put to other uses.
-            Ok(_) | Err(Error::MalformedDatabase(_)) => return Ok(table.root == page),
-            Err(error) => return Err(error),
+        let has_key = |record: &[u8]| node.has_rowids || Fields::has(record, order.fields());
+        let key = match whole {
+            _ if has_key(first.local) => first.local,
+            Some(whole) => whole,
+            unread => unread.insert(stale_record(self.pages, first).await?),
         };
+        if !has_key(key) {
+            return Ok(table.root == page);
+        }
         let mut at = table.root;
         while at != page {
             let garbled = move |pages: &Pages<'_>| pages.garbled(Side::Old, at);
@@ -147,7 +178,7 @@ impl Marker<'_, '_> {
                 let sorted = match order {
                     Order::Key(sorting) => {
                         let divider = self.pages.key(Side::Old, cell, sorting.len()).await?;
-                        compare(&divider, &key, sorting, format.encoding)
+                        compare(&divider, key, sorting, format.encoding)
                             .ok_or_else(|| garbled(self.pages))?
                     }
                     _ => cell.rowid.cmp(&first.rowid),
@@ -159,4 +190,38 @@ impl Marker<'_, '_> {
         }
         Ok(true)
     }
+}
+
+/// A cell's record, or nothing. The overflow pages that a free page points to have other uses by now.
+async fn stale_record(pages: &mut Pages<'_>, cell: Cell<'_>) -> Result<Vec<u8>> {
+    match pages.record(Side::Old, cell).await {
+        Err(Error::MalformedDatabase(_)) => Ok(Vec::new()),
+        record => record.map(Into::into),
+    }
+}
+
+/// Reads the inner pages and the first leaf of each table whose order is doubtful.
+async fn doubtful_parents(pages: &mut Pages<'_>, schema: &Schema) -> Result<Parents> {
+    let mut parents = Parents::default();
+    for table in schema.tables.values().filter(|table| table.layout.order.is_doubtful()) {
+        let (mut walk, mut leaf_depth) = (Walk::new(Side::Old, Some(table.root), false), None);
+        loop {
+            match walk.peek(pages)? {
+                Next::Page(page) => {
+                    parents.extend((walk.depth() > 0).then(|| (page, walk.page())));
+                    match leaf_depth.is_none_or(|depth| walk.depth() + 1 < depth) {
+                        true => walk.descend(pages, page, |_| leaf_depth.is_some()).await?,
+                        false => walk.advance(),
+                    }
+                }
+                // The first is in a leaf, and all leaves are on one level.
+                Next::Row => {
+                    leaf_depth.get_or_insert(walk.depth());
+                    walk.advance();
+                }
+                Next::End => break,
+            }
+        }
+    }
+    Ok(parents)
 }

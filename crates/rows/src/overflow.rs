@@ -14,6 +14,8 @@ use crate::pages::{Pages, READ_PAGES_MAX, Side};
 
 /// SQLite leaves the page at 1 GiB unused, for file locks.
 const LOCK_PAGE: PageNo = ((1 << 30) / PAGE_BYTES) as PageNo;
+/// Where the header says for which change its count of pages holds.
+const COUNT_VALID_FOR: usize = 92;
 
 /// For each overflow page, the page that pointed to it when last seen.
 pub type Parents = FxHashMap<PageNo, PageNo>;
@@ -29,7 +31,10 @@ pub async fn trace(
     let first = pages.get(Side::Old, 0).await?;
     let usable = pages.format(Side::Old).usable;
     let has_maps = number(&first, header::LARGEST_ROOT) != 0;
-    let is_reserved = move |page| page == LOCK_PAGE || (has_maps && is_pointer_map(page, usable));
+    // A file may be longer than its database, and keep old pages there.
+    let end = pages.count(Side::Old).min(stated_end(&first).unwrap_or(PageNo::MAX));
+    let is_reserved =
+        move |page| page >= end || page == LOCK_PAGE || (has_maps && is_pointer_map(page, usable));
     unplaced.retain(|page| !is_reserved(*page));
 
     let mut free = FxHashSet::default();
@@ -51,8 +56,7 @@ pub async fn trace(
 
     // A free page still holds what it held, but points to nothing.
     let is_used = |page: &PageNo| !is_reserved(*page) && !free.contains(page);
-    let end = pages.count(Side::Old);
-    let written: Vec<_> = pages.written.iter().filter(|page| *page < end).filter(is_used).collect();
+    let written: Vec<_> = pages.written.iter().filter(is_used).collect();
     let mut met = FxHashSet::default();
     for (index, &holder) in written.iter().enumerate() {
         if unplaced.is_empty() {
@@ -81,7 +85,12 @@ pub async fn trace(
             }
             parents.clear();
             for page in (0..end).filter(is_used) {
-                note(parents, page, pages.get_ahead(Side::Old, page, page + 1..).await?, usable);
+                let image = pages.get_ahead(Side::Old, page, page + 1..).await?;
+                // One of two pages with the same child is in no tree, though it is not listed as free.
+                if !note(parents, page, image, usable) {
+                    parents.clear();
+                    return Ok(None);
+                }
             }
         }
     }
@@ -99,10 +108,10 @@ async fn climb(
     traced: &mut FxHashSet<PageNo>,
     holders: &mut Vec<PageNo>,
 ) -> Result<bool> {
-    let (usable, end) = (pages.format(Side::Old).usable, pages.count(Side::Old));
+    let usable = pages.format(Side::Old).usable;
     let mut chain = FxHashSet::default();
     while !traced.contains(&page) {
-        let parent = parents.get(&page).filter(|parent| **parent < end && is_used(parent));
+        let parent = parents.get(&page).filter(|parent| is_used(parent));
         let Some(&parent) = parent.filter(|_| chain.insert(page)) else { return Ok(false) };
         let image = pages.get_ahead(Side::Old, parent, (0..parent).rev()).await?;
         match Node::parse(parent, image.clone(), usable) {
@@ -134,14 +143,22 @@ pub async fn follow(pages: &mut Pages<'_>, parents: &mut Parents) -> Result<()> 
     Ok(())
 }
 
-/// Notes the overflow pages that a page points to.
-fn note(parents: &mut Parents, page: PageNo, image: Page, usable: usize) {
+/// The header's count of pages, unless its last writer was too old to keep that.
+fn stated_end(first: &[u8]) -> Option<PageNo> {
+    let is_kept = number(first, header::CHANGE_COUNTER) == number(first, COUNT_VALID_FOR);
+    Some(header::page_count(first)).filter(|count| is_kept && *count > 0)
+}
+
+/// Notes the overflow pages that a page points to, and says whether none of them had a parent.
+fn note(parents: &mut Parents, page: PageNo, image: Page, usable: usize) -> bool {
     let children = match Node::parse(page, image.clone(), usable) {
         Some(node) => chains(&node),
         None => pointer(&image, 0).into_iter().collect(),
     };
     let exists = |child: &PageNo| *child < fencepost_core::limits::PAGES_MAX;
-    parents.extend(children.into_iter().filter(exists).map(|child| (child, page)));
+    let former =
+        children.into_iter().filter(exists).filter_map(|child| parents.insert(child, page));
+    former.count() == 0
 }
 
 /// The first page of each chain that starts in a page of a tree.

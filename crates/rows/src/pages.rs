@@ -1,11 +1,13 @@
 //! The pages before and after one commit, and a cache that moves on with each commit.
 
-use std::{borrow::Cow, fmt::Display, sync::Arc};
+use std::{borrow::Cow, fmt::Display, future::poll_fn, mem, sync::Arc, task::Poll};
 
 use async_trait::async_trait;
 use fencepost_core::limits::ROW_BYTES_MAX;
 use fencepost_core::{Commit, Error, Lsn, Page, PageNo, PageSet, Result, Write, zero_page};
 use fencepost_dbfile::btree::{Cell, Node, pointer};
+use futures::channel::oneshot;
+use rustc_hash::FxHashSet;
 
 use crate::bitmap::Bitmap;
 use crate::images::{Images, KEPT_PAGES_MAX};
@@ -15,12 +17,20 @@ use crate::record::{Encoding, Fields};
 pub const READ_PAGES_MAX: usize = 512;
 /// The same, for a run of commits.
 pub const READ_AHEAD_PAGES_MAX: usize = KEPT_PAGES_MAX / 2;
+/// After so many looks at pages, a reader lets other tasks have its thread.
+const LOOKS_PER_PAUSE: u32 = 512;
 
 /// Where the pages of one volume come from.
 #[async_trait]
 pub trait Source: Send + Sync {
     /// Pages as of `lsn`, in the order asked for. The volume has all of them at that LSN.
     async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>>;
+
+    /// Runs `work`, which gives a user's text to SQLite. A node does that on another thread, which
+    /// has [`STACK_BYTES`](fencepost_account::STACK_BYTES).
+    async fn run_sqlite(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
 }
 
 /// The state before a commit, or the one after it.
@@ -76,6 +86,7 @@ pub struct Pages<'a> {
     pub formats: [Format; 2],
     /// Reads of the source so far. The more there have been, the further each one reads ahead.
     misses: u32,
+    looks: u32,
 }
 
 impl<'a> Pages<'a> {
@@ -87,7 +98,7 @@ impl<'a> Pages<'a> {
         };
         let (is_inline, (new, formats)) =
             (!is_snapshot && commit.changes.bulk().is_none(), Default::default());
-        Self { source, commit, is_inline, written, old, new, formats, misses: 0 }
+        Self { source, commit, is_inline, written, old, new, formats, misses: 0, looks: 0 }
     }
 
     pub fn format(&self, side: Side) -> Format {
@@ -117,6 +128,31 @@ impl<'a> Pages<'a> {
         self.malformed(side, format_args!("page {page} does not fit its place in a table"))
     }
 
+    /// The result of [`Source::run_sqlite`].
+    pub async fn apart<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let (done, result) = oneshot::channel();
+        self.source.run_sqlite(Box::new(|| drop(done.send(work())))).await;
+        result.await.map_err(|_| Error::Unavailable("this node is stopping".into()))
+    }
+
+    /// Counts a step of work. Pages that are at hand need no wait, so without a pause here a long walk
+    /// could be neither ended nor moved.
+    pub async fn pace(&mut self) {
+        self.looks = (self.looks + 1) % LOOKS_PER_PAUSE;
+        let mut pauses = self.looks == 0;
+        poll_fn(|cx| match mem::take(&mut pauses) {
+            true => {
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            }
+            false => Poll::Ready(()),
+        })
+        .await;
+    }
+
     pub async fn get(&mut self, side: Side, page: PageNo) -> Result<Page> {
         self.get_ahead(side, page, []).await
     }
@@ -133,6 +169,7 @@ impl<'a> Pages<'a> {
                 self.malformed(side, format_args!("it refers to page {page}, past its end"))
             );
         }
+        self.pace().await;
         if side == Side::New {
             self.old.outside.remove(&page);
         }
@@ -217,9 +254,12 @@ impl<'a> Pages<'a> {
         mut note: impl FnMut(PageNo),
     ) -> Result<Vec<u8>> {
         let (mut record, size) = (cell.local.to_vec(), cell.size.min(ROW_BYTES_MAX));
-        let mut next = cell.overflow;
+        let (mut next, mut met) = (cell.overflow, FxHashSet::default());
         while record.len() < size {
             let page = next.ok_or_else(|| self.malformed(side, "a long row ends too soon"))?;
+            if !met.insert(page) {
+                return Err(self.malformed(side, "a long row uses a page twice"));
+            }
             let image = self.get_ahead(side, page, page + 1..).await?;
             let content = &image[4..self.format(side).usable];
             record.extend_from_slice(&content[..content.len().min(size - record.len())]);

@@ -20,7 +20,19 @@ const PART_BYTES: usize = 256 << 10;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tables {
     names: Arc<[String]>,
-    restates: bool,
+    steps: Steps,
+}
+
+/// Which changes to a table are told as steps, in place of the rows that they change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Steps {
+    /// All that keep its keys.
+    #[default]
+    All,
+    /// Only columns that are added as NULL.
+    AddedNulls,
+    /// None, for a consumer that knows of no steps.
+    None,
 }
 
 impl Tables {
@@ -31,13 +43,24 @@ impl Tables {
         );
         names.sort_unstable();
         names.dedup();
-        Self { names: names.into(), restates: false }
+        Self { names: names.into(), steps: Steps::All }
     }
 
     /// With `restates`, every row comes again when its table is altered, unless it only gains NULLs.
     #[must_use]
     pub fn restating(self, restates: bool) -> Self {
-        Self { restates, ..self }
+        self.telling(if restates { Steps::AddedNulls } else { Steps::All })
+    }
+
+    /// Every row comes again when its table is altered in any other way.
+    #[must_use]
+    pub fn telling(self, steps: Steps) -> Self {
+        Self { steps, ..self }
+    }
+
+    /// The memory that the names take.
+    pub fn weight_bytes(&self) -> usize {
+        self.names.iter().map(|name| 2 * size_of::<String>() + name.len()).sum()
     }
 
     pub(crate) fn contains(&self, name: &str) -> bool {
@@ -45,7 +68,7 @@ impl Tables {
         if self.names.is_empty() {
             !name.starts_with("sqlite_")
         } else {
-            self.names.contains(&name)
+            self.names.binary_search(&name).is_ok()
         }
     }
 }
@@ -133,7 +156,7 @@ impl Reader {
             let new = Schema::read(&mut pages, Side::New, &self.tables, &old).await?;
             let (altered, schema) = match Arc::ptr_eq(&old, &new) {
                 true => Default::default(),
-                false => alteration::compare(&old, &new, &pages, self.tables.restates),
+                false => alteration::compare(&old, &new, &pages, self.tables.steps),
             };
             let same = new.tables.values().filter(|_| altered.is_empty()).map(|table| [Some(table); 2]);
             let pairs = altered.iter().map(|pair| pair.each_ref().map(Option::as_ref)).chain(same);
@@ -142,7 +165,10 @@ impl Reader {
             let origin = origin(&mut pages, commit).await?.or(migrates.then_some(Origin::Migration));
             let (mut part, mut bytes) = (Rows { origin, schema, rows: Vec::new() }, 0);
             let marks = Marks::find(&mut pages, &old, &mut self.hints).await?;
-            let diffs = Vec::from_iter(pairs.flat_map(|tables| passes(tables, &marks)));
+            let mut diffs = Vec::new();
+            for tables in Vec::from_iter(pairs) {
+                diffs.extend(passes(&mut pages, tables, &marks).await?);
+            }
             for mut diff in diffs {
                 while let Some(row) = diff.next(&mut pages).await? {
                     if bytes >= PART_BYTES {

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use fencepost_account::Refusal;
 use fencepost_core::limits::ROW_BYTES_MAX;
 use fencepost_core::rows::Value;
 use fencepost_core::{Error, Lsn, Page, PageNo, Result};
 use fencepost_dbfile::header::{self, HEADER_BYTES};
 use rustc_hash::FxHashSet;
 
-use crate::layout::Layout;
+use crate::layout::{Layout, Unparsed};
 use crate::pages::{Format, Pages, Side};
 use crate::reader::Tables;
 use crate::record::{Encoding, Fields};
@@ -21,6 +22,9 @@ pub struct Table {
     pub root: PageNo,
     pub layout: Arc<Layout>,
 }
+
+/// A table's name, root and statement.
+type Entry = (Arc<str>, PageNo, Arc<str>);
 
 /// The default is that of an empty volume.
 #[derive(Default)]
@@ -98,14 +102,25 @@ impl Schema {
                 return Err(Error::TooLarge(why));
             }
             let record = pages.long_record(side, cell, |page| _ = self.pages.insert(page)).await?;
-            self.add(&record, wanted, old).map_err(|why| pages.malformed(side, why))?;
+            let table = self.sort(&record, wanted).map_err(|why| pages.malformed(side, why))?;
+            if let Some((name, root, sql)) = table {
+                let is_same = |table: &&Table| table.sql == sql && old.format == self.format;
+                let layout = match old.tables.get(&name).filter(is_same) {
+                    Some(table) => table.layout.clone(),
+                    None => parse(pages, side, name.clone(), sql.clone()).await?.into(),
+                };
+                let table = Table { name: name.clone(), sql, root, layout };
+                if self.tables.insert(name.clone(), table).is_some() {
+                    return Err(pages.malformed(side, format!("it has two tables named {name:?}")));
+                }
+            }
             walk.advance();
         }
         Ok(())
     }
 
-    /// Takes one row of the schema table.
-    fn add(&mut self, record: &[u8], wanted: &Tables, old: &Self) -> Result<(), String> {
+    /// Takes one row of the schema table, and gives it back if it is a wanted table's.
+    fn sort(&mut self, record: &[u8], wanted: &Tables) -> Result<Option<Entry>, String> {
         let values: Option<Vec<_>> = Fields::of(record).and_then(|fields| {
             fields.take(5).map(|field| Some(field?.value(self.format.encoding))).collect()
         });
@@ -114,13 +129,13 @@ impl Schema {
                 if kind == "index" =>
             {
                 self.other_roots.push((root - 1) as PageNo);
-                return Ok(());
+                return Ok(None);
             }
             Some([Value::Text(kind), ..]) if ["index", "view", "trigger"].contains(&&**kind) => {
-                return Ok(());
+                return Ok(None);
             }
             // A virtual table keeps its rows, if it has any, in ordinary tables.
-            Some([_, _, _, Value::Integer(0) | Value::Null, _]) => return Ok(()),
+            Some([_, _, _, Value::Integer(0) | Value::Null, _]) => return Ok(None),
             Some([_, Value::Text(name), _, Value::Integer(root @ 2..=0xFFFF_FFFF), sql]) => {
                 (name, *root, sql)
             }
@@ -128,7 +143,7 @@ impl Schema {
         };
         if !wanted.contains(name) {
             self.other_roots.push((root - 1) as PageNo);
-            return Ok(());
+            return Ok(None);
         }
         let sql = match sql {
             Value::Text(sql) => sql.into(),
@@ -136,25 +151,25 @@ impl Schema {
             Value::InvalidText(sql) => String::from_utf8_lossy(sql),
             _ => return Err(format!("table {name:?} has no statement")),
         };
-        let same =
-            old.tables.get(&**name).filter(|table| *table.sql == *sql && old.format == self.format);
-        let layout = match same {
-            Some(table) => table.layout.clone(),
-            None => Layout::parse(name, &sql, self.format)
-                .map_err(|error| {
-                    format!("SQLite cannot read the statement of table {name:?} ({error})")
-                })?
-                .into(),
-        };
-        let table = Table {
-            name: name.as_str().into(),
-            sql: sql.into(),
-            root: (root - 1) as PageNo,
-            layout,
-        };
-        match self.tables.insert(table.name.clone(), table) {
-            None => Ok(()),
-            Some(_) => Err(format!("it has two tables named {name:?}")),
-        }
+        Ok(Some((name.as_str().into(), (root - 1) as PageNo, sql.into())))
     }
+}
+
+async fn parse(pages: &Pages<'_>, side: Side, name: Arc<str>, sql: Arc<str>) -> Result<Layout> {
+    let (table, format) = (name.clone(), pages.format(side));
+    let parsed = pages.apart(move || Layout::parse(&table, &sql, format)).await?;
+    parsed.map_err(|unparsed| match unparsed {
+        Unparsed::Unreadable(error) => pages.malformed(
+            side,
+            format!("SQLite cannot read the statement of table {name:?} ({error})"),
+        ),
+        Unparsed::Refused(Refusal::TooLarge) => Error::TooLarge(format!(
+            "at LSN {}, the statement of table {name:?} takes more memory to read than this node \
+             gives one; name the other tables, or follow on from a later LSN",
+            pages.lsn(side)
+        )),
+        Unparsed::Refused(Refusal::Late | Refusal::NodeFull) => Error::Overloaded(format!(
+            "this node is too busy to read the statement of table {name:?}; try again"
+        )),
+    })
 }

@@ -88,6 +88,11 @@ impl Walk {
         self.path.last().map_or(0, |frame| frame.page)
     }
 
+    /// How many pages it is inside of.
+    pub fn depth(&self) -> usize {
+        self.path.len()
+    }
+
     /// Passes the row or the whole subtree that is next.
     #[inline]
     pub fn advance(&mut self) {

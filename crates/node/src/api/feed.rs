@@ -110,7 +110,8 @@ impl Caller {
         let looks_up =
             request.prefix.is_some() || (consumer.is_some() && request.cursors.is_empty());
         let (named, mut ticket) = (request.cursors.len(), self.admit_stream(FEED_BYTES)?);
-        ticket.grow(named * CURSOR_BYTES)?;
+        let tables_bytes = rows.as_ref().map_or(0, |rows| rows.tables.weight_bytes());
+        ticket.grow(named * CURSOR_BYTES + tables_bytes)?;
         let start = async {
             self.resume(consumer, &mut request).await?;
             check_cursors(&request)?;

@@ -2,7 +2,7 @@
 
 use fencepost_core::{Cursor, Error, Lsn, Result, Share, VolumeName};
 use fencepost_proto::{self as proto, FeedMessage, status_of};
-use fencepost_rows::Tables;
+use fencepost_rows::{Steps, Tables};
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
 use prost::Message;
@@ -36,11 +36,21 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
     let consumer = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
     let snapshots = request.cursors.iter().zip(&follow.cursors);
     let named = snapshots.filter_map(|(at, (volume, _))| Some((volume.clone(), Lsn(at.snapshot?))));
-    let rows = request.rows.as_ref().map(|filter| RowOptions {
-        tables: Tables::named(&filter.tables).restating(filter.restate),
-        reports_troubles: filter.report_troubles,
-        interleaves: filter.interleave,
-        snapshots: Snapshots { of_all: filter.snapshot, named: named.collect() },
+    let rows = request.rows.as_ref().map(|filter| {
+        let snapshots = Snapshots { of_all: filter.snapshot, named: named.collect() };
+        let options = [filter.report_troubles, filter.interleave, filter.snapshot];
+        // Clients of 0.2 have none of the options, and would drop steps as unknown fields.
+        let steps = match options.contains(&true) || !snapshots.named.is_empty() {
+            _ if filter.restate => Steps::AddedNulls,
+            true => Steps::All,
+            false => Steps::None,
+        };
+        RowOptions {
+            tables: Tables::named(&filter.tables).telling(steps),
+            reports_troubles: filter.report_troubles,
+            interleaves: filter.interleave,
+            snapshots,
+        }
     });
     Ok((follow, consumer, Wanted { detail, rows }))
 }

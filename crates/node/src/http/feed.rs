@@ -247,7 +247,11 @@ impl Encoder {
 
     fn open(&mut self, Part { volume, commit, rows, .. }: &Part) {
         let reached = self.last.as_ref().filter(|(last, _)| last == volume);
-        let before = reached.map_or(commit.lsn().previous().into(), |(_, cursor)| *cursor);
+        let before = match reached {
+            _ if commit.attributes.is_snapshot() => Cursor::default(),
+            Some((_, cursor)) => *cursor,
+            None => commit.lsn().previous().into(),
+        };
         let id_before = self.id(volume, before);
         let summary = serde_json::to_string(&Summary::new(volume, commit));
         let summary = summary.expect("a summary is text and numbers");

@@ -4,5 +4,7 @@ mod cases;
 mod catch_up;
 mod copy;
 mod damage;
+mod orders;
 mod random;
 mod rig;
+mod stale_pages;

@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 
 use fencepost_core::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::api::streams::detached_on;
 
@@ -19,15 +20,28 @@ impl Backlog {
         &self,
         work: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
+        detached_on(self.threads(), work)
+    }
+
+    /// Runs work that keeps its thread to its end, and needs the stack of one that runs SQL.
+    pub async fn run_sqlite(&self, work: impl FnOnce() + Send + 'static) {
+        // It fails only if the node is stopping, which the work's own result shows.
+        _ = AbortOnDropHandle::new(self.threads().spawn_blocking(work)).await;
+    }
+
+    fn threads(&self) -> &Handle {
         let runtime = self.0.get_or_init(|| {
+            let threads = Handle::current().metrics().num_workers().div_ceil(2);
             Builder::new_multi_thread()
-                .worker_threads(Handle::current().metrics().num_workers().div_ceil(2))
+                .worker_threads(threads)
+                .max_blocking_threads(threads + 1)
+                .thread_stack_size(fencepost_account::STACK_BYTES)
                 .thread_name("row-backlog")
                 .enable_time()
                 .build()
                 .expect("a runtime without I/O needs nothing but threads")
         });
-        detached_on(runtime.handle(), work)
+        runtime.handle()
     }
 }
 

@@ -231,8 +231,11 @@ impl Source for Database {
     async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>> {
         let (caller, volume, pages) = (self.caller.clone(), self.volume.clone(), pages.to_vec());
         let read = async move { Ok(caller.service().read(&volume, At::Lsn(lsn), &pages).await?.1) };
-        // Waiting for a task also keeps a long walk through pages in memory from holding its thread.
         detached_on(&self.runtime, read).await
+    }
+
+    async fn run_sqlite(&self, work: Box<dyn FnOnce() + Send>) {
+        self.caller.node().decoders.backlog.run_sqlite(work).await;
     }
 }
 

@@ -14,7 +14,7 @@ use fencepost_rows::{Reader, Tables};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Database, RowPart, backlog::Backlog, large_bytes};
 use crate::api::detached;
@@ -31,6 +31,8 @@ const RECENT_AGE_MAX: Duration = Duration::from_secs(2);
 const SHARED_BYTES_MAX: usize = 8 << 20;
 /// A feed gets about this much at a time.
 const RUN_BYTES: usize = 1 << 20;
+/// How long fresh commits may be decoded on the node's own threads.
+const PROMPT_TIME_MAX: Duration = Duration::from_millis(50);
 
 /// A commit's rows, as a feed holds them.
 pub enum Parts {
@@ -98,8 +100,9 @@ impl Decoded {
 }
 
 impl Weighter<Key, Group> for ByBytes {
-    fn weight(&self, _: &Key, group: &Group) -> u64 {
-        group.bytes as u64
+    fn weight(&self, (_, tables): &Key, group: &Group) -> u64 {
+        // Each decoder may have the list of the feed that started it.
+        (group.bytes + (1 + group.decoders.len()) * tables.weight_bytes()) as u64
     }
 }
 
@@ -193,12 +196,24 @@ impl Database {
                 let decode = self.clone().decode_run(decoder, commits.into());
                 run = match is_old(&commits[0]) {
                     true => decoders.backlog.run(decode).await?,
-                    false => detached(decode).await?,
+                    false => detached(self.clone().promptly(decode)).await?,
                 };
             }
             if !run.is_empty() {
                 return Ok(run);
             }
+        }
+    }
+
+    /// Starts on the node's own threads, and leaves them if it turns out to take long.
+    async fn promptly(
+        self,
+        decode: impl Future<Output = Result<Vec<Parts>>> + Send + 'static,
+    ) -> Result<Vec<Parts>> {
+        let mut decode = Box::pin(decode);
+        match timeout(PROMPT_TIME_MAX, &mut decode).await {
+            Ok(run) => run,
+            Err(_) => self.caller.node().decoders.backlog.run(decode).await,
         }
     }
 
