@@ -127,12 +127,12 @@ pub(crate) fn random_id() -> CommitId {
     CommitId::from_random(rand::random())
 }
 
-/// At least what the request's lists take on the wire.
+/// At least what the request's lists take on the wire, and what a node counts for them.
 pub(crate) fn size_bytes(request: &CommitRequest) -> usize {
     let reads = request.reads.as_ref().map_or(0, |reads| size_of_val(&reads.pages[..]));
     reads + request.writes.iter().map(write_size_bytes).sum::<usize>()
 }
 
 pub(crate) fn write_size_bytes(write: &fencepost_proto::Write) -> usize {
-    write.data.len() + 16
+    write.data.len() + size_of::<fencepost_proto::Write>() + 32
 }

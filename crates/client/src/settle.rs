@@ -84,10 +84,9 @@ pub struct Unsaved {
 
 impl Unsaved {
     pub fn into_error(self, id: CommitId, commit: Option<Commit>) -> Error {
-        // Only these speak for earlier sends too. A refusal, or an expired token, does not.
-        let is_verdict = self.last_failure.is_conflict()
-            || matches!(self.last_failure, ErrorKind::Invalid(_) | ErrorKind::TooLarge(_));
-        if self.in_doubt && !is_verdict {
+        // Only a conflict speaks for earlier sends too. Even `invalid` and `too_large` may rest on
+        // this one send, or on this node's memory.
+        if self.in_doubt && !self.last_failure.is_conflict() {
             Error::unknown(id, self.last_failure, commit)
         } else {
             self.last_failure.into()
@@ -158,4 +157,28 @@ pub async fn send_streamed(
         failed = upload => failed,
     };
     outcome.map_err(|fault| if ended { fault } else { fault.before_sending() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn once_a_send_is_in_doubt_only_a_conflict_says_that_nothing_is_saved() {
+        let code = |last_failure, in_doubt| {
+            Unsaved { last_failure, in_doubt }.into_error(CommitId::from_random(1), None).code()
+        };
+        for refusal in [ErrorKind::Invalid("stalled".into()), ErrorKind::TooLarge("here".into())] {
+            assert_eq!(code(refusal.clone(), false), refusal.code());
+            assert_eq!(code(refusal, true), "outcome_unknown");
+        }
+        assert_eq!(code(ErrorKind::Conflict { head: Lsn(2) }, true), "conflict");
+    }
+
+    #[test]
+    fn a_commit_of_very_many_small_writes_is_streamed() {
+        let write = proto::Write { page: 0, offset: Some(0), data: [1].as_slice().into() };
+        let writes = vec![write; MESSAGE_BYTES_MAX / size_of::<proto::Write>()];
+        assert!(!fits_a_message(&CommitRequest { writes, ..Default::default() }));
+    }
 }
