@@ -21,11 +21,25 @@ impl Client {
         page_count: u32,
         from: impl AsyncRead + Unpin + Send,
     ) -> Result<Lsn> {
-        let before = self.latest(volume).await?;
-        let commit = Commit::new(volume, before.lsn)?
+        self.import_on(volume, self.latest(volume).await?, page_count, from).await
+    }
+
+    /// Like [`Client::import`], but only if the head is still `before`, from [`Client::latest`]. So
+    /// an import that is tried again replaces no commit that got in since its first try.
+    pub async fn import_on(
+        &self,
+        volume: &str,
+        before: Head,
+        page_count: u32,
+        from: impl AsyncRead + Unpin + Send,
+    ) -> Result<Lsn> {
+        let mut commit = Commit::new(volume, before.lsn)?
             .page_count(page_count)
             .note(Origin::IMPORT_NOTE)
             .origin(Origin::Import);
+        if before.page_count > 0 {
+            commit = commit.base_checksum(before.checksum);
+        }
         let parts = futures::stream::try_unfold((from, 0), async |(mut from, first)| {
             let end = page_count.min(first + (PART_BYTES / PAGE_BYTES) as u32);
             if first == end {

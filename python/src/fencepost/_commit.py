@@ -2,10 +2,20 @@
 
 import secrets
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from ._errors import Conflict, Error, OutcomeUnknown, Unavailable, Unreachable
+from . import _sqlite_file
+from ._errors import (
+    Conflict,
+    Error,
+    Invalid,
+    NoSuchVolume,
+    OutcomeUnknown,
+    Unavailable,
+    Unreachable,
+)
 from ._nodes import Node, Nodes
 from ._values import MESSAGE_PAGES_MAX, PAGE_BYTES, in_messages
 from .v1 import fencepost_pb2 as pb
@@ -69,15 +79,44 @@ def plain(request: pb.CommitRequest) -> Outgoing:
 
 
 def from_file(request: pb.CommitRequest, path: Path) -> Outgoing:
-    """A commit that writes the file's first `request.page_count` pages."""
+    """A commit that writes the file as it is now. Once the file has changed, it is sent no more."""
+    path, changed = path.resolve(), f"{path} changed while it was imported; import a copy"
+    with path.open("rb", buffering=0) as file:
+        version = _sqlite_file.version(file)
+    _sqlite_file.check(path)
+    if path.stat().st_size != request.page_count * PAGE_BYTES:
+        raise Invalid(changed)
 
     def batches() -> Iterator[list[pb.Write]]:
-        with path.open("rb") as file:
+        with path.open("rb", buffering=0) as file:
             for first in range(0, request.page_count, MESSAGE_PAGES_MAX):
                 pages = range(first, min(first + MESSAGE_PAGES_MAX, request.page_count))
-                yield [pb.Write(page=page, data=file.read(PAGE_BYTES)) for page in pages]
+                file.seek(first * PAGE_BYTES)
+                writes = [pb.Write(page=page, data=file.read(PAGE_BYTES)) for page in pages]
+                if _sqlite_file.version(file) != version:
+                    raise OSError(changed)
+                yield writes
 
-    return Outgoing(request.volume, request.id, lambda node: _stream(node, request, batches()))
+    def send_once(node: Node) -> pb.CommitReply:
+        try:
+            return _stream(node, request, batches())
+        except _Unreadable:
+            # An earlier sending can only be the commit just after the base.
+            after = pb.LogRequest(volume=request.volume, after=request.base, limit=1)
+            with suppress(NoSuchVolume):
+                for event in node.call("Log", after, pb.LogReply).events:
+                    if event.id == request.id:
+                        return pb.CommitReply(lsn=event.state.lsn)
+                    conflict = Conflict(f"another commit to {request.volume} got in first")
+                    conflict.head = event.state.lsn
+                    raise conflict from None
+            raise
+
+    return Outgoing(request.volume, request.id, send_once)
+
+
+class _Unreadable(Error):
+    """A sending has ended for its file's sake, and saved nothing."""
 
 
 def _stream(
@@ -99,5 +138,5 @@ def _stream(
         return node.upload("CommitStream", parts(), pb.CommitReply)
     except Error:
         if unreadable:
-            raise Error(f"the file cannot be read: {unreadable[0]}") from unreadable[0]
+            raise _Unreadable(f"the file cannot be read: {unreadable[0]}") from unreadable[0]
         raise

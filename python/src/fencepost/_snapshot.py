@@ -45,13 +45,13 @@ class Snapshot:
         target = Path(path).resolve()
         if target.exists() and not target.is_file():
             raise Invalid(f"{target} is not a regular file")
-        if journal := _sqlite_file.live_journal(target):
-            raise Invalid(f"SQLite would apply {journal} to the new file; choose another name")
+        _sqlite_file.check_replaceable(target)
         with tempfile.TemporaryDirectory(dir=target.parent, prefix=".fencepost-") as folder:
             partial = Path(folder, target.name)
             self._nodes.insist(lambda node: self._download(node, partial))
             if target.exists():
                 shutil.copymode(target, partial)
+            _sqlite_file.check_replaceable(target)
             partial.replace(target)
 
     def _pages_of(self, reply: pb.ReadReply) -> Iterable[bytes]:

@@ -1,6 +1,10 @@
 """Tells a SQLite file whose bytes alone would not be its database on a volume."""
 
+import os
+import sqlite3
+from contextlib import closing
 from pathlib import Path
+from typing import BinaryIO
 
 from ._errors import Invalid
 from ._values import PAGE_BYTES
@@ -9,14 +13,24 @@ _MAGIC = b"SQLite format 3\0"
 # The page size, then two bytes that are 1 with a rollback journal and 2 in WAL mode.
 _FIT = _MAGIC + PAGE_BYTES.to_bytes(2, "big") + b"\1\1"
 _HEADER_BYTES = 100
+# So much of a journal is zeroed when its transaction ends.
+_JOURNAL_HEADER_BYTES = 28
+
+
+def version(file: BinaryIO) -> tuple[object, ...]:
+    """Differs once the file has changed. SQLite's header also tells where times are coarse."""
+    facts = os.fstat(file.fileno())
+    file.seek(0)
+    return facts.st_ino, facts.st_size, facts.st_mtime_ns, file.read(_HEADER_BYTES)
 
 
 def check(path: Path) -> None:
     """Refuses a database that is not whole, or that would not work as a volume."""
-    header = _start(path, _HEADER_BYTES)
+    with path.open("rb") as file:
+        header = file.read(_HEADER_BYTES)
     if not header.startswith(_MAGIC):
         return
-    if not header.startswith(_FIT) or live_journal(path):
+    if not header.startswith(_FIT) or any(_has_data(log, 1) for log in _journals(path)):
         raise Invalid(
             f"the SQLite database {path} is in WAL mode, has a live journal, or has pages of "
             f"another size than {PAGE_BYTES} bytes; use `fencepost import`"
@@ -26,15 +40,45 @@ def check(path: Path) -> None:
     size = path.stat().st_size
     if size < counted * PAGE_BYTES or size % PAGE_BYTES:
         raise Invalid(f"the SQLite database {path} is truncated: it ends after {size} bytes")
+    if _is_being_written(path):
+        raise Invalid(f"a program has {path} locked for writing; import it afterwards")
 
 
-def live_journal(path: Path) -> Path | None:
-    """A file beside `path` that SQLite would apply to the database when it opens it."""
-    journals = (Path(f"{path.resolve()}{suffix}") for suffix in ("-wal", "-journal"))
-    # A spent journal is empty, or has had its start zeroed.
-    return next((file for file in journals if file.is_file() and any(_start(file, 1))), None)
+def check_replaceable(path: Path) -> None:
+    """Refuses to replace a database whose journal SQLite would apply to the new file.
+
+    That includes an empty -wal and a -journal that is only begun, which a program may still fill.
+    """
+    wal, journal = _journals(path)
+    if wal.exists() or _has_data(journal, _JOURNAL_HEADER_BYTES):
+        raise Invalid(
+            f"SQLite would apply {wal if wal.exists() else journal} to the new file; close the old "
+            "one's programs, or choose another name"
+        )
 
 
-def _start(path: Path, size: int) -> bytes:
-    with path.open("rb") as file:
-        return file.read(size)
+def _is_being_written(path: Path) -> bool:
+    """With the journal modes MEMORY and OFF, only the lock tells of pages that are not committed.
+
+    SQLite is asked, as the system would not tell of a lock that this very process holds.
+    """
+    try:
+        uri = f"{path.resolve().as_uri()}?mode=ro"
+        with closing(sqlite3.connect(uri, uri=True, timeout=0)) as db:
+            db.execute("PRAGMA schema_version")
+    except sqlite3.DatabaseError as error:
+        return "locked" in str(error)
+    return False
+
+
+def _journals(path: Path) -> list[Path]:
+    return [Path(f"{path.resolve()}{suffix}") for suffix in ("-wal", "-journal")]
+
+
+def _has_data(path: Path, size: int) -> bool:
+    """A spent journal is gone, is empty, or has had its start zeroed."""
+    try:
+        with path.open("rb") as file:
+            return any(file.read(size))
+    except FileNotFoundError:
+        return False

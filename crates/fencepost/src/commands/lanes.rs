@@ -8,7 +8,7 @@ use fencepost_consumers::LanePlan;
 use fencepost_core::Shard;
 use fencepost_engine::Tuning;
 
-use super::store_options::StoreOptions;
+use super::{output::show_setting, store_options::StoreOptions};
 
 // The variables differ from a node's, or a look at the settings from its shell would change them.
 #[derive(clap::Args)]
@@ -44,19 +44,24 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let plan = LanePlan::update(&store, change).await?;
     let show = |name, set: Option<u32>, default: f64| match set {
-        Some(value) => println!("{name}: {value}"),
-        None => println!("{name}: default ({default}, unless the nodes have --{name})"),
+        Some(value) => format!("{name}: {value}"),
+        None => format!("{name}: default ({default}, unless the nodes have --{name})"),
     };
-    show("min-lanes", plan.min_lanes.map(|lanes| lanes.get().into()), 1.0);
-    show("lane-rate", plan.lane_rate.map(NonZeroU32::get), Tuning::default().lane_aim);
+    let mut lines = vec![
+        show("min-lanes", plan.min_lanes.map(|lanes| lanes.get().into()), 1.0),
+        show("lane-rate", plan.lane_rate.map(NonZeroU32::get), Tuning::default().lane_aim),
+    ];
     if let Some((bytes_per_s, _)) = plan.link_bytes_per_s {
         let mb = bytes_per_s / 1_000_000;
-        println!("Lanes are kept smaller, as their links have been full with {mb} MB a second.");
+        lines.push(format!(
+            "Lanes are kept smaller, as their links have been full with {mb} MB a second."
+        ));
     }
     for (hub, _) in &plan.shunned {
-        println!("{hub} is chosen last, as it has been slower than the other hubs.");
+        lines.push(format!("{hub} is chosen last, as it has been slower than the other hubs."));
     }
-    Ok(())
+    let is_changed = args.min_lanes.is_some() || args.lane_rate.is_some() || args.forget;
+    show_setting(&lines.join("\n"), is_changed)
 }
 
 fn min_lanes(text: &str) -> anyhow::Result<Setting<NonZeroU8>> {

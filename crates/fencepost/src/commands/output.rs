@@ -9,11 +9,13 @@ use serde_json::Value;
 pub struct Output {
     pub json: bool,
     pub bytes: BufWriter<StdoutLock<'static>>,
+    /// Why printing has failed, if the work goes on without it. Nothing more is printed then.
+    failure: Option<io::Error>,
 }
 
 impl Output {
     pub fn new(json: bool) -> Self {
-        Self { json, bytes: BufWriter::with_capacity(1 << 16, io::stdout().lock()) }
+        Self { json, bytes: BufWriter::with_capacity(1 << 16, io::stdout().lock()), failure: None }
     }
 
     /// Prints one of two forms of a result.
@@ -24,9 +26,39 @@ impl Output {
         }
     }
 
-    pub fn flush(&mut self) -> io::Result<()> {
-        self.bytes.flush()
+    /// Prints the result of a change that is made. A failure to print is only a warning, as a
+    /// command that fails says that it changed nothing.
+    pub fn receipt(&mut self, json: Value, text: impl Display) {
+        self.or_go_on(|out| out.result(|| json, &text));
+        if let Some(error) = self.failure() {
+            _ = writeln!(io::stderr(), "Warning: cannot print this result ({error}): {text}");
+        }
     }
+
+    /// Prints in the middle of work that must not stop half done.
+    pub fn or_go_on(&mut self, print: impl FnOnce(&mut Self) -> io::Result<()>) {
+        if self.failure.is_none() {
+            self.failure = print(self).and_then(|()| self.flush()).err();
+        }
+    }
+
+    /// Why [`Output::or_go_on`] has left something out, unless its reader had had enough.
+    pub fn failure(&self) -> Option<&io::Error> {
+        self.failure.as_ref().filter(|error| error.kind() != io::ErrorKind::BrokenPipe)
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        if self.failure.is_none() { self.bytes.flush() } else { Ok(()) }
+    }
+}
+
+/// Prints a setting of the store, which the command may just have changed.
+pub fn show_setting(text: &str, is_changed: bool) -> anyhow::Result<()> {
+    if is_changed {
+        Output::new(false).receipt(Value::Null, text);
+        return Ok(());
+    }
+    unless_pipe_closed(writeln!(io::stdout(), "{text}").map_err(Into::into))
 }
 
 /// A reader that has had enough, such as `head`, is no failure.

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use clap::builder::BoolishValueParser;
 use fencepost_consumers::{retention, set_retention};
 
-use super::{store_options::StoreOptions, token::lifetime};
+use super::{output::show_setting, store_options::StoreOptions, token::lifetime};
 
 /// Less is more likely a slip, such as 6m for six months, and what expires is gone for good.
 const USUAL_MIN: Duration = Duration::from_secs(24 * 3600);
@@ -43,14 +43,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         set_retention(&store, keep).await?;
     }
-    match retention(&store).await? {
-        None => println!("Retention is off: all history is kept."),
-        Some(keep) => println!(
+    let keep = match args.keep {
+        Some(Setting(keep)) => keep,
+        None => retention(&store).await?,
+    };
+    let text = match keep {
+        None => "Retention is off: all history is kept.".into(),
+        Some(keep) => format!(
             "History is kept for {}, and for as long as a named consumer has yet to handle it.",
             spelled(keep)?
         ),
-    }
-    Ok(())
+    };
+    show_setting(&text, args.keep.is_some())
 }
 
 fn setting(text: &str) -> anyhow::Result<Setting> {

@@ -92,6 +92,11 @@ async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
     }
     let state = |lsn| service.head(&volume, At::Lsn(lsn));
     let (from, to) = try_join(state(base), state(lsn)).await?;
+    if to.deleted {
+        let why =
+            format!("{volume} was deleted at LSN {lsn}; restore an earlier LSN, or delete it");
+        return Err(Error::Invalid(why));
+    }
     let writes = changed(service, &volume, from, to).await?;
     let writes = writes.chain(regrown(service, &volume, from, to));
     let changes = service.upload(&volume, writes.boxed()).await?;

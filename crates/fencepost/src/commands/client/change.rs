@@ -72,7 +72,8 @@ impl Run for Write {
             client.transact(&volume, write).await?.lsn
         };
         let text = format_args!("Wrote page {page} of {volume} at LSN {lsn}.");
-        Ok(out.result(|| json!({"volume": volume, "lsn": lsn}), text)?)
+        out.receipt(json!({"volume": volume, "lsn": lsn}), text);
+        Ok(())
     }
 }
 
@@ -103,7 +104,11 @@ impl Run for Restore {
         };
         // A restore follows its base directly.
         let (base, undone) = (lsn.previous(), lsn.previous().since(past));
-        let undo = format!("fencepost restore {volume} --lsn {base}");
+        // The restore is saved, so a failure to look only leaves the usual advice.
+        let undo = match client.snapshot(&volume, At::Lsn(base)).await {
+            Ok(undone) if undone.head().deleted => format!("fencepost delete {volume}"),
+            _ => format!("fencepost restore {volume} --lsn {base}"),
+        };
         let effect = match undone {
             0 => "That undid no commit.".into(),
             1 => format!("That undid 1 commit. To get it back: {undo}"),
@@ -111,8 +116,10 @@ impl Run for Restore {
         };
         let text =
             format_args!("Restored {volume} to its state at LSN {past}, as LSN {lsn}. {effect}");
-        let fields = || json!({"volume": volume, "lsn": lsn, "restored": past, "base": base, "undone": undone});
-        Ok(out.result(fields, text)?)
+        let fields =
+            json!({"volume": volume, "lsn": lsn, "restored": past, "base": base, "undone": undone});
+        out.receipt(fields, text);
+        Ok(())
     }
 }
 
@@ -127,6 +134,7 @@ impl Run for Delete {
         let lsn = client.delete(&volume).await?;
         let undo = format!("fencepost restore {volume} --lsn {}", lsn.previous());
         let text = format_args!("Deleted {volume} at LSN {lsn}. To bring it back: {undo}");
-        Ok(out.result(|| json!({"volume": volume, "lsn": lsn}), text)?)
+        out.receipt(json!({"volume": volume, "lsn": lsn}), text);
+        Ok(())
     }
 }

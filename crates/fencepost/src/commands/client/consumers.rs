@@ -28,9 +28,8 @@ impl Run for Args {
             ensure!(!consumers.is_empty(), "there is no consumer {name}");
             if self.remove {
                 client.remove_consumer(name).await?;
-                return Ok(
-                    out.result(|| json!({"removed": name}), format_args!("Removed {name}."))?
-                );
+                out.receipt(json!({"removed": name}), format_args!("Removed {name}."));
+                return Ok(());
             }
             let rows = consumers[0].positions.iter().map(|at| {
                 [

@@ -2,7 +2,7 @@
 
 use std::fs::{File, Permissions};
 use std::io::{BufWriter, IsTerminal, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -56,25 +56,42 @@ impl Run for Args {
             pages(page_count),
             ByteSize(size_bytes(&snapshot))
         );
-        Ok(out.result(|| json!({"volume": volume, "lsn": lsn, "page_count": page_count}), text)?)
+        out.receipt(json!({"volume": volume, "lsn": lsn, "page_count": page_count}), text);
+        Ok(())
     }
 }
 
 async fn replace(snapshot: &Snapshot, path: &Path) -> Result<()> {
-    if let Some(journal) = sqlite_file::live_journal(path) {
-        bail!("SQLite would apply {} to the new file; choose another name", journal.display());
-    }
+    // This only spares a copy in vain. What counts is the look just before the rename.
+    refuse(sqlite_file::live_journal(path))?;
     // A link keeps pointing at the file, and a file keeps its permissions.
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let folder = path.parent().context("that is not a file's name")?;
     ensure!(folder.is_dir(), "there is no folder {}", folder.display());
-    let mode = path.metadata().map_or(Permissions::from_mode(0o666), |old| old.permissions());
+    let old = path.metadata().ok();
+    let mode = Permissions::from_mode(if old.is_some() { 0o600 } else { 0o666 });
     let mut builder = tempfile::Builder::new();
     let mut file = builder.prefix(".fencepost-export-").permissions(mode).tempfile_in(folder)?;
     copy(snapshot, file.as_file_mut()).await?;
+    if let Some(old) = old {
+        // Only root may give a file away, and others may choose among their own groups.
+        _ = fchown(&file, Some(old.uid()), None);
+        _ = fchown(&file, None, Some(old.gid()));
+        // The umask cuts a mode that is given when a file is made.
+        file.as_file().set_permissions(old.permissions())?;
+    }
     file.as_file().sync_all()?;
+    refuse(sqlite_file::journal_in_use(&path))?;
     file.persist(&path)?;
     Ok(File::open(folder)?.sync_all()?)
+}
+
+fn refuse(journal: Option<PathBuf>) -> Result<()> {
+    let Some(journal) = journal else { return Ok(()) };
+    bail!(
+        "SQLite would apply {} to the new file; close the old one's programs, or choose another name",
+        journal.display()
+    )
 }
 
 async fn copy(snapshot: &Snapshot, to: impl Write) -> Result<()> {

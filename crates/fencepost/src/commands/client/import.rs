@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use fencepost::{Bytes, Client, ErrorKind, Lsn, PAGE_BYTES, VolumeName, limits::PAGES_MAX};
+use fencepost::{Bytes, Client, ErrorKind, Head, Lsn, PAGE_BYTES, VolumeName, limits::PAGES_MAX};
 use serde_json::json;
 use tokio_util::io::StreamReader;
 
@@ -29,12 +29,14 @@ pub struct Args {
 impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
         let Self { volume, file: path } = self;
+        // Before a pipe is read, which may take long, and once for all sendings.
+        let before = client.latest(volume.as_str()).await?;
         let source =
             Source::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let page_count = source.page_count(&path)?;
         let mut sends = 1;
         let lsn = loop {
-            match source.send(client, volume.as_str(), page_count).await? {
+            match source.send(client, volume.as_str(), before, page_count).await? {
                 Err(error)
                     if matches!(error.kind(), ErrorKind::Unavailable(_)) && sends < SENDS_MAX =>
                 {
@@ -48,17 +50,20 @@ impl Run for Args {
         let size = ByteSize(source.as_opened.len());
         let mut text =
             format!("Imported {} ({size}) into {volume} at LSN {lsn}.", pages(page_count));
-        if lsn.previous() != Lsn::EMPTY {
+        if before.lsn != Lsn::EMPTY && !before.deleted {
             let undo = format!("fencepost restore {volume} --lsn {}", lsn.previous());
             text += &format!(" That replaced its content. To bring it back: {undo}");
         }
-        Ok(out.result(|| json!({"volume": volume, "lsn": lsn, "page_count": page_count}), text)?)
+        out.receipt(json!({"volume": volume, "lsn": lsn, "page_count": page_count}), text);
+        Ok(())
     }
 }
 
 struct Source {
     file: File,
     as_opened: Metadata,
+    /// Its first bytes then. SQLite counts its commits there, however coarse the file's times are.
+    start: Vec<u8>,
     /// Whether it is a copy of what came from a pipe or from standard input.
     is_spooled: bool,
 }
@@ -71,16 +76,15 @@ impl Source {
             true => spool(File::open(path)?)?,
             false => File::open(path)?,
         };
-        Ok(Self { as_opened: file.metadata()?, file, is_spooled })
+        Ok(Self { as_opened: file.metadata()?, start: start_of(&file)?, file, is_spooled })
     }
 
     fn page_count(&self, path: &Path) -> Result<u32> {
         let name = if path == "-" { "standard input".into() } else { path.to_string_lossy() };
         let size = self.as_opened.len();
-        let mut start = [0; sqlite_file::HEADER_BYTES];
-        let start_bytes = self.file.read_at(&mut start, 0)?;
         ensure!(size <= VOLUME_BYTES_MAX, "{name} is larger than a volume's limit of 2 GiB");
-        sqlite_file::check(Some(path).filter(|_| !self.is_spooled), &start[..start_bytes], size)?;
+        sqlite_file::check(Some(path).filter(|_| !self.is_spooled), &self.start, size)?;
+        self.check_unchanged().with_context(|| format!("cannot read {name}"))?;
         ensure!(
             size.is_multiple_of(PAGE_BYTES as u64),
             "{name} has {size} bytes, which is not a multiple of the page size, {PAGE_BYTES}; \
@@ -95,6 +99,7 @@ impl Source {
         &self,
         client: &Client,
         volume: &str,
+        before: Head,
         page_count: u32,
     ) -> Result<fencepost::Result<Lsn>> {
         let bar = progress_bar(self.as_opened.len())?;
@@ -104,21 +109,39 @@ impl Source {
             self.chunk(offset)
         });
         let reader = StreamReader::new(futures::stream::iter(chunks));
-        Ok(client.import(volume, page_count, reader).await)
+        Ok(client.import_on(volume, before, page_count, reader).await)
     }
 
     fn chunk(&self, offset: u64) -> io::Result<Bytes> {
         let mut chunk = vec![0; CHUNK_BYTES.min(self.as_opened.len() - offset) as usize];
         self.file.read_exact_at(&mut chunk, offset)?;
-        let now = self.file.metadata()?;
-        if (now.len(), now.modified()?) != (self.as_opened.len(), self.as_opened.modified()?) {
-            return Err(io::Error::other("the file changed while it was read; import a copy"));
-        }
+        self.check_unchanged()?;
         if offset == 0 {
             sqlite_file::leave_wal_mode(&mut chunk);
         }
         Ok(chunk.into())
     }
+
+    fn check_unchanged(&self) -> io::Result<()> {
+        if sqlite_file::is_being_written(&self.file, &self.start) {
+            let why = "another program has the database locked for writing; import it afterwards";
+            return Err(io::Error::other(why));
+        }
+        let (now, then) = (self.file.metadata()?, &self.as_opened);
+        if (now.len(), now.modified()?) != (then.len(), then.modified()?)
+            || start_of(&self.file)? != self.start
+        {
+            return Err(io::Error::other("the file changed while it was read; import a copy"));
+        }
+        Ok(())
+    }
+}
+
+fn start_of(file: &File) -> io::Result<Vec<u8>> {
+    let mut start = vec![0; sqlite_file::HEADER_BYTES];
+    let bytes = file.read_at(&mut start, 0)?;
+    start.truncate(bytes);
+    Ok(start)
 }
 
 /// A commit states its size first, so a pipe is read to its end before anything is sent.

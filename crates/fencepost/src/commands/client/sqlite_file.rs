@@ -5,6 +5,7 @@ use std::{fs::File, io::Read};
 
 use anyhow::{Result, bail};
 use fencepost::PAGE_BYTES;
+use rustix::process::{Flock, FlockType, fcntl_getlk};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 /// Two header bytes that are 2 in WAL mode, and 1 with a rollback journal.
@@ -14,6 +15,11 @@ const PAGE_COUNT: usize = 28;
 const CHANGE_COUNTERS: [usize; 2] = [24, 92];
 /// How much of a file's start the functions here need.
 pub const HEADER_BYTES: usize = 100;
+/// SQLite's readers share a lock on these bytes, and a writer locks them before it changes the file.
+const SHARED_LOCK_START: u64 = (1 << 30) + 2;
+const SHARED_LOCK_BYTES: u64 = 510;
+/// So much of a journal is zeroed when its transaction ends.
+const JOURNAL_HEADER_BYTES: u64 = 28;
 
 /// Refuses a database that is not whole or would not work as a volume, and says what to import
 /// instead. The file has `size` bytes, and no `path` if it came from a pipe.
@@ -83,19 +89,39 @@ pub fn stamp(start: &mut [u8], counter: u32, page_count: u32) {
     }
 }
 
+/// Whether the file may have pages of a transaction that is not committed. With the journal modes
+/// `MEMORY` and `OFF`, only the lock tells. This takes none, so it never fails the file's program.
+pub fn is_being_written(file: &File, start: &[u8]) -> bool {
+    let (start_byte, length) = (SHARED_LOCK_START, SHARED_LOCK_BYTES);
+    let reader = Flock { start: start_byte, length, ..FlockType::ReadLock.into() };
+    // On a file system without locks, SQLite has none either.
+    start.starts_with(MAGIC) && fcntl_getlk(file, &reader).is_ok_and(|rival| rival.is_some())
+}
+
 /// A file beside `path` that SQLite would apply to the database when it opens it.
 pub fn live_journal(path: &Path) -> Option<PathBuf> {
-    let path = path.canonicalize().unwrap_or_else(|_| path.into());
-    let journals = ["-wal", "-journal"].map(|suffix| {
-        let mut name = path.clone().into_os_string();
-        name.push(suffix);
-        PathBuf::from(name)
-    });
     // A spent journal is empty, or has had its start zeroed.
-    journals.into_iter().find(|journal| {
-        let mut first = [0];
-        File::open(journal).and_then(|mut file| file.read_exact(&mut first)).is_ok() && first != [0]
-    })
+    ["-wal", "-journal"].map(|end| beside(path, end)).into_iter().find(|file| has_data(file, 1))
+}
+
+/// The same, or one that a program may still fill: an empty `-wal`, or a `-journal` that is begun.
+pub fn journal_in_use(path: &Path) -> Option<PathBuf> {
+    let [wal, journal] = ["-wal", "-journal"].map(|end| beside(path, end));
+    let journal = Some(journal).filter(|journal| has_data(journal, JOURNAL_HEADER_BYTES));
+    Some(wal).filter(|wal| wal.exists()).or(journal)
+}
+
+fn beside(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.canonicalize().unwrap_or_else(|_| path.into()).into_os_string();
+    name.push(suffix);
+    name.into()
+}
+
+/// Whether the file has anything but zeros in its first bytes.
+fn has_data(path: &Path, bytes: u64) -> bool {
+    let mut start = Vec::new();
+    _ = File::open(path).and_then(|file| file.take(bytes).read_to_end(&mut start));
+    start.iter().any(|byte| *byte != 0)
 }
 
 fn shell_word(text: &str) -> String {

@@ -52,10 +52,11 @@ impl Run for Args {
         }
         let (volume, (first, last)) = (self.volume, self.commits.into_inner());
         let commits = if first == last { first.to_string() } else { format!("{first}-{last}") };
-        Ok(out.result(
-            || json!({"volume": volume, "first": first, "last": last}),
+        out.receipt(
+            json!({"volume": volume, "first": first, "last": last}),
             format_args!("Skipped LSN {commits} of {volume}, and recorded the gap."),
-        )?)
+        );
+        Ok(())
     }
 }
 

@@ -1,0 +1,143 @@
+"""Imports and exports while others use the file or the volume."""
+
+import os
+import socket
+import sqlite3
+import threading
+from contextlib import ExitStack, closing, suppress
+
+import pytest
+
+import fencepost
+
+LARGE = 24 << 20
+
+
+@pytest.fixture
+def relay(cluster):
+    """Starts a relay to a node. It calls `midway` once 1 MiB has passed in one direction, and holds
+    the rest back until that returns. If it returns true, that connection is cut."""
+
+    def start(midway):
+        passed, listener = 0, stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+
+        def pump(source, target):
+            nonlocal passed
+            with suppress(OSError):
+                while data := source.recv(1 << 16):
+                    before, passed = passed, passed + len(data)
+                    if before < 1 << 20 <= passed and midway():
+                        break
+                    target.sendall(data)
+            for end in source, target:
+                with suppress(OSError):
+                    end.shutdown(socket.SHUT_RDWR)
+
+        def accept():
+            with suppress(OSError):
+                while True:
+                    near = stack.enter_context(listener.accept()[0])
+                    far = socket.create_connection(("127.0.0.1", cluster.nodes[0].port))
+                    for way in (near, stack.enter_context(far)), (far, near):
+                        threading.Thread(target=pump, args=way, daemon=True).start()
+
+        threading.Thread(target=accept, daemon=True).start()
+        stack.callback(listener.shutdown, socket.SHUT_RDWR)
+        return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+    with ExitStack() as stack:
+        yield start
+
+
+@pytest.fixture
+def client(cluster):
+    with fencepost.Client(cluster.urls) as client:
+        yield client
+
+
+@pytest.fixture
+def large(tmp_path):
+    (path := tmp_path / "large").write_bytes(os.urandom(LARGE))
+    return path
+
+
+def sell(client, volume):
+    return client.commit(volume, 0, [fencepost.Write(0, b"s" * 4096)])
+
+
+def test_an_import_that_is_sent_again_replaces_no_commit_that_got_in_first(
+    commands, client, volume, relay, large, cluster
+):
+    nodes = f"{relay(lambda: sell(client, volume))},{cluster.urls[1]}"
+    code, printed = commands.run("import", volume, large, "--node", nodes)
+    assert (code, client.head(volume).lsn) == (1, 1), printed
+
+
+def test_an_import_replaces_no_commit_that_got_in_while_its_pipe_was_read(commands, client, volume):
+    with commands.start("import", volume, "-") as importer:
+        # More than a pipe holds, so the command is reading by now.
+        importer.stdin.write("x" * (2 << 20))
+        sell(client, volume)
+        printed = importer.communicate()
+    assert (importer.returncode, client.head(volume).lsn) == (1, 1), printed
+
+
+def test_pages_of_an_open_transaction_are_not_imported(commands, client, volume, tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
+        db.executescript("""PRAGMA journal_mode = MEMORY; PRAGMA cache_size = 1;
+            CREATE TABLE t AS SELECT zeroblob(400000) a;
+            BEGIN; UPDATE t SET a = randomblob(400000)""")
+        code, printed = commands.run("import", volume, path)
+        assert code == 1 and "locked for writing" in printed
+        with pytest.raises(fencepost.Invalid, match="locked for writing"):
+            client.import_file(volume, path)
+        db.commit()
+        assert commands.run("import", volume, path)[0] == 0
+
+
+def test_python_imports_no_file_that_changes_meanwhile(client, volume, relay, large):
+    def change():
+        with large.open("r+b") as file:
+            file.write(b"changed")
+
+    with fencepost.Client(relay(change)) as slow, pytest.raises(fencepost.Error, match="changed"):
+        slow.import_file(volume, large)
+    with pytest.raises(fencepost.NoSuchVolume):
+        client.head(volume)
+
+
+def test_settling_an_import_never_sends_another_file(client, volume, relay, large):
+    with fencepost.Client(relay(lambda: True), timeout=0) as cut:
+        with pytest.raises(fencepost.OutcomeUnknown) as unknown:
+            cut.import_file(volume, large)
+        large.write_bytes(os.urandom(LARGE + 4096))
+        with pytest.raises(fencepost.OutcomeUnknown, match="changed"):
+            unknown.value.settle()
+        sell(client, volume)
+        with pytest.raises(fencepost.Conflict):
+            unknown.value.settle()
+
+
+@pytest.mark.parametrize("way", ["command", "python"])
+@pytest.mark.parametrize("opening", ["PRAGMA journal_mode = WAL", "BEGIN"])
+def test_an_export_keeps_a_file_that_a_program_starts_to_write(
+    commands, client, volume, relay, large, tmp_path, way, opening
+):
+    client.import_file(volume, large)
+    with closing(sqlite3.connect(path := tmp_path / "shop.db", check_same_thread=False)) as db:
+        db.execute("CREATE TABLE t(a)")
+        node = relay(lambda: not db.executescript(f"{opening}; INSERT INTO t VALUES (1)"))
+        if way == "command":
+            assert commands.run("export", volume, path, "--node", node)[0] == 1
+        else:
+            with fencepost.Client(node) as slow, pytest.raises(fencepost.Invalid):
+                slow.snapshot(volume).export(path)
+        assert path.stat().st_size < LARGE
+
+
+def test_an_export_keeps_the_old_files_mode(commands, client, volume, tmp_path):
+    sell(client, volume)
+    (path := tmp_path / "copy").touch()
+    path.chmod(0o666)
+    assert commands.run("export", volume, path)[0] == 0
+    assert path.stat().st_mode & 0o777 == 0o666
