@@ -8,6 +8,7 @@ mod draft;
 pub mod file;
 pub mod header;
 mod schema;
+pub mod words;
 
 pub use draft::Draft;
 pub use schema::{Schema, root_page};

@@ -10,6 +10,9 @@ use super::output::{json_text, printable, unless_pipe_closed};
 
 /// The exit code of a commit that may or may not be saved.
 const EXIT_UNKNOWN: i32 = 3;
+/// The error's name and the exit code if SQL has run to its end, and its results cannot be printed.
+pub const OUTPUT_LOST: &str = "output_lost";
+const EXIT_OUTPUT_LOST: i32 = 4;
 
 /// An error of the HTTP face.
 #[derive(Debug, thiserror::Error)]
@@ -89,7 +92,11 @@ impl Connect {
         } else {
             eprintln!("Error: {}", printable(&message));
         }
-        std::process::exit(if code == "outcome_unknown" { EXIT_UNKNOWN } else { 1 })
+        std::process::exit(match code {
+            "outcome_unknown" => EXIT_UNKNOWN,
+            OUTPUT_LOST => EXIT_OUTPUT_LOST,
+            _ => 1,
+        })
     }
 }
 

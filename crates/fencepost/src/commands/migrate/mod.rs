@@ -1,8 +1,11 @@
 //! `fencepost migrate`: runs scripts on many volumes, once on each.
 
+mod folder;
+mod index;
 mod script;
 mod shop;
 mod step;
+mod transactions;
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
@@ -14,8 +17,8 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 
 use super::connect::{Connect, Refusal, error_code};
-use super::output::{Output, printable, unless_pipe_closed};
-use super::sql::stream::{PATIENCE, Stream};
+use super::output::{Output, printable};
+use super::sql::stream::{Nodes, Stream};
 use shop::Shop;
 use step::Step;
 
@@ -46,12 +49,12 @@ pub fn run(args: Args) -> Result<()> {
     args.connect.block_on(async |client| {
         let scripts = script::load(&args.scripts)?;
         let (steps, volumes) = (Step::all(&scripts), args.volumes(client).await?);
-        let (http, nodes) = (args.connect.http(PATIENCE)?, args.connect.urls()?);
+        let nodes = Nodes::new(&args.connect)?;
         let mut report = Report::new(volumes.len(), args.connect.json)?;
         let (builds, bar) = (Semaphore::new(args.builds.into()), report.bar.clone());
         let migrate = async |volume: VolumeName| {
             let mut shop = Shop {
-                stream: Stream::over(http.clone(), nodes.clone(), volume.clone()),
+                stream: Stream::new(nodes.clone(), volume.clone()),
                 volume: volume.as_str(),
                 client,
                 builds: &builds,
@@ -65,7 +68,7 @@ pub fn run(args: Args) -> Result<()> {
         };
         let mut outcomes = stream::iter(volumes).map(migrate).buffer_unordered(args.at_once.into());
         while let Some((volume, outcome)) = outcomes.next().await {
-            report.add(&volume, &outcome)?;
+            report.add(&volume, &outcome);
         }
         report.finish()
     })
@@ -102,7 +105,7 @@ impl Report {
         Ok(Self { out: Output::new(json), bar, counts })
     }
 
-    fn add(&mut self, volume: &VolumeName, outcome: &Result<bool>) -> Result<()> {
+    fn add(&mut self, volume: &VolumeName, outcome: &Result<bool>) {
         let state = match outcome {
             Ok(true) => "migrated",
             Ok(false) => "current",
@@ -119,14 +122,13 @@ impl Report {
             text = format!("{text}: {}", printable(&message));
             (line["error"], line["message"]) = (error_code(error).into(), message.into());
         }
-        self.print(line, text)
+        self.print(line, text);
     }
 
     /// The work goes on if nobody reads about it, so that exit code 0 always means that it is done.
-    fn print(&mut self, line: serde_json::Value, text: String) -> Result<()> {
+    fn print(&mut self, line: serde_json::Value, text: String) {
         let Self { out, bar, .. } = self;
-        let printed = bar.suspend(|| out.result(|| line, text).and_then(|()| out.flush()));
-        unless_pipe_closed(printed.map_err(Into::into))
+        bar.suspend(|| out.receipt(line, text));
     }
 
     fn finish(mut self) -> Result<()> {
@@ -136,7 +138,7 @@ impl Report {
         let text = format!(
             "{migrated} migrated, {current} already current, {failed} failed, {unknown} unknown."
         );
-        self.print(json!(self.counts), text)?;
+        self.print(json!(self.counts), text);
         let message = format!(
             "{} of {} volumes are not known to be current; it is safe to run the command again",
             failed + unknown,

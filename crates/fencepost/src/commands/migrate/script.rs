@@ -1,12 +1,15 @@
 //! Reads scripts, and makes of each the statements of one transaction.
 
 use std::collections::HashSet;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 
-use crate::commands::sql::control::Control;
-use crate::commands::sql::text::{is_blank, split, starts_with, tokens, unquoted};
+use super::{folder, index, transactions::Transactions};
+use crate::commands::output::printable;
+use crate::commands::sql::text::Splitter;
 
 /// A script travels in one request, whose body has at most 16 MiB.
 const SCRIPT_BYTES_MAX: u64 = 8 << 20;
@@ -19,40 +22,29 @@ pub struct Script {
     /// Without the script's own `BEGIN`, `COMMIT` and `PRAGMA foreign_keys`.
     pub statements: Vec<String>,
     pub foreign_keys: bool,
+    /// Whether it is one of a folder's, which also has the scripts that ran before.
+    pub is_of_folder: bool,
 }
 
 /// The scripts in the order given. A folder stands for its `.sql` files, ordered by name.
 pub fn load(paths: &[PathBuf]) -> Result<Vec<Script>> {
     let (mut scripts, mut names) = (Vec::new(), HashSet::new());
     for path in paths {
-        for file in files(path).with_context(|| format!("cannot read {}", path.display()))? {
-            let script = Script::read(&file).with_context(|| file.display().to_string())?;
+        let files = if path.is_dir() { folder::files(path) } else { Ok(vec![path.clone()]) };
+        for file in files.with_context(|| format!("cannot read {}", path.display()))? {
+            let shown = file.display().to_string();
+            let script = Script::read(&file).with_context(|| shown.clone())?;
             ensure!(names.insert(script.name.clone()), "two scripts are named {}", script.name);
-            scripts.push(script);
+            if script.statements.is_empty() {
+                let shown = printable(&shown);
+                _ = writeln!(io::stderr(), "Warning: {shown} has no statement, and is left out");
+                continue;
+            }
+            scripts.push(Script { is_of_folder: file != *path, ..script });
         }
     }
+    ensure!(!scripts.is_empty(), "there is no statement to run");
     Ok(scripts)
-}
-
-fn files(path: &Path) -> Result<Vec<PathBuf>> {
-    if !path.is_dir() {
-        return Ok(vec![path.into()]);
-    }
-    let mut files: Vec<_> =
-        path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
-    files.retain(|file| file.extension().is_some_and(|end| end.eq_ignore_ascii_case("sql")));
-    ensure!(!files.is_empty(), "the folder has no .sql file");
-    // So that 2-stock comes before 10-prices.
-    files.sort_by_cached_key(|file| {
-        let name = name_of(file);
-        let digits = name.find(|c: char| !c.is_ascii_digit()).unwrap_or(name.len());
-        (name[..digits].parse::<u128>().unwrap_or(u128::MAX), name)
-    });
-    Ok(files)
-}
-
-fn name_of(file: &Path) -> String {
-    file.file_stem().unwrap_or_default().to_string_lossy().to_lowercase()
 }
 
 impl Script {
@@ -61,45 +53,82 @@ impl Script {
         ensure!(facts.is_file(), "a script must be a file, as it is known by the file's name");
         ensure!(facts.len() <= SCRIPT_BYTES_MAX, "a script has at most 8 MiB");
         let text = String::from_utf8(std::fs::read(file)?).ok().filter(|text| !text.contains('\0'));
-        Self::parse(name_of(file), &text.context("a script must be text in UTF-8")?)
+        Self::parse(folder::name_of(file), &text.context("a script must be text in UTF-8")?)
     }
 
     fn parse(name: String, text: &str) -> Result<Self> {
         let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
-        let mut last = String::new();
-        let mut all = split(&mut last, &text);
-        all.extend((!is_blank(&last)).then_some(last));
+        check_only_goes_up(&text)?;
+        let mut splitter = Splitter::default();
+        let mut all = splitter.push(&text);
+        all.extend(splitter.finish()?);
         let words = all.iter().map(|sql| Vec::from_iter(tokens(sql).filter(|token| *token != ";")));
         let words = words.map(|words| words.join("\0")).collect::<Vec<_>>().join("\0;\0");
         let checksum = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(words.as_bytes()));
 
-        let (mut statements, mut is_open) = (Vec::new(), false);
+        let (mut statements, mut transactions) = (Vec::new(), Transactions::default());
         // The setting now, and those under which statements change rows.
         let (mut foreign_keys, mut settings) = (true, HashSet::new());
+        let mut runs_without_keys = false;
         for sql in all {
-            match (Control::of(&sql), foreign_keys_set_by(&sql)?) {
-                (Some(Control::RollBack), _) => bail!("a script cannot have a ROLLBACK"),
-                (Some(Control::Commit), _) => is_open = false,
-                (Some(Control::Begin), _) if starts_with(&sql, &["BEGIN"]) => is_open = true,
-                (_, Some(setting)) => foreign_keys = setting,
-                _ if starts_with(&sql, &["VACUUM"]) => {
-                    bail!("a script is one transaction, in which SQLite allows no VACUUM")
-                }
-                _ => {
-                    settings.extend(changes_rows(&sql).then_some(foreign_keys));
-                    statements.push(sql);
-                }
+            ensure!(
+                !starts_with(&sql, &["VACUUM"]),
+                "a script is one transaction, in which SQLite allows no VACUUM"
+            );
+            if let Some(setting) = set_by(&sql, "foreign_keys") {
+                foreign_keys = setting.context("foreign_keys is ON or OFF")?;
+            } else if let Some(sql) = transactions.join(sql)? {
+                settings.extend(changes_rows(&sql).then_some(foreign_keys));
+                runs_without_keys |= !foreign_keys && starts_with(&sql, &["ALTER"]);
+                statements.push(sql);
             }
         }
-        ensure!(!is_open, "the script ends inside a transaction; is its COMMIT missing?");
-        ensure!(!statements.is_empty(), "the script has no statement");
+        ensure!(
+            !transactions.is_open(),
+            "the script ends inside a transaction; is a RELEASE or its COMMIT missing?"
+        );
         ensure!(
             settings.len() < 2,
             "the script changes rows with foreign keys both on and off, which one transaction \
              cannot do; make two scripts of it"
         );
-        Ok(Self { name, checksum, statements, foreign_keys: !settings.contains(&false) })
+        let foreign_keys = settings.into_iter().next().unwrap_or(!runs_without_keys);
+        check_last_indexes(&statements)?;
+        Ok(Self { name, checksum, statements, foreign_keys, is_of_folder: false })
     }
+}
+
+/// goose, dbmate and sql-migrate keep what takes a migration back in its file, below a comment.
+fn check_only_goes_up(text: &str) -> Result<()> {
+    let markers = [&["+goose", "down"][..], &["+migrate", "down"], &["migrate:down"]];
+    let mut rest = text;
+    while let Some((line, below)) = rest.split_once('\n') {
+        if let Some(comment) = line.trim().strip_prefix("--").map(str::to_ascii_lowercase) {
+            let words = Vec::from_iter(comment.split_whitespace());
+            ensure!(
+                !markers.iter().any(|marker| words.starts_with(marker))
+                    || tokens(below).all(|token| token == ";"),
+                "the statements below `{}` would take the migration back; remove them",
+                line.trim()
+            );
+        }
+        rest = below;
+    }
+    Ok(())
+}
+
+/// Each of these is compiled alone, so a name that comes twice would show only with one saved.
+fn check_last_indexes(statements: &[String]) -> Result<()> {
+    let others = statements.iter().rposition(|sql| !index::is_index(sql));
+    let mut names = HashSet::new();
+    for sql in &statements[others.map_or(0, |last| last + 1)..] {
+        let name = index::name(sql);
+        ensure!(
+            names.insert(name.clone()) || index::may_exist(sql),
+            "the script makes the index {name} twice"
+        );
+    }
+    Ok(())
 }
 
 fn changes_rows(sql: &str) -> bool {
@@ -107,25 +136,27 @@ fn changes_rows(sql: &str) -> bool {
     verbs.iter().any(|verb| starts_with(sql, &[verb])) || starts_with(sql, &["DROP", "TABLE"])
 }
 
-/// The name of a pragma, in lower case, and its argument.
+/// The name of a pragma, and its argument, in lower case. `None` also if more words follow, as when
+/// a semicolon is missing: SQLite must get to see those.
 pub fn pragma(sql: &str) -> Option<(String, Option<String>)> {
-    let words = tokens(sql).filter(|token| !["=", "(", ")", ";"].contains(token));
-    let words = Vec::from_iter(words.take(5).map(|word| unquoted(word).to_ascii_lowercase()));
-    match &words[..] {
-        [verb, ..] if verb != "pragma" => None,
-        [_, _, dot, name, rest @ ..] if dot == "." => Some((name.clone(), rest.first().cloned())),
-        [_, name, rest @ ..] => Some((name.clone(), rest.first().cloned())),
+    let words = Vec::from_iter(tokens(sql).filter(|token| *token != ";").take(8));
+    let (name, rest) = match &words[..] {
+        _ if !starts_with(sql, &["PRAGMA"]) => return None,
+        [_, _, ".", name, rest @ ..] | [_, name, rest @ ..] => (name, rest),
+        _ => return None,
+    };
+    let plain = |word| unquoted(word).to_ascii_lowercase();
+    match rest {
+        [] => Some((plain(name), None)),
+        ["=", value] | ["(", value, ")"] => Some((plain(name), Some(plain(value)))),
         _ => None,
     }
 }
 
-fn foreign_keys_set_by(sql: &str) -> Result<Option<bool>> {
-    match pragma(sql) {
-        Some((name, Some(value))) if name == "foreign_keys" => match value.as_str() {
-            "on" | "1" | "true" | "yes" => Ok(Some(true)),
-            "off" | "0" | "false" | "no" => Ok(Some(false)),
-            _ => bail!("foreign_keys is ON or OFF, not {value}"),
-        },
-        _ => Ok(None),
-    }
+/// If the statement sets this pragma, whether to on. That is `None` if it is neither on nor off.
+pub fn set_by(sql: &str, name: &str) -> Option<Option<bool>> {
+    let value = pragma(sql).filter(|(set, _)| set == name)?.1?;
+    let is_one_of = |words: [&str; 4]| words.contains(&value.as_str());
+    let is_on = is_one_of(["on", "1", "true", "yes"]);
+    Some((is_on || is_one_of(["off", "0", "false", "no"])).then_some(is_on))
 }

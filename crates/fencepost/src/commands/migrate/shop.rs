@@ -9,19 +9,23 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost::Client;
 use fencepost_aside::{Job, Stop, build_index};
+use fencepost_dbfile::words::tokens;
 use fencepost_sql::hrana::{self, Stmt, StmtResult, Value};
 use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
 
-use super::step::{Step, checked_table};
+use super::step::{Due, Step, checked_table, literal};
+use super::{folder::folded, index};
 use crate::commands::connect::{Refusal, error_code};
-use crate::commands::sql::stream::Stream;
+use crate::commands::sql::stream::{Stream, may_pass};
 
 /// In a volume of up to 8 MiB, an index is an ordinary transaction of about a tenth of a second.
 const SMALL_PAGES_MAX: i64 = 2048;
 /// How often a build starts, if changes of the schema or the like keep overtaking it.
 const BUILDS_MAX: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(250);
+/// A request has room for the JSON of so many statements. More travel as texts.
+const BATCH_STATEMENTS_MAX: usize = 50_000;
 
 pub struct Shop<'a> {
     pub volume: &'a str,
@@ -31,7 +35,7 @@ pub struct Shop<'a> {
     pub builds: &'a Semaphore,
     pub bar: &'a ProgressBar,
     pub steps: &'a [Step<'a>],
-    /// How long one step is tried while nodes fail.
+    /// How long one step is tried from its first failure on.
     pub timeout: Duration,
     /// Whether the volume was found by its prefix. If it is gone by now, it must stay gone.
     pub was_listed: bool,
@@ -40,113 +44,158 @@ pub struct Shop<'a> {
 impl Shop<'_> {
     /// Returns whether any step was missing.
     pub async fn migrate(&mut self) -> Result<bool> {
-        let (mut first_missing, mut since, mut is_in_doubt) = (None, Instant::now(), false);
-        let mut reached = 0;
+        let (mut reached, mut failures) = (None, Failures::default());
         loop {
             let error = match self.next_step().await {
-                Ok(None) => return Ok(first_missing.is_some()),
-                Ok(Some(next)) => {
-                    first_missing.get_or_insert(next);
-                    if std::mem::replace(&mut reached, next) != next {
-                        (since, is_in_doubt) = (Instant::now(), false);
+                Ok(None) => return Ok(reached.is_some()),
+                Ok(Some(due)) => {
+                    if reached.replace(due.at) != Some(due.at) {
+                        failures = Failures::default();
                     }
-                    let name = &self.steps[next].script.name;
-                    match self.apply(next).await.with_context(|| name.clone()) {
-                        Ok(())
-                            if next + 1 == self.steps.len()
-                                && self.steps[next].index().is_none() =>
-                        {
-                            return Ok(true);
-                        }
-                        Ok(()) => continue,
+                    let step = &self.steps[due.at];
+                    match self.apply(&due).await.with_context(|| step.script.name.clone()) {
+                        Ok(true) if due.at + 1 == self.steps.len() => return Ok(true),
+                        Ok(_) => continue,
                         Err(error) => error,
                     }
                 }
                 Err(error) => error,
             };
             let code = error_code(&error);
-            is_in_doubt |= code == "outcome_unknown";
-            let may_pass =
-                ["outcome_unknown", "unavailable", "overloaded", "conflict"].contains(&code);
-            if !may_pass || since.elapsed() >= self.timeout {
+            failures.count += 1;
+            failures.leave_doubt |= code == "outcome_unknown";
+            // One node that hangs can use up all the time, so each gets a try.
+            let is_over = failures.first.get_or_insert_with(Instant::now).elapsed() >= self.timeout
+                && failures.count >= self.stream.node_count();
+            if is_over || !(may_pass(code) || code == "conflict") {
                 // Whatever ends the tries, an earlier one may still be saved.
                 let unknown = || refusal("outcome_unknown", &format!("{error:#}"));
-                return Err(if is_in_doubt { unknown() } else { error });
+                return Err(if failures.leave_doubt { unknown() } else { error });
             }
-            self.stream.prefer_next_node();
             tokio::time::sleep(PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 
     /// The first step that the volume lacks.
-    async fn next_step(&mut self) -> Result<Option<usize>> {
-        let (results, error) = self
-            .read([
-                "SELECT count(*) FROM sqlite_schema",
-                "SELECT name, step, checksum FROM fencepost_migrations",
-            ])
-            .await?;
-        if let Some(error) = error.filter(|error| !error.message.contains("no such table")) {
+    async fn next_step(&mut self) -> Result<Option<Due>> {
+        let queries = [
+            "SELECT count(*) FROM sqlite_schema",
+            "SELECT name, step, checksum FROM fencepost_migrations",
+        ];
+        let (results, error) = self.read(queries.map(|sql| Stmt::new(sql, true))).await?;
+        if let Some(error) = error
+            && (results.is_empty() || !error.message.contains("no such table"))
+        {
             bail!(error.message);
         }
-        let is_empty = matches!(results[0].rows[0].values[..], [Value::Integer { value: 0 }]);
+        let is_empty = integer(results.first()) == Some(0);
         ensure!(!(is_empty && self.was_listed), "the volume has no tables, or was deleted");
-        let mut has = vec![false; self.steps.len()];
-        for row in results.iter().skip(1).flat_map(|result| &result.rows) {
+        let rows = results.get(1).map_or(&[][..], |result| &result.rows);
+        // For each step, its name as the record spells it. Then the scripts that are not among ours.
+        let (mut has, mut others) = (vec![None; self.steps.len()], Vec::new());
+        for row in rows {
             let [
-                Value::Text { value: name },
+                Value::Text { value: spelled },
                 Value::Integer { value: number },
                 Value::Text { value: checksum },
             ] = &row.values[..]
             else {
                 bail!("the table fencepost_migrations has a row that this command did not write");
             };
+            let name = folded(spelled);
+            if !self.steps.iter().any(|step| step.script.name == name) {
+                others.push((spelled, checksum));
+            }
             for (step, has) in self.steps.iter().zip(&mut has) {
-                if *step.script.name == **name {
+                if step.script.name == name {
                     ensure!(
                         *step.script.checksum == **checksum,
                         "{name} has changed since it ran here; put the change in a script with a new name"
                     );
-                    *has |= step.number == *number;
+                    *has = has.or((step.number == *number).then_some(spelled));
                 }
             }
         }
-        Ok(has.iter().position(|has| !has))
+        let lacking = self.steps.iter().zip(&has).filter(|(_, has)| has.is_none());
+        for script in lacking.map(|(step, _)| step.script).filter(|script| script.is_of_folder) {
+            if let Some((old, _)) = others.iter().find(|(_, sum)| ***sum == *script.checksum) {
+                let name = &script.name;
+                bail!(
+                    "{name} has run here as {old}; give it that name back, or to run it again, name \
+                     its file instead of the folder"
+                );
+            }
+        }
+        Ok(has.iter().position(Option::is_none).map(|at| {
+            let before = at.checked_sub(1);
+            let before = before.and_then(|at| Some((has[at]?.to_string(), self.steps[at].number)));
+            Due { at, before, rows: rows.len() }
+        }))
+    }
+
+    /// Whether the volume is known to be elsewhere now, by this command's work or by another's.
+    async fn has_left(&mut self, due: &Due) -> bool {
+        self.next_step().await.is_ok_and(|next| next.is_none_or(|next| next.at != due.at))
     }
 
     async fn read(
         &mut self,
-        queries: [&str; 2],
+        queries: impl IntoIterator<Item = Stmt>,
     ) -> Result<(Vec<StmtResult>, Option<hrana::Error>)> {
-        let read = self.stream.once(queries.map(|sql| Stmt::new(sql, true))).await;
-        read.map_err(|error| match error_code(&error) {
-            "outcome_unknown" => refusal("unavailable", "the node's answer was lost"),
+        self.stream.once(queries).await.map_err(|error| match error_code(&error) {
+            "outcome_unknown" => refusal("unavailable", &format!("no answer to a read: {error}")),
             _ => error,
         })
     }
 
-    async fn apply(&mut self, at: usize) -> Result<()> {
-        match self.steps[at].index() {
-            Some(sql) if self.is_long_build(sql).await? => self.build_aside(at, sql).await,
-            _ => self.transact(at).await,
+    /// Returns whether the step is known to be saved. If not, the record tells.
+    async fn apply(&mut self, due: &Due) -> Result<bool> {
+        let step = &self.steps[due.at];
+        // Only before any of the script is saved, as it could not be mended later.
+        let own = step.statements.iter().filter(|_| step.number == 1).map(String::as_str);
+        for sql in own.chain(step.to_compile()) {
+            if let Some(function) = index::rounding(sql) {
+                bail!(
+                    "SQLite's versions differ in how {function}() rounds, so tills would miss rows; \
+                     index a stored value, or a whole number, in: {}",
+                    excerpt(sql)
+                );
+            }
+        }
+        match step.index() {
+            Some(sql) if self.is_long_build(step, sql).await? => {
+                self.build_aside(due, sql).await.map(|()| false)
+            }
+            _ => self.transact(due).await,
         }
     }
 
-    /// Not if the statement is wrong, or does nothing by its `IF NOT EXISTS`.
-    async fn is_long_build(&mut self, sql: &str) -> Result<bool> {
-        let (results, _) = self.read(["PRAGMA page_count", &format!("EXPLAIN {sql}")]).await?;
-        let [size, program] = &results[..] else { return Ok(false) };
-        let makes_tree = |row: &hrana::Row| matches!(&row.values[1], Value::Text { value } if &**value == "CreateBtree");
-        let is_large =
-            matches!(size.rows[0].values[0], Value::Integer { value } if value > SMALL_PAGES_MAX);
-        Ok(is_large && program.rows.iter().any(makes_tree))
+    /// Not if the statement does nothing by its `IF NOT EXISTS`. Fails if the script has a mistake.
+    async fn is_long_build(&mut self, step: &Step<'_>, sql: &str) -> Result<bool> {
+        let size = format!(
+            "SELECT page_count FROM pragma_page_count WHERE NOT EXISTS \
+             (SELECT 1 FROM sqlite_schema WHERE name = {} COLLATE NOCASE)",
+            literal(&index::name(sql))
+        );
+        let all = Vec::from_iter([sql].into_iter().chain(step.to_compile()));
+        let compiled = all.iter().map(|sql| Stmt::new(format!("EXPLAIN {sql}"), false));
+        let (results, error) =
+            self.read([Stmt::new(size, true)].into_iter().chain(compiled)).await?;
+        let is_large = integer(results.first()).is_some_and(|pages| pages > SMALL_PAGES_MAX);
+        match (error, all.get(results.len().wrapping_sub(1))) {
+            // A transaction would first build the index, for as long as it may.
+            (Some(error), Some(later)) if is_large && results.len() > 1 => {
+                Err(failure(&error, Some(later)))
+            }
+            (error, _) => Ok(is_large && error.is_none()),
+        }
     }
 
-    async fn build_aside(&mut self, at: usize, sql: &str) -> Result<()> {
+    async fn build_aside(&mut self, due: &Due, sql: &str) -> Result<()> {
         let (_permit, mut builds) = (self.builds.acquire().await?, 0);
         // Another copy of the command may have got there first.
-        while self.next_step().await? == Some(at) {
-            let also = self.steps[at].record(self.steps[..at].last(), self.was_listed).into();
+        while self.next_step().await?.is_some_and(|next| next.at == due.at) {
+            let also = self.steps[due.at].record(due, self.was_listed).into();
             let (bar, volume, mut commits) = (self.bar.clone(), self.volume.to_owned(), 0);
             bar.set_message(format!("{volume}: sorting an index"));
             let on_commit = Box::new(move |_, _| {
@@ -159,37 +208,80 @@ impl Shop<'_> {
             match error.downcast_ref() {
                 Some(Stop::Unfit(_)) => {
                     let failed = |cause| anyhow::Error::context(cause, error.to_string());
-                    return self.transact(at).await.map_err(failed);
+                    return self.transact(due).await.map(drop).map_err(failed);
                 }
                 Some(Stop::Overtaken(_)) if builds < BUILDS_MAX => {}
-                _ if self.next_step().await.is_ok_and(|next| next != Some(at)) => break,
+                _ if self.has_left(due).await => break,
                 _ => return Err(error.context(excerpt(sql))),
             }
         }
         Ok(())
     }
 
-    async fn transact(&mut self, at: usize) -> Result<()> {
-        let step = &self.steps[at];
-        let record = step.record(self.steps[..at].last(), self.was_listed);
+    async fn transact(&mut self, due: &Due) -> Result<bool> {
+        let step = &self.steps[due.at];
         let foreign_keys = format!("PRAGMA foreign_keys = {}", u8::from(step.script.foreign_keys));
-        let opening = [foreign_keys, "BEGIN IMMEDIATE".into()].into_iter().chain(record);
-        let mut batch = Vec::from_iter(opening.map(|sql| Stmt::new(sql, false)));
-        let (opened, body) = (batch.len(), step.body());
-        batch.extend(body.iter().map(|(sql, _)| Stmt::new(sql, false)));
-        batch.extend(["COMMIT", "PRAGMA foreign_keys = ON"].map(|sql| Stmt::new(sql, false)));
-        let (results, Some(error)) = self.stream.once(batch).await? else { return Ok(()) };
+        let mut all = vec![foreign_keys, "BEGIN IMMEDIATE".into()];
+        all.extend(step.record(due, self.was_listed));
+        let (opened, (body, written)) =
+            (all.len(), step.body().into_iter().unzip::<_, _, Vec<_>, Vec<_>>());
+        all.extend(body);
+        all.extend([step.check_record(due), "COMMIT".into(), "PRAGMA foreign_keys = ON".into()]);
+        if all.len() > BATCH_STATEMENTS_MAX {
+            return self.transact_as_text(due, &all).await;
+        }
+        let batch = all.into_iter().map(|sql| Stmt::new(sql, false));
+        let (results, Some(error)) = self.stream.once(batch).await? else { return Ok(true) };
         if results.len() + 1 == opened && error.code.starts_with("SQLITE_CONSTRAINT") {
             return Err(refusal("conflict", "the record of migrations changed meanwhile"));
         }
-        let failed = results.len().checked_sub(opened).and_then(|at| Some(body.get(at)?.1));
-        Err(match failed {
-            Some(sql) if checked_table(sql).is_some() => {
-                anyhow!("foreign_key_check found rows that refer to nothing ({})", error.message)
-            }
-            Some(sql) => anyhow!("{}, in: {}", error.message, excerpt(sql)),
-            None => anyhow!(error.message),
-        })
+        ensure!(
+            results.len() != opened + written.len(),
+            "the script drops or changes fencepost_migrations, so scripts would run again; take \
+             that out, and have your schema tool ignore the table"
+        );
+        let failed = results.len().checked_sub(opened).and_then(|at| written.get(at));
+        Err(failure(&error, failed.copied()))
+    }
+
+    /// The answer does not say which statement has failed, and a parameter would pass for NULL.
+    async fn transact_as_text(&mut self, due: &Due, all: &[String]) -> Result<bool> {
+        let has_parameter =
+            |sql| tokens(sql).any(|token| token.starts_with(['?', ':', '@', '$', '#']));
+        if let Some(sql) = all.iter().find(|sql| has_parameter(sql)) {
+            bail!("a parameter has no value, in: {}", excerpt(sql));
+        }
+        match self.stream.once_as_text(all).await? {
+            None => Ok(true),
+            Some(_) if self.has_left(due).await => Ok(false),
+            Some(error) => Err(failure(&error, None)),
+        }
+    }
+}
+
+/// Those of one step.
+#[derive(Default)]
+struct Failures {
+    count: usize,
+    first: Option<Instant>,
+    leave_doubt: bool,
+}
+
+/// The result's first value.
+fn integer(result: Option<&StmtResult>) -> Option<i64> {
+    match result?.rows.first()?.values.first()? {
+        Value::Integer { value } => Some(*value),
+        _ => None,
+    }
+}
+
+fn failure(error: &hrana::Error, statement: Option<&str>) -> anyhow::Error {
+    match statement {
+        Some(sql) if checked_table(sql).is_some() => {
+            anyhow!("foreign_key_check found rows that refer to nothing ({})", error.message)
+        }
+        Some(sql) => anyhow!("{}, in: {}", error.message, excerpt(sql)),
+        None => anyhow!(error.message.clone()),
     }
 }
 

@@ -1,7 +1,9 @@
 //! The steps of a script, and the row that records each in the volume.
 
+use fencepost_dbfile::words::starts_with;
+
+use super::index::is_index;
 use super::script::{Script, pragma};
-use crate::commands::sql::text::starts_with;
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS fencepost_migrations(
   name TEXT NOT NULL, step INTEGER NOT NULL, checksum TEXT NOT NULL, time TEXT NOT NULL,
@@ -12,6 +14,14 @@ const EXISTED: &str = "EXISTS (SELECT 1 FROM sqlite_schema WHERE name != 'fencep
 /// Makes `PRAGMA foreign_key_check` fail, where by itself it only lists rows.
 const CHECK_KEYS: &str = "UPDATE fencepost_migrations SET checksum = NULL
   WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check(?))";
+
+/// The first step that a volume lacks, and what its record then had.
+pub struct Due {
+    pub at: usize,
+    /// The step before, by its name as it is spelled there, and its number.
+    pub before: Option<(String, i64)>,
+    pub rows: usize,
+}
 
 /// What one commit does, and one row records.
 pub struct Step<'a> {
@@ -53,15 +63,19 @@ impl<'a> Step<'a> {
     /// Later steps are compiled too, so that a mistake in one shows before any of the script is saved.
     pub fn body(&self) -> Vec<(String, &'a str)> {
         let own = self.statements.iter().map(|sql| (statement(sql), sql.as_str()));
-        let later = self.later.iter().filter(|_| self.number == 1);
-        own.chain(later.map(|sql| (format!("EXPLAIN {sql}"), sql.as_str()))).collect()
+        own.chain(self.to_compile().map(|sql| (format!("EXPLAIN {sql}"), sql))).collect()
+    }
+
+    /// The later steps' statements, if this is the script's first step.
+    pub fn to_compile(&self) -> impl Iterator<Item = &'a str> {
+        self.later.iter().filter(|_| self.number == 1).map(String::as_str)
     }
 
     /// Statements that insert the step's row. They fail if it is there, or if a restore has taken
     /// back the step before, or if a volume that `must_exist` has been deleted.
-    pub fn record(&self, before: Option<&Self>, must_exist: bool) -> [String; 2] {
-        let is_due = before.map_or(if must_exist { EXISTED } else { "1" }.into(), |before| {
-            let (name, step) = (literal(&before.script.name), before.number);
+    pub fn record(&self, due: &Due, must_exist: bool) -> [String; 2] {
+        let is_due = due.before.as_ref().map_or(if must_exist { EXISTED } else { "1" }.into(), |(name, step)| {
+            let name = literal(name);
             format!(
                 "EXISTS (SELECT 1 FROM fencepost_migrations WHERE (name, step) = ({name}, {step}))"
             )
@@ -69,19 +83,25 @@ impl<'a> Step<'a> {
         let (name, step, checksum) =
             (literal(&self.script.name), self.number, &self.script.checksum);
         let insert = format!(
-            "INSERT INTO fencepost_migrations VALUES ({name}, {step}, \
+            "INSERT INTO fencepost_migrations(name, step, checksum, time) VALUES ({name}, {step}, \
              CASE WHEN {is_due} THEN '{checksum}' END, strftime('%Y-%m-%dT%H:%M:%SZ'))"
         );
         [CREATE.into(), insert]
     }
+
+    /// Fails if the script has dropped or emptied the record, after which scripts would run again.
+    pub fn check_record(&self, due: &Due) -> String {
+        let (name, step, rows) = (literal(&self.script.name), self.number, due.rows);
+        format!(
+            "INSERT INTO fencepost_migrations(name, step, checksum, time) SELECT NULL, 0, '', '' \
+             WHERE (SELECT count(*) FROM fencepost_migrations) <= {rows} OR NOT EXISTS \
+             (SELECT 1 FROM fencepost_migrations WHERE (name, step) = ({name}, {step}))"
+        )
+    }
 }
 
-fn literal(text: &str) -> String {
+pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
-}
-
-fn is_index(sql: &str) -> bool {
-    starts_with(sql, &["CREATE", "INDEX"]) || starts_with(sql, &["CREATE", "UNIQUE", "INDEX"])
 }
 
 fn statement(sql: &str) -> String {

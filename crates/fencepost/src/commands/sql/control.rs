@@ -1,6 +1,6 @@
 //! What a person who types a statement means it to do to their transaction.
 
-use super::text::tokens;
+use fencepost_dbfile::words::tokens;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Control {

@@ -4,6 +4,7 @@ pub mod control;
 pub mod stream;
 pub mod text;
 
+use std::collections::HashSet;
 use std::io::{self, BufRead, BufReader, IsTerminal, Read};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -11,11 +12,11 @@ use fencepost::VolumeName;
 use fencepost_sql::hrana::{StmtResult, Value};
 use serde_json::json;
 
-use super::connect::Connect;
+use super::connect::{Connect, OUTPUT_LOST, Refusal};
 use super::output::{Output, printable, table};
 use control::Control;
-use stream::Stream;
-use text::{is_blank, split};
+use stream::{Nodes, Stream};
+use text::Splitter;
 
 /// A script is read, and sent, in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
@@ -41,7 +42,7 @@ struct Shell {
     /// Whether a person types. A script ends at its first error.
     is_interactive: bool,
     /// The start of a statement, and whole ones that are not sent yet.
-    partial: String,
+    partial: Splitter,
     whole: Vec<String>,
     /// Whether the person's transaction is gone. What they type up to its end must not run alone.
     is_aborted: bool,
@@ -50,10 +51,10 @@ struct Shell {
 pub fn run(Args { volume, sql, connect }: Args) -> anyhow::Result<()> {
     connect.block_on(async |_| {
         let mut shell = Shell {
-            stream: Stream::new(&connect, &volume)?,
+            stream: Stream::new(Nodes::new(&connect)?, volume),
             out: Output::new(connect.json),
             is_interactive: sql.is_none() && io::stdin().is_terminal(),
-            partial: String::new(),
+            partial: Splitter::default(),
             whole: Vec::new(),
             is_aborted: false,
         };
@@ -65,7 +66,11 @@ pub fn run(Args { volume, sql, connect }: Args) -> anyhow::Result<()> {
         let closed = shell.stream.close().await;
         ran?;
         ensure!(!was_open, "the input ended inside a transaction, which was rolled back");
-        closed
+        closed?;
+        shell.out.failure().map_or(Ok(()), |error| {
+            let message = format!("all statements have run, but their results are lost: {error}");
+            Err(Refusal { code: OUTPUT_LOST.into(), message }.into())
+        })
     })
 }
 
@@ -84,8 +89,8 @@ impl Shell {
                 break;
             }
             let command = line.trim_start_matches('\u{feff}').trim().trim_end_matches(';');
-            match command.strip_prefix('.').filter(|_| is_blank(&self.partial)) {
-                None => self.whole.extend(split(&mut self.partial, &line)),
+            match command.strip_prefix('.').filter(|_| self.partial.is_idle()) {
+                None => self.whole.extend(self.partial.push(&line)),
                 Some("quit" | "exit") => break,
                 Some("tables") => self.whole.push(TABLES.into()),
                 Some("schema") => self.whole.push(SCHEMA.into()),
@@ -98,14 +103,13 @@ impl Shell {
                 self.send().await?;
             }
         }
-        let last = std::mem::take(&mut self.partial);
-        self.whole.extend((!is_blank(&last)).then_some(last));
+        self.whole.extend(std::mem::take(&mut self.partial).finish()?);
         self.send().await
     }
 
     fn prompt(&self) {
         if self.is_interactive {
-            eprint!("{}> ", if is_blank(&self.partial) { "sql" } else { "..." });
+            eprint!("{}> ", if self.partial.is_idle() { "sql" } else { "..." });
         }
     }
 
@@ -135,8 +139,7 @@ impl Shell {
 
     async fn execute(&mut self, statements: Vec<String>) -> anyhow::Result<()> {
         let (results, error) = self.stream.batch(statements).await?;
-        results.iter().try_for_each(|result| print(&mut self.out, result))?;
-        self.out.flush()?;
+        self.out.or_go_on(|out| results.iter().try_for_each(|result| print(out, result)));
         error.map_or(Ok(()), |error| bail!(error.message))
     }
 
@@ -168,7 +171,8 @@ impl Shell {
 fn print(out: &mut Output, StmtResult { cols, rows, .. }: &StmtResult) -> io::Result<()> {
     let names = || cols.iter().map(|column| column.name.as_deref().unwrap_or_default());
     if out.json {
-        let object = |row: &[Value]| names().zip(row.iter().map(as_json)).collect();
+        let keys = distinct(&Vec::from_iter(names()));
+        let object = |row: &[Value]| keys.iter().zip(row.iter().map(as_json)).collect();
         return rows.iter().try_for_each(|row| out.result(|| object(&row.values), ""));
     }
     if cols.is_empty() {
@@ -187,6 +191,16 @@ fn print(out: &mut Output, StmtResult { cols, rows, .. }: &StmtResult) -> io::Re
     let heading: Vec<_> = names().map(printable).collect();
     let cells = rows.iter().map(|row| row.values.iter().map(as_text).collect::<Vec<_>>());
     out.result(|| json!(null), table(heading.iter().map(String::as_str), cells))
+}
+
+/// An object has each key once, so a name that comes again is numbered, as SQLite does in a view.
+fn distinct(names: &[&str]) -> Vec<String> {
+    let mut taken = HashSet::<String>::from_iter(names.iter().copied().map(String::from));
+    let key = |(at, name): (usize, &&str)| match names[..at].contains(name) {
+        true => (1..).map(|n| format!("{name}:{n}")).find(|key| taken.insert(key.clone())),
+        false => Some(name.to_string()),
+    };
+    names.iter().enumerate().filter_map(key).collect()
 }
 
 fn as_json(value: &Value) -> serde_json::Value {

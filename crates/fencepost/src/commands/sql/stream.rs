@@ -1,22 +1,38 @@
 //! One stream of SQL over HTTP, through the first node that can be reached.
 
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, bail};
+use anyhow::{bail, ensure};
 use fencepost::{ErrorKind, VolumeName};
 use fencepost_sql::hrana::{
     self, Batch, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest,
     StreamResponse, StreamResult,
 };
+use reqwest::Response;
 
 use crate::commands::connect::{Connect, Refusal};
 
 /// A node answers within 10 s of getting the request.
-pub const PATIENCE: Duration = Duration::from_secs(20);
+const PATIENCE: Duration = Duration::from_secs(20);
+const TEXT_STATEMENTS_MAX: usize = 100;
+
+/// What streams share: the connections, and which node to try first.
+pub struct Nodes {
+    http: reqwest::Client,
+    urls: Vec<String>,
+    preferred: AtomicUsize,
+}
+
+impl Nodes {
+    pub fn new(connect: &Connect) -> anyhow::Result<Arc<Self>> {
+        let (http, urls) = (connect.http(PATIENCE)?, connect.urls()?);
+        Ok(Arc::new(Self { http, urls, preferred: AtomicUsize::new(0) }))
+    }
+}
 
 pub struct Stream {
-    http: reqwest::Client,
-    nodes: Vec<String>,
+    nodes: Arc<Nodes>,
     volume: VolumeName,
     baton: Option<String>,
     pub is_in_transaction: bool,
@@ -25,18 +41,12 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn new(connect: &Connect, volume: &VolumeName) -> anyhow::Result<Self> {
-        Ok(Self::over(connect.http(PATIENCE)?, connect.urls()?, volume.clone()))
+    pub fn new(nodes: Arc<Nodes>, volume: VolumeName) -> Self {
+        Self { nodes, volume, baton: None, is_in_transaction: false, must_roll_back: false }
     }
 
-    /// Many streams can share the connections of one `http`.
-    pub fn over(http: reqwest::Client, nodes: Vec<String>, volume: VolumeName) -> Self {
-        Self { http, nodes, volume, baton: None, is_in_transaction: false, must_roll_back: false }
-    }
-
-    /// For a node that accepts connections, but does not serve.
-    pub fn prefer_next_node(&mut self) {
-        self.nodes.rotate_left(1);
+    pub fn node_count(&self) -> usize {
+        self.nodes.urls.len()
     }
 
     /// Like [`Stream::batch`], in a request that also closes the stream. So a transaction that
@@ -54,6 +64,35 @@ impl Stream {
             }
             _ => bail!("that is no node's answer; check --node"),
         }
+    }
+
+    /// Like [`Stream::once`], for more statements than a batch holds. Gives only the error.
+    ///
+    /// They go in short texts, since a node takes long to cut up a long one. Texts have no
+    /// conditions, so each starts by releasing a savepoint that only the end of the last one makes.
+    pub async fn once_as_text(
+        &mut self,
+        statements: &[String],
+    ) -> anyhow::Result<Option<hrana::Error>> {
+        let (pieces, mut requests) = (statements.chunks(TEXT_STATEMENTS_MAX), Vec::new());
+        let count = pieces.len();
+        for (at, piece) in pieces.enumerate() {
+            let first = (at > 0).then(|| format!("RELEASE fencepost_{at}"));
+            let last = (at + 1 < count).then(|| format!("SAVEPOINT fencepost_{}", at + 1));
+            let all = first.iter().chain(piece).chain(&last);
+            let sql = Some(Vec::from_iter(all.map(String::as_str)).join("\n;"));
+            requests.push(StreamRequest::Sequence(hrana::SequenceStreamReq {
+                sql,
+                ..Default::default()
+            }));
+        }
+        requests.push(StreamRequest::Close(hrana::CloseStreamReq {}));
+        let results = self.send(requests).await?;
+        ensure!(results.len() > count, "that is no node's answer; check --node");
+        Ok(results.into_iter().find_map(|result| match result {
+            StreamResult::Error { error } => Some(error),
+            _ => None,
+        }))
     }
 
     /// Runs statements up to the first that fails. Gives their results, and its error.
@@ -107,27 +146,22 @@ impl Stream {
     async fn send(&mut self, requests: Vec<StreamRequest>) -> anyhow::Result<Vec<StreamResult>> {
         let request = PipelineReqBody { baton: self.baton.clone(), requests };
         self.must_roll_back |= std::mem::take(&mut self.is_in_transaction);
-        let unknown = |cause| {
-            let advice = "the node's answer was lost, so the statements may or may not be saved";
-            let message = format!("{advice}: {:#}", anyhow::Error::from(cause));
-            Refusal { code: "outcome_unknown".into(), message }
-        };
-        let mut failures = Vec::new();
-        for node in &self.nodes {
-            let url = format!("{node}/v1/volumes/{}/sql/v3/pipeline", self.volume);
-            let response = match self.http.post(url).json(&request).send().await {
+        let (Nodes { http, urls, preferred }, mut failures) = (&*self.nodes, Vec::new());
+        let first = preferred.load(Relaxed);
+        for at in (first..urls.len()).chain(0..first) {
+            let url = format!("{}/v1/volumes/{}/sql/v3/pipeline", urls[at], self.volume);
+            let answer = match http.post(url).json(&request).send().await {
                 Err(error) if error.is_connect() => {
                     failures.push(format!("{:#}", anyhow::Error::from(error)));
                     continue;
                 }
-                response => response.map_err(unknown)?,
+                response => answer(response).await,
             };
-            let (status, body) = (response.status(), response.bytes().await.map_err(unknown)?);
-            if !status.is_success() {
-                return Err(refusal(&serde_json::from_slice(&body).unwrap_or_default()));
+            if answer.as_ref().is_err_and(|refusal| may_pass(&refusal.code)) {
+                // Of all the streams that meet one failure, only the first moves on.
+                _ = preferred.compare_exchange(first, (at + 1) % urls.len(), Relaxed, Relaxed);
             }
-            let answer: PipelineRespBody =
-                serde_json::from_slice(&body).context("that is no node's answer; check --node")?;
+            let answer = answer?;
             (self.baton, self.must_roll_back) = (answer.baton, false);
             return Ok(answer.results);
         }
@@ -136,13 +170,43 @@ impl Stream {
     }
 }
 
+/// Whether an error with this code may pass by itself, or through another node.
+pub fn may_pass(code: &str) -> bool {
+    ["outcome_unknown", "unavailable", "overloaded"].contains(&code)
+}
+
 fn up_to_error(result: hrana::BatchResult) -> (Vec<StmtResult>, Option<hrana::Error>) {
     let error = result.step_errors.into_iter().flatten().next();
     (result.step_results.into_iter().flatten().collect(), error)
 }
 
-fn refusal(body: &serde_json::Value) -> anyhow::Error {
-    let message = body["message"].as_str().unwrap_or("that is no node's answer; check --node");
-    let code = body["error"].as_str().unwrap_or("invalid");
-    Refusal { code: code.into(), message: message.into() }.into()
+/// Once a request may have left, only a node can say that it saved nothing. A proxy may answer in
+/// the place of a node that has done the work, unless it turns the request itself down.
+async fn answer(response: reqwest::Result<Response>) -> Result<PipelineRespBody, Refusal> {
+    let unknown = |cause: &str| Refusal {
+        code: "outcome_unknown".into(),
+        message: format!(
+            "the node's answer was lost, so the statements may or may not be saved: {cause}"
+        ),
+    };
+    let lost = |error| unknown(&format!("{:#}", anyhow::Error::from(error)));
+    let response = response.map_err(lost)?;
+    let (status, body) = (response.status(), response.bytes().await.map_err(lost)?);
+    let foreign = format!("{status} is no node's answer; check --node");
+    if status.is_success() {
+        return serde_json::from_slice(&body).map_err(|_| unknown(&foreign));
+    }
+    let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+    let (code, message) = (body["error"].as_str(), body["message"].as_str());
+    match (status.as_u16(), code) {
+        (500, Some("damaged")) | (503, Some("unavailable")) | (504, Some("outcome_unknown")) => {}
+        // Proxies also give these two when a connection times out or ends.
+        (408 | 499, _) => return Err(unknown(&foreign)),
+        (400..500, _) => {}
+        _ => return Err(unknown(&foreign)),
+    }
+    Err(Refusal {
+        code: code.unwrap_or("invalid").into(),
+        message: message.unwrap_or(&foreign).into(),
+    })
 }

@@ -1,70 +1,87 @@
-//! Cuts SQL into statements, and a statement into words.
+//! Cuts SQL into statements.
 
+use anyhow::{Result, ensure};
+use fencepost_dbfile::words::tokens;
 use fencepost_sql::is_complete;
 
-/// Adds `text` to the start of a statement, and takes out the statements that are then whole.
-pub fn split(partial: &mut String, text: &str) -> Vec<String> {
-    let mut whole = Vec::new();
-    for piece in text.split_inclusive(';') {
-        partial.push_str(piece);
-        if piece.ends_with(';') && is_complete(partial) {
-            let statement = std::mem::take(partial);
-            whole.extend((!is_blank(&statement[..statement.len() - 1])).then_some(statement));
+/// Takes text in whole lines, and gives its statements as they end.
+#[derive(Default)]
+pub struct Splitter {
+    /// The start of a statement.
+    partial: String,
+    has_words: bool,
+    /// What ends the quotes or the comment that `partial` ends in, and where in it those start.
+    unclosed: Option<(&'static str, usize)>,
+}
+
+impl Splitter {
+    pub fn push(&mut self, mut text: &str) -> Vec<String> {
+        let mut whole = Vec::new();
+        while !text.is_empty() {
+            let piece;
+            (piece, text) = text.split_at(self.scan(text));
+            self.partial.push_str(piece);
+            if piece == ";" && self.unclosed.is_none() && self.is_whole() {
+                let Self { partial, has_words, .. } = std::mem::take(self);
+                whole.extend(has_words.then_some(partial));
+            }
         }
+        whole
     }
-    whole
-}
 
-/// Whether the text has only spaces and comments.
-pub fn is_blank(text: &str) -> bool {
-    is_complete(&format!(";{}", text.trim_start_matches('\u{feff}')))
-}
-
-/// The words and signs of a statement, without its comments. A quoted word keeps its quotes.
-pub fn tokens(mut rest: &str) -> impl Iterator<Item = &str> {
-    let is_letter = |c: char| c.is_ascii_alphanumeric() || matches!(c, '_' | '$' | '\u{80}'..);
-    std::iter::from_fn(move || {
-        loop {
-            rest = rest.trim_start_matches(|gap: char| gap.is_whitespace() || gap == '\u{feff}');
-            rest = match rest.split_at_checked(2) {
-                Some(("--", comment)) => comment.split_once('\n')?.1,
-                Some(("/*", comment)) => comment.split_once("*/")?.1,
-                _ => break,
-            };
+    /// The length of the next piece: a sign, a word, or the rest of what is unclosed.
+    fn scan(&mut self, text: &str) -> usize {
+        if let Some((closing, _)) = self.unclosed {
+            let end = text.find(closing).map(|at| at + closing.len());
+            self.unclosed = self.unclosed.filter(|_| end.is_none());
+            return end.unwrap_or(text.len());
         }
-        let end = match rest.chars().next()? {
-            '[' => rest.find(']').map(|at| at + 1),
-            quote @ ('\'' | '"' | '`') => quoted_length(rest, quote),
-            first if is_letter(first) => rest.find(|c| !is_letter(c)),
-            _ => Some(1),
-        };
-        let token;
-        (token, rest) = rest.split_at(end.unwrap_or(rest.len()));
-        Some(token)
-    })
-}
-
-/// Two quotes in a row stand for one.
-fn quoted_length(text: &str, quote: char) -> Option<usize> {
-    let mut end = 0;
-    while text[end..].starts_with(quote) {
-        end += text[end + 1..].find(quote)? + 2;
+        let pairs = [("--", "\n"), ("/*", "*/"), ("'", "'"), ("\"", "\""), ("`", "`"), ("[", "]")];
+        let pair = pairs.into_iter().find(|(opening, _)| text.starts_with(opening));
+        self.unclosed = pair.map(|(_, closing)| (closing, self.partial.len()));
+        let plain = || text.find([';', '-', '/', '\'', '"', '`', '[']).unwrap_or(text.len()).max(1);
+        let length = pair.map_or_else(plain, |(opening, _)| opening.len());
+        self.has_words |= tokens(&text[..length]).any(|token| token != ";");
+        length
     }
-    Some(end)
+
+    /// A trigger has semicolons inside. SQLite's own test of that stumbles on a byte order mark.
+    fn is_whole(&self) -> bool {
+        is_complete(&Vec::from_iter(tokens(&self.partial)).join(" "))
+    }
+
+    /// Whether no statement and no comment is under way.
+    pub fn is_idle(&self) -> bool {
+        !self.has_words && self.unclosed.is_none()
+    }
+
+    /// The last statement, if it has no semicolon. SQLite would let a comment swallow the rest.
+    pub fn finish(self) -> Result<Option<String>> {
+        if let Some((closing, start)) = self.unclosed {
+            ensure!(closing != "*/", "the SQL ends inside a comment; is its */ missing?");
+            ensure!(
+                closing != "\n" || !self.partial[start..].trim_end().contains('\r'),
+                "the SQL's lines end in CR alone, so all after a -- is a comment; save it with LF"
+            );
+        }
+        Ok(self.has_words.then_some(self.partial))
+    }
 }
 
-/// Whether the statement's first words are these, in any letter case.
-pub fn starts_with(statement: &str, words: &[&str]) -> bool {
-    let mut tokens = tokens(statement);
-    words.iter().all(|word| tokens.next().is_some_and(|token| token.eq_ignore_ascii_case(word)))
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// What a word means, without its quotes.
-pub fn unquoted(token: &str) -> String {
-    let inside = || token.get(1..token.len() - 1).unwrap_or_default();
-    match token.get(..1) {
-        Some("[") => inside().into(),
-        Some(quote @ ("'" | "\"" | "`")) => inside().replace(&quote.repeat(2), quote),
-        _ => token.into(),
+    #[test]
+    fn only_a_semicolon_outside_quotes_comments_and_triggers_ends_a_statement() {
+        let statements = [
+            "SELECT 'a'';\n;', \"b;\", `c;`, [d;], 1 - 2 / 3;",
+            " -- it's;\n/*/ ;\n' */ SELECT 2;",
+            "\n\u{feff}CREATE TRIGGER t AFTER INSERT ON a BEGIN\nSELECT 1;\nEND;",
+        ];
+        let (text, mut splitter) = (statements.concat() + ";\n-- the end", Splitter::default());
+        let found = text.split_inclusive('\n').flat_map(|line| splitter.push(line));
+        assert_eq!(Vec::from_iter(found), statements);
+        assert_eq!(splitter.finish().unwrap(), None);
     }
 }

@@ -1,0 +1,155 @@
+"""`fencepost migrate` runs all of a script once, or none of it."""
+
+import sqlite3
+import unicodedata
+from contextlib import closing
+
+import pytest
+
+import fencepost
+
+RAISE = "UPDATE prices SET cents = cents + 5;\n"
+CENTS = "SELECT cents FROM prices"
+SHOP = """CREATE TABLE kinds(id INTEGER PRIMARY KEY); INSERT INTO kinds VALUES (1);
+    CREATE TABLE prices(cents, kind REFERENCES kinds); INSERT INTO prices VALUES (100, 1)"""
+ORPHAN = f"PRAGMA defer_foreign_keys = ON; {RAISE} DELETE FROM kinds;"
+UNDEFER = "PRAGMA defer_foreign_keys = OFF;"
+
+
+@pytest.fixture
+def shop(commands):
+    commands.values(SHOP)
+    return commands
+
+
+@pytest.mark.parametrize(
+    ("script", "cause"),
+    [
+        (f"BEGIN\n{RAISE}{RAISE}COMMIT;", "semicolon missing"),
+        (f"BEGIN; {RAISE}END TRANSACTION\n{RAISE}", "semicolon missing"),
+        (f"BEGIN TRANSACTION READONLY; {RAISE}COMMIT;", "READONLY"),
+        (f"PRAGMA foreign_keys = OFF\n{RAISE}{RAISE}", "syntax error"),
+        (f"{RAISE}PRAGMA foreign_key_check(prices)\n{RAISE}", "syntax error"),
+        (f"SAVEPOINT a; SAVEPOINT b; {RAISE}RELEASE b;", "ends inside a transaction"),
+        (f"SAVEPOINT a; {RAISE}COMMIT; ROLLBACK TO a; RELEASE a;", "no open savepoint"),
+        (f"BEGIN; {ORPHAN} COMMIT; {UNDEFER}", "FOREIGN KEY"),
+        (f"BEGIN; {ORPHAN} COMMIT; BEGIN; {UNDEFER} COMMIT;", "FOREIGN KEY"),
+        (f"{ORPHAN} {UNDEFER}", "FOREIGN KEY"),
+        (f"-- +goose Up\n{RAISE}-- +goose Down\nDROP TABLE prices;", "take the migration back"),
+        (f"-- migrate:up\r\n{RAISE}-- migrate:down\r\nDROP TABLE prices", "the migration back"),
+        (f"{RAISE}/* and again\n{RAISE}", "inside a comment"),
+        (f"{RAISE}-- and again\r{RAISE}".replace("\n", "\r"), "CR alone"),
+        (f"{RAISE}CREATE INDEX i ON prices(cents); CREATE INDEX I ON prices(kind);", "i twice"),
+        (f"{RAISE}CREATE INDEX i ON prices(round(cents / 3.0, 2));", "round()"),
+        (f"{RAISE}CREATE INDEX i ON prices(kind) WHERE printf('%.2f', cents) > ''", "printf()"),
+    ],
+)
+def test_a_script_that_cannot_run_as_written_saves_nothing(shop, script, cause):
+    code, printed = shop.migrate({"1.sql": script})
+    assert (code, shop.values(CENTS)) == (1, [100]), printed
+    assert cause in printed
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"{RAISE}-- the last line has no end",
+        f"SAVEPOINT a; SAVEPOINT [B]; {RAISE}ROLLBACK TO b; {RAISE}RELEASE A;",
+        f"-- +goose Up\n{RAISE}-- +goose Down\n",
+        f"{RAISE}\ufeffCREATE TRIGGER t AFTER DELETE ON kinds BEGIN SELECT 1; END;",
+        f"PRAGMA defer_foreign_keys = ON; BEGIN; {ORPHAN} INSERT INTO kinds VALUES (1); COMMIT;",
+        f"{RAISE}CREATE INDEX i ON prices(cents) WHERE kind = x'9f8cff';",
+        f"{RAISE}CREATE INDEX i ON prices(round(max(cents, 1)), printf('%05d', kind));",
+    ],
+)
+def test_a_sound_script_runs_once(shop, script):
+    for _ in range(2):
+        code, printed = shop.migrate({"1.sql": script})
+        assert (code, shop.values(CENTS)) == (0, [105]), printed
+
+
+@pytest.mark.parametrize(
+    "statement", ["DROP TABLE fencepost_migrations", "DELETE FROM fencepost_migrations"]
+)
+def test_a_script_cannot_take_the_record_away(shop, statement):
+    for _ in range(2):
+        code, printed = shop.migrate({"1.sql": RAISE, "2.sql": statement})
+        assert (code, shop.values(CENTS)) == (1, [105]), printed
+        assert "ignore the table" in printed
+
+
+@pytest.mark.parametrize("name", ["1_price.down.sql", "U1__price.sql"])
+def test_a_folder_with_a_file_that_undoes_a_migration_is_refused(shop, name):
+    code, printed = shop.migrate({"1_price.up.sql": RAISE, name: "DELETE FROM prices"})
+    assert (code, shop.values(CENTS)) == (1, [100]), printed
+
+
+@pytest.mark.parametrize("name", ["V{}__price.sql", "1.{}-price.sql"])
+def test_every_number_in_a_name_counts_by_its_value(shop, name):
+    shop.migrate({name.format(n): f"UPDATE prices SET cents = {n}" for n in (1, 2, 10)})
+    assert shop.values(CENTS) == [10]
+
+
+def test_a_file_without_statements_does_not_stop_its_folder(shop):
+    code, printed = shop.migrate({"0.sql": "-- baseline\n", "._1.sql": "\0", "1.sql": RAISE})
+    assert (code, shop.values(CENTS)) == (0, [105]), printed
+
+
+def test_an_accent_names_one_script_however_it_is_stored(shop):
+    decomposed = unicodedata.normalize("NFD", "1-café")
+    shop.migrate({"1-café.sql": RAISE})
+    assert shop.migrate({f"{decomposed}.sql": RAISE})[0] == 0
+    # As earlier releases recorded it.
+    shop.values(f"UPDATE fencepost_migrations SET name = '{decomposed}'")
+    code, printed = shop.migrate({"1-café.sql": RAISE, "2.sql": RAISE})
+    assert (code, shop.values(CENTS)) == (0, [110]), printed
+
+
+def test_a_script_that_is_renamed_in_its_folder_does_not_run_again(shop):
+    shop.migrate({"1-raise.sql": RAISE})
+    code, printed = shop.migrate({"001-raise.sql": RAISE})
+    assert (code, shop.values(CENTS)) == (1, [105]), printed
+    assert "has run here as 1-raise" in printed
+
+
+def test_foreign_keys_can_be_off_for_adding_a_column(shop):
+    add = "ALTER TABLE prices ADD was NOT NULL DEFAULT 1 REFERENCES kinds"
+    code, printed = shop.migrate({"1.sql": f"PRAGMA foreign_keys = OFF; {add}"})
+    assert code == 0, printed
+
+
+def test_a_statement_with_many_semicolons_in_its_texts_is_read_in_one_pass(shop):
+    rows = ",\n".join(["(1, 'a; b; c; d; e; f; g; h; i; j')"] * 40_000)
+    code, printed = shop.migrate({"1.sql": f"CREATE TABLE t(a, b); INSERT INTO t VALUES {rows}"})
+    assert (code, shop.values("SELECT count(*) FROM t")) == (0, [40_000]), printed
+
+
+def test_a_script_of_more_statements_than_a_batch_holds_is_saved_whole_or_not_at_all(shop):
+    many = "SELECT 1;" * 45_000
+    for middle, cause in ("SELECT * FROM nowhere;", "no such table"), ("SELECT :a;", "no value"):
+        code, printed = shop.migrate({"1.sql": RAISE + many + middle + many})
+        assert code == 1 and cause in printed, printed
+    code, printed = shop.migrate({"1.sql": many + RAISE + many + "SELECT 2 -- the end"})
+    assert (code, shop.values(CENTS)) == (0, [105]), printed
+
+
+def test_a_shop_whose_schema_is_malformed_stops_no_other(shop, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "bad.db")) as db:
+        db.executescript("""CREATE TABLE t(a); CREATE INDEX i ON t(a); PRAGMA writable_schema = ON;
+            DELETE FROM sqlite_schema WHERE name = 't'""")
+    assert shop.run("import", f"{shop.volume}-bad", tmp_path / "bad.db")[0] == 0
+    code, printed = shop.migrate({"1.sql": RAISE}, "--volume", f"{shop.volume}-bad")
+    assert (code, shop.values(CENTS)) == (1, [105]), printed
+    assert "-bad  failed: malformed" in printed
+
+
+@pytest.mark.skipif(
+    sqlite3.sqlite_version_info >= (3, 43), reason="needs a till with an old SQLite"
+)
+@pytest.mark.xfail(strict=True, reason="SQLite's versions round halves differently")
+def test_a_till_finds_a_row_by_a_rounded_value_that_a_node_has_indexed(shop, cluster, extension):
+    shop.values("""CREATE TABLE sales(pounds); INSERT INTO sales VALUES (2.675);
+        CREATE INDEX rounded ON sales(round(pounds, 2))""")
+    with closing(fencepost.connect(shop.volume, cluster.urls)) as till:
+        found = till.execute("SELECT pounds FROM sales WHERE round(pounds, 2) = round(2.675, 2)")
+        assert found.fetchall() == [(2.675,)]
