@@ -10,6 +10,7 @@ use crate::free::FreeList;
 use crate::layer::Layer;
 use crate::mirror::{Mirror, download};
 use crate::model::{Model, usable_bytes};
+use crate::rivals::NOTE;
 use crate::staging::{Slice, Staging, writes};
 use crate::table::Table;
 use crate::{Job, Stop};
@@ -94,6 +95,10 @@ impl Build {
     /// Takes one turn. The model stands still until all of it is staged, and only then catches up.
     async fn advance(&mut self) -> Result<Progress> {
         self.reach_head().await?;
+        while self.mirror.rivals.is_one_ahead() {
+            tokio::time::sleep(PAUSE).await;
+            self.reach_head().await?;
+        }
         if self.is_staged {
             self.catch_up()?;
             // That may have taken long, and the turn should find little to do.
@@ -209,12 +214,12 @@ impl Build {
         writes: Vec<Write>,
         page_count: u32,
     ) -> Result<Lsn> {
-        let note = format!(
-            "builds the index {}",
-            String::from_iter(self.model.index.name.chars().take(100))
-        );
-        let mut commit =
-            Commit::new(&self.job.volume, attempt.head().lsn)?.writes(writes).note(note);
+        let note = format!("{NOTE}{}", String::from_iter(self.model.index.name.chars().take(100)));
+        let id = self.mirror.rivals.next_id();
+        let mut commit = Commit::new(&self.job.volume, attempt.head().lsn)?
+            .with_id(id)
+            .writes(writes)
+            .note(note);
         if page_count != attempt.page_count() {
             commit = commit.page_count(page_count);
         }

@@ -14,7 +14,8 @@
 //! |---|---|
 //! | `build` | The order of the steps, the turns and the commits. |
 //! | `mirror`, `table` | The volume as its feed tells it, and the table's rows that have changed. |
-//! | `model` | The copy on which SQLite keeps the index. |
+//! | `model`, `plain` | The copy on which SQLite keeps the index, and its table. |
+//! | `rivals` | Which of several builds on one volume goes first. |
 //! | `staging`, `free` | Which page of the volume holds which of the index, and the free list. |
 //! | `layer`, `vfs` | Local pages, and SQLite on them. |
 
@@ -23,6 +24,8 @@ mod free;
 mod layer;
 mod mirror;
 mod model;
+mod plain;
+mod rivals;
 mod staging;
 mod table;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]

@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 
 use crate::Stop;
 use crate::layer::{Layer, Pages};
+use crate::rivals::Rivals;
 use crate::table::Table;
 
 pub struct Mirror {
@@ -21,6 +22,7 @@ pub struct Mirror {
     pub own: Lsn,
     /// How many pages others have written, each counted once for each commit.
     pub pages_written: usize,
+    pub rivals: Rivals,
     feed: Feed,
     schema: Schema,
     /// Whether some parts of a commit are applied, and others not yet.
@@ -57,6 +59,7 @@ impl Mirror {
             foreign,
             own,
             pages_written: 0,
+            rivals: Rivals::new(head.lsn),
             feed,
             schema,
             is_torn: false,
@@ -72,6 +75,7 @@ impl Mirror {
                 event.head.page_count >= self.head.page_count,
                 Stop::Overtaken("a VACUUM, a restore or an import shrank the database")
             );
+            self.rivals.note(&event);
             self.layer.grow_to(event.head.page_count);
             for writes in event.writes.chunk_by(|one, next| one.page == next.page) {
                 let (page, old) = (writes[0].page, self.layer.read(writes[0].page)?);

@@ -13,6 +13,7 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OptionalExtension, params, params_from_iter};
 
 use crate::layer::Layer;
+use crate::plain::{self, quoted};
 use crate::table::{Changes, MALFORMED};
 use crate::{Stop, vfs};
 
@@ -35,7 +36,7 @@ pub struct Index {
 /// How to find and insert a row whose values are its rowid, if it has one, and its record's fields.
 struct Shape {
     has_rowid: bool,
-    /// For each value, the quoted column to give it to. SQLite works out the others itself.
+    /// For each value, the quoted column to give it to. `None` is the one that stands for the rowid.
     columns: Vec<Option<String>>,
     /// How many of the first values are the key.
     key_length: usize,
@@ -59,12 +60,16 @@ impl Model {
         let (name, table, sql, root, table_root) =
             index.ok_or(Stop::Unfit("the statement adds no index"))?;
         let index = Index { name, table, sql, root, table_root };
-        // The other indexes would only cost time.
-        db.execute_batch(&format!(
-            "PRAGMA writable_schema = ON;
-             DELETE FROM sqlite_schema WHERE type = 'index' AND sql NOT NULL AND rowid <= {last};
-             PRAGMA writable_schema = RESET; PRAGMA ignore_check_constraints = ON"
-        ))?;
+        let plain = plain::declaration(&db, &index.table, &index.sql)?;
+        db.pragma_update(None, "writable_schema", true)?;
+        // The table's other indexes would only cost time.
+        let others = "DELETE FROM sqlite_schema
+            WHERE type = 'index' AND tbl_name = ? COLLATE NOCASE AND rowid <= ?";
+        db.execute(others, params![index.table, last])?;
+        let redeclare =
+            "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE";
+        db.execute(redeclare, [&plain, &index.table])?;
+        db.execute_batch("PRAGMA writable_schema = RESET")?;
         let shape = Shape::of(&db, &index.table)?;
         Ok(Self { layer, index, db, shape })
     }
@@ -96,12 +101,14 @@ impl Index {
     pub fn publish(&self, layer: &Arc<Layer>, root: PageNo, also: &[String]) -> Result<()> {
         let db = vfs::connect(layer)?;
         db.execute_batch("BEGIN")?;
-        also.iter().try_for_each(|sql| db.execute_batch(sql))?;
         db.pragma_update(None, "writable_schema", true)?;
         let row = params![self.name, self.table, root + 1, self.sql];
         db.execute("INSERT INTO sqlite_schema VALUES ('index', ?, ?, ?, ?)", row)?;
         let cookie: i32 = db.pragma_query_value(None, "schema_version", |row| row.get(0))?;
         db.pragma_update(None, "schema_version", cookie.wrapping_add(1))?;
+        // These come after the index, as they may write to its table.
+        db.execute_batch("PRAGMA writable_schema = RESET")?;
+        also.iter().try_for_each(|sql| db.execute_batch(sql))?;
         Ok(db.execute_batch("COMMIT")?)
     }
 }
@@ -126,11 +133,11 @@ impl Shape {
             db.query_one("SELECT NOT wr FROM pragma_table_list(?)", [table], |row| row.get(0))?;
         // In the record's order: the name, whether to insert it, and the collation if it is a key.
         let fields = if has_rowid {
-            "SELECT name, hidden = 0 AND NOT (pk AND NOT EXISTS (
+            "SELECT name, NOT (pk AND NOT EXISTS (
                  SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk')), NULL
              FROM pragma_table_xinfo(?1) WHERE hidden != 2 ORDER BY cid"
         } else {
-            "SELECT t.name, hidden = 0, iif(key, coll, NULL)
+            "SELECT t.name, 1, iif(key, coll, NULL)
              FROM pragma_index_xinfo(?1) JOIN pragma_table_xinfo(?1) t USING (cid) ORDER BY seqno"
         };
         let mut fields: Vec<(String, bool, Option<String>)> = db
@@ -157,10 +164,6 @@ impl Shape {
         let values = rowid.into_iter().chain(decode(record).context(MALFORMED)?);
         Ok(values.collect())
     }
-}
-
-fn quoted(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 /// By <https://sqlite.org/fileformat.html#record_format>.

@@ -113,8 +113,7 @@ impl Staging {
         Ok(Slice { whole: Some(self.order.iter().map(|page| places[page]).collect()), ..slice })
     }
 
-    /// Forgets the places that are lost. A page that another writer has touched is never used, so
-    /// two builds cannot overwrite each other for ever.
+    /// Forgets the places that are lost. A page that another writer has touched is never used.
     fn vacant_places(&mut self, foreign: &Pages, free: &mut FreeList) -> Result<Vec<PageNo>> {
         let mut is_vacant = vec![false; free.page_count as usize];
         free.leaves().for_each(|leaf| is_vacant[leaf as usize] = !foreign.contains(&leaf));
