@@ -61,6 +61,9 @@ pub trait Homes: Send + Sync {
     /// Notes that such a peer has answered.
     fn note_heard(&self, address: &str);
 
+    /// A permit from the volume's sequencer, whichever node is the home.
+    async fn permit(&self, volume: &VolumeName) -> Result<Permit>;
+
     /// The commit of a request that was passed on under `permit`. With `None` there never will be one.
     async fn recall(
         &self,

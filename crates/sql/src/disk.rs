@@ -145,6 +145,16 @@ impl Disk {
         self.schema = None;
     }
 
+    /// Drops the draft if it holds only what SQLite writes to any empty file that it has locked.
+    /// Says whether there is no draft now. SQLite must then look afresh, and may hold no lock.
+    pub fn drop_blank_draft(&mut self) -> bool {
+        let is_blank = self.draft.get(0).is_some_and(|first| header::is_blank(first));
+        if is_blank && self.draft.page_count(0) == 1 {
+            (self.draft, self.is_stale) = (Draft::default(), true);
+        }
+        self.draft.is_empty()
+    }
+
     /// Takes the draft. The caller must then say what state it [`made`](Self::made).
     pub fn take_changes(&mut self) -> Result<Option<Changed>, Failure> {
         let Some(first) = self.draft.get(0).cloned() else { return Ok(None) };

@@ -55,6 +55,16 @@ impl Failure {
         Self { message, ..Self::unknown(commit.id.clone()) }
     }
 
+    /// An earlier request with the same baton made this commit. Its SQL may have been another.
+    pub(crate) fn baton_used(commit: &Commit) -> Self {
+        let message = format!(
+            "an earlier request with this baton saved its transaction at LSN {}; do not run that \
+             again. This request was not run",
+            commit.lsn()
+        );
+        Self { message, ..Self::unknown(commit.id.clone()) }
+    }
+
     /// A request that another node passed on was not run, so that node may run it.
     pub fn declined() -> Self {
         Self::new(DECLINED, Error::Unavailable, "the request was passed on too late")
@@ -81,6 +91,17 @@ impl Failure {
 
     pub(crate) fn is_worn(&self) -> bool {
         self.code == WORN
+    }
+
+    pub(crate) fn node_full() -> Self {
+        let message = "this node's memory for SQL is in use; nothing was saved, so try again later";
+        Self::new("SQLITE_NOMEM", Error::Overloaded, message)
+    }
+
+    pub(crate) fn late() -> Self {
+        let message =
+            "the request did not get its turn and finish in time; nothing was saved, so try again";
+        Error::Unavailable(message.into()).into()
     }
 
     pub(crate) fn is_out_of_memory(&self) -> bool {
@@ -191,6 +212,18 @@ pub enum Stop {
 impl Stop {
     pub fn statement(code: &str, message: impl Into<String>) -> Self {
         Self::Statement(hrana::Error { code: code.into(), message: message.into() })
+    }
+
+    pub fn read_only() -> Self {
+        Self::statement("SQLITE_READONLY", "the transaction began as READONLY")
+    }
+
+    /// For a statement of the node's own, whose error ends the request.
+    pub fn into_failure(self) -> Failure {
+        match self {
+            Self::Statement(error) => Failure::new(&error.code, Error::Invalid, error.message),
+            Self::Request(failure) => failure,
+        }
     }
 }
 

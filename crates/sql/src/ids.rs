@@ -4,24 +4,24 @@
 //! which any node can build. It is brought up to date when an id is looked for, and that is done in
 //! a turn: if another commit comes between the look and the transaction's own, that one is refused.
 
+mod window;
+
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 
-use fencepost_core::{Commit, CommitId, Error, Have, Head, Lsn, Result, Timestamp, VolumeName};
-use fencepost_service::{At, Transaction};
-use futures::{StreamExt, TryStreamExt, stream};
+use fencepost_core::{Commit, CommitId, Error, Have, Head, Lsn, Result, VolumeName};
+use fencepost_service::Transaction;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::Mutex as AsyncMutex;
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
-use crate::limits::{ID_COMMITS_KEPT, ID_TIME_KEPT};
+use crate::limits::{ID_COMMITS_KEPT, ID_TIME_KEPT, node_bytes_max};
 use crate::source::Remote;
 use crate::sqlite::memory::Charge;
+use window::{MICROS_KEPT, Seen};
 
-/// An index that is behind reads this many runs of commits at once, each this long.
-const RUNS_AT_ONCE: usize = 8;
-const RUN_COMMITS: u64 = 2048;
 /// A standby looks at a volume's last commits each time that it has taken this many.
 const STANDBY_COMMITS: u64 = 256;
 
@@ -29,7 +29,11 @@ type Indexes = Mutex<FxHashMap<VolumeName, Arc<AsyncMutex<Index>>>>;
 
 /// The indexes of one node.
 #[derive(Clone)]
-pub struct Ids(Arc<Indexes>);
+pub struct Ids {
+    indexes: Arc<Indexes>,
+    /// What all of them take.
+    bytes: Arc<AtomicUsize>,
+}
 
 /// The commit that has an id.
 pub enum Found {
@@ -44,19 +48,25 @@ type Key = [u64; 2];
 struct Entry {
     key: Key,
     lsn: Lsn,
-    time: Timestamp,
+    /// The index's `clock` at its commit.
+    clock: u64,
 }
 
 #[derive(Default)]
 struct Index {
     /// The last durable state that it covers.
     through: Head,
+    /// The sum of the [gaps](window::gap) between the commits that it has taken.
+    clock: u64,
     /// The head at a standby's last look.
     looked_at: Lsn,
     /// Oldest first.
     entries: VecDeque<Entry>,
     lsns: HashMap<Key, Lsn>,
     charge: Charge,
+    /// Its part of `all_bytes`, which is [`Ids::bytes`].
+    bytes: usize,
+    all_bytes: Arc<AtomicUsize>,
     is_used: bool,
 }
 
@@ -64,13 +74,30 @@ impl Ids {
     pub fn start() -> Self {
         let indexes = Arc::default();
         tokio::spawn(sweep(Arc::downgrade(&indexes)));
-        Self(indexes)
+        Self { indexes, bytes: Arc::default() }
+    }
+
+    /// Once the indexes take a quarter of the memory for SQL, other volumes' are dropped. Those are
+    /// read again when they are needed.
+    fn index(&self, volume: &VolumeName) -> Arc<AsyncMutex<Index>> {
+        let (mut indexes, bytes_max) = (self.indexes.lock(), node_bytes_max() / 4);
+        if self.bytes.load(Relaxed) > bytes_max {
+            indexes.retain(|name, index| {
+                let has_room = self.bytes.load(Relaxed) <= bytes_max / 8 * 7;
+                has_room || name == volume || Arc::strong_count(index) > 1
+            });
+        }
+        let new = || {
+            let mut index = Index::default();
+            index.all_bytes = self.bytes.clone();
+            AsyncMutex::new(index).into()
+        };
+        indexes.entry(volume.clone()).or_insert_with(new).clone()
     }
 
     /// Keeps a volume's index near `head`, so that a standby's first sale need not read the history.
     pub fn keep_up(&self, remote: Remote, head: Lsn) {
-        let index = self.0.lock().entry(remote.volume.clone()).or_default().clone();
-        let Ok(mut index) = index.try_lock_owned() else { return };
+        let Ok(mut index) = self.index(&remote.volume).try_lock_owned() else { return };
         index.is_used = true;
         if head.since(index.looked_at) < STANDBY_COMMITS {
             return;
@@ -93,27 +120,43 @@ impl Ids {
         turn: &dyn Transaction,
         id: &CommitId,
     ) -> Result<Option<Found>> {
-        let index = self.0.lock().entry(remote.volume.clone()).or_default().clone();
-        let mut index = index.lock_owned().await;
-        index.is_used = true;
+        let mut index = self.index(&remote.volume).lock_owned().await;
         let since = turn.commits_since(Have { state: index.through, behind_max: u64::MAX }).await?;
-        if !since.from.is_same(&index.through) {
-            // On a task of its own, so that the work is not lost if this request runs out of time.
-            let (remote, state) = (remote.clone(), since.from);
-            let read = async move { index.catch_up(&remote, state).await.map(|()| index) };
-            index =
-                tokio::spawn(read).await.map_err(|why| Error::Unavailable(why.to_string()))??;
-        }
+        index = cover(index, remote, since.from).await?;
         let count = since.commits.partition_point(|commit| commit.lsn() <= since.durable);
         let (durable, provisional) = since.commits.split_at(count);
-        if let Some(last) = durable.last() {
-            index.extend(durable.iter().filter_map(Entry::of), last.head);
-        }
+        index.extend(durable.iter().map(|commit| Seen::of(commit)));
         let saved = index.lsns.get(&key(id.as_str())).filter(|lsn| **lsn <= since.durable);
         let has_it = |commit: &&Arc<Commit>| commit.attributes.transaction() == Some(id.as_str());
         let coming = || provisional.iter().find(has_it).map(|commit| commit.lsn());
         Ok(saved.copied().map(Found::Durable).or_else(|| coming().map(Found::Provisional)))
     }
+
+    /// Looks among the commits up to a durable state, and perhaps later ones.
+    pub async fn find_saved(
+        &self,
+        remote: &Remote,
+        state: Head,
+        id: &CommitId,
+    ) -> Result<Option<Lsn>> {
+        let index = cover(self.index(&remote.volume).lock_owned().await, remote, state).await?;
+        Ok(index.lsns.get(&key(id.as_str())).copied())
+    }
+}
+
+async fn cover(
+    mut index: OwnedMutexGuard<Index>,
+    remote: &Remote,
+    state: Head,
+) -> Result<OwnedMutexGuard<Index>> {
+    index.is_used = true;
+    if state.is_same(&index.through) {
+        return Ok(index);
+    }
+    // On a task of its own, so that the work is not lost if this request runs out of time.
+    let remote = remote.clone();
+    let read = async move { index.catch_up(&remote, state).await.map(|()| index) };
+    tokio::spawn(read).await.map_err(|why| Error::Unavailable(why.to_string()))?
 }
 
 async fn sweep(indexes: Weak<Indexes>) {
@@ -129,69 +172,46 @@ impl Index {
     async fn catch_up(&mut self, remote: &Remote, state: Head) -> Result<()> {
         // A bucket that is put back from a copy has another history.
         if self.through.lsn != Lsn::EMPTY && !remote.has_saved(self.through).await? {
-            *self = Self { is_used: true, ..Self::default() };
+            (self.through, self.entries, self.lsns) = Default::default();
         }
-        if self.through.lsn >= state.lsn {
-            return Ok(());
-        }
-        let (lsn, time) = horizon(state);
-        let too_old = match remote.service.head(&remote.volume, At::Time(time)).await {
-            Err(Error::Expired { oldest }) => oldest,
-            head => head?.lsn,
-        };
-        let starts = (too_old.max(lsn).max(self.through.lsn).0..state.lsn.0)
-            .step_by(RUN_COMMITS as usize)
-            .map(|after| read_run(remote, Lsn(after), state.lsn.min(Lsn(after + RUN_COMMITS))));
-        let mut runs = stream::iter(starts).buffered(RUNS_AT_ONCE).boxed();
-        while let Some((entries, end)) = runs.try_next().await? {
-            self.extend(entries, end);
-        }
+        let seen = window::read(remote, self.through.lsn, state).await?;
+        self.extend(seen);
         Ok(())
     }
 
-    /// Adds the ids of the commits up to `end`, and drops those that are then too old.
-    fn extend(&mut self, entries: impl IntoIterator<Item = Entry>, end: Head) {
-        for entry in entries {
-            self.lsns.insert(entry.key, entry.lsn);
-            self.entries.push_back(entry);
-        }
-        let (lsn, time) = horizon(end);
-        while let Some(old) = self.entries.pop_front_if(|old| old.lsn <= lsn || old.time <= time) {
-            // A node that had forgotten the id may have saved it a second time.
-            if self.lsns.get(&old.key) == Some(&old.lsn) {
-                self.lsns.remove(&old.key);
+    /// Adds the ids of later commits, and drops those that are then too old.
+    fn extend(&mut self, commits: impl IntoIterator<Item = Seen>) {
+        for Seen { head, key } in commits {
+            self.clock += window::gap(&self.through, &head);
+            self.through = head;
+            let is_old = |old: &mut Entry| {
+                head.lsn.since(old.lsn) >= ID_COMMITS_KEPT || self.clock - old.clock >= MICROS_KEPT
+            };
+            while let Some(old) = self.entries.pop_front_if(is_old) {
+                // A node that had forgotten the id may have saved it a second time.
+                if self.lsns.get(&old.key) == Some(&old.lsn) {
+                    self.lsns.remove(&old.key);
+                }
+            }
+            if let Some(key) = key {
+                self.lsns.insert(key, head.lsn);
+                self.entries.push_back(Entry { key, lsn: head.lsn, clock: self.clock });
             }
         }
-        self.through = end;
         let bytes = self.entries.capacity() * size_of::<Entry>()
             + self.lsns.capacity() * size_of::<(Key, Lsn)>();
+        self.all_bytes.fetch_add(bytes, Relaxed);
+        self.all_bytes.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
         self.charge = Charge::default();
+        // It cannot do with less. `Ids::index` makes room.
         self.charge.add(bytes);
     }
 }
 
-impl Entry {
-    fn of(commit: &Arc<Commit>) -> Option<Self> {
-        let Head { lsn, time, .. } = commit.head;
-        commit.attributes.transaction().map(|id| Self { key: key(id), lsn, time })
+impl Drop for Index {
+    fn drop(&mut self) {
+        self.all_bytes.fetch_sub(self.bytes, Relaxed);
     }
-}
-
-/// In this state, the id of a commit at or before this LSN or this time no longer counts.
-fn horizon(state: Head) -> (Lsn, Timestamp) {
-    let time = state.time.0.saturating_sub(ID_TIME_KEPT.as_micros() as u64);
-    (Lsn(state.lsn.0.saturating_sub(ID_COMMITS_KEPT)), Timestamp(time))
-}
-
-/// The ids of some durable commits, and the state after the last.
-async fn read_run(remote: &Remote, after: Lsn, upto: Lsn) -> Result<(Vec<Entry>, Head)> {
-    let (mut entries, mut end) = (Vec::new(), Head { lsn: after, ..Head::default() });
-    while end.lsn < upto {
-        let commits = remote.commits(end.lsn, upto).await?;
-        entries.extend(commits.iter().filter_map(Entry::of));
-        end = commits[commits.len() - 1].head;
-    }
-    Ok((entries, end))
 }
 
 fn key(id: &str) -> Key {
@@ -201,31 +221,57 @@ fn key(id: &str) -> Key {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::RangeInclusive;
+
+    use fencepost_core::Timestamp;
+
     use super::*;
 
-    /// Saves an id at an LSN and a second, and says whether `a` is known then.
-    fn save(index: &mut Index, id: &str, lsn: u64, second: u64) -> Option<Lsn> {
-        let (lsn, time) = (Lsn(lsn), Timestamp(second * 1_000_000));
-        index.extend([Entry { key: key(id), lsn, time }], Head { lsn, time, ..Head::default() });
+    /// Saves an id at each LSN, `ms` after the one before, and says where `a` is known then.
+    fn save(index: &mut Index, id: &str, lsns: RangeInclusive<u64>, ms: u64) -> Option<Lsn> {
+        for lsn in lsns.map(Lsn) {
+            let time = Timestamp(index.through.time.0 + ms * 1000);
+            index
+                .extend([Seen { head: Head { lsn, time, ..Head::default() }, key: Some(key(id)) }]);
+        }
         index.lsns.get(&key("a")).copied()
     }
 
     #[test]
     fn an_id_is_kept_for_ten_minutes_or_a_hundred_thousand_commits() {
-        for ([lsn, second], [next_lsn, next_second]) in
-            [([2, 1599], [3, 1600]), ([100_000, 1000], [100_001, 1000])]
-        {
+        for (last, ms) in [(6000, 100), (100_000, 1)] {
             let index = &mut Index::default();
-            save(index, "a", 1, 1000);
-            assert_eq!(save(index, "b", lsn, second), Some(Lsn(1)));
-            assert_eq!(save(index, "c", next_lsn, next_second), None);
+            save(index, "a", 1..=1, ms);
+            assert_eq!(save(index, "b", 2..=last, ms), Some(Lsn(1)));
+            assert_eq!(save(index, "c", last + 1..=last + 1, ms), None);
         }
+    }
+
+    #[test]
+    fn a_clock_that_jumps_ahead_lapses_no_id() {
+        let index = &mut Index::default();
+        save(index, "a", 1..=1, 100);
+        save(index, "b", 2..=2, 86_400_000);
+        assert_eq!(save(index, "c", 3..=5000, 100), Some(Lsn(1)));
     }
 
     #[test]
     fn an_id_that_was_saved_again_is_kept_from_then_on() {
         let index = &mut Index::default();
-        save(index, "a", 1, 1000);
-        assert_eq!(save(index, "a", 2, 1700), Some(Lsn(2)));
+        save(index, "a", 1..=2, 100);
+        assert_eq!(save(index, "b", 3..=6001, 100), Some(Lsn(2)));
+    }
+
+    #[tokio::test]
+    async fn many_volumes_ids_stay_within_their_part_of_the_memory() {
+        let (ids, bytes_max) = (Ids::start(), node_bytes_max() / 4);
+        for shop in 0..40 {
+            let index = ids.index(&format!("shop-{shop}").parse().unwrap());
+            assert!(ids.bytes.load(Relaxed) <= bytes_max);
+            let mut index = index.lock().await;
+            index.entries.reserve(bytes_max / 10 / size_of::<Entry>());
+            save(&mut index, "a", 1..=1, 1);
+        }
+        assert!(ids.bytes.load(Relaxed) > bytes_max / 2);
     }
 }

@@ -44,5 +44,5 @@ pub use failure::Failure;
 pub use libsql_hrana::proto as hrana;
 pub use recovery::Terms;
 pub use runner::{Reply, Request, Runner};
-pub use streams::{Baton, Settings};
+pub use streams::{Baton, Number, Settings};
 pub use words::{is_complete, will_write};

@@ -23,6 +23,8 @@ pub const TRANSCRIPT_BYTES_MAX: usize = 256 << 10;
 pub const TRANSCRIPT_WORK_MAX: u64 = 4_000_000;
 /// A transaction's id counts for this long, unless its volume takes [`ID_COMMITS_KEPT`] sooner.
 pub const ID_TIME_KEPT: Duration = Duration::from_secs(600);
+/// No gap between two commits counts for more of that time, so a clock that jumps lapses no id.
+pub const ID_GAP_MAX: Duration = Duration::from_millis(250);
 /// It bounds what a node must read before it can tell whether an id is new.
 pub const ID_COMMITS_KEPT: u64 = 100_000;
 /// The texts that one stream may store.

@@ -15,7 +15,7 @@ use crate::session::Session;
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
 use crate::transcript::Step;
-use crate::words::begins_read_only;
+use crate::words::after_read_only_begin;
 use replay::told;
 
 /// What a result, a value, a column or a stored text counts as, beside its own bytes.
@@ -39,6 +39,10 @@ impl Pipeline<'_> {
         if self.stream.expired.is_some() {
             connection.begin()?;
         }
+        if self.stream.settings.defers_keys {
+            connection.defer_keys()?;
+        }
+        self.check_rights()?;
         self.replay_if_owed()?;
         let result = |request| {
             let response = self.answer(request);
@@ -51,6 +55,9 @@ impl Pipeline<'_> {
         let had_expired = self.stream.expired.take().is_some();
         self.stream.settings.foreign_keys = self.session.connection.foreign_keys(None);
         self.stream.settings.last_insert_rowid = self.session.connection.last_insert_rowid();
+        self.stream.settings.defers_keys =
+            self.session.connection.is_autocommit() && self.session.connection.tidy()?;
+        self.stream.durable = self.session.durable;
         // libSQL's clients close streams unasked, while their users count on the setting to last.
         let loses_setting = self.stream.is_closed && !self.stream.settings.foreign_keys;
         if loses_setting && !had_expired && ran_without_error(&results) {
@@ -206,12 +213,8 @@ impl Pipeline<'_> {
             Some(kept) => kept,
             None => (sql.into(), self.prepare_one(sql)?),
         };
-        let was_autocommit = self.session.connection.is_autocommit();
         self.bind(&mut statement, stmt)?;
         let result = self.step_through(&mut statement, stmt.want_rows.unwrap_or(true))?;
-        if was_autocommit && !self.session.connection.is_autocommit() {
-            self.session.is_read_only = begins_read_only(&sql);
-        }
         self.session.connection.keep(sql, statement);
         // This was the ROLLBACK. It has ended the transaction, but must not make its results final.
         if self.stream.expired == Some(Expired::OnUnsavedState) {
@@ -222,14 +225,22 @@ impl Pipeline<'_> {
         Ok(result)
     }
 
+    /// The first statement of the text, unless there is none, and the text after it.
+    fn prepare<'s>(&mut self, sql: &'s str) -> Result<(Option<Statement>, &'s str), Stop> {
+        let Some(rest) = after_read_only_begin(sql) else {
+            return self.session.connection.prepare(sql);
+        };
+        let (mut begin, _) = self.session.connection.prepare("BEGIN")?;
+        begin.iter_mut().for_each(|begin| begin.begins_read_only = true);
+        Ok((begin, rest))
+    }
+
     fn prepare_one(&mut self, sql: &str) -> Result<Statement, Stop> {
-        let connection = &mut self.session.connection;
-        let (statement, rest) =
-            connection.prepare(if begins_read_only(sql) { "BEGIN" } else { sql })?;
+        let (statement, rest) = self.prepare(sql)?;
         let Some(statement) = statement else {
             return Err(Stop::statement("SQL_NO_STATEMENT", "the SQL has no statement"));
         };
-        match (!rest.is_empty()).then(|| connection.prepare(rest)) {
+        match (!rest.is_empty()).then(|| self.prepare(rest)) {
             None | Some(Ok((None, _))) => Ok(statement),
             Some(Err(Stop::Request(failure))) => Err(failure.into()),
             Some(_) => {
@@ -257,7 +268,7 @@ impl Pipeline<'_> {
 
     /// Runs a script's first statement, unless it has none, and gives the text after it.
     fn run_first<'s>(&mut self, sql: &'s str) -> Result<Option<&'s str>, Stop> {
-        let (Some(mut statement), rest) = self.session.connection.prepare(sql)? else {
+        let (Some(mut statement), rest) = self.prepare(sql)? else {
             return Ok(None);
         };
         self.step_through(&mut statement, false).map(|_| Some(rest))
@@ -265,11 +276,7 @@ impl Pipeline<'_> {
 
     fn describe(&mut self, sql: &str) -> Result<hrana::DescribeResult, Stop> {
         self.session.refresh()?;
-        // A pragma does its work when it is prepared.
-        let foreign_keys = self.session.connection.foreign_keys(None);
-        let statement = self.prepare_one(sql);
-        self.session.connection.foreign_keys(Some(foreign_keys));
-        let statement = statement?;
+        let statement = self.prepare_one(sql)?;
         let name = |index| hrana::DescribeParam { name: statement.parameter_name(index) };
         let params: Vec<_> = (0..statement.parameter_count()).map(name).collect();
         self.count(params.len() * ITEM_BYTES + sql.len())?;
@@ -323,7 +330,12 @@ impl Pipeline<'_> {
         if self.session.needs_turn_for(statement)? {
             self.enter_turn()?;
         }
-        if statement.checks_integrity {
+        if let Some(id) =
+            self.session.connection.naming().undone_id().filter(|_| statement.writes())
+        {
+            self.session.take_id(id)?;
+        }
+        if statement.traits.checks_integrity {
             self.session.connection.refresh_full_text()?;
         }
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
@@ -337,6 +349,7 @@ impl Pipeline<'_> {
                 rows.push(hrana::Row { values });
             }
         }
+        self.session.is_read_only |= statement.begins_read_only;
         let (changes, total) = self.session.connection.changes();
         // The total also counts what foreign keys have changed.
         if let Some(table) = &statement.cascades_from

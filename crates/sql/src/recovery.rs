@@ -12,7 +12,7 @@ use fencepost_core::{Base, Commit, Error, Have, Head, Page, PageNo, PageSet, Pro
 use fencepost_service::{At, CommitsSince, Outcome, Permit, Transaction};
 
 use crate::source::{Remote, Source, Turn};
-use crate::words::cannot_commit;
+use crate::words::{cannot_commit, only_roll_back};
 use crate::{Baton, Failure, Request};
 
 /// The turns in which a request may commit.
@@ -32,6 +32,11 @@ impl Request {
     pub fn may_commit(&self) -> bool {
         let is_open = matches!(self.baton, Baton::Held { is_open: true, .. });
         self.may_write.is_ok() && !(is_open && cannot_commit(&self.requests))
+    }
+
+    /// Whether all that it does is to give its transaction up.
+    pub fn only_rolls_back(&self) -> bool {
+        only_roll_back(&self.requests)
     }
 
     /// Has it only make the results of its `commit` again.

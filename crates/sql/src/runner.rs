@@ -1,11 +1,12 @@
 //! Takes a request through its turn, its run and its commit.
 
 mod rehearsal;
+mod settling;
 
 use std::{pin::Pin, sync::Arc};
 
-use fencepost_core::{CommitId, Error, Lsn, PageSet, Proposal, VolumeName};
-use fencepost_service::{Outcome, Service};
+use fencepost_core::{CommitId, Error, Lsn, VolumeName};
+use fencepost_service::Service;
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
@@ -20,14 +21,15 @@ use crate::meters::METERS;
 use crate::pipeline::Pipeline;
 use crate::recovery::Terms;
 use crate::session::{Ending, Session};
-use crate::source::{Remote, Source, Turn};
-use crate::sqlite::memory::{self, AnswerCharge, Charge, Overdraft};
+use crate::source::{Remote, Source};
+use crate::sqlite::memory::{self, AnswerCharge, Overdraft};
 use crate::sqlite::out_of_memory;
-use crate::streams::{Baton, Stream, Streams};
+use crate::streams::{Baton, Share, Stream, Streams};
 use crate::volumes::{Volume, Volumes};
-use crate::words::{run_statements, will_write_with};
+use crate::words::{run_no_query, run_statements, will_write_with};
 use rehearsal::REHEARSALS_MAX;
 pub use rehearsal::Stage;
+use settling::settle;
 
 /// Threads that run writers' SQL, and those for readers'. Many may be waiting for pages or turns.
 const THREADS_MAX: usize = 512;
@@ -123,13 +125,13 @@ enum Misses {
 struct Ran {
     stream: Stream,
     open: Option<Session>,
-    texts: Charge,
+    share: Share,
     results: Vec<StreamResult>,
     charge: AnswerCharge,
     overdraft: Option<Overdraft>,
     commits: bool,
     /// See [`settle`]. Nothing is sent until it is polled.
-    durable: MaybeDone<BoxFuture<'static, Result<Option<Lsn>, Error>>>,
+    durable: MaybeDone<BoxFuture<'static, Result<Option<Lsn>, Failure>>>,
 }
 
 impl Runner {
@@ -153,6 +155,13 @@ impl Runner {
         self.ids.keep_up(self.remote(volume), head);
     }
 
+    /// Ends a stream that this node holds.
+    pub fn end(&self, volume: &VolumeName, baton: Baton) {
+        if let Baton::Held { number, .. } = baton {
+            self.streams.end(volume, number);
+        }
+    }
+
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
     pub async fn run(&self, request: Request, began: Instant) -> Result<Reply, Failure> {
         let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
@@ -168,8 +177,7 @@ impl Runner {
 
     async fn run_until(&self, request: &Arc<Request>, deadline: Instant) -> Result<Reply, Failure> {
         let remote = self.remote(&request.volume);
-        let resumed = timeout_at(deadline, self.streams.resume(request, &remote));
-        let (stream, open) = resumed.await.map_err(|_| late())??;
+        let (stream, open) = self.streams.resume(request, &remote, deadline).await?;
         let (mut writes, mut rehearsals, mut may_inherit) = (request.will_write, 0, true);
         let next = |open, misses| Attempt {
             request: request.clone(),
@@ -194,7 +202,7 @@ impl Runner {
                 Err(failure) if failure.is_cold() => {
                     METERS.count_rerun("cold");
                     let rehearsal = self.rehearse(next(None, Misses::Rehearse));
-                    timeout_at(deadline, rehearsal).await.map_err(|_| late())??;
+                    timeout_at(deadline, rehearsal).await.map_err(|_| Failure::late())??;
                     (writes, rehearsals) = (true, rehearsals + 1);
                 }
                 Err(failure) if failure.is_lost() && Instant::now() < deadline => {
@@ -219,20 +227,20 @@ impl Runner {
         let (request, deadline) = (attempt.request.clone(), attempt.deadline);
         let has_source =
             attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
-        let Ran { stream, open, texts, results, charge, overdraft, commits, mut durable } =
+        let Ran { stream, open, share, results, charge, overdraft, commits, mut durable } =
             match attempt.wants_turn(writes) {
                 true => self.in_new_turn(attempt).await?,
                 false => timeout_at(deadline, self.apart(attempt, has_source))
                     .await
-                    .map_err(|_| late())??,
+                    .map_err(|_| Failure::late())??,
             };
         drop(timeout_at(deadline, &mut durable).await);
         let lsn = match Pin::new(&mut durable).take_output() {
             Some(lsn) => lsn?,
             None if commits => return Err(Failure::unknown(request.id.clone())),
-            None => return Err(late()),
+            None => return Err(Failure::late()),
         };
-        let baton = self.streams.suspend(&request.volume, stream, open, texts);
+        let baton = self.streams.suspend(&request.volume, stream, open, share);
         Ok(Reply { baton, results, lsn, has_saved: commits, charge, _overdraft: overdraft })
     }
 
@@ -249,7 +257,7 @@ impl Runner {
             Ok(ran)
         });
         run.await.unwrap_or_else(|why| match why {
-            Late::Withdrawn => Err(late()),
+            Late::Withdrawn => Err(Failure::late()),
             Late::Running => Err(Failure::unknown(request.id.clone())),
         })
     }
@@ -259,7 +267,10 @@ impl Runner {
         // The thread keeps its volume's permit, so that one volume cannot collect threads.
         let (mut permit, mut _until_answered) = (None, None);
         let is_in_turn = attempt.open.as_mut().and_then(Session::turn_ends_at).is_some();
-        if !is_in_turn {
+        let Request { may_write, requests, .. } = &*attempt.request;
+        if !is_in_turn && may_write.is_ok() && run_no_query(requests) {
+            permit = Some(attempt.volume.framers.clone().acquire_owned().await);
+        } else if !is_in_turn {
             permit = Some(attempt.volume.readers.clone().acquire_owned().await);
             _until_answered = Some(self.readers.acquire().await);
         }
@@ -276,9 +287,9 @@ impl Attempt {
     fn wants_turn(&mut self, writes: bool) -> bool {
         let Some(session) = &mut self.open else { return writes };
         let (Request { requests, may_write, .. }, texts) = (&*self.request, &self.stream.texts);
-        let by_stored =
-            || !texts.is_empty() && may_write.is_ok() && will_write_with(requests, texts);
-        session.turn_ends_at().is_none()
+        let by_stored = || !texts.is_empty() && will_write_with(requests, texts);
+        may_write.is_ok()
+            && session.turn_ends_at().is_none()
             && session.wants_turn(writes || by_stored(), run_statements(requests))
     }
 
@@ -301,7 +312,13 @@ impl Attempt {
             let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
             let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };
             let results = pipeline.run(&request.requests)?;
-            session.finish(&request.id).map(|ending| (session, results, ending))
+            let ending = session.finish(&request.id)?;
+            // What earlier requests have left must not count against an idle transaction.
+            if is_burdened && !session.connection.is_autocommit() && session.expires_at().is_none()
+            {
+                session.connection.drop_caches();
+            }
+            Ok::<_, Failure>((session, results, ending))
         });
         METERS.ran(began);
         let (mut session, results, ending) = match outcome {
@@ -314,7 +331,7 @@ impl Attempt {
         if is_open && overdraft.is_some() && !memory::has_room_to_keep(grown) {
             return Err(out_of_memory());
         }
-        let texts = streams.check_room(&stream, is_open)?;
+        let share = streams.check_room(&request, &stream, is_open.then_some(&mut session))?;
         let open = if is_open {
             if session.expires_at().is_some() {
                 _ = volume.stage.fetch_likely(&remote, &session.connection.disk().runtime);
@@ -333,7 +350,7 @@ impl Attempt {
         Ok(Ran {
             stream,
             open,
-            texts,
+            share,
             results,
             charge,
             overdraft,
@@ -363,40 +380,6 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
-}
-
-/// Waits until all that a request saw and wrote is durable. Its turn ends as the question is sent.
-///
-/// A turn is good for one tenure, which ends when the volume moves to another lane. A transaction
-/// that `was_open` cannot run again, so it outlasts its turn if the volume has not changed since.
-async fn settle(ending: Ending, remote: Remote, was_open: bool) -> Result<Option<Lsn>, Error> {
-    let (state, outcome, again) = match ending {
-        Ending::Read(head) => return Ok(Some(head.lsn)),
-        Ending::Nothing => return Ok(None),
-        Ending::Await(state) => return remote.await_head(state).await.map(|()| None),
-        Ending::Confirm(Turn { transaction, state, .. }) => {
-            (state, transaction.confirm(PageSet::all(), None).await, None)
-        }
-        Ending::Commit(Turn { transaction, state, .. }, proposal) => {
-            let again = was_open.then(|| Proposal { base: state.into(), ..*proposal.clone() });
-            (state, transaction.commit(*proposal, None).await, again)
-        }
-    };
-    match outcome {
-        Ok(Outcome::Done(lsn)) => Ok(Some(lsn)),
-        Ok(Outcome::Again(_)) => unreachable!("no retry was asked for"),
-        Err(Error::Conflict { head }) if was_open && head == state.lsn => match again {
-            Some(proposal) => remote.service.commit(proposal).await.map(Some),
-            None => remote.await_head(state).await.map(|()| Some(head)),
-        },
-        Err(error) => Err(error),
-    }
-}
-
-fn late() -> Failure {
-    let message =
-        "the request did not get its turn and finish in time; nothing was saved, so try again";
-    Error::Unavailable(message.into()).into()
 }
 
 /// Only on Linux is a priority a thread's own.

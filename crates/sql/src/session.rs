@@ -8,7 +8,7 @@
 //! A turn's state may never be saved. So only a transaction that writes, and is still open, may show
 //! it to a client. Every other result waits until that state is durable.
 
-use fencepost_core::{Attributes, Changes, CommitId, Head, PageSet, Proposal, Resize};
+use fencepost_core::{Attributes, Changes, CommitId, Head, Lsn, PageSet, Proposal, Resize};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
@@ -26,6 +26,8 @@ pub struct Session {
     remote: Remote,
     /// What SQLite has allocated for it.
     pub bytes: usize,
+    /// The last LSN that was durable in the state that it shows.
+    pub durable: Lsn,
     /// When the request that is running must be done.
     deadline: Instant,
     /// Whether its snapshot is from an earlier request, and so too old for another transaction.
@@ -81,6 +83,7 @@ impl Session {
             connection,
             remote,
             bytes: 0,
+            durable: Lsn::EMPTY,
             deadline,
             is_inherited: false,
             is_read_only: false,
@@ -119,7 +122,7 @@ impl Session {
     /// The state under its open transaction, if that was not durable when the transaction began.
     pub fn provisional_state(&mut self) -> Option<Head> {
         let Source { head, turn } = self.connection.disk().source.as_ref()?;
-        turn.as_ref()?.is_provisional.then_some(*head)
+        (turn.as_ref()?.durable < head.lsn).then_some(*head)
     }
 
     /// Starts a request. A `source` is given unless the open transaction has one, and
@@ -155,6 +158,7 @@ impl Session {
 
     fn show(&mut self, source: Source) -> Result<(), Failure> {
         self.is_inherited = false;
+        self.durable = source.turn.as_ref().map_or(source.head.lsn, |turn| turn.durable);
         self.keep_within(source.turn.as_ref().map(|turn| turn.ends_at));
         match self.connection.disk().show(source)? {
             Holds::Schema => Ok(()),
@@ -182,9 +186,9 @@ impl Session {
 
     /// Must be asked before each statement runs.
     pub fn needs_turn_for(&self, statement: &Statement) -> Result<bool, Stop> {
-        let writes = !statement.is_read_only() && !statement.is_explain();
+        let writes = statement.writes();
         if writes && self.is_read_only {
-            return Err(Stop::statement("SQLITE_READONLY", "the transaction began as READONLY"));
+            return Err(Stop::read_only());
         }
         // SQLite counts COMMIT as a statement that only reads.
         Ok(writes || self.connection.is_writing())
@@ -214,7 +218,10 @@ impl Session {
             }
             self.connection.roll_back()?;
         }
-        self.show(turn)
+        self.show(turn)?;
+        // States with one checksum have the same pages, but their commits may have other ids.
+        let id = self.connection.naming().id.borrow().clone();
+        id.map_or(Ok(()), |id| self.refuse_if_saved(&id))
     }
 
     pub fn lost(&mut self) -> Failure {
@@ -236,6 +243,9 @@ impl Session {
         if has_only_begun && self.connection.is_writing() {
             self.connection.roll_back()?;
             self.connection.begin()?;
+            if self.transcript.as_ref().is_some_and(|it| it.defers_keys) {
+                self.connection.defer_keys()?;
+            }
             self.give_way();
             self.connection.disk().source = None;
         }
@@ -247,10 +257,10 @@ impl Session {
         let naming = self.connection.naming();
         let asked = naming.asked_note.take().transpose()?;
         if self.connection.is_autocommit() {
-            let committed = naming.note.take().map(Note::Committed);
+            let committed = naming.note.take().map(|text| Note::Committed(text.to_string()));
             self.note = asked.map(Note::Loose).or(committed).or(self.note.take());
         } else if asked.is_some() {
-            naming.note.replace(asked);
+            naming.note.replace(asked.map(Into::into));
         }
         Ok(())
     }
@@ -261,7 +271,7 @@ impl Session {
         match self.note.take() {
             Some(Note::Loose(text) | Note::Committed(text)) if commits => return Ok(text),
             Some(Note::Loose(text)) if !self.connection.is_autocommit() => {
-                self.connection.naming().note.borrow_mut().get_or_insert(text);
+                self.connection.naming().note.borrow_mut().get_or_insert(text.into());
             }
             // libSQL's clients close streams unasked, so it cannot wait for a later request.
             Some(Note::Loose(_)) if self.turn_ends_at().is_none() => {
@@ -317,14 +327,26 @@ impl Session {
         }
     }
 
+    /// Only a change makes a volume, or brings a deleted one back. A lock or an id does not.
+    fn leave_missing_if_unwritten(&mut self) -> Result<(), Failure> {
+        let is_open = !self.connection.is_autocommit();
+        let disk = self.connection.disk();
+        let is_missing = |source: &Source| source.turn.is_some() && !source.head.exists();
+        if !is_open && disk.source.as_ref().is_some_and(is_missing) && disk.drop_blank_draft() {
+            self.committed_id = None;
+            self.connection.look_afresh()?;
+        }
+        Ok(())
+    }
+
     /// Ends a request. All that it has committed becomes one proposal.
     pub fn finish(&mut self, id: &CommitId) -> Result<Ending, Failure> {
         self.offered = None;
         if self.connection.is_autocommit() {
             (self.transcript, self.gave_way) = (None, None);
-            self.connection.tidy()?;
         }
         self.give_way_if_only_begun()?;
+        self.leave_missing_if_unwritten()?;
         let (is_locked, is_writing) = (self.connection.is_locked(), self.connection.is_writing());
         let (changed, name) = (self.connection.disk().take_changes()?, self.committed_id.take());
         let note = self.take_note(changed.is_some() || name.is_some())?;

@@ -32,16 +32,16 @@ pub struct Turn {
     /// The state at which it began.
     pub state: Head,
     pub ends_at: Instant,
-    /// Whether its state has commits that are still on their way to the store.
-    pub is_provisional: bool,
+    /// Its state's commits after this are still on their way to the store.
+    pub durable: Lsn,
 }
 
 impl Source {
     pub async fn in_turn(transaction: Box<dyn Transaction>) -> Result<Self> {
         let since = transaction.commits_since(Have::default()).await?;
         let head = since.commits.last().map_or(since.from, |commit| commit.head);
-        let (ends_at, is_provisional) = (Instant::now() + RUN_TIME_MAX, since.durable < head.lsn);
-        Ok(Self { head, turn: Some(Turn { transaction, state: head, ends_at, is_provisional }) })
+        let (ends_at, durable) = (Instant::now() + RUN_TIME_MAX, since.durable);
+        Ok(Self { head, turn: Some(Turn { transaction, state: head, ends_at, durable }) })
     }
 }
 

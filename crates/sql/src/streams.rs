@@ -3,16 +3,18 @@
 //! A stream with no open transaction and no stored SQL lives in its baton alone. So it never
 //! expires, and it survives the loss of its node.
 
-use std::sync::Arc;
+mod gone;
 
-use fencepost_core::{Error, Head, VolumeName};
+use std::{collections::VecDeque, sync::Arc};
+
+use fencepost_core::{CommitId, Error, Head, Lsn, VolumeName};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{IDLE_TIME_MAX, STREAMS_MAX};
+use crate::limits::{IDLE_TIME_MAX, STREAMS_MAX, node_bytes_max};
 use crate::meters::{METERS, Open};
 use crate::patience::Patience;
 use crate::session::Session;
@@ -21,6 +23,9 @@ use crate::sqlite::{memory::Charge, out_of_memory};
 use crate::words::only_roll_back;
 use crate::{Failure, Request};
 
+/// So many streams are remembered that have ended without another request.
+const UNUSED_KEPT: usize = 4096;
+
 /// What a client sends in order to go on with a stream.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Baton {
@@ -28,8 +33,8 @@ pub enum Baton {
     Free(Settings),
     /// This node holds it. The rest of the baton lets any node roll it back if it expires.
     Held {
-        /// The random number under which it is held. Each is good for one request.
-        number: u128,
+        /// Under which it is held. Each is good for one request.
+        number: Number,
         /// Its settings.
         settings: Settings,
         /// The state that its open transaction has shown, if that may not be saved.
@@ -45,15 +50,56 @@ impl Default for Baton {
     }
 }
 
+impl Baton {
+    /// The id under which any request with this baton commits, if its stream is held.
+    pub fn commit_id(&self) -> Option<CommitId> {
+        let Self::Held { number, .. } = self else { return None };
+        Some(number.commit_id())
+    }
+}
+
+/// Its upper half is an LSN that was durable when it was drawn, and its lower half is random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Number(u128);
+
+impl Number {
+    fn draw(after: Lsn) -> Self {
+        Self(u128::from(after.0) << 64 | u128::from(rand::random::<u64>()))
+    }
+
+    fn after(self) -> Lsn {
+        Lsn((self.0 >> 64) as u64)
+    }
+
+    fn commit_id(self) -> CommitId {
+        CommitId::from_random(self.0)
+    }
+}
+
 /// What a connection is told of a stream before each request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "(u8, i64)", into = "(u8, i64)")]
 pub struct Settings {
     pub(crate) foreign_keys: bool,
+    /// Whether `defer_foreign_keys` is on for a transaction that has yet to begin.
+    pub(crate) defers_keys: bool,
     pub(crate) last_insert_rowid: i64,
 }
 
 impl Settings {
-    const AT_FIRST: Self = Self { foreign_keys: true, last_insert_rowid: 0 };
+    const AT_FIRST: Self = Self { foreign_keys: true, defers_keys: false, last_insert_rowid: 0 };
+}
+
+impl From<(u8, i64)> for Settings {
+    fn from((flags, last_insert_rowid): (u8, i64)) -> Self {
+        Self { foreign_keys: flags & 1 != 0, defers_keys: flags & 2 != 0, last_insert_rowid }
+    }
+}
+
+impl From<Settings> for (u8, i64) {
+    fn from(Settings { foreign_keys, defers_keys, last_insert_rowid }: Settings) -> Self {
+        (u8::from(foreign_keys) | u8::from(defers_keys) << 1, last_insert_rowid)
+    }
 }
 
 #[derive(Clone)]
@@ -63,6 +109,8 @@ pub struct Stream {
     pub texts: FxHashMap<i32, Arc<str>>,
     pub text_bytes: usize,
     pub is_closed: bool,
+    /// Whatever it commits from now on comes after this.
+    pub durable: Lsn,
     /// Set if it stands in for one that has expired, whose client has yet to roll back.
     pub expired: Option<Expired>,
 }
@@ -77,7 +125,14 @@ pub enum Expired {
 impl Stream {
     fn new(settings: Settings) -> Self {
         let texts = FxHashMap::default();
-        Self { settings, texts, text_bytes: 0, is_closed: false, expired: None }
+        Self {
+            settings,
+            texts,
+            text_bytes: 0,
+            is_closed: false,
+            durable: Lsn::EMPTY,
+            expired: None,
+        }
     }
 }
 
@@ -87,14 +142,24 @@ struct Held {
     /// The connection with its open transaction.
     session: Option<Session>,
     since: Instant,
+    share: Share,
     _open: Option<Open>,
-    _texts: Charge,
     _expiry: AbortOnDropHandle<()>,
+}
+
+/// What a held stream takes.
+pub struct Share {
+    may_write: bool,
+    /// Its memory, unless it writes and so ends soon.
+    idle_bytes: usize,
+    texts: Charge,
 }
 
 #[derive(Clone, Default)]
 pub struct Streams {
-    held: Arc<Mutex<FxHashMap<u128, Held>>>,
+    held: Arc<Mutex<FxHashMap<Number, Held>>>,
+    /// The last numbers whose streams have ended before any request came with them.
+    unused: Arc<Mutex<VecDeque<Number>>>,
     patience: Arc<Mutex<Patience>>,
 }
 
@@ -105,15 +170,18 @@ impl Streams {
         &self,
         request: &Request,
         remote: &Remote,
+        deadline: Instant,
     ) -> Result<(Stream, Option<Session>), Failure> {
         let (number, settings, provisional) = match request.baton {
             Baton::Free(settings) => return Ok((Stream::new(settings), None)),
             Baton::Held { number, settings, provisional, .. } => (number, settings, provisional),
         };
-        let (mut held, now) = (self.held.lock().remove(&number), Instant::now());
+        let (mut held, now) = (self.take(&request.volume, number)?, Instant::now());
         let expires_at = held.as_mut().and_then(|held| held.session.as_mut()?.expires_at());
-        let is_in_time = expires_at.is_none_or(|end| now < end);
-        let stream = match held.filter(|held| held.volume == request.volume && is_in_time) {
+        if held.take_if(|_| expires_at.is_some_and(|end| now >= end)).is_some() {
+            self.note_unused(number);
+        }
+        let stream = match held {
             Some(Held { stream, session, since, .. }) => {
                 if expires_at.is_some() {
                     self.patience.lock().learn(&request.volume, now - since, now);
@@ -126,26 +194,78 @@ impl Streams {
                 stream
             }
             None if only_roll_back(&request.requests) => Stream::new(settings),
-            None => return Err(Failure::expired()),
+            None if !request.may_commit() || self.unused.lock().contains(&number) => {
+                return Err(Failure::expired());
+            }
+            None => return Err(gone::verdict(number, remote, deadline).await),
         };
+        let has_saved = |state| timeout_at(deadline, remote.has_saved(state));
         let expired = match provisional {
-            Some(state) if !remote.has_saved(state).await? => Expired::OnUnsavedState,
+            Some(state) if !has_saved(state).await.map_err(|_| Failure::late())?? => {
+                Expired::OnUnsavedState
+            }
             _ => Expired::OnSavedState,
         };
         Ok((Stream { expired: Some(expired), ..stream }, None))
     }
 
+    /// A request to another volume fails, and leaves the stream as it is.
+    fn take(&self, volume: &VolumeName, number: Number) -> Result<Option<Held>, Failure> {
+        let mut all = self.held.lock();
+        if all.get(&number).is_some_and(|held| held.volume != *volume) {
+            return Err(Failure::expired());
+        }
+        Ok(all.remove(&number))
+    }
+
+    /// Ends a stream that this node holds, unless it is another volume's.
+    pub fn end(&self, volume: &VolumeName, number: Number) {
+        if let Ok(Some(_)) = self.take(volume, number) {
+            self.note_unused(number);
+        }
+    }
+
+    fn note_unused(&self, number: Number) {
+        let mut unused = self.unused.lock();
+        unused.truncate(UNUSED_KEPT - 1);
+        unused.push_front(number);
+    }
+
     /// Refuses a request that would leave one stream too many. It comes before that commits.
-    pub fn check_room(&self, stream: &Stream, is_open: bool) -> Result<Charge, Failure> {
-        let mut texts = Charge::default();
-        if stream.is_closed || (stream.texts.is_empty() && !is_open) {
-            return Ok(texts);
+    ///
+    /// A volume's streams must leave as many places free as they take, and as much of the memory for
+    /// idle streams. Those of tokens that only read count apart, so that they shut out no writer.
+    pub fn check_room(
+        &self,
+        request: &Request,
+        stream: &Stream,
+        mut open: Option<&mut Session>,
+    ) -> Result<Share, Failure> {
+        let may_write = request.may_write.is_ok();
+        let mut share = Share { may_write, idle_bytes: 0, texts: Charge::default() };
+        if stream.is_closed || (stream.texts.is_empty() && open.is_none()) {
+            return Ok(share);
         }
-        if self.held.lock().len() >= STREAMS_MAX {
-            let message = format!("this node has {STREAMS_MAX} open transactions; try again later");
-            return Err(Error::Overloaded(message).into());
+        if open.as_mut().is_none_or(|session| session.expires_at().is_none()) {
+            share.idle_bytes = stream.text_bytes + open.map_or(0, |session| session.bytes);
         }
-        if texts.add(stream.text_bytes) { Ok(texts) } else { Err(out_of_memory()) }
+        let all = self.held.lock();
+        let is_own =
+            |held: &&Held| held.share.may_write == may_write && held.volume == request.volume;
+        let fits = |size: fn(&Held) -> usize, more: usize, limit: usize| {
+            let sum = |held: &mut dyn Iterator<Item = &Held>| held.map(size).sum::<usize>();
+            let readers = sum(&mut all.values().filter(|held| !held.share.may_write));
+            let (own, total) = (sum(&mut all.values().filter(is_own)), sum(&mut all.values()));
+            more == 0 || (own + total + more <= limit && (may_write || readers < limit / 2))
+        };
+        if !fits(|_| 1, 1, STREAMS_MAX) {
+            let message = "this node has too many open transactions; try again later";
+            return Err(Error::Overloaded(message.into()).into());
+        }
+        if !fits(|held| held.share.idle_bytes, share.idle_bytes, node_bytes_max()) {
+            return Err(Failure::node_full());
+        }
+        if share.texts.add(stream.text_bytes) { Ok(share) } else { Err(out_of_memory()) }
     }
 
     /// Keeps what the next request needs. If that does not come, an open transaction first gives
@@ -155,7 +275,7 @@ impl Streams {
         volume: &VolumeName,
         stream: Stream,
         mut session: Option<Session>,
-        texts: Charge,
+        share: Share,
     ) -> Option<Baton> {
         if stream.is_closed || (stream.texts.is_empty() && session.is_none()) {
             return (!stream.is_closed).then_some(Baton::Free(stream.settings));
@@ -167,20 +287,25 @@ impl Streams {
         let provisional = session.as_mut().and_then(Session::provisional_state);
         let (settings, is_open) = (stream.settings, session.is_some());
         let _open = is_open.then(|| METERS.open());
-        let (number, all, mut locked) = (rand::random(), self.held.clone(), self.held.lock());
+        let (number, this, mut locked) =
+            (Number::draw(stream.durable), self.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep_until(gives_way_at.min(expires_at)).await;
-            let turn =
-                all.lock().get_mut(&number).and_then(|held| held.session.as_mut()?.give_way());
+            let turn = this
+                .held
+                .lock()
+                .get_mut(&number)
+                .and_then(|held| held.session.as_mut()?.give_way());
             METERS.gave_way.inc_by(turn.is_some().into());
             drop(turn);
             sleep_until(expires_at).await;
-            let held = all.lock().remove(&number);
-            METERS.expired.inc_by(held.is_some_and(|held| held.session.is_some()).into());
+            let Some(held) = this.held.lock().remove(&number) else { return };
+            this.note_unused(number);
+            METERS.expired.inc_by(held.session.is_some().into());
         }));
         locked.insert(
             number,
-            Held { volume: volume.clone(), stream, session, since, _open, _texts: texts, _expiry },
+            Held { volume: volume.clone(), stream, session, since, share, _open, _expiry },
         );
         Some(Baton::Held { number, settings, provisional, is_open })
     }

@@ -24,6 +24,9 @@ pub struct Volumes(Arc<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>);
 
 pub struct Volume {
     pub readers: Arc<Semaphore>,
+    /// For writers' requests that [read no rows](crate::words::run_no_query), which reports must not
+    /// keep waiting.
+    pub framers: Arc<Semaphore>,
     pub desk: Desk,
     pub stage: Stage,
     state: Mutex<State>,
@@ -47,6 +50,7 @@ impl Volumes {
     pub fn get(&self, name: &VolumeName) -> Arc<Volume> {
         let new = || Volume {
             readers: Semaphore::new(READERS_MAX).into(),
+            framers: Semaphore::new(READERS_MAX).into(),
             desk: Desk::default(),
             stage: Stage::default(),
             state: Mutex::default(),

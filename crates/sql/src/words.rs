@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use crate::hrana::{Stmt, StreamRequest};
 pub use crate::sqlite::is_complete;
-use crate::sqlite::text_writes;
+use crate::sqlite::{Judge, judging};
 
 /// Whether SQLite says in advance that the requests write, so that they can start in a turn. Those
 /// that write all the same start on a snapshot, and ask for a turn when they get there.
@@ -16,14 +16,22 @@ pub fn will_write(requests: &[StreamRequest]) -> bool {
 
 /// The same on a stream that has stored `texts`.
 pub fn will_write_with(requests: &[StreamRequest], texts: &FxHashMap<i32, Arc<str>>) -> bool {
+    judging(|judge| judge_all(judge, requests, texts))
+}
+
+fn judge_all(
+    judge: &mut Judge,
+    requests: &[StreamRequest],
+    texts: &FxHashMap<i32, Arc<str>>,
+) -> bool {
     let mut stored = FxHashMap::default();
     requests.iter().any(|request| {
-        let writes = |sql: &Option<String>, id: Option<i32>| match sql {
-            Some(sql) => text_writes(sql),
-            None => id.is_some_and(|id| match stored.get(&id) {
-                Some(writes) => *writes,
-                None => texts.get(&id).is_some_and(|sql| text_writes(sql)),
-            }),
+        let mut writes = |sql: &Option<String>, id: Option<i32>| match (sql, id) {
+            (Some(sql), _) => judge.writes(sql),
+            (None, Some(id)) => *stored
+                .entry(id)
+                .or_insert_with(|| texts.get(&id).is_some_and(|sql| judge.writes(sql))),
+            (None, None) => false,
         };
         match request {
             StreamRequest::Execute(execute) => writes(&execute.stmt.sql, execute.stmt.sql_id),
@@ -32,7 +40,7 @@ pub fn will_write_with(requests: &[StreamRequest], texts: &FxHashMap<i32, Arc<st
             }
             StreamRequest::Sequence(sequence) => writes(&sequence.sql, sequence.sql_id),
             StreamRequest::StoreSql(store) => {
-                stored.insert(store.sql_id, text_writes(&store.sql));
+                stored.insert(store.sql_id, judge.writes(&store.sql));
                 false
             }
             _ => false,
@@ -66,6 +74,25 @@ pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
 /// Whether the requests cannot commit, if they start in an open transaction. Of two statements, the
 /// first could roll that back and the second commit by itself.
 pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
+    let stays_inside = |sql: &&str| {
+        let queries = ["SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
+        queries.iter().chain(&["BEGIN", "SAVEPOINT", "ROLLBACK"]).any(|it| starts(sql, &[it]))
+    };
+    statements(requests).is_some_and(|all| all.len() <= 1 && all.iter().all(stays_inside))
+}
+
+/// Whether the requests only frame a transaction or describe statements, and so read no rows.
+pub fn run_no_query(requests: &[StreamRequest]) -> bool {
+    let frames = |sql: &&str| {
+        let words = ["BEGIN", "SAVEPOINT", "COMMIT", "END", "RELEASE", "ROLLBACK"];
+        words.iter().any(|word| starts(sql, &[word]))
+            || ["fencepost_id", "fencepost_note"].iter().any(|name| starts(sql, &["SELECT", name]))
+    };
+    statements(requests).is_some_and(|all| all.iter().all(frames))
+}
+
+/// The texts that the requests run, with an empty one for each that is stored. `None` for a script.
+fn statements(requests: &[StreamRequest]) -> Option<Vec<&str>> {
     let mut statements = Vec::new();
     for request in requests {
         match request {
@@ -73,28 +100,73 @@ pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
             StreamRequest::Batch(batch) => {
                 statements.extend(batch.batch.steps.iter().map(|step| &step.stmt))
             }
-            StreamRequest::Sequence(_) => return false,
+            StreamRequest::Sequence(_) => return None,
             _ => {}
         }
     }
-    let stays_inside = |stmt: &&Stmt| {
-        let first =
-            stmt.sql.iter().flat_map(|sql| sql.split_whitespace()).next().unwrap_or_default();
-        let words = ["SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH", "ROLLBACK"];
-        words.iter().any(|word| spells(first, &[word]))
-    };
-    statements.len() <= 1 && statements.iter().all(stays_inside)
+    Some(statements.iter().map(|stmt| stmt.sql.as_deref().unwrap_or_default()).collect())
 }
 
-/// Whether this is libSQL's `BEGIN READONLY`, which SQLite lacks or takes for a name.
-pub fn begins_read_only(sql: &str) -> bool {
-    spells(sql, &["BEGIN", "READONLY"])
-        || spells(sql, &["BEGIN", "TRANSACTION", "READONLY"])
-        || spells(sql, &["BEGIN", "READONLY", "TRANSACTION"])
+/// If the first statement is libSQL's `BEGIN READONLY`, which SQLite lacks or takes for a name, the
+/// text after it.
+pub fn after_read_only_begin(sql: &str) -> Option<&str> {
+    let (mut tokens, mut is_read_only) = (Tokens::of(sql), false);
+    tokens.next().filter(|first| first.eq_ignore_ascii_case("BEGIN"))?;
+    for token in tokens.by_ref().take_while(|token| *token != ";") {
+        let words = ["READONLY", "TRANSACTION", "DEFERRED", "IMMEDIATE", "EXCLUSIVE"];
+        is_read_only |= *words.iter().find(|it| it.eq_ignore_ascii_case(token))? == "READONLY";
+    }
+    is_read_only.then_some(tokens.0)
+}
+
+fn starts(sql: &str, spelling: &[&str]) -> bool {
+    Tokens::of(sql).skip_over(spelling)
 }
 
 fn spells(sql: &str, spelling: &[&str]) -> bool {
-    let mut words = sql.trim_end().trim_end_matches(';').split_whitespace();
-    let matches = |other: &&str| words.next().is_some_and(|word| word.eq_ignore_ascii_case(other));
-    spelling.iter().all(matches) && words.next().is_none()
+    let mut tokens = Tokens::of(sql);
+    tokens.skip_over(spelling) && tokens.all(|token| token == ";")
+}
+
+/// The words and signs of a text, without spaces and comments. It knows no quotes, so it is good
+/// only up to the first.
+#[derive(Clone)]
+struct Tokens<'a>(&'a str);
+
+impl<'a> Tokens<'a> {
+    /// SQLite passes over empty statements.
+    fn of(sql: &'a str) -> Self {
+        let mut tokens = Self(sql);
+        while let mut next = tokens.clone()
+            && next.next() == Some(";")
+        {
+            tokens = next;
+        }
+        tokens
+    }
+
+    fn skip_over(&mut self, spelling: &[&str]) -> bool {
+        spelling.iter().all(|word| self.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
+    }
+}
+
+impl<'a> Iterator for Tokens<'a> {
+    type Item = &'a str;
+
+    fn next(&mut self) -> Option<&'a str> {
+        loop {
+            self.0 = self.0.trim_start_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r', '\u{feff}']);
+            let end = match self.0.get(..2) {
+                Some("--") => "\n",
+                Some("/*") => "*/",
+                _ => break,
+            };
+            self.0 = self.0[2..].split_once(end).map_or("", |(_, rest)| rest);
+        }
+        let is_sign = |it: char| it.is_ascii() && !it.is_ascii_alphanumeric() && it != '_';
+        let (token, rest) =
+            self.0.split_at(self.0.find(is_sign).map_or(self.0.len(), |at| at.max(1)));
+        self.0 = rest;
+        (!token.is_empty()).then_some(token)
+    }
 }

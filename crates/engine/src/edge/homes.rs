@@ -254,6 +254,14 @@ impl Homes for Directory {
         self.edge.env.detector.health(address).heard();
     }
 
+    async fn permit(&self, volume: &VolumeName) -> Result<Permit> {
+        let question = Question::Homes { volume: volume.clone(), seats: 0, only_in: None };
+        match in_time(self.edge.routes.ask(question)).await? {
+            Answer::Homes(_, tenure, head) => Ok(Permit { tenure, after: head.lsn }),
+            other => Err(unexpected(&other)),
+        }
+    }
+
     async fn recall(
         &self,
         volume: &VolumeName,

@@ -31,12 +31,27 @@ impl Pipeline<'_> {
             _ if session.connection.is_autocommit() || session.is_read_only => None,
             // Earlier statements would leave it things that a rollback clears, such as `changes()`.
             _ if before.is_autocommit && is_first => {
-                Some(Transcript::new(session.connection.last_insert_rowid()))
+                let defers_keys = self.stream.settings.defers_keys;
+                Some(Transcript::new(session.connection.last_insert_rowid(), defers_keys))
             }
             transcript => transcript,
         };
         session.transcript = transcript.and_then(|so_far| so_far.and(step(), told, work));
+        self.check_rights()?;
         self.track_functions()
+    }
+
+    /// A statement that SQLite calls read-only may take the write lock, as `pragma_optimize` does.
+    /// And a token that only reads may come with a writer's baton.
+    pub(super) fn check_rights(&mut self) -> Result<(), Failure> {
+        let is_writing = self.session.connection.is_writing();
+        if is_writing && self.session.is_read_only {
+            return Err(Stop::read_only().into_failure());
+        }
+        if is_writing || self.session.has_given_way() {
+            self.may_write.clone()?;
+        }
+        Ok(())
     }
 
     /// SQLite's instructions, and one for each byte of the answer.
@@ -62,6 +77,9 @@ impl Pipeline<'_> {
     pub(super) fn replay_if_owed(&mut self) -> Result<(), Failure> {
         let Some(transcript) = self.session.owed.take() else { return Ok(()) };
         self.session.connection.set_last_insert_rowid(transcript.last_insert_rowid);
+        if transcript.defers_keys {
+            self.session.connection.defer_keys()?;
+        }
         for (step, digest) in &transcript.steps {
             // These results are no part of the answer.
             let answer = std::mem::take(self.charge);

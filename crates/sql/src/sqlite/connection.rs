@@ -4,7 +4,6 @@ use std::ffi::{CStr, CString, c_int};
 use std::ptr::{null, null_mut};
 use std::rc::Rc;
 
-use fencepost_core::Error;
 use fencepost_dbfile::file::file;
 use libsqlite3_sys as sys;
 use rustc_hash::FxHashMap;
@@ -146,13 +145,34 @@ impl Connection {
         now != 0
     }
 
-    /// Undoes the one setting that a client can leave behind. No transaction may be open.
-    pub fn tidy(&mut self) -> Result<(), Failure> {
-        if self.guard.saw_pragma.take() {
-            self.run_own(c"PRAGMA defer_foreign_keys = OFF")
-        } else {
-            Ok(())
+    /// Undoes the one setting that a client can leave behind, `defer_foreign_keys`, and says whether
+    /// it was on. No transaction may be open.
+    pub fn tidy(&mut self) -> Result<bool, Failure> {
+        if !self.guard.saw_pragma.get() {
+            return Ok(false);
         }
+        let was_on = self.defers_keys().map_err(Stop::into_failure)?;
+        self.guard.saw_pragma.set(false);
+        self.run_own(c"PRAGMA defer_foreign_keys = OFF").map(|()| was_on)
+    }
+
+    fn defers_keys(&mut self) -> Result<bool, Stop> {
+        let Some(mut query) = self.prepare("PRAGMA defer_foreign_keys")?.0 else {
+            return Ok(false);
+        };
+        Ok(self.step(&mut query)? && matches!(query.value(0)?, Value::Integer { value: 1 }))
+    }
+
+    /// Turns `defer_foreign_keys` on, until the next transaction ends.
+    pub fn defer_keys(&mut self) -> Result<(), Failure> {
+        self.guard.saw_pragma.set(true);
+        self.run_own(c"PRAGMA defer_foreign_keys = ON")
+    }
+
+    /// Frees what only makes later statements quicker.
+    pub fn drop_caches(&mut self) {
+        self.kept.clear();
+        unsafe { sys::sqlite3_db_release_memory(self.db) };
     }
 
     pub fn begin(&mut self) -> Result<(), Failure> {
@@ -195,10 +215,7 @@ impl Connection {
     }
 
     fn run_own(&mut self, sql: &CStr) -> Result<(), Failure> {
-        self.exec(sql).map_err(|stop| match stop {
-            Stop::Statement(error) => Failure::new(&error.code, Error::Invalid, error.message),
-            Stop::Request(failure) => failure,
-        })
+        self.exec(sql).map_err(Stop::into_failure)
     }
 
     /// Says whether it succeeded, unless the request must end.
@@ -225,7 +242,7 @@ impl Connection {
         let (mut raw, mut tail, start) = (null_mut(), null(), sql.as_ptr().cast());
         let saw_pragma = self.guard.saw_pragma.take();
         self.guard.drops.take();
-        self.guard.saw_check.take();
+        self.guard.traits.take();
         let code = unsafe {
             sys::sqlite3_prepare_v2(self.db, start, sql.len() as c_int, &mut raw, &mut tail)
         };
@@ -233,12 +250,13 @@ impl Connection {
         self.guard.saw_pragma.set(saw_pragma || is_pragma);
         let is_reusable = !is_pragma && !self.guard.drops.has_table();
         let cascades_from = self.guard.drops.take();
-        let checks_integrity = self.guard.saw_check.take();
+        let (traits, begins_read_only) = (self.guard.traits.take(), false);
         let statement = (!raw.is_null()).then(|| Statement {
             raw,
             is_reusable,
             cascades_from,
-            checks_integrity,
+            traits,
+            begins_read_only,
         });
         self.check(code)?;
         Ok((statement, sql.get(tail.addr().wrapping_sub(start.addr())..).unwrap_or_default()))
@@ -265,6 +283,10 @@ impl Connection {
 
     /// Says whether there is a row. If not, the statement is ready to run again.
     pub fn step(&mut self, statement: &mut Statement) -> Result<bool, Stop> {
+        if statement.traits.sets && !statement.is_explain() {
+            let sql = unsafe { CStr::from_ptr(sys::sqlite3_sql(statement.raw)) };
+            return self.exec(sql).map(|()| false);
+        }
         self.guard.is_stepping.set(true);
         let code = unsafe { sys::sqlite3_step(statement.raw) };
         self.guard.is_stepping.set(false);
@@ -275,6 +297,14 @@ impl Connection {
         }
         let ended = self.check(if code == sys::SQLITE_DONE { sys::SQLITE_OK } else { code });
         unsafe { sys::sqlite3_reset(statement.raw) };
+        if self.is_autocommit() {
+            self.guard.naming.drop_savepoints();
+        } else if let Some(change) = &statement.traits.savepoint
+            && ended.is_ok()
+            && !statement.is_explain()
+        {
+            change.apply(&self.guard.naming);
+        }
         ended.map(|()| false)
     }
 
@@ -324,8 +354,7 @@ impl Drop for Connection {
 /// Tells a full node from a greedy request, whose memory may have been freed already.
 pub fn out_of_memory() -> Failure {
     if memory::node_bytes() + connection_bytes_max() > node_bytes_max() {
-        let message = "this node's memory for SQL is in use; nothing was saved, so try again later";
-        return Failure::new("SQLITE_NOMEM", Error::Overloaded, message);
+        return Failure::node_full();
     }
     let mib = connection_bytes_max() >> 20;
     let what = format!("the SQL needs more than {mib} MiB of memory, or is nested too deeply");

@@ -3,13 +3,13 @@
 //! Clients take turns on one connection, so besides files this also refuses whatever would outlast
 //! a request there: temporary tables, and nearly all settings.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{c_char, c_int, c_void};
 
 use libsqlite3_sys as sys;
 use tokio::time::Instant;
 
-use super::{drops::Drops, naming::Naming, searches::Plain, text};
+use super::{drops::Drops, naming::Naming, savepoints, searches::Plain, text};
 
 /// Pragmas whose argument names what to look at, or a number that is kept in the database.
 const HARMLESS: [&str; 14] = [
@@ -28,7 +28,7 @@ const HARMLESS: [&str; 14] = [
     "table_xinfo",
     "user_version",
 ];
-/// Settings that a stream keeps to itself.
+/// Settings that a stream keeps to itself. SQLite would change them when the pragma is only prepared.
 const OF_A_STREAM: [&str; 2] = ["defer_foreign_keys", "foreign_keys"];
 /// The integrity checks, as pragmas and as table functions.
 const CHECKS: [&str; 4] =
@@ -46,6 +46,15 @@ const IGNORED: [&str; 9] = [
     "wal_autocheckpoint",
 ];
 
+/// What the authorizer has learnt of the statement that is being prepared.
+#[derive(Default)]
+pub struct Traits {
+    pub checks_integrity: bool,
+    /// Whether it would change a setting of its stream. It was compiled to do nothing.
+    pub(super) sets: bool,
+    pub(super) savepoint: Option<savepoints::Change>,
+}
+
 /// Shared with SQLite's callbacks, which run on the thread that has the connection.
 pub struct Guard {
     pub deadline: Cell<Instant>,
@@ -55,7 +64,7 @@ pub struct Guard {
     pub is_stepping: Cell<bool>,
     /// A pragma does its work when it is prepared, so it must be prepared each time.
     pub saw_pragma: Cell<bool>,
-    pub saw_check: Cell<bool>,
+    pub traits: RefCell<Traits>,
     pub refusal: Cell<Option<&'static str>>,
     /// How often SQLite has asked whether it is late.
     pub looks: Cell<u64>,
@@ -72,7 +81,7 @@ impl Guard {
             is_off,
             is_stepping,
             saw_pragma,
-            saw_check: Cell::new(false),
+            traits: RefCell::default(),
             refusal,
             looks: Cell::new(0),
             plain,
@@ -91,7 +100,7 @@ impl Guard {
         };
         self.drops.note(action, first);
         if matches!(action, sys::SQLITE_PRAGMA | sys::SQLITE_READ) && is_among(&CHECKS, first) {
-            self.saw_check.set(true);
+            self.traits.borrow_mut().checks_integrity = true;
         }
         let refusal = match action {
             // VACUUM attaches a nameless database in memory while it runs.
@@ -115,9 +124,17 @@ impl Guard {
                 if second.is_some() && is_among(&IGNORED, first) {
                     return sys::SQLITE_IGNORE;
                 }
-                let is_allowed =
-                    second.is_none() || is_among(&HARMLESS, first) || is_among(&OF_A_STREAM, first);
+                if second.is_some() && is_among(&OF_A_STREAM, first) {
+                    self.traits.borrow_mut().sets = true;
+                    return sys::SQLITE_IGNORE;
+                }
+                let is_allowed = second.is_none() || is_among(&HARMLESS, first);
                 (!is_allowed).then_some("SQL over HTTP cannot change that setting")
+            }
+            sys::SQLITE_SAVEPOINT => {
+                let [action, name] = [first, second].map(|word| word.unwrap_or_default().into());
+                self.traits.borrow_mut().savepoint = Some(savepoints::Change { action, name });
+                None
             }
             _ => None,
         };

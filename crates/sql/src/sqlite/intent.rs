@@ -3,16 +3,29 @@
 //! The question goes to an empty database whose authorizer has every query skipped. So a statement
 //! that only reads compiles whatever tables it names, and one that writes either says so or fails
 //! to find what it would change. Nothing is ever run there.
+//!
+//! This happens on the threads that serve requests, so all that one request has judged shares a tiny
+//! allowance. Past it a statement is not known to write, which costs only time.
 
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
+use std::time::Duration;
 
 use libsqlite3_sys as sys;
+use tokio::time::Instant;
 
+use super::memory::{self, Allowance};
 use super::text;
 
 /// Only this much of a text is looked at, as SQLite's parser cannot be interrupted.
 const TEXT_BYTES_MAX: usize = 16 << 10;
+/// The same for all texts of a request. Each counts as at least `TEXT_BYTES_LEAST`.
+const REQUEST_BYTES_MAX: usize = 4 * TEXT_BYTES_MAX;
+const TEXT_BYTES_LEAST: usize = 32;
+/// A few bytes can expand without end before the authorizer is asked, as in `ATTACH (WITH ...)`.
+const MEMORY_BYTES_MAX: usize = 2 << 20;
+const STACK_BYTES_MAX: usize = 128 << 10;
+const TIME_MAX: Duration = Duration::from_millis(50);
 /// It changes no other answer, but makes a syntax error of a client's own `EXPLAIN`.
 const PREFIX: &str = "EXPLAIN ";
 
@@ -22,17 +35,39 @@ thread_local! {
     static EMPTY: Empty = Empty::open();
 }
 
-/// Whether a statement of the text is known to write. Pragmas and very long statements are not.
-pub fn text_writes(sql: &str) -> bool {
-    let mut rest = &sql.as_bytes()[..sql.len().min(TEXT_BYTES_MAX)];
-    while !rest.trim_ascii().is_empty() {
-        match EMPTY.with(|empty| empty.judge(rest)) {
-            Verdict::Reads { bytes } => rest = &rest[bytes..],
-            Verdict::Writes => return true,
-            Verdict::Unknown => break,
+/// What is left of one request's allowance.
+pub struct Judge<'a> {
+    empty: &'a Empty,
+    bytes: usize,
+}
+
+/// Runs `work` with a new allowance.
+pub fn judging<T>(work: impl FnOnce(&mut Judge) -> T) -> T {
+    EMPTY.with(|empty| {
+        let allowance = Allowance {
+            bytes: MEMORY_BYTES_MAX,
+            stack_bytes: STACK_BYTES_MAX,
+            deadline: Some(Instant::now() + TIME_MAX),
+            may_overdraw: false,
+        };
+        memory::within(allowance, || work(&mut Judge { empty, bytes: REQUEST_BYTES_MAX })).0
+    })
+}
+
+impl Judge<'_> {
+    /// Whether a statement of the text is known to write. Pragmas and very long statements are not.
+    pub fn writes(&mut self, sql: &str) -> bool {
+        let mut rest = &sql.as_bytes()[..sql.len().min(TEXT_BYTES_MAX).min(self.bytes)];
+        self.bytes = self.bytes.saturating_sub(rest.len().max(TEXT_BYTES_LEAST));
+        while !rest.trim_ascii().is_empty() {
+            match self.empty.judge(rest) {
+                Verdict::Reads { bytes } => rest = &rest[bytes..],
+                Verdict::Writes => return true,
+                Verdict::Unknown => break,
+            }
         }
+        false
     }
-    false
 }
 
 enum Verdict {
@@ -105,6 +140,10 @@ extern "C" fn authorize(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn text_writes(sql: &str) -> bool {
+        judging(|judge| judge.writes(sql))
+    }
 
     #[test]
     fn sqlite_tells_writers_from_readers_whatever_their_words() {

@@ -10,6 +10,7 @@ mod guard;
 mod intent;
 mod naming;
 mod noting;
+mod savepoints;
 mod searches;
 mod statement;
 mod vfs;
@@ -21,7 +22,7 @@ use std::sync::Once;
 
 pub use connection::{Connection, out_of_memory};
 pub use fencepost_account as memory;
-pub use intent::text_writes;
+pub use intent::{Judge, judging};
 use libsqlite3_sys as sys;
 pub use statement::Statement;
 

@@ -2,11 +2,15 @@
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_int, c_void};
+use std::rc::Rc;
 
 use fencepost_core::{CommitId, limits::ID_CHARS_MAX};
 use libsqlite3_sys as sys;
 
-use super::noting;
+use super::{
+    noting,
+    savepoints::{Savepoint, Undone},
+};
 use crate::Failure;
 
 /// Shared with SQLite's callbacks, which run on the thread that has the connection.
@@ -18,7 +22,24 @@ pub struct Naming {
     pub id: RefCell<Option<CommitId>>,
     /// The same two for `fencepost_note`.
     pub asked_note: RefCell<Option<Result<String, Failure>>>,
-    pub note: RefCell<Option<String>>,
+    pub note: RefCell<Option<Rc<str>>>,
+    /// Those of the open transaction, outermost first.
+    pub(super) savepoints: RefCell<Vec<Savepoint>>,
+    pub(super) undone: RefCell<Option<Undone>>,
+}
+
+impl Naming {
+    /// The transaction has ended.
+    pub(super) fn drop_savepoints(&self) {
+        self.savepoints.take();
+        self.undone.take();
+    }
+
+    /// The id that a write would give back to the transaction.
+    pub fn undone_id(&self) -> Option<CommitId> {
+        let undone = self.undone.borrow();
+        undone.as_ref().filter(|_| self.id.borrow().is_none()).map(|undone| undone.id.clone())
+    }
 }
 
 /// `naming` must outlive `db`. Gives `SQLITE_OK` unless it fails.
@@ -50,6 +71,7 @@ unsafe extern "C" fn forget(naming: *mut c_void) {
     let naming = unsafe { &*naming.cast::<Naming>() };
     naming.id.take();
     naming.note.take();
+    naming.drop_savepoints();
 }
 
 unsafe extern "C" fn call(

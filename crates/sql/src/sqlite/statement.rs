@@ -5,7 +5,7 @@ use std::slice;
 
 use libsqlite3_sys as sys;
 
-use super::{out_of_memory, text};
+use super::{guard::Traits, out_of_memory, text};
 use crate::Failure;
 use crate::hrana::{Col, Value};
 
@@ -15,12 +15,18 @@ pub struct Statement {
     pub(super) is_reusable: bool,
     /// The table that it drops, if foreign keys make that reach other tables.
     pub cascades_from: Option<String>,
-    pub checks_integrity: bool,
+    pub traits: Traits,
+    /// Whether it stands in for libSQL's `BEGIN READONLY`.
+    pub begins_read_only: bool,
 }
 
 impl Statement {
     pub fn is_read_only(&self) -> bool {
         unsafe { sys::sqlite3_stmt_readonly(self.raw) != 0 }
+    }
+
+    pub fn writes(&self) -> bool {
+        !self.is_read_only() && !self.is_explain()
     }
 
     pub fn is_explain(&self) -> bool {

@@ -3,9 +3,10 @@
 mod baton;
 mod cursor;
 mod escapes;
+mod refused;
 mod relay;
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -29,8 +30,9 @@ use super::request::{self, Params};
 use super::{LSN_HEADER, Refusal, error};
 use crate::access::Keys;
 use crate::api::Caller;
-use crate::bounds::{Budgets, SMALL_BYTES_MAX, Shares, Ticket};
+use crate::bounds::{Budgets, Hold, SMALL_BYTES_MAX, Shares, Ticket};
 use crate::{Parts, PeerNetwork};
+use refused::Searched;
 
 /// Names the node that ran a request.
 const HOME_HEADER: &str = "fencepost-home";
@@ -38,6 +40,8 @@ const HOME_HEADER: &str = "fencepost-home";
 const VALUE_BYTES: usize = 128;
 /// Those in one request: a batch of some 20,000 statements.
 const VALUES_MAX: usize = 1 << 20;
+/// A large answer goes to its connection in pieces of this size.
+const PIECE_BYTES: usize = 64 << 10;
 
 /// What all SQL requests to one node share.
 pub struct Sql {
@@ -122,21 +126,41 @@ impl Sql {
         body: Body,
     ) -> Result<Response, Failure> {
         let (began, volume) = (Instant::now(), params.volume()?);
-        params.finish()?;
         caller.grant().may_read(&volume)?;
-        let (body, _hold) = request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
         let (may_write, id) =
             (caller.grant().may_write(&volume), CommitId::from_random(rand::random()));
-        let answered = self
-            .route(Call { endpoint, volume: volume.clone(), may_write, id, body: body.into() })
-            .await?;
-        // As with pages, only a large read is refused, so that downloads do not stop sales.
-        let has_only_read = answered.lsn.is_some() && !answered.has_saved;
-        if has_only_read && answered.body.len() > SMALL_BYTES_MAX {
-            caller.client().check_room()?;
-        }
-        let json = [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))];
-        let mut response = (json, answered.body).into_response();
+        let mut call = Call { endpoint, volume: volume.clone(), may_write, id, body: Bytes::new() };
+        let searched = Searched::new(body);
+        let read = async {
+            params.finish()?;
+            let body = Body::new(searched.clone());
+            let (body, hold) =
+                request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
+            let arrived_at = Instant::now();
+            call.body = body.into();
+            Ok::<_, Failure>((self.decode(&call).await?, hold, arrived_at))
+        };
+        let (decoded, _hold, arrived_at) = match read.await {
+            Ok(read) => read,
+            Err(failure) => {
+                self.end_stream(call, searched).await;
+                return Err(failure);
+            }
+        };
+        let answered = self.route(call, decoded, arrived_at).await?;
+        let (length, has_only_read) =
+            (answered.body.len(), answered.lsn.is_some() && !answered.has_saved);
+        let body = match (length > SMALL_BYTES_MAX).then(|| caller.client().transfer(length)) {
+            Some(Ok(hold)) => in_pieces(answered.body, hold),
+            // As with pages, only a large read is refused, so that downloads do not stop sales.
+            Some(Err(error)) if has_only_read => return Err(error.into()),
+            Some(Err(_)) | None => answered.body.into(),
+        };
+        let headers = [
+            (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
+            (header::CONTENT_LENGTH, length.into()),
+        ];
+        let mut response = (headers, body).into_response();
         if let Ok(home) = answered.home.try_into() {
             response.headers_mut().insert(HOME_HEADER, home);
         }
@@ -151,9 +175,12 @@ impl Sql {
     }
 
     /// Runs a call where its stream is held, or else at its volume's home.
-    async fn route(self: &Arc<Self>, call: Call) -> Result<Answered, Failure> {
-        let began = Instant::now();
-        let decoded = self.decode(&call).await?;
+    async fn route(
+        self: &Arc<Self>,
+        call: Call,
+        decoded: Decoded,
+        began: Instant,
+    ) -> Result<Answered, Failure> {
         match (self.service.homes(), &decoded.holder) {
             (Some(homes), None) => return self.run_at_home(homes, call, decoded, began).await,
             (Some(homes), Some(holder)) if *holder != self.address => {
@@ -185,7 +212,7 @@ impl Sql {
                     volume,
                     may_write,
                     will_write,
-                    id,
+                    id: baton.commit_id().unwrap_or(id),
                     baton,
                     requests,
                     terms: Terms::Any,
@@ -211,6 +238,18 @@ impl Sql {
         let (is_large, home) = (reply.bytes() > SMALL_BYTES_MAX, self.address.clone());
         Ok(off_thread_if(is_large, move || encode(endpoint, baton, reply, home)).await)
     }
+}
+
+/// The answer counts as a transfer until its last piece has left, and the pieces as buffers. They
+/// are copies, so that the last keeps no more than itself.
+fn in_pieces(answer: Bytes, hold: Hold) -> Body {
+    hold.wait();
+    let pieces = (0..answer.len()).step_by(PIECE_BYTES).map(move |start| {
+        let piece = &answer[start..answer.len().min(start + PIECE_BYTES)];
+        hold.moved(piece.len());
+        Ok::<_, Infallible>(Bytes::copy_from_slice(piece))
+    });
+    Body::from_stream(futures::stream::iter(pieces))
 }
 
 /// Counts what may start a value, outside strings.

@@ -6,11 +6,11 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use fencepost_core::{Commit, CommitId, Error, Lsn};
 use fencepost_service::{Homes, Permit};
-use fencepost_sql::{Failure, Terms, limits::ANSWER_TIME_MAX};
+use fencepost_sql::{Baton, Failure, Terms, limits::ANSWER_TIME_MAX};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Answered, Call, Decoded, Sql};
+use super::{Answered, Call, Decoded, Searched, Sql, baton};
 use crate::api::DEADLINE;
 use crate::peer::{SQL_ROUTE, Unanswered};
 
@@ -21,6 +21,8 @@ const TRANSIT_MAX: Duration = Duration::from_secs(2);
 const PASSES_MAX: usize = 4;
 /// No other node can go on with an open transaction, so a suspected holder gets this much longer.
 const HOLDER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a refusal waits for each way of ending its stream.
+const END_TIME_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Question {
@@ -30,8 +32,10 @@ struct Question {
 
 #[derive(Serialize, Deserialize)]
 enum Purpose {
-    /// To go on with a stream that the receiver holds.
-    Resume,
+    /// To go on with a stream that the receiver holds. One with no open transaction can be recalled.
+    Resume(Option<Permit>),
+    /// To end such a stream. The call has no body.
+    End(Baton),
     /// To run at the volume's home.
     Run { from: String, permit: Permit, sent_at: SystemTime },
     /// To make the results of its commit at this LSN again.
@@ -47,7 +51,8 @@ enum Relayed {
 }
 
 impl Sql {
-    /// `None` if there is no answer, and the call cannot have committed. Its stream then counts as expired.
+    /// `None` if there is no answer, and the call cannot have committed or can be recalled. Its
+    /// stream then counts as gone.
     pub(super) async fn ask_holder(
         &self,
         homes: &dyn Homes,
@@ -56,12 +61,35 @@ impl Sql {
         decoded: &Decoded,
         began: Instant,
     ) -> Option<Result<Answered, Failure>> {
-        match self.relay(homes, holder, call, Purpose::Resume, began + DEADLINE).await {
-            Relayed::Answered(answer) => Some(answer),
-            Relayed::Declined | Relayed::NotSent => None,
-            Relayed::Silent => {
-                decoded.request.may_commit().then(|| Err(Failure::unknown(call.id.clone())))
+        let (request, deadline) = (&decoded.request, began + DEADLINE);
+        let mut permit = None;
+        if request.may_commit() && matches!(request.baton, Baton::Held { is_open: false, .. }) {
+            permit = timeout_at(deadline, homes.permit(&call.volume)).await.ok()?.ok();
+        }
+        match self.relay(homes, holder, call, Purpose::Resume(permit), deadline).await {
+            Relayed::Answered(answer) => return Some(answer),
+            Relayed::Silent if request.may_commit() && permit.is_none() => {
+                return Some(Err(Failure::unknown(request.id.clone())));
             }
+            _ if !request.may_commit() && !request.only_rolls_back() => {
+                forbid_commit(homes, call, request.baton).await
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Ends the stream of a call that was refused before it came there.
+    pub(super) async fn end_stream(&self, call: Call, body: Searched) {
+        let baton = body.baton().await.map(|text| baton::open(&self.keys, &text));
+        let Some(Ok((baton, Some(holder)))) = baton else { return };
+        let Some(homes) = self.service.homes().filter(|_| holder != self.address) else {
+            return self.runner.end(&call.volume, baton);
+        };
+        let (call, deadline) = (Call { body: Bytes::new(), ..call }, Instant::now() + END_TIME_MAX);
+        let relayed = self.relay(homes, &holder, &call, Purpose::End(baton), deadline).await;
+        if !matches!(relayed, Relayed::Answered(_)) {
+            forbid_commit(homes, &call, baton).await;
         }
     }
 
@@ -128,7 +156,7 @@ impl Sql {
         purpose: Purpose,
         deadline: Instant,
     ) -> Relayed {
-        let patience = matches!(purpose, Purpose::Resume).then_some(HOLDER_PATIENCE);
+        let patience = matches!(purpose, Purpose::Resume(_)).then_some(HOLDER_PATIENCE);
         let suspected = async {
             homes.suspect(place).await;
             if let Some(patience) = patience {
@@ -164,9 +192,20 @@ impl Sql {
         let answer = async {
             let Question { call, purpose } =
                 postcard::from_bytes(&question).map_err(|why| Error::Invalid(why.to_string()))?;
-            let mut decoded = self.decode(&call).await?;
+            if let Purpose::End(baton) = purpose {
+                self.runner.end(&call.volume, baton);
+                return Err(Failure::expired());
+            }
+            let mut decoded = match self.decode(&call).await {
+                Ok(decoded) => decoded,
+                Err(failure) => {
+                    self.end_stream(call.clone(), Searched::new(call.body.into())).await;
+                    return Err(failure);
+                }
+            };
             match purpose {
-                Purpose::Resume => {}
+                Purpose::Resume(None) | Purpose::End(_) => {}
+                Purpose::Resume(Some(permit)) => decoded.request.terms = Terms::Within(permit),
                 Purpose::Run { from, permit, sent_at } => {
                     let is_late = sent_at.elapsed().is_ok_and(|transit| transit > TRANSIT_MAX);
                     let homes = self.service.homes().filter(|_| !is_late);
@@ -182,6 +221,17 @@ impl Sql {
             self.run(call.endpoint, decoded, began).await
         };
         postcard::to_stdvec(&answer.await).expect("an answer is plain data").into()
+    }
+}
+
+/// A holder that this node cannot reach may still have the transaction, and other nodes may reach it.
+async fn forbid_commit(homes: &dyn Homes, call: &Call, baton: Baton) {
+    let is_open = matches!(baton, Baton::Held { is_open: true, .. });
+    if let Some(id) = baton.commit_id().filter(|_| is_open && call.may_write.is_ok()) {
+        let recall =
+            async { homes.recall(&call.volume, &id, homes.permit(&call.volume).await?).await };
+        // The call is refused either way.
+        drop(timeout(END_TIME_MAX, recall).await);
     }
 }
 

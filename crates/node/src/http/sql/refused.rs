@@ -1,0 +1,106 @@
+//! Ends the stream of a request that is refused before it is decoded.
+//!
+//! Its client still has the baton, and a `COMMIT` with that would save a transaction that lacks a
+//! statement. The body may be no JSON, or too large to keep, so it is searched as it goes by.
+
+use std::task::{Context, Poll, ready};
+use std::{future::poll_fn, pin::Pin, sync::Arc, time::Duration};
+
+use axum::body::{Body, Bytes, HttpBody};
+use hyper::body::{Frame, SizeHint};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+const KEY: &[u8] = b"\"baton\"";
+/// The key, its value and the spaces between them.
+const FIELD_BYTES_MAX: usize = 1024;
+/// How long a refusal waits for the part of the body that has the baton.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// A request's body. Its clones share what has been read of it.
+#[derive(Clone)]
+pub struct Searched(Arc<Mutex<(Body, Search)>>);
+
+enum Search {
+    /// With the last bytes, in which the field may have begun.
+    Going(Vec<u8>),
+    Done(Option<String>),
+}
+
+impl Searched {
+    pub fn new(body: Body) -> Self {
+        Self(Arc::new(Mutex::new((body, Search::Going(Vec::new())))))
+    }
+
+    /// Reads on until it knows the request's baton.
+    pub async fn baton(mut self) -> Option<String> {
+        let search = async {
+            loop {
+                if let Search::Done(baton) = &self.0.lock().1 {
+                    return baton.clone();
+                }
+                poll_fn(|cx| Pin::new(&mut self).poll_frame(cx)).await?.ok()?;
+            }
+        };
+        timeout(SEARCH_TIME_MAX, search).await.ok()?
+    }
+}
+
+impl HttpBody for Searched {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let (body, search) = &mut *self.0.lock();
+        let next = ready!(Pin::new(body).poll_frame(cx));
+        match next.as_ref().map(|frame| frame.as_ref().map(Frame::data_ref)) {
+            Some(Ok(data)) => data.into_iter().for_each(|data| search.read(data)),
+            _ if matches!(search, Search::Going(_)) => *search = Search::Done(None),
+            _ => {}
+        }
+        Poll::Ready(next)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.lock().0.size_hint()
+    }
+}
+
+impl Search {
+    fn read(&mut self, data: &[u8]) {
+        for piece in data.chunks(16 * FIELD_BYTES_MAX) {
+            let Self::Going(text) = self else { return };
+            text.drain(..text.len().saturating_sub(FIELD_BYTES_MAX));
+            text.extend_from_slice(piece);
+            let mut quotes = (0..text.len()).filter(|at| text[*at] == b'"');
+            if let Some(baton) = quotes.find_map(|at| value(text[at..].strip_prefix(KEY)?)) {
+                *self = Self::Done(baton);
+            }
+        }
+    }
+}
+
+/// The text or null that follows a key. Inside a string the key's quotes would be escaped.
+fn value(after_key: &[u8]) -> Option<Option<String>> {
+    let value = after_key.trim_ascii_start().strip_prefix(b":")?;
+    serde_json::Deserializer::from_slice(value).into_iter().next()?.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_baton_is_found_wherever_the_body_is_cut() {
+        let sql = r#"{"sql": "SELECT '\"baton\": \"x\"'", "name": "baton"}"#;
+        let body = format!("{{\"requests\": [{sql}],\r\n\"baton\" : \"a-b_\", NaN");
+        for length in 1..body.len() {
+            let mut search = Search::Going(Vec::new());
+            body.as_bytes().chunks(length).for_each(|piece| search.read(piece));
+            assert!(matches!(search, Search::Done(Some(baton)) if baton == "a-b_"));
+        }
+    }
+}

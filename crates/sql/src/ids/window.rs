@@ -1,0 +1,158 @@
+//! Which of a volume's commits are recent enough for their ids to count.
+//!
+//! Commits are dated by their sequencers' clocks, and one of those may be far ahead. So a commit's
+//! age is the sum of the gaps between the later ones, and no gap counts for more than a little.
+
+use async_trait::async_trait;
+use fencepost_core::{Commit, Error, Head, Lsn, Result, Timestamp};
+use fencepost_service::At;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Key, key};
+use crate::limits::{ID_COMMITS_KEPT, ID_GAP_MAX, ID_TIME_KEPT};
+use crate::source::Remote;
+
+pub const MICROS_KEPT: u64 = ID_TIME_KEPT.as_micros() as u64;
+const GAP_MICROS_MAX: u64 = ID_GAP_MAX.as_micros() as u64;
+/// This many runs of commits are read at once, each this long.
+const RUNS_AT_ONCE: usize = 8;
+const RUN_COMMITS: u64 = 2048;
+/// Each step back takes this many commits more than seem needed, which mostly saves another.
+const SPARE_COMMITS: u64 = 64;
+
+/// What an index needs of a commit.
+#[derive(Clone, Copy)]
+pub struct Seen {
+    pub head: Head,
+    pub key: Option<Key>,
+}
+
+impl Seen {
+    pub fn of(commit: &Commit) -> Self {
+        Self { head: commit.head, key: commit.attributes.transaction().map(key) }
+    }
+}
+
+/// How much older a commit makes those before it.
+pub fn gap(before: &Head, next: &Head) -> u64 {
+    next.time.0.saturating_sub(before.time.0).min(GAP_MICROS_MAX)
+}
+
+/// A volume's durable commits.
+#[async_trait]
+pub trait History: Sync {
+    /// The last at or before a time.
+    async fn at(&self, time: Timestamp) -> Result<Lsn>;
+
+    /// The first from after `after` up to `upto`, and at least one.
+    async fn some(&self, after: Lsn, upto: Lsn) -> Result<Vec<Seen>>;
+}
+
+#[async_trait]
+impl History for Remote {
+    async fn at(&self, time: Timestamp) -> Result<Lsn> {
+        Ok(self.service.head(&self.volume, At::Time(time)).await?.lsn)
+    }
+
+    async fn some(&self, after: Lsn, upto: Lsn) -> Result<Vec<Seen>> {
+        Ok(self.commits(after, upto).await?.iter().map(|commit| Seen::of(commit)).collect())
+    }
+}
+
+/// The commits after `known` whose ids count in `state`, and perhaps a few more, oldest first.
+pub async fn read(history: &dyn History, known: Lsn, state: Head) -> Result<Vec<Seen>> {
+    let mut floor = known.max(Lsn(state.lsn.0.saturating_sub(ID_COMMITS_KEPT)));
+    let mut seen = Vec::<Seen>::new();
+    loop {
+        let first = seen.first().map(|first| first.head);
+        let (upto, time) = first.map_or((state.lsn, state.time), |it| (it.lsn.previous(), it.time));
+        let age: u64 = seen.windows(2).map(|pair| gap(&pair[0].head, &pair[1].head)).sum();
+        if upto <= floor || age >= MICROS_KEPT {
+            return Ok(seen);
+        }
+        let lack = MICROS_KEPT - age;
+        let earlier = async {
+            let by_time = history.at(Timestamp(time.0.saturating_sub(lack))).await;
+            let by_time = match by_time {
+                Err(Error::Expired { oldest }) => oldest,
+                lsn => lsn?,
+            };
+            let after = by_time.0.min(upto.0.saturating_sub(lack / GAP_MICROS_MAX));
+            read_all(history, floor.max(Lsn(after.saturating_sub(SPARE_COMMITS))), upto).await
+        };
+        match earlier.await {
+            Err(Error::Expired { oldest }) if oldest > floor => floor = oldest,
+            earlier => drop(seen.splice(..0, earlier?)),
+        }
+    }
+}
+
+async fn read_all(history: &dyn History, after: Lsn, upto: Lsn) -> Result<Vec<Seen>> {
+    let run = move |after: u64| async move {
+        let (mut seen, upto) = (Vec::new(), upto.min(Lsn(after + RUN_COMMITS)));
+        while let end = Lsn(after + seen.len() as u64)
+            && end < upto
+        {
+            seen.extend(history.some(end, upto).await?);
+        }
+        Ok(seen)
+    };
+    let runs = (after.0..upto.0).step_by(RUN_COMMITS as usize).map(run);
+    stream::iter(runs).buffered(RUNS_AT_ONCE).boxed().try_concat().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each commit's time in milliseconds, and the LSN before which all have expired.
+    struct Times(Vec<u64>, Lsn);
+
+    impl Times {
+        fn head(&self, lsn: u64) -> Head {
+            let time = Timestamp(self.0[lsn as usize - 1] * 1000);
+            Head { lsn: Lsn(lsn), time, ..Head::default() }
+        }
+
+        fn check(&self, lsn: Lsn) -> Result<Lsn> {
+            if lsn < self.1 { Err(Error::Expired { oldest: self.1 }) } else { Ok(lsn) }
+        }
+
+        /// The first LSN that is read.
+        async fn start(&self) -> u64 {
+            let last = self.0.len() as u64;
+            let seen = read(self, Lsn::EMPTY, self.head(last)).await.unwrap();
+            let first = seen[0].head.lsn.0;
+            assert!(seen.iter().map(|seen| seen.head.lsn.0).eq(first..=last));
+            first
+        }
+    }
+
+    #[async_trait]
+    impl History for Times {
+        async fn at(&self, time: Timestamp) -> Result<Lsn> {
+            self.check(Lsn(self.0.partition_point(|at| at * 1000 <= time.0) as u64))
+        }
+
+        async fn some(&self, after: Lsn, upto: Lsn) -> Result<Vec<Seen>> {
+            let lsns = (self.check(after)?.0 + 1..=upto.0).take(500);
+            Ok(lsns.map(|lsn| Seen { head: self.head(lsn), key: None }).collect())
+        }
+    }
+
+    #[tokio::test]
+    async fn ten_minutes_are_read_also_if_a_clock_has_jumped_ahead() {
+        for jump in [0, 86_400_000] {
+            let time = |lsn: u64| 100 * lsn + if lsn > 19_000 { jump } else { 0 };
+            let start = Times((1..=20_000).map(time).collect(), Lsn::EMPTY).start().await;
+            assert!((13_800..=14_001).contains(&start), "{start}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_quiet_volume_is_read_back_by_its_commits_as_far_as_they_are_kept() {
+        let hourly = Vec::from_iter((1..=5000).map(|lsn| lsn * 3_600_000));
+        assert!((2500..=2600).contains(&Times(hourly.clone(), Lsn::EMPTY).start().await));
+        assert_eq!(Times(hourly, Lsn(4000)).start().await, 4001);
+    }
+}

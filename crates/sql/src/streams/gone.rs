@@ -1,0 +1,51 @@
+//! What to tell a request whose stream is gone, though nobody knows that it ended without a commit.
+//!
+//! An earlier sending with the same baton may have committed, or may still be on its way. All
+//! requests with one baton commit under one id, so the sequencer can be told to refuse that id, and
+//! the history then shows whether it was saved.
+
+use std::sync::Arc;
+
+use fencepost_core::{Commit, CommitId, Error, Result};
+use tokio::time::{Instant, timeout_at};
+
+use super::Number;
+use crate::Failure;
+use crate::source::Remote;
+
+/// Says `STREAM_EXPIRED`, which has clients run the transaction again, only if it was never saved.
+pub async fn verdict(number: Number, remote: &Remote, deadline: Instant) -> Failure {
+    let id = number.commit_id();
+    match timeout_at(deadline, recall(number, &id, remote)).await {
+        Ok(Ok(None)) => Failure::expired(),
+        Ok(Ok(Some(commit))) => Failure::baton_used(&commit),
+        Ok(Err(_)) | Err(_) => Failure::unknown(id),
+    }
+}
+
+async fn recall(number: Number, id: &CommitId, remote: &Remote) -> Result<Option<Arc<Commit>>> {
+    let (volume, unknown) = (&remote.volume, || Error::OutcomeUnknown { id: id.clone() });
+    let homes = remote.service.homes().ok_or_else(unknown)?;
+    let mut permit = homes.permit(volume).await?;
+    // A refusal holds for one tenure, while an open transaction may commit in the next.
+    let upto = loop {
+        if let Some(commit) = homes.recall(volume, id, permit).await? {
+            return Ok(Some(commit));
+        }
+        let head = remote.snapshot().await?.head.lsn;
+        let recalled_in = std::mem::replace(&mut permit, homes.permit(volume).await?).tenure;
+        if permit.tenure == recalled_in {
+            break head.max(permit.after);
+        }
+    };
+    let mut searched = number.after();
+    while searched < upto {
+        for commit in remote.commits(searched, upto).await? {
+            if commit.id == *id {
+                return Ok(Some(commit));
+            }
+            searched = commit.lsn();
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,82 @@
+"""A guard holds however a statement is written or sent, and only what runs has an effect."""
+
+import pytest
+from hrana import SELL, TEA, SqlError, Stream
+
+ORPHAN = "INSERT INTO sales VALUES ('jam')"
+DEFER = "PRAGMA defer_foreign_keys = ON"
+
+
+@pytest.fixture
+def shop(till):
+    return till.script("CREATE TABLE sales(item REFERENCES stock)")
+
+
+@pytest.mark.parametrize(
+    "stmt",
+    [
+        {"sql": "PRAGMA foreign_keys = OFF; SELECT 1"},
+        {"sql": "SELECT 1; PRAGMA foreign_keys = OFF"},
+        {"sql": "PRAGMA foreign_keys = OFF", "args": [{"type": "null"}]},
+    ],
+)
+def test_a_refused_pragma_leaves_foreign_keys_on(shop, stmt):
+    with pytest.raises(SqlError, match=r"SQL_MANY_STATEMENTS|ARGS_INVALID"):
+        shop.send({"type": "execute", "stmt": stmt})
+    with pytest.raises(SqlError, match="FOREIGNKEY"):
+        shop.run(ORPHAN)
+
+
+def test_a_described_or_explained_pragma_forgives_no_orphan(shop):
+    shop.run("BEGIN", DEFER, ORPHAN, "EXPLAIN PRAGMA defer_foreign_keys = OFF")
+    shop.send({"type": "describe", "sql": "PRAGMA defer_foreign_keys = OFF"})
+    with pytest.raises(SqlError, match="FOREIGNKEY"):
+        shop.run("COMMIT")
+
+
+@pytest.mark.parametrize("begin", [["BEGIN IMMEDIATE"], ["BEGIN", "SELECT * FROM sales"]])
+def test_keys_that_are_deferred_before_begin_stay_so_for_one_transaction(shop, stream, begin):
+    for statement in DEFER, *begin:
+        shop.run(statement)
+    with pytest.raises(SqlError, match="FOREIGNKEY"):
+        stream().run("BEGIN", ORPHAN, "ROLLBACK")
+    stream().run(SELL)
+    for statement in ORPHAN, "INSERT INTO stock VALUES ('jam', 1)", "COMMIT":
+        shop.run(statement)
+    assert shop.one("PRAGMA defer_foreign_keys") == 0
+
+
+@pytest.mark.parametrize(
+    "begin",
+    [
+        "/* report */ BEGIN TRANSACTION READONLY",
+        "-- report\r\nbegin deferred transaction/**/readonly ;",
+        "\ufeff; BEGIN READONLY -- report",
+    ],
+)
+def test_a_read_only_transaction_refuses_writes_however_it_is_spelled(till, stream, begin):
+    with pytest.raises(SqlError, match="SQLITE_READONLY"):
+        stream().run(begin, SELL, "COMMIT")
+    with pytest.raises(SqlError, match="SQLITE_READONLY"):
+        stream().script(f"{begin}\n; {SELL}; COMMIT")
+    assert till.script(f"{begin}\n; COMMIT; BEGIN; {SELL}; COMMIT").one(TEA) == 9
+
+
+@pytest.mark.parametrize("work", ["SELECT 1", "SELECT fencepost_id('a')"])
+def test_a_transaction_that_changes_nothing_leaves_a_shop_deleted(cluster, volume, till, work):
+    cluster.run("delete", volume)
+    for begin in "BEGIN IMMEDIATE", "BEGIN":
+        till.run(begin, work, "COMMIT")
+        assert till.lsn == 2
+    till.run("PRAGMA user_version = 3")
+    assert (till.lsn, till.one("PRAGMA integrity_check")) == (3, "ok")
+
+
+def test_a_baton_sent_to_another_volume_leaves_its_transaction_open(cluster, volume, till):
+    till.run("BEGIN", SELL)
+    stranger = Stream(cluster.urls[1], f"{volume}-other")
+    stranger.baton = till.baton
+    with pytest.raises(SqlError):
+        stranger.run("SELECT 1")
+    till.run("COMMIT")
+    assert till.one(TEA) == 9

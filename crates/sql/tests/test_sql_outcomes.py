@@ -1,0 +1,160 @@
+"""What a till is told of a transaction is what became of it."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+from hrana import RICE, SELL, SHOP, TEA, SqlError, Stream, sequencer
+
+NAME = "SELECT fencepost_id('a')"
+
+
+def fork(till, node=None):
+    """Another client with the same baton, as after an answer that was lost."""
+    twin = Stream(node or till.node, till.volume)
+    twin.baton = till.baton
+    return twin
+
+
+def send_until_saved(till):
+    for _ in range(20):
+        try:
+            return till.run("BEGIN IMMEDIATE", NAME, SELL, "COMMIT")
+        except SqlError as error:
+            if error.code == "ALREADY_SAVED":
+                return None
+            time.sleep(0.2)
+    pytest.fail("the sale is not saved")
+
+
+@pytest.mark.parametrize("is_in_flight", [False, True])
+def test_an_id_counts_in_a_commit_with_the_bytes_of_a_lost_one(own_cluster, stream, is_in_flight):
+    stream(on=own_cluster).script(SHOP)
+    first = own_cluster.nodes.index(sequencer(own_cluster))
+    holder, late, again = (
+        own_cluster.nodes[first - 1],
+        *(stream(first - n, own_cluster) for n in (1, 2)),
+    )
+    assert late.one(TEA) == again.one(TEA) == 10
+    own_cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(stream(first, own_cluster).run, SELL)
+        # A failed request drops its turn at once, where ROLLBACK would wait for the lost sale.
+        for _ in range(100):
+            if late.run("BEGIN IMMEDIATE", NAME, SELL, TEA)[3] == [(8,)]:
+                break
+            with pytest.raises(SqlError, match="infinite"):
+                late.run("SELECT 9e999")
+        assert late.baton
+        if is_in_flight:
+            commit = pool.submit(late.run, "COMMIT")
+            time.sleep(0.1)
+            holder.pause()
+        own_cluster.nodes[first].kill()
+        own_cluster.set_store_faults()
+        send_until_saved(again)
+        left = again.one(TEA)
+        holder.resume()
+        with suppress(SqlError):
+            commit.result() if is_in_flight else late.run("COMMIT")
+    assert again.one(TEA) == left
+
+
+@pytest.mark.parametrize("begin", [[], ["BEGIN"]])
+def test_a_rollback_to_an_earlier_savepoint_leaves_the_id_unused(till, begin):
+    undone = "SAVEPOINT Sale", "SAVEPOINT part", NAME, SELL, "RELEASE part", "ROLLBACK TO sale"
+    for statement in *begin, *undone, "COMMIT":
+        till.run(statement)
+    till.run("BEGIN", NAME, SELL, "COMMIT")
+    assert till.one(TEA) == 9
+
+
+def test_an_undone_id_comes_back_with_a_write_only_under_its_savepoint(till):
+    first_try = "SAVEPOINT sale", NAME, SELL, "ROLLBACK TO sale"
+    till.run("BEGIN", *first_try, "RELEASE sale", RICE, "COMMIT")
+    till.run(*first_try, "SAVEPOINT t", SELL, "ROLLBACK TO t", "RELEASE t", SELL, "RELEASE sale")
+    with pytest.raises(SqlError, match="ALREADY_SAVED"):
+        till.run("BEGIN", NAME)
+    assert till.one(TEA) == 9
+
+
+def test_a_rollback_to_a_savepoint_brings_back_the_note_before_it(cluster, volume, till):
+    before, after = (f"SELECT fencepost_note('{text}')" for text in ("tea", "rice"))
+    till.run("BEGIN", before, SELL, "SAVEPOINT s", after, RICE, "ROLLBACK TO s", "COMMIT")
+    log = cluster.run("log", volume)
+    assert "tea" in log and "rice" not in log
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_commit_that_is_sent_twice_is_not_called_unsaved(cluster, till, node):
+    till.run("BEGIN", SELL)
+    twin = fork(till, cluster.urls[node])
+    till.run("COMMIT")
+    till.run(RICE)
+    with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* at LSN 2;"):
+        twin.run("COMMIT")
+
+
+def test_a_commit_is_looked_for_when_its_holder_is_dead(own_cluster, stream):
+    saved, unsaved = stream(0, own_cluster).script(SHOP), stream(0, own_cluster)
+    saved.run("BEGIN", SELL)
+    twin = fork(saved, own_cluster.urls[1])
+    saved.run("COMMIT")
+    unsaved.run("BEGIN", SELL)
+    own_cluster.nodes[0].kill()
+    with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* at LSN 2;"):
+        twin.run("COMMIT")
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        fork(unsaved, own_cluster.urls[1]).run("COMMIT")
+    assert stream(1, own_cluster).one(TEA) == 9
+
+
+def test_a_sale_on_a_stream_with_stored_sql_is_settled_if_its_holder_freezes(own_cluster, stream):
+    stream(on=own_cluster).script(SHOP)
+    first = own_cluster.nodes.index(sequencer(own_cluster))
+    till, near = stream(first - 1, own_cluster), own_cluster.urls[first]
+    sale = {"type": "execute", "stmt": {"sql_id": 1}}
+    till.send({"type": "store_sql", "sql_id": 1, "sql": SELL})
+    till = fork(till, near)
+    till.send(sale)
+    own_cluster.nodes[first - 1].pause()
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        till.send(sale)
+    own_cluster.nodes[first - 1].resume()
+    assert stream(first - 1, own_cluster).run("BEGIN IMMEDIATE", TEA, "COMMIT")[1] == [(9,)]
+
+
+@pytest.mark.parametrize("node", [0, 1])
+@pytest.mark.parametrize("text_bytes", [0, 17 << 20])
+def test_a_request_that_is_refused_unread_ends_its_transaction(cluster, till, node, text_bytes):
+    till.run("BEGIN", SELL)
+    statement = {"sql": "SELECT ?" + " " * text_bytes, "args": [{"type": "float", "value": None}]}
+    body = {"requests": [{"type": "execute", "stmt": statement}], "baton": till.baton}
+    with pytest.raises(SqlError, match="TOO_LARGE" if text_bytes else "INVALID"):
+        fork(till, cluster.urls[node]).post("v3/pipeline", json.dumps(body).encode())
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        till.run("COMMIT")
+    assert till.one(TEA) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an id is forgotten in the end")
+def test_a_sale_applies_once_however_late_it_is_sent_again(start_cluster, stream, volume):
+    """A short retention stands in for the 10 minutes."""
+    cluster = start_cluster(nodes=1)
+    [node], till = cluster.nodes, stream(on=cluster)
+    cluster.run("retention", "1s", "--short")
+    node.stop()
+    node.start()
+    till.script(f"{SHOP}; CREATE TABLE filler AS SELECT 1 AS x").run("BEGIN", NAME, SELL, "COMMIT")
+    with suppress(AssertionError):
+        for _ in range(300):
+            till.run("UPDATE filler SET x = randomblob(1000000)")
+            time.sleep(0.2)
+            cluster.run("export", volume, cluster.folder / f"{till.lsn}.db", "--lsn", "2")
+    node.kill()
+    node.start()
+    with suppress(SqlError):
+        till.run("BEGIN", NAME, SELL, "COMMIT")
+    assert till.one(TEA) == 9

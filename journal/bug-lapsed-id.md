@@ -1,0 +1,22 @@
+# An id that has lapsed applies again (open, in part)
+
+**Found by** the project's own notes, and shown by an independent test of SQL's leads, by a model. The clock's part was found by reading.
+
+**How it showed.** A sale that was sent again after its id had lapsed took a second tea. One commit from a clock 10 minutes ahead lapsed all of a volume's ids.
+
+**Fixed.** No gap between two commits counts for more than 0.25 s, so a jump lapses nothing, and a quiet volume keeps the ids of 2,400 commits. The manual's recipe now also
+stores the id under a unique key, which is safe at any age.
+
+**Open.** Without that key, a lapsed id applies again. An id is opaque, so a new one can be told from an old one only by keeping all ids for ever:
+
+| where | why not |
+|---|---|
+| In all retained history | Retention deletes it. And a node read 95,000 small commits in 0.38 s: a shop with 4 sales a second has a hundred times that in a month, to be read at each change of home, with some 60 bytes of memory for each. |
+| In a hidden table of the volume | At some 50 bytes each, the ids of that shop fill a volume's 2 GiB in four months. |
+| In an index in the bucket | It could work. It is a new stored structure with its own compaction, backup and check, must be written before retention may act, and costs each sale reads from the bucket. It was not built. |
+
+These are estimates. Refusing ids whose age is unknown would refuse every new sale.
+
+**Tests.** `a_clock_that_jumps_ahead_lapses_no_id` and those in `ids/window.rs`. `test_a_sale_applies_once_however_late_it_is_sent_again` is expected to fail.
+
+**Cost.** A node's first look-up in a quiet volume reads up to 2,400 commits, where it read 10 minutes' worth. Not measured.
