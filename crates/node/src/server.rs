@@ -27,7 +27,8 @@ const PING_WAIT_MAX: Duration = Duration::from_secs(4);
 /// Enough for an upload to fill a fast link with a round trip of 10 ms.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
-const FRAME_BYTES_MAX: u32 = 1 << 20;
+/// A connection buffers a whole frame before anything can count it, or check a token.
+const FRAME_BYTES_MAX: u32 = 32 << 10;
 /// What a stream that is not being read may leave queued in the node.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// What an HTTP/1 connection buffers each way. A head with the longest URL must fit.

@@ -190,7 +190,9 @@ impl Images {
     /// of its own.
     pub fn admit(&mut self, window: &Stretch, at: Lsn, pages: Vec<(PageNo, Page)>) {
         let order: Vec<_> = pages.iter().map(|(page, _)| *page).collect();
-        let new = pages.into_iter().filter(|(page, _)| !self.has(*page));
+        // The disk's index has room for every page up to the highest that it is given.
+        let end = window.state_at(at).map_or(0, |state| state.page_count);
+        let new = pages.into_iter().filter(|(page, _)| *page < end && !self.has(*page));
         let image = |(page, content)| (page, Image { content, changed: at, uses: 0 });
         let mut fetched: FxHashMap<_, _> = new.map(image).collect();
         if fetched.is_empty() {

@@ -187,7 +187,9 @@ impl Volume {
                 let (at, head, has_room) = (self.pick(at), self.head(), self.budget.fill() < 0.3);
                 let was_cached = self.cache.images.has(page);
                 self.cache.images.admit(&self.window, at, vec![(page, self.page(at, page))]);
-                if has_room && !self.window.between(at, head).any(|c| sweeps(c, page)) {
+                if page >= self.window.state_at(at).unwrap().page_count {
+                    assert_eq!(self.cache.images.has(page), was_cached);
+                } else if has_room && !self.window.between(at, head).any(|c| sweeps(c, page)) {
                     assert!(self.in_memory(head, &[page])[0].is_some());
                     let only = [page].into_iter().collect();
                     let is_unchanged = !self.window.between(at, head).any(|c| c.alters(&only));
@@ -276,6 +278,13 @@ fn a_page_that_arrives_late_is_readable_from_the_lsn_at_which_it_was_fetched() {
     for at in (1..=4).map(Lsn) {
         assert_eq!(volume.in_memory(at, &[2]), [Some(volume.page(at, 2))]);
     }
+}
+
+#[test]
+fn a_page_past_the_end_is_not_kept() {
+    let mut volume = Volume::new(100);
+    volume.cache.images.admit(&volume.window, volume.head(), vec![(30_000_000, zero_page())]);
+    assert!(!volume.cache.images.has(30_000_000));
 }
 
 #[test]

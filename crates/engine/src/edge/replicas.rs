@@ -20,6 +20,8 @@ const NEWS_GAP: Duration = Duration::from_millis(4);
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 /// The replica of a volume that does not exist is dropped after this many sweeps.
 const ABSENT_SWEEPS: u32 = 10;
+/// It goes sooner once its shard has this many newer replicas, as such names have no end.
+const ABSENT_MAX: usize = 64;
 
 /// The commits in all windows, oldest first.
 #[derive(Default)]
@@ -33,6 +35,8 @@ pub struct Replicas {
     pub(super) routes: Arc<Routes>,
     /// Following starts and stops under these locks, so its requests cannot pass each other.
     shards: [Mutex<FxHashMap<VolumeName, Arc<Replica>>>; Shard::COUNT],
+    /// The latest replicas of each shard, the oldest first. Locked under the shard's lock.
+    newest: [Mutex<VecDeque<VolumeName>>; Shard::COUNT],
     arrivals: Mutex<Arrivals>,
     /// Replicas whose feeds have yet to hear of new commits.
     news: UnboundedSender<Arc<Replica>>,
@@ -44,8 +48,8 @@ impl Replicas {
         let (shards, budget) =
             (std::array::from_fn(|_| Mutex::default()), Budget::new(image_bytes));
         let (news, untold) = unbounded_channel();
-        let arrivals = Mutex::default();
-        let this = Arc::new(Self { env, routes, shards, arrivals, news, budget });
+        let (arrivals, newest) = (Mutex::default(), std::array::from_fn(|_| Mutex::default()));
+        let this = Arc::new(Self { env, routes, shards, newest, arrivals, news, budget });
         this.env.host.detach(tell_feeds(untold));
         this.env.host.detach(this.clone().sweep());
         this
@@ -72,7 +76,25 @@ impl Replicas {
         let replica = Arc::new(Replica::new(volume.clone(), self.budget.clone()));
         shard.insert(volume.clone(), replica.clone());
         self.request(volume.shard(), Request::Follow(volume.clone(), None));
+        self.make_room(&mut shard, volume);
         replica
+    }
+
+    fn make_room(&self, shard: &mut FxHashMap<VolumeName, Arc<Replica>>, new: &VolumeName) {
+        let mut newest = self.newest[new.shard().index()].lock();
+        newest.push_back(new.clone());
+        // Two for each new one, so that those which were in use do not pile up.
+        for _ in 0..newest.len().saturating_sub(ABSENT_MAX).min(2) {
+            let Some(volume) = newest.pop_front() else { return };
+            match shard.get(&volume).filter(|replica| is_absent(replica)).map(Arc::strong_count) {
+                None => {}
+                Some(1) => {
+                    shard.remove(&volume);
+                    self.request(volume.shard(), Request::Unfollow(volume));
+                }
+                Some(_) => newest.push_back(volume),
+            }
+        }
     }
 
     /// Wakes every feed.
@@ -136,8 +158,7 @@ impl Replicas {
             for shard in Shard::all() {
                 self.shards[shard.index()].lock().retain(|volume, replica| {
                     let age = replica.age();
-                    let is_absent = || replica.head().is_none_or(|head| head.lsn == Lsn::EMPTY);
-                    let is_idle = age > idle_sweeps || (age > ABSENT_SWEEPS && is_absent());
+                    let is_idle = age > idle_sweeps || (age > ABSENT_SWEEPS && is_absent(replica));
                     let keep = !is_idle || Arc::strong_count(replica) > 1;
                     if !keep {
                         tracing::debug!(%volume, "dropped an idle replica");
@@ -191,6 +212,10 @@ impl Followers for Replicas {
     fn expect(&self, volume: &VolumeName, head: Lsn) {
         self.get(volume).inspect(|replica| replica.expect(head));
     }
+}
+
+fn is_absent(replica: &Replica) -> bool {
+    replica.head().is_none_or(|head| head.lsn == Lsn::EMPTY)
 }
 
 /// Leaves the replica's relay, as the sequencer will send the commits itself.

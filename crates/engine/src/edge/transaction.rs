@@ -149,6 +149,9 @@ impl Attempt {
     ) -> Result<Box<dyn Transaction>> {
         self.seat = None;
         self.peeks.stop();
+        if writes.is_empty() && !self.replica.waiting.lock().has_room_for_reader() {
+            return Err(crowded());
+        }
         let wish = Wish { pages, writes, hold, losses: self.losses };
         let turn = self.edge.await_turn(&self.replica, wish, self.waiter.take(), deadline);
         let (view, seat) =

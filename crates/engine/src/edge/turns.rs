@@ -17,6 +17,8 @@ use crate::{links::Link, transport::Path};
 const RUNNERS_MAX: usize = 48;
 /// With this many waiting on a volume, new transactions on it are refused.
 const WAITERS_MAX: usize = 256;
+/// Those of them that write nothing, so that they cannot fill the queue.
+const READERS_MAX: usize = 2 * RUNNERS_MAX;
 /// A turn that is not renewed for this long is over, so a frozen node holds nobody up for longer.
 const LAPSE: Duration = Duration::from_millis(500);
 /// The same for a first turn on some pages, beside twice the link's round trip. A busy page has a
@@ -66,6 +68,11 @@ impl Waiting {
             self.forget_abandoned();
         }
         self.waiters.len() >= WAITERS_MAX
+    }
+
+    pub fn has_room_for_reader(&mut self) -> bool {
+        self.forget_abandoned();
+        self.waiters.iter().filter(|(wish, _)| wish.writes.is_empty()).count() < READERS_MAX
     }
 
     /// Whether a turn is held or awaited here.

@@ -60,11 +60,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(token) = args.revoke {
         return revoke(&store, &keys, token.trim()).await.context("cannot revoke the token");
     }
+    let scope = match (args.volume, args.prefix) {
+        (Some(volume), _) => Scope::Volume(volume),
+        (_, Some(prefix)) => Scope::Prefix(prefix.to_string()),
+        _ if args.all => Scope::Prefix(String::new()),
+        // A variable that is set to false satisfies the parser.
+        _ => anyhow::bail!("say what the token covers, with --volume, --prefix or --all"),
+    };
     guard(&store).await.context("cannot record in the bucket that the store has issued a token")?;
-    let prefix = args.prefix.map(|prefix| prefix.to_string()).unwrap_or_default();
     let expires = Duration::from_micros(store.host().now().0) + args.expires;
     let grant = Grant {
-        scope: args.volume.map_or(Scope::Prefix(prefix), Scope::Volume),
+        scope,
         write: args.write,
         consumer: args.consumer.map(|name| name.to_string()),
         expires_s: expires.as_secs_f64().ceil() as u64,

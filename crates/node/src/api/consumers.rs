@@ -95,6 +95,13 @@ impl Caller {
             let head = self.service().heads([volume.clone()].into()).await?[&volume];
             let gap = Gap { volume, first, last, time: consumers.now(), reason };
             gap.check(head.lsn)?;
+            // A skip must not carry a cursor of a lost history over into this one.
+            if let Some(&saved) = consumers.load(name).await?.unwrap_or_default().get(&gap.volume)
+                && let Err(diverged @ Error::Diverged { .. }) =
+                    self.compare(&gap.volume, saved).await
+            {
+                return Err(diverged);
+            }
             self.checked(&gap.volume, last.into(), head).await.map(|last| (gap, last))
         };
         let (gap, last) = self.answer(0, check).await?;

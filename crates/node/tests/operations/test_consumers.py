@@ -52,6 +52,8 @@ def test_a_bare_cursor_is_stored_with_its_checksum(start_cluster, how):
             commit(client, base, b"another history")
         with pytest.raises(fencepost.Diverged), client.follow("shop", consumer="audit") as feed:
             next(iter(feed))
+        with pytest.raises(AssertionError, match="no longer has the checksum"):
+            cluster.run("skip", "shop", "3", "--consumer", "audit")
 
 
 def test_the_list_of_consumers_is_not_built_in_memory(start_cluster):

@@ -1,6 +1,7 @@
 """A token's rights end when it does, and a node without tokens closes with the first one."""
 
 import json
+import subprocess
 import time
 from http.client import HTTPConnection
 
@@ -99,3 +100,11 @@ def test_a_node_remembers_the_first_token_when_an_older_copy_is_put_back(start_c
         cluster.s3("DELETE", key)
     node.start()
     assert post(node, COMMITS, COMMIT) == 401
+
+
+@pytest.mark.parametrize("variable", ["FENCEPOST_TOKEN_ALL", "FENCEPOST_TOKEN_CA"])
+def test_a_switch_that_is_off_issues_no_token_for_everything(start_cluster, binary, variable):
+    cluster = start_cluster(nodes=1)
+    command = [binary, "token", "--store", cluster.store_url, "--write"]
+    done = subprocess.run(command, env={**cluster.env, variable: "false"}, capture_output=True)
+    assert (done.returncode, done.stdout) == (1, b"")

@@ -1,6 +1,7 @@
 //! Seeded runs, and hard cases told as scripts. Times are virtual, so they can be asserted.
 
 mod addresses;
+mod bounds;
 mod compaction;
 mod crowds;
 mod damage;
