@@ -1,8 +1,11 @@
 """Imports and exports while others use the file or the volume."""
 
 import os
+import pickle
+import shutil
 import socket
 import sqlite3
+import subprocess
 import threading
 from contextlib import ExitStack, closing, suppress
 
@@ -10,7 +13,7 @@ import pytest
 
 import fencepost
 
-LARGE = 24 << 20
+LARGE = 32 << 20
 
 
 @pytest.fixture
@@ -19,14 +22,15 @@ def relay(cluster):
     the rest back until that returns. If it returns true, that connection is cut."""
 
     def start(midway):
-        passed, listener = 0, stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        once = threading.Lock()
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
 
         def pump(source, target):
-            nonlocal passed
+            passed = 0
             with suppress(OSError):
                 while data := source.recv(1 << 16):
-                    before, passed = passed, passed + len(data)
-                    if before < 1 << 20 <= passed and midway():
+                    passed += len(data)
+                    if passed > 1 << 20 and once.acquire(blocking=False) and midway():
                         break
                     target.sendall(data)
             for end in source, target:
@@ -93,6 +97,53 @@ def test_pages_of_an_open_transaction_are_not_imported(commands, client, volume,
             client.import_file(volume, path)
         db.commit()
         assert commands.run("import", volume, path)[0] == 0
+
+
+@pytest.fixture
+def crashed(tmp_path):
+    """A database with a hot journal, as a program leaves it that dies in a large transaction."""
+    with closing(sqlite3.connect(tmp_path / "live.db")) as db:
+        db.executescript("""PRAGMA cache_size = 1; CREATE TABLE t AS SELECT zeroblob(400000) a;
+            BEGIN; UPDATE t SET a = randomblob(400000)""")
+        for suffix in "", "-journal":
+            shutil.copy(tmp_path / f"live.db{suffix}", tmp_path / f"shop.db{suffix}")
+    return tmp_path / "shop.db"
+
+
+def test_a_file_on_standard_input_is_checked_like_one_that_is_named(commands, volume, crashed):
+    with crashed.open() as file, commands.start("import", volume, "-", stdin=file) as importer:
+        assert "shop.db-journal" in importer.communicate()[1]
+    assert importer.returncode == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a pipe does not tell of the journal beside its file")
+def test_half_a_transaction_is_not_imported_from_a_pipe(commands, volume, crashed):
+    with (
+        subprocess.Popen(["cat", crashed], stdout=subprocess.PIPE) as cat,
+        commands.start("import", volume, "-", stdin=cat.stdout) as importer,
+    ):
+        importer.communicate()
+    assert importer.returncode == 1
+
+
+def test_a_journal_that_cannot_be_read_counts_as_live(commands, client, volume, crashed):
+    journal = crashed.with_name("shop.db-journal")
+    # Unlike a mode, a loop of links also stops root.
+    journal.unlink()
+    journal.symlink_to(journal)
+    assert commands.run("import", volume, crashed)[0] == 1
+    with pytest.raises(OSError, match="journal"):
+        client.import_file(volume, crashed)
+
+
+def test_an_unknown_outcome_outlives_its_client(volume, relay, large):
+    with (
+        pytest.raises(fencepost.OutcomeUnknown) as unknown,
+        fencepost.Client(relay(lambda: True), timeout=0) as cut,
+    ):
+        cut.import_file(volume, large)
+    assert unknown.value.settle() == 1
+    assert pickle.loads(pickle.dumps(unknown.value)).id == unknown.value.id
 
 
 def test_python_imports_no_file_that_changes_meanwhile(client, volume, relay, large):

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -63,8 +63,13 @@ class Outgoing:
                 f"settle() to find out. The last attempt failed with: {error}"
             )
             unknown.id = self.id
-            unknown.settle = lambda: self.send(nodes, in_doubt=True)
+            unknown.settle = lambda: self._settle(nodes)
             raise unknown from error
+
+    def _settle(self, nodes: Nodes) -> int:
+        """An error is often caught outside the block that closes its client."""
+        with closing(nodes.anew()) as own:
+            return self.send(own, in_doubt=True)
 
 
 def plain(request: pb.CommitRequest) -> Outgoing:

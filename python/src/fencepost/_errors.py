@@ -131,6 +131,10 @@ class OutcomeUnknown(Error):
     id: str
     settle: Callable[[], int]
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """In another process it has its `id` to look for in the log, and no `settle`."""
+        return type(self), self.args, {k: v for k, v in vars(self).items() if k != "settle"}
+
 
 class FeedGap(Error):
     """A node sent a commit out of order, which no correct node does. Nothing was skipped."""

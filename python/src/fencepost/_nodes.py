@@ -66,6 +66,7 @@ class Node:
         self.channel = _open_channel(url, authorities)
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self._answered = False
+        self.anew: Callable[[], Node] = lambda: Node(url, token, authorities)
 
     def call(self, method: str, request: Message, reply: type[M]) -> M:
         call = self.channel.unary_unary(_path(method), _encode, reply.FromString)
@@ -146,6 +147,12 @@ class Nodes:
         self.timeout_s = timeout_s
         self.current = nodes[0]
         self._all = nodes
+
+    def anew(self) -> "Nodes":
+        """The same nodes, on connections of their own, whether or not these are closed."""
+        first = self._all.index(self.current)
+        in_order = [*self._all[first:], *self._all[:first]]
+        return Nodes([node.anew() for node in in_order], self.timeout_s)
 
     def leave(self, node: Node, why: Exception) -> None:
         log.info("%s failed: %s", node.url, why)

@@ -83,7 +83,8 @@ async fn an_sqlite_file_that_lacks_pages_or_commits_is_refused() {
     }
     shell.ok("sqlite3 wal.db '.dbconfig no_ckpt_on_close on' 'PRAGMA journal_mode=WAL' .tables");
     shell.ok("sqlite3 wal.db '.dbconfig no_ckpt_on_close on' 'CREATE TABLE t(x)'");
-    shell.fails("fencepost import v - < wal.db", "WAL mode");
+    shell.fails("fencepost import v - < wal.db", "wal.db-wal");
+    shell.fails("cat wal.db | fencepost import v -", "WAL mode");
     shell.fails("fencepost import v <(cat wal.db)", "WAL mode");
     shell.fails("fencepost import v /dev/stdin < wal.db", "wal.db-wal");
     shell.fails("fencepost head v", "no volume");

@@ -1,7 +1,8 @@
 //! `fencepost import`.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -64,26 +65,30 @@ struct Source {
     as_opened: Metadata,
     /// Its first bytes then. SQLite counts its commits there, however coarse the file's times are.
     start: Vec<u8>,
-    /// Whether it is a copy of what came from a pipe or from standard input.
-    is_spooled: bool,
+    /// Where its journals would be. `None` for a copy of what came from a pipe.
+    place: Option<PathBuf>,
 }
 
 impl Source {
     fn open(path: &Path) -> io::Result<Self> {
-        let is_spooled = path == "-" || !path.metadata()?.is_file();
-        let file = match is_spooled {
-            true if path == "-" => spool(io::stdin())?,
-            true => spool(File::open(path)?)?,
-            false => File::open(path)?,
+        let (mut file, place) = match path == "-" {
+            true => (
+                File::from(io::stdin().as_fd().try_clone_to_owned()?),
+                Path::new("/dev/stdin").canonicalize().ok(),
+            ),
+            false => (File::open(path)?, Some(path.into())),
         };
-        Ok(Self { as_opened: file.metadata()?, start: start_of(&file)?, file, is_spooled })
+        let is_whole_file = file.metadata()?.is_file() && file.stream_position()? == 0;
+        let place = place.filter(|_| is_whole_file);
+        let file = if place.is_some() { file } else { spool(file)? };
+        Ok(Self { as_opened: file.metadata()?, start: start_of(&file)?, file, place })
     }
 
     fn page_count(&self, path: &Path) -> Result<u32> {
         let name = if path == "-" { "standard input".into() } else { path.to_string_lossy() };
         let size = self.as_opened.len();
         ensure!(size <= VOLUME_BYTES_MAX, "{name} is larger than a volume's limit of 2 GiB");
-        sqlite_file::check(Some(path).filter(|_| !self.is_spooled), &self.start, size)?;
+        sqlite_file::check(self.place.as_deref(), &self.start, size)?;
         self.check_unchanged().with_context(|| format!("cannot read {name}"))?;
         ensure!(
             size.is_multiple_of(PAGE_BYTES as u64),
@@ -91,7 +96,7 @@ impl Source {
              `truncate -s %{PAGE_BYTES} FILE` pads a file with zeros"
         );
         // An empty pipe is far more often a failed command than a wish to empty the volume.
-        ensure!(size > 0 || !self.is_spooled, "nothing came from {name}");
+        ensure!(size > 0 || (self.place.is_some() && path != "-"), "nothing came from {name}");
         Ok((size / PAGE_BYTES as u64) as u32)
     }
 

@@ -1,7 +1,7 @@
 //! What must be true of an SQLite file before its bytes alone are the database.
 
 use std::path::{Path, PathBuf};
-use std::{fs::File, io::Read};
+use std::{fs::File, io::ErrorKind, io::Read};
 
 use anyhow::{Result, bail};
 use fencepost::PAGE_BYTES;
@@ -117,11 +117,16 @@ fn beside(path: &Path, suffix: &str) -> PathBuf {
     name.into()
 }
 
-/// Whether the file has anything but zeros in its first bytes.
+/// Whether the file has anything but zeros in its first bytes, or may have and cannot be read.
 fn has_data(path: &Path, bytes: u64) -> bool {
     let mut start = Vec::new();
-    _ = File::open(path).and_then(|file| file.take(bytes).read_to_end(&mut start));
-    start.iter().any(|byte| *byte != 0)
+    match File::open(path).and_then(|file| file.take(bytes).read_to_end(&mut start)) {
+        Ok(_) => start.iter().any(|byte| *byte != 0),
+        Err(error) => !matches!(
+            error.kind(),
+            ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::InvalidFilename
+        ),
+    }
 }
 
 fn shell_word(text: &str) -> String {
