@@ -215,11 +215,10 @@ impl Build {
         page_count: u32,
     ) -> Result<Lsn> {
         let note = format!("{NOTE}{}", String::from_iter(self.model.index.name.chars().take(100)));
-        let id = self.mirror.rivals.next_id();
-        let mut commit = Commit::new(&self.job.volume, attempt.head().lsn)?
-            .with_id(id)
-            .writes(writes)
-            .note(note);
+        let base = attempt.head().lsn;
+        let commit = Commit::new(&self.job.volume, base)?.writes(writes).note(note);
+        let id = self.mirror.rivals.id(base, commit.id());
+        let mut commit = commit.with_id(id);
         if page_count != attempt.page_count() {
             commit = commit.page_count(page_count);
         }
@@ -232,6 +231,6 @@ impl Build {
         {
             (self.job.on_commit)(sent.elapsed(), saved.as_ref().ok().copied());
         }
-        Ok(saved?)
+        Ok(saved.inspect(|_| self.mirror.rivals.note_saved(base))?)
     }
 }

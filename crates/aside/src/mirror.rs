@@ -59,7 +59,7 @@ impl Mirror {
             foreign,
             own,
             pages_written: 0,
-            rivals: Rivals::new(head.lsn),
+            rivals: Rivals::default(),
             feed,
             schema,
             is_torn: false,

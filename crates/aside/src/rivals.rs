@@ -14,28 +14,28 @@ const ID: &str = "build.";
 /// A build that has made no commit for this long is taken for dead.
 const SILENCE: Duration = Duration::from_secs(10);
 
+#[derive(Default)]
 pub struct Rivals {
-    /// The start of this build's ids. The build with the oldest snapshot has the lowest.
-    rank: String,
-    commits: u64,
+    /// The base of this build's first commit, once that is saved. The lowest goes first.
+    rank: Option<Lsn>,
     /// When the last commit of a build ahead of this one came.
     heard: Option<Instant>,
 }
 
 impl Rivals {
-    pub fn new(snapshot: Lsn) -> Self {
-        let rank = format!("{ID}{:016x}.{:016x}", snapshot.0, rand::random::<u64>());
-        Self { rank, commits: 0, heard: None }
+    pub fn id(&self, base: Lsn, random: &CommitId) -> CommitId {
+        let id = format!("{}.{random}", id_start(self.rank.unwrap_or(base)));
+        id.parse().expect("the id is short enough")
     }
 
-    pub fn next_id(&mut self) -> CommitId {
-        self.commits += 1;
-        format!("{}.{}", self.rank, self.commits).parse().expect("the id is short and plain")
+    pub fn note_saved(&mut self, base: Lsn) {
+        self.rank.get_or_insert(base);
     }
 
-    /// A build without a rank gives way to none, so it counts as ahead.
+    /// A build whose ids have no rank gives way to none, so it counts as ahead.
     pub fn note(&mut self, event: &Event) {
-        if event.note.starts_with(NOTE) && (!event.id.starts_with(ID) || event.id < self.rank) {
+        let is_ahead = |rank| !event.id.starts_with(ID) || event.id < id_start(rank);
+        if event.note.starts_with(NOTE) && self.rank.is_none_or(is_ahead) {
             self.heard = Some(Instant::now());
         }
     }
@@ -43,4 +43,9 @@ impl Rivals {
     pub fn is_one_ahead(&self) -> bool {
         self.heard.is_some_and(|heard| heard.elapsed() < SILENCE)
     }
+}
+
+/// These sort as their ranks do.
+fn id_start(rank: Lsn) -> String {
+    format!("{ID}{:016x}", rank.0)
 }
