@@ -10,6 +10,8 @@ stopped half way and exited with 0.
 **Fix.** The result of a change is printed by `Output::receipt`, which falls back on standard error. A script runs to
 its end whatever happens to its output, and exits with 4 if results were lost.
 
-**Test.** `tests/commands/test_command_outcomes.py`: the two tests with `/dev/full`.
+`dev` and `store`, which aborted when a print failed, go on.
+
+**Test.** `tests/commands/test_command_outcomes.py`: the tests with `/dev/full`.
 
 **Cost.** An endless script no longer ends when its reader goes away.

@@ -2,9 +2,10 @@
 
 import json
 import os
+import socket
 import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
@@ -85,6 +86,22 @@ def test_a_change_whose_result_cannot_be_printed_has_not_failed(commands, cluste
         with Path("/dev/full").open("w") as full:
             code, errors = commands.run(*command, stdout=full)
         assert code == 0 and "cannot print this result" in errors, (command, errors)
+
+
+def test_a_store_that_cannot_print_its_address_serves_all_the_same(commands):
+    with socket.socket() as reserved, Path("/dev/full").open("w") as full:
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        with commands.start("store", "--memory", "--listen", address, stdout=full) as store:
+            answers = 0
+            while answers < 20 and store.poll() is None:
+                with suppress(OSError):
+                    build_opener(ProxyHandler({})).open(f"http://{address}/_control/stats").close()
+                    answers += 1
+                time.sleep(0.01)
+            store.kill()
+    assert answers == 20
 
 
 def test_a_script_runs_to_its_end_whatever_becomes_of_its_output(commands):

@@ -1,5 +1,6 @@
 //! `fencepost dev`: a store and a few nodes on this machine.
 
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -50,16 +51,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 fn print_guide(cluster: &Cluster, kept: bool) {
     let store = cluster.store();
     for process in store.processes() {
-        println!("store   {}  pid {}", store.endpoint(), process.pid());
+        _ = writeln!(stdout(), "store   {}  pid {}", store.endpoint(), process.pid());
     }
     for node in cluster.nodes() {
-        println!("{:7} {}  pid {}", node.name(), node.url(), node.process().pid());
+        _ = writeln!(stdout(), "{:7} {}  pid {}", node.name(), node.url(), node.process().pid());
     }
     let fate = if kept { "" } else { ", and are removed at exit (--dir keeps them)" };
     let urls = cluster.urls();
     let [first, second, third] = [0, 1, 2].map(|index| &urls[index % urls.len()]);
     let env = store.env("guest").map(|(name, value)| format!("{name}={value}")).join(" ");
-    println!(
+    _ = writeln!(
+        stdout(),
         r#"
 Data and logs are in {dir}{fate}.
 The status page is at {first}/
@@ -84,7 +86,11 @@ async fn report_exits(cluster: &Cluster) {
     let stores = cluster.store().processes().iter().map(|process| ("the store", process));
     let exits = nodes.chain(stores).map(|(name, process)| async move {
         if let Ok(status) = process.wait(Duration::MAX).await {
-            println!("{name} has ended ({status}); its log is {}", process.log_path().display());
+            _ = writeln!(
+                stdout(),
+                "{name} has ended ({status}); its log is {}",
+                process.log_path().display()
+            );
         }
     });
     exits.collect::<FuturesUnordered<_>>().collect().await

@@ -1,5 +1,6 @@
 //! `fencepost store`: the stand-in for S3, alone.
 
+use std::io::{Write, stdout};
 use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 
@@ -54,7 +55,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let delay = Delay { latency: args.latency, tail: args.tail, spells: args.spells };
     let server = Server::bind(Config { listen, backend, delay, secret: args.secret_key })?;
-    println!("The store listens on {}", server.url());
+    _ = writeln!(stdout(), "The store listens on {}", server.url());
     server.run().await;
     Ok(())
 }
