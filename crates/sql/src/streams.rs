@@ -22,6 +22,7 @@ use crate::source::Remote;
 use crate::sqlite::{memory::Charge, out_of_memory};
 use crate::words::only_roll_back;
 use crate::{Failure, Request};
+use gone::{Run, Runs};
 
 /// So many streams are remembered that have ended without another request.
 const UNUSED_KEPT: usize = 4096;
@@ -113,6 +114,8 @@ pub struct Stream {
     pub durable: Lsn,
     /// Set if it stands in for one that has expired, whose client has yet to roll back.
     pub expired: Option<Expired>,
+    /// Set while a request has taken it from this node's held streams.
+    run: Option<Arc<Run>>,
 }
 
 /// What became of the state that an expired transaction has shown.
@@ -132,6 +135,7 @@ impl Stream {
             is_closed: false,
             durable: Lsn::EMPTY,
             expired: None,
+            run: None,
         }
     }
 }
@@ -160,6 +164,7 @@ pub struct Streams {
     held: Arc<Mutex<FxHashMap<Number, Held>>>,
     /// The last numbers whose streams have ended before any request came with them.
     unused: Arc<Mutex<VecDeque<Number>>>,
+    runs: Runs,
     patience: Arc<Mutex<Patience>>,
 }
 
@@ -197,7 +202,7 @@ impl Streams {
             None if !request.may_commit() || self.unused.lock().contains(&number) => {
                 return Err(Failure::expired());
             }
-            None => return Err(gone::verdict(number, remote, deadline).await),
+            None => return Err(self.runs.verdict(number, remote, deadline).await),
         };
         let has_saved = |state| timeout_at(deadline, remote.has_saved(state));
         let expired = match provisional {
@@ -215,7 +220,9 @@ impl Streams {
         if all.get(&number).is_some_and(|held| held.volume != *volume) {
             return Err(Failure::expired());
         }
-        Ok(all.remove(&number))
+        let mut held = all.remove(&number);
+        held.iter_mut().for_each(|held| held.stream.run = Some(self.runs.start(number)));
+        Ok(held)
     }
 
     /// Ends a stream that this node holds, unless it is another volume's.
@@ -273,13 +280,14 @@ impl Streams {
     pub fn suspend(
         &self,
         volume: &VolumeName,
-        stream: Stream,
+        mut stream: Stream,
         mut session: Option<Session>,
         share: Share,
     ) -> Option<Baton> {
         if stream.is_closed || (stream.texts.is_empty() && session.is_none()) {
             return (!stream.is_closed).then_some(Baton::Free(stream.settings));
         }
+        stream.run = None;
         let since = Instant::now();
         let expires_at =
             session.as_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);

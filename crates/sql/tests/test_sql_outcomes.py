@@ -97,6 +97,25 @@ def test_a_commit_that_is_sent_twice_is_not_called_unsaved(cluster, till, node):
         twin.run("COMMIT")
 
 
+def test_a_second_commit_waits_for_a_first_that_waits_for_its_turn(till, stream):
+    till.run("BEGIN", TEA)
+    # With a statement before its BEGIN it cannot be replayed, and so keeps its turn.
+    (rival := stream()).run(TEA, "BEGIN IMMEDIATE", RICE)
+
+    def commit(twin):
+        try:
+            twin.run(SELL, "COMMIT")
+        except SqlError as error:
+            return error.code
+        return "ok"
+
+    with ThreadPoolExecutor(2) as pool:
+        codes = pool.map(commit, [fork(till), fork(till)])
+        time.sleep(0.3)
+        rival.run("ROLLBACK")
+    assert sorted(codes) == ["OUTCOME_UNKNOWN", "ok"] and stream().one(TEA) == 9
+
+
 def test_a_commit_is_looked_for_when_its_holder_is_dead(own_cluster, stream):
     saved, unsaved = stream(0, own_cluster).script(SHOP), stream(0, own_cluster)
     saved.run("BEGIN", SELL)

@@ -9,14 +9,14 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use hyper::rt::Executor;
 use prost::Message;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use tonic::Status;
 
 use super::attempts::{Attempts, Open, SWEEP_GAP, closed};
 use super::messages::{Messages, Taken};
 use super::updates::{Previews, Updates};
 use super::{Replies, calls};
-use crate::api::{Attempt, Caller, Ending, new_id, since};
+use crate::api::{Attempt, Caller, DEADLINE, Ending, new_id, since};
 use crate::bounds::{Budget, Hold, SMALL_BYTES_MAX, Ticket};
 use crate::{crew::Crew, server::STREAM_WINDOW_BYTES};
 
@@ -277,14 +277,20 @@ async fn finish(
     request: proto::Finish,
 ) -> Result<(answer::Kind, Option<Attempt>)> {
     let began = Instant::now();
+    // It waits here for the attempt's reads, which count towards its own time.
     let attempt = open.write().await.take().ok_or_else(closed)?;
     let (retry, updates) =
         (turn(request.retry_ms), request.retry_have.map(Updates::new).transpose()?);
     let ending = match request.kind {
         Some(finish::Kind::Commit(commit)) => {
-            caller.commit_in(attempt, commit.into_proposal(new_id)?, retry).await?
+            let proposal = commit.into_proposal(new_id)?;
+            let unknown = Error::OutcomeUnknown { id: proposal.id.clone() };
+            let commit = caller.commit_in(attempt, proposal, retry);
+            timeout_at(began + DEADLINE, commit).await.unwrap_or(Err(unknown))?
         }
-        Some(finish::Kind::Confirm(reads)) => caller.confirm(attempt, reads.into(), retry).await?,
+        Some(finish::Kind::Confirm(reads)) => {
+            since(began, caller.confirm(attempt, reads.into(), retry)).await?
+        }
         None => return Err(Error::Invalid("a finish needs a commit or reads to confirm".into())),
     };
     match ending {

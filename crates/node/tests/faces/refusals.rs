@@ -1,5 +1,7 @@
 //! Errors that a healthy engine does not give.
 
+use std::time::Duration;
+
 use fencepost_core::Error;
 use fencepost_proto::{self as proto, answer, call::Kind, finish};
 use futures::{SinkExt, channel::mpsc};
@@ -152,4 +154,41 @@ async fn a_call_past_a_limit_fails_alone_and_still_counts_as_reached() {
     // The last finds no attempt, as a refused finish ends it.
     assert_eq!(Vec::from_iter(codes.into_values()), ["too_large", "ok", "too_large", "invalid"]);
     assert_eq!(begun, 2);
+}
+
+#[tokio::test]
+async fn a_finish_that_waits_for_a_read_of_its_attempt_keeps_its_own_deadline() {
+    let node = Node::start("");
+    let (calls, queued) = mpsc::unbounded();
+    let mut answers = node.grpc().await.session(queued).await.unwrap().into_inner();
+    let send = |number, kind| {
+        let batch = vec![proto::Call { number, kind: Some(kind) }];
+        calls.unbounded_send(proto::Calls { calls: batch }).unwrap();
+    };
+    let commit =
+        proto::CommitRequest { volume: "cold".into(), id: "a".into(), ..Default::default() };
+    let endings =
+        [(1, finish::Kind::Commit(commit)), (4, finish::Kind::Confirm(Default::default()))];
+    for (attempt, ending) in endings {
+        send(attempt, Kind::Begin(proto::Begin { volume: "cold".into(), ..Default::default() }));
+        answers.message().await.unwrap();
+        send(attempt + 1, Kind::AttemptRead(proto::AttemptRead { attempt, pages: vec![0] }));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let finish = proto::Finish { attempt, kind: Some(ending), ..Default::default() };
+        send(attempt + 2, Kind::Finish(finish));
+    }
+    let began = tokio::time::Instant::now();
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    node.engine.release.cancel();
+    let mut codes = std::collections::BTreeSet::new();
+    while codes.len() < 2 {
+        for answer in answers.message().await.unwrap().unwrap().answers {
+            if let Some(answer::Kind::Failure(failure)) = answer.kind {
+                codes.insert(failure.code);
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(codes), ["outcome_unknown", "unavailable"]);
+    // A second deadline would end after 16 s.
+    assert!(began.elapsed() < Duration::from_secs(14), "{:?}", began.elapsed());
 }

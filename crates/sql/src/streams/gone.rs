@@ -7,19 +7,49 @@
 use std::sync::Arc;
 
 use fencepost_core::{Commit, CommitId, Error, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use super::Number;
 use crate::Failure;
 use crate::source::Remote;
 
-/// Says `STREAM_EXPIRED`, which has clients run the transaction again, only if it was never saved.
-pub async fn verdict(number: Number, remote: &Remote, deadline: Instant) -> Failure {
-    let id = number.commit_id();
-    match timeout_at(deadline, recall(number, &id, remote)).await {
-        Ok(Ok(None)) => Failure::expired(),
-        Ok(Ok(Some(commit))) => Failure::baton_used(&commit),
-        Ok(Err(_)) | Err(_) => Failure::unknown(id),
+/// The numbers whose requests this node is running, each with a sign of its end.
+#[derive(Clone, Default)]
+pub struct Runs(Arc<Mutex<FxHashMap<Number, CancellationToken>>>);
+
+/// It lasts for as long as its request could still send a commit.
+pub struct Run(Runs, Number);
+
+impl Runs {
+    pub fn start(&self, number: Number) -> Arc<Run> {
+        self.0.lock().insert(number, CancellationToken::new());
+        Run(self.clone(), number).into()
+    }
+
+    /// Says `STREAM_EXPIRED`, which has clients run the transaction again, only if it was not saved.
+    pub async fn verdict(&self, number: Number, remote: &Remote, deadline: Instant) -> Failure {
+        let (id, run) = (number.commit_id(), self.0.lock().get(&number).cloned());
+        let settled = async {
+            if let Some(run) = run {
+                run.cancelled().await;
+            }
+            recall(number, &id, remote).await
+        };
+        match timeout_at(deadline, settled).await {
+            Ok(Ok(None)) => Failure::expired(),
+            Ok(Ok(Some(commit))) => Failure::baton_used(&commit),
+            Ok(Err(_)) | Err(_) => Failure::unknown(id),
+        }
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        let Self(Runs(runs), number) = self;
+        runs.lock().remove(number).inspect(|end| end.cancel());
     }
 }
 
