@@ -87,13 +87,19 @@ impl Cursors {
         !self.unfinished.is_empty()
     }
 
-    /// Takes a report of trouble, and returns it unless an earlier stream has brought it.
+    /// Takes a report of trouble, and returns it unless nothing of the volume came since the last.
     pub fn note_trouble(&mut self, report: proto::Event) -> Result<Option<Trouble>, ErrorKind> {
         let volume: VolumeName = report.volume.parse()?;
         let after = self.volumes.get(&volume).map_or(Lsn::EMPTY, |cursor| cursor.after.lsn);
         let cause = report.trouble.unwrap_or_default().into();
         let trouble = Trouble { volume: volume.clone(), after, cause };
         self.unfinished.remove(&volume);
+        // The consumer discards the parts that it has, so all of them are due again.
+        if let Some(progress) = self.volumes.get_mut(&volume) {
+            let Progress { after, seen_alive, snapshot, .. } = *progress;
+            let snapshot = snapshot.map(|_| Lsn::EMPTY);
+            *progress = Progress { after, seen_alive, snapshot, ..Progress::default() };
+        }
         Ok(self.troubles.insert(volume, trouble.clone()).is_none().then_some(trouble))
     }
 
@@ -132,8 +138,8 @@ impl Cursors {
             event.rows.rows.drain(..repeated.min(event.rows.rows.len()));
             event.rows.schema.clear();
         }
+        self.troubles.remove(&event.volume);
         if !event.more {
-            self.troubles.remove(&event.volume);
             self.unfinished.remove(&event.volume);
             *cursor = Progress {
                 after: event.head.into(),
@@ -251,6 +257,23 @@ mod tests {
         let tables = got.iter().flat_map(|event| &event.rows.rows).map(|row| &*row.table);
         assert_eq!(String::from_iter(tables), "012345");
         assert_eq!(got.iter().flat_map(|event| &event.rows.schema).count(), 1);
+    }
+
+    #[test]
+    fn a_commit_whose_parts_were_discarded_at_a_trouble_comes_whole() {
+        let part = |rows: usize, more| {
+            let row = proto::Row { key: Some(Default::default()), ..Default::default() };
+            let (columns, rows) = (vec![Default::default()], vec![row; rows]);
+            let rows = Some(proto::Rows { columns, rows, ..Default::default() });
+            proto::Event { more, rows, ..event("a", 5) }
+        };
+        let mut cursors = started(None);
+        for _ in 0..2 {
+            assert!(cursors.deliver(part(2, true)).unwrap().is_some());
+            assert!(cursors.note_trouble(event("a", 0)).unwrap().is_some());
+            cursors.start(vec![at("a", 4)], false).unwrap();
+        }
+        assert_eq!(cursors.deliver(part(3, false)).unwrap().unwrap().rows.rows.len(), 3);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::commit::random_id;
-use crate::{Client, Cursor, ErrorKind, Result, Share, VolumeName};
+use crate::{Client, Cursor, ErrorKind, Lsn, Result, Share, VolumeName};
 
 /// The bucket takes one write a second for each consumer.
 const HEARTBEAT_GAP: Duration = Duration::from_secs(1);
@@ -109,6 +109,21 @@ impl Lease {
     pub async fn leave(self) -> Result<()> {
         drop(self.leave);
         self.heartbeats.await.map_err(stopped)?
+    }
+
+    /// Waits until the marks in these volumes are saved. It is safe to cancel.
+    pub(crate) async fn saved(&self, is_meant: impl Fn(&VolumeName) -> bool) -> Result<()> {
+        loop {
+            {
+                let state = self.shared.state.lock();
+                state.refusal.clone().map_or(Ok(()), Err)?;
+                if !state.unsaved.iter().any(|(volume, at)| at.lsn > Lsn::EMPTY && is_meant(volume))
+                {
+                    return Ok(());
+                }
+            }
+            self.shared.changed.notified().await;
+        }
     }
 
     pub(crate) fn set_hung_after(&self, time: Duration) {

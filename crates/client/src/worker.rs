@@ -123,6 +123,8 @@ impl Worker {
         let skipped = self.skipped.iter().map(|(volume, lsn)| (volume, Cursor::from(*lsn)));
         let delivered = self.feed.checked_cursors().chain(skipped);
         let delivered: BTreeMap<_, _> = delivered.map(|(name, at)| (name.as_str(), at)).collect();
+        // A volume that comes back starts from its saved cursor, which must have this worker's marks.
+        self.lease.saved(|volume| !delivered.contains_key(volume.as_str())).await?;
         let mut request = FollowRequest { share, ..self.request.clone() };
         request.cursors.retain(|cursor| !delivered.contains_key(cursor.volume.as_str()));
         request

@@ -62,6 +62,8 @@ class Feed:
         self._request = request
         self._cursors: dict[str, Cursor] = {}
         self._share = request.share if request.HasField("share") else None
+        # The share of the last stream that started.
+        self._opened_share = self._share
         # For a commit that is delivered in part: its state, and how many of its rows have come.
         self._begun: dict[str, tuple[pb.VolumeState, int]] = {}
         self._on_trouble = on_trouble
@@ -160,6 +162,7 @@ class Feed:
                 at.volume: self._snapshots.get(at.volume, 0) for at in first.started if not at.after
             }
         if isinstance(self._saver, Lease):
+            self._opened_share = request.share
             self._cursors = {at.volume: self._cursors[at.volume] for at in first.started}
             self._troubles = {v: t for v, t in self._troubles.items() if v in self._cursors}
             # A cursor at 0 moves nothing, but holds retention back in a volume that had none.
@@ -184,7 +187,8 @@ class Feed:
             detail=self._request.detail,
             rows=self._request.rows if self._request.HasField("rows") else None,
         )
-        if request.rows.snapshot and not is_worker:
+        # Only another share brings volumes that need one. It never comes inside a commit.
+        if request.rows.snapshot and self._share == self._opened_share:
             request.rows.snapshot = False
         for cursor in request.cursors:
             if cursor.volume in self._snapshots:
@@ -197,6 +201,9 @@ class Feed:
         while not self._closed:
             try:
                 if not connected:
+                    if isinstance(self._saver, Lease):
+                        # A volume that comes back starts from its saved cursor.
+                        self._saver.save_unless_in(self._cursors)
                     self._stream, connected = self._open(node, self._resumption()), True
                     continue
                 for event in self._receive():
@@ -226,9 +233,12 @@ class Feed:
             self._start(message)
             for part in message.events:
                 if part.HasField("trouble"):
+                    partial.pop(part.volume, None)
+                    del rows_received[part.volume]
                     yield from self._note_trouble(part)
                     continue
                 self._check_due(part)
+                self._troubles.pop(part.volume, None)
                 if part.HasField("rows"):
                     self._drop_repeats(part, rows_received)
                     if part.more and not part.pages and not part.writes:
@@ -245,7 +255,6 @@ class Feed:
                 if not part.more:
                     whole.more = False
                     self._begun.pop(part.volume, None)
-                    self._troubles.pop(part.volume, None)
                     self._snapshots.pop(part.volume, None)
                     del rows_received[part.volume]
                     event = event_of(partial.pop(part.volume))
@@ -261,22 +270,25 @@ class Feed:
             raise FeedGap(f"{part.volume}: LSN {due} was due, and {part.state.lsn} came")
 
     def _note_trouble(self, report: pb.Event) -> Iterator[Trouble]:
-        """Each new stream reports it again."""
+        """Each new stream reports it again. The consumer discards the parts that it has."""
+        self._begun.pop(report.volume, None)
+        if report.volume in self._snapshots:
+            self._snapshots[report.volume] = 0
         if report.volume not in self._troubles:
             error = from_failure(report.trouble)
-            error.add_note(f"Only {report.volume} waits. Read on for the other volumes.")
+            # What `add_note` does, which Python 3.10 lacks.
+            vars(error)["__notes__"] = [f"Only {report.volume} waits. Read on for the others."]
             trouble = Trouble(report.volume, self._cursors.get(report.volume, 0), error)
             self._troubles[report.volume] = trouble
             yield trouble
 
     def _check_share(self) -> None:
-        if isinstance(self._saver, Lease) and self._begun.keys() <= self._troubles.keys():
+        if isinstance(self._saver, Lease) and not self._begun:
             before, self._share = self._share, self._saver.take_up_share()
             skipped = self._saver.skips({v: it.after for v, it in self._troubles.items()})
             for volume, lsn in skipped.items():
                 self._cursors[volume] = Cursor(lsn, "")
                 del self._troubles[volume]
-                self._begun.pop(volume, None)
                 self._snapshots.pop(volume, None)
             if self._share != before or skipped:
                 raise _ShareChanged

@@ -3,7 +3,7 @@
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from contextlib import contextmanager, suppress
 
 from ._errors import Error, Unavailable
@@ -113,6 +113,13 @@ class Lease(Saver):
         with self._lock:
             self._following, self._is_hung = self._granted, False
             return self._following
+
+    def save_unless_in(self, followed: Container[str]) -> None:
+        """Saves now, if there are unsaved marks in any other volume."""
+        with self._lock:
+            is_due = any(lsn and volume not in followed for volume, lsn in self._unsaved.items())
+        if is_due:
+            self.save()
 
     def skips(self, waiting: Mapping[str, int]) -> dict[str, int]:
         """The saved cursors that are ahead of these, as far as that is known. It does not wait."""

@@ -97,7 +97,10 @@ fn list(edge: Arc<Edge>, catalog: &Arc<Catalog>) -> impl Future<Output = Result<
     async move {
         let version = edge.routes.new_volumes.lock().version();
         // Deleted volumes count: their commits are history too.
-        let listed = in_time(edge.list(Share::ALL, &prefix, "", usize::MAX, true)).await;
+        let host = edge.env.host.clone();
+        let list = async move { edge.list(Share::ALL, &prefix, "", usize::MAX, true).await };
+        // On a task of its own, or a pause of the feeds would use up its time.
+        let listed = host.run(in_time(list)).await;
         let Some(catalog) = catalog.upgrade() else { return Ok(()) };
         let state = &mut *catalog.state.lock();
         state.listing = None;

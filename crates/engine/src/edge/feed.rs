@@ -1,11 +1,11 @@
 //! A feed is a cursor for each volume. Nothing is queued for it, so a slow one costs no memory and
 //! cannot be skipped.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fencepost_core::{Commit, Cursor, Error, Lsn, Result, Shard, Share, VolumeName};
+use fencepost_core::{Commit, Cursor, Error, Head, Lsn, Result, Shard, Share, VolumeName};
 use fencepost_service::{Feed, FeedItem, Follow, Portion};
 use futures::{
     FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered,
@@ -40,11 +40,14 @@ struct Followed {
     cursor: Cursor,
     /// Whether it waits for the archive.
     is_behind: bool,
-    /// Whether it has delivered a deletion as its head.
+    /// Whether its cursor is at a deletion, which may be its head.
     is_deleted: bool,
     /// Alive while the reader has a portion of it.
     brake: Weak<Brake>,
 }
+
+/// Where a volume starts, and whether that is at a deletion.
+type Start = (Arc<Replica>, Cursor, bool);
 
 type Fetched = (usize, Option<Result<Vec<Arc<Commit>>>>);
 
@@ -90,11 +93,20 @@ impl Edge {
                 .in_portions
                 .then(|| Lent::new(self.lent_bytes.clone(), self.env.config.window_bytes)),
         };
+        let is_one_from_now = matches!(request.cursors[..], [(_, None)]) && request.share.is_none();
         feed.add(request.cursors).await?;
         match request.prefix {
             Some(prefix) => {
                 feed.shards.extend(Shard::all());
                 feed.add_prefix(&prefix, request.prefix_from_head).await?;
+            }
+            // A deleted volume does not keep others from being followed, but is nothing to follow.
+            None if is_one_from_now && feed.deleted == 1 => {
+                let Followed { replica, cursor, .. } = &feed.volumes[0];
+                return Err(Error::NoSuchVolume {
+                    volume: replica.volume.clone(),
+                    head: cursor.lsn,
+                });
             }
             None => feed.refuse_if_lost().await?,
         }
@@ -109,41 +121,52 @@ impl Edge {
         self: Arc<Self>,
         volume: VolumeName,
         cursor: Option<Cursor>,
-    ) -> Result<(Arc<Replica>, Cursor)> {
+    ) -> Result<Start> {
         let (replica, known) = self.replica(&volume).await?;
         let Some(cursor) = cursor else {
-            return Ok((replica, self.head(&volume, fencepost_service::At::Head).await?.into()));
+            let head = self.head_reaching(&volume, Lsn::EMPTY).await?;
+            return Ok((replica, head.into(), head.deleted));
         };
         let head = match known {
             known if cursor.lsn <= known.lsn && known.lsn > Lsn::EMPTY => known,
             _ => self.head_reaching(&volume, cursor.lsn).await?,
         };
         match Some(head).filter(|head| head.lsn == cursor.lsn).or(replica.state_at(cursor.lsn)) {
-            Some(state) => cursor.check(&volume, &state).map(|()| (replica, state.into())),
+            Some(state) => {
+                cursor.check(&volume, &state).map(|()| (replica, state.into(), state.deleted))
+            }
             // The next commit shows whether the cursor is right, and has to be read anyway.
-            None => Ok((replica, cursor)),
+            None => Ok((replica, cursor, false)),
         }
     }
 }
 
 impl Cursors {
-    async fn add(&mut self, mut cursors: Vec<(VolumeName, Option<Cursor>)>) -> Result<()> {
-        cursors.retain(|(volume, _)| self.share.is_none_or(|share| share.covers(volume)));
-        cursors.retain(|(volume, _)| self.names.insert(volume.clone()));
-        let starts: Vec<_> =
-            cursors.into_iter().map(|(v, c)| self.edge.clone().start_cursor(v, c)).collect();
-        let mut starts = stream::iter(starts).buffered(STARTS_AT_ONCE);
-        while let Some((replica, cursor)) = starts.try_next().await? {
-            replica.watch(&self.alerts, self.volumes.len());
-            self.alerts.raise(self.volumes.len());
-            self.shards.insert(replica.volume.shard());
-            let is_deleted =
-                replica.head().is_some_and(|head| head.deleted && head.lsn == cursor.lsn);
-            self.deleted += usize::from(is_deleted);
-            let brake = Weak::new();
-            self.volumes.push(Followed { replica, cursor, is_behind: false, is_deleted, brake });
+    async fn add(&mut self, cursors: Vec<(VolumeName, Option<Cursor>)>) -> Result<()> {
+        let mut starts = stream::iter(self.starts(cursors)).buffered(STARTS_AT_ONCE);
+        while let Some(start) = starts.try_next().await? {
+            self.watch(start);
         }
         Ok(())
+    }
+
+    /// For each of these volumes that is in the feed's share and new to it.
+    fn starts(
+        &mut self,
+        mut cursors: Vec<(VolumeName, Option<Cursor>)>,
+    ) -> Vec<impl Future<Output = Result<Start>> + use<>> {
+        cursors.retain(|(volume, _)| self.share.is_none_or(|share| share.covers(volume)));
+        cursors.retain(|(volume, _)| self.names.insert(volume.clone()));
+        cursors.into_iter().map(|(v, c)| self.edge.clone().start_cursor(v, c)).collect()
+    }
+
+    fn watch(&mut self, (replica, cursor, is_deleted): Start) {
+        replica.watch(&self.alerts, self.volumes.len());
+        self.alerts.raise(self.volumes.len());
+        self.shards.insert(replica.volume.shard());
+        self.deleted += usize::from(is_deleted);
+        let brake = Weak::new();
+        self.volumes.push(Followed { replica, cursor, is_behind: false, is_deleted, brake });
     }
 
     /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
@@ -151,7 +174,7 @@ impl Cursors {
         self.discovery = Some(self.edge.catalogs.join(&self.edge, prefix));
         let share = self.share.unwrap_or(Share::ALL);
         let listed = self.edge.list(share, prefix, "", usize::MAX, true).await?;
-        let start = |(volume, head): (_, fencepost_core::Head)| {
+        let start = |(volume, head): (_, Head)| {
             (volume, Some(if from_head { head.into() } else { Cursor::default() }))
         };
         self.add(listed.into_iter().map(start).collect()).await
@@ -170,8 +193,7 @@ impl Cursors {
     }
 
     async fn next(&mut self) -> Result<Option<FeedItem>> {
-        while self.discovery.is_some() || self.share.is_some() || self.deleted < self.volumes.len()
-        {
+        while !self.has_ended().await? {
             if self.edge.env.is_stopping() {
                 return Err(Error::Unavailable(
                     "this node is stopping; follow on from another".into(),
@@ -196,6 +218,34 @@ impl Cursors {
             }
         }
         Ok(None)
+    }
+
+    /// Whether every volume is deleted. A replica may be stale, so only fresh heads can say that.
+    async fn has_ended(&mut self) -> Result<bool> {
+        if self.discovery.is_some() || self.share.is_some() || self.deleted < self.volumes.len() {
+            return Ok(false);
+        }
+        let heads = Box::pin(self.fresh_heads(self.volumes.iter().collect())).await?;
+        for (volume, head) in self.volumes.iter_mut().zip(heads) {
+            if head.lsn == volume.cursor.lsn {
+                volume.cursor.check(&volume.replica.volume, &head)?;
+            } else {
+                volume.is_deleted = false;
+                self.deleted -= 1;
+            }
+        }
+        Ok(self.deleted == self.volumes.len())
+    }
+
+    fn fresh_heads(
+        &self,
+        volumes: Vec<&Followed>,
+    ) -> impl Future<Output = Result<Vec<Head>>> + use<> {
+        let ask = |Followed { replica, cursor, .. }: &Followed| {
+            let (edge, volume, lsn) = (self.edge.clone(), replica.volume.clone(), cursor.lsn);
+            async move { edge.head_reaching(&volume, lsn).await }
+        };
+        ask_all(self.edge.clone(), volumes.into_iter().map(ask).collect())
     }
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
@@ -267,7 +317,7 @@ impl Cursors {
             None => volume.cursor.check_next(&name, &commits[0])?,
         }
         volume.cursor = last.head.into();
-        let is_deleted = last.head.deleted && volume.replica.head() == Some(last.head);
+        let is_deleted = last.head.deleted;
         self.deleted = self.deleted + usize::from(is_deleted) - usize::from(volume.is_deleted);
         volume.is_deleted = is_deleted;
         if !reaches_head {
@@ -285,7 +335,10 @@ impl Cursors {
             let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
             let fetch = async move {
                 let _charge = charge;
-                let fetched = timeout(FETCH_PATIENCE, edge.missed_commits(&replica, after)).await;
+                let host = edge.env.host.clone();
+                let read = async move { edge.missed_commits(&replica, after).await };
+                // On a task of its own, or a subscriber's pause would use up its time.
+                let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
                 (number, fetched.unwrap_or_else(|_| Some(Err(super::out_of_time()))))
             };
             self.fetches.push(fetch.boxed());
@@ -297,7 +350,10 @@ impl Cursors {
         if let Some(discovery) = &mut self.discovery {
             let made = discovery.new_volumes(&self.edge).await?;
             let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
-            in_time(self.add(cursors.collect())).await?;
+            let starts = self.starts(cursors.collect());
+            if !starts.is_empty() {
+                ask_all(self.edge.clone(), starts).await?.into_iter().for_each(|it| self.watch(it));
+            }
         }
         if self.heartbeat_at.elapsed() < HEARTBEAT_GAP - DISCOVERY_GAP {
             return Ok(None);
@@ -306,6 +362,13 @@ impl Cursors {
             |asked: Instant| asked > self.heartbeat_at && asked.elapsed() < PROOF_AGE_MAX;
         if self.shards.iter().all(|shard| self.edge.routes.proven_at(*shard).is_some_and(is_recent))
         {
+            // The sequencer of a damaged shard lets nobody follow it, and says why only if it is asked.
+            let unanswered =
+                self.volumes.iter().filter(|v| v.replica.source.lock().is_unanswered());
+            let by_shard = BTreeMap::from_iter(unanswered.map(|v| (v.replica.volume.shard(), v)));
+            if !by_shard.is_empty() {
+                self.fresh_heads(by_shard.into_values().collect()).await?;
+            }
             self.heartbeat_at = Instant::now();
             let is_current = |volume: &Followed| volume.replica.ends_by(volume.cursor.lsn);
             Ok(Some(if self.volumes.iter().all(is_current) {
@@ -321,4 +384,13 @@ impl Cursors {
             Ok(None)
         }
     }
+}
+
+/// Awaits the answers on a task of its own, as a feed's pause would otherwise use up their time.
+async fn ask_all<T: Send + 'static>(
+    edge: Arc<Edge>,
+    questions: Vec<impl Future<Output = Result<T>> + Send + 'static>,
+) -> Result<Vec<T>> {
+    let answers = stream::iter(questions).buffered(STARTS_AT_ONCE).try_collect();
+    edge.env.host.run(in_time(answers.boxed())).await
 }

@@ -67,6 +67,8 @@ pub struct Source {
     pub expected: Lsn,
     /// Whether the relay has not brought what was expected a while ago.
     is_late: bool,
+    /// Whether the sequencer has yet to say that it sends them itself.
+    is_unanswered: bool,
 }
 
 impl Source {
@@ -79,7 +81,13 @@ impl Source {
         self.is_relayed() && self.is_late
     }
 
+    pub fn is_unanswered(&self) -> bool {
+        self.is_unanswered
+    }
+
+    /// Turns to the sequencer, whose answer starts the source anew.
     pub fn leave_relay(&mut self, volume: &VolumeName) {
+        self.is_unanswered = true;
         if self.relayed.take().is_some() {
             tracing::debug!(%volume, "follows directly");
         }

@@ -1,7 +1,7 @@
 //! Turns a feed's commits into parts of bounded size, at the detail asked for, in batches.
 
 use std::task::{Context, Poll, ready};
-use std::{collections::VecDeque, pin::Pin, sync::Arc};
+use std::{collections::VecDeque, iter, pin::Pin, sync::Arc};
 
 use fencepost_core::{Commit, PAGE_BYTES, PageNo, Result, VolumeName, Write};
 use fencepost_history::upload_stretches;
@@ -48,8 +48,10 @@ pub struct Delivery {
     detail: Detail,
     /// `None` once it has ended.
     feed: Option<Items>,
-    /// The steps of the feed's last item that are yet to leave.
+    /// The next steps of the feed's last item.
     planned: VecDeque<Planned>,
+    /// The rest of them, which are made only when needed, as they list every page of their commits.
+    unplanned: Box<dyn Iterator<Item = Planned> + Send>,
     /// They leave with the next part.
     rows: Option<Arc<RowPart>>,
     watch: Watch,
@@ -93,6 +95,7 @@ impl Delivery {
             detail,
             feed: Some(rest),
             planned: VecDeque::new(),
+            unplanned: Box::new(iter::empty()),
             rows: None,
             watch,
             _ticket: ticket,
@@ -112,6 +115,9 @@ impl Delivery {
 
     fn poll_planned(&mut self, cx: &mut Context<'_>) -> Poll<Option<Step>> {
         loop {
+            let ahead = if self.detail == Detail::Numbers { 1 } else { PARTS_AHEAD };
+            let lacking = ahead.saturating_sub(self.planned.len());
+            self.planned.extend(self.unplanned.by_ref().take(lacking));
             let part = match self.planned.pop_front() {
                 Some(Planned::Ready(step)) => return Poll::Ready(Some(step)),
                 Some(waiting) => {
@@ -129,6 +135,7 @@ impl Delivery {
                 Ok(part) => split(part).rev().for_each(|part| self.planned.push_front(part)),
                 Err(error) => {
                     (self.feed, self.planned) = (None, VecDeque::new());
+                    self.unplanned = Box::new(iter::empty());
                     return Poll::Ready(Some(Step::Failed(error)));
                 }
             }
@@ -163,11 +170,11 @@ impl Delivery {
     fn plan(&mut self, item: Option<Result<Item>>) {
         let step = match item {
             Some(Ok(Item::Plain(FeedItem::Commits(volume, commits)))) => {
-                return commits.into_iter().for_each(|commit| self.plan_commit(&volume, commit));
+                return self.plan_commits(volume, commits);
             }
             Some(Ok(Item::Rows(volume, commit, rows))) => {
                 if self.rows.insert(rows).is_last {
-                    return self.plan_commit(&volume, commit);
+                    return self.plan_commits(volume, vec![commit]);
                 }
                 let content = Content::Numbers(Vec::new());
                 Step::Part(Part { volume, commit, content, rows: None, more: true })
@@ -185,39 +192,10 @@ impl Delivery {
         self.planned.push_back(Planned::Ready(step));
     }
 
-    fn plan_commit(&mut self, volume: &VolumeName, commit: Arc<Commit>) {
-        let whole = Part {
-            volume: volume.clone(),
-            commit,
-            content: Content::Inline,
-            rows: None,
-            more: false,
-        };
-        let (changes, detail) = (&whole.commit.changes, self.detail);
-        let suits = |write: &Write| {
-            detail == Detail::Changes || (detail == Detail::Pages && write.is_whole())
-        };
-        if changes.bulk().is_none() && changes.inline().iter().all(suits) {
-            return self.planned.extend(split(whole));
-        }
-        let chunks = match (detail, changes.bulk()) {
-            (Detail::Changes, Some(bulk)) => upload_stretches(volume, bulk, BLOCKS_AT_ONCE),
-            (Detail::Numbers, _) => chunks(changes.pages(), NUMBERS_AT_ONCE).collect(),
-            _ => chunks(changes.pages(), PAGES_AT_ONCE).collect(),
-        };
-        let mut chunks = chunks.into_iter().peekable();
-        loop {
-            let (pages, more) = (chunks.next().unwrap_or_default(), chunks.peek().is_some());
-            self.planned.push_back(match detail {
-                Detail::Numbers => {
-                    Planned::Ready(Step::Part(whole.with(Content::Numbers(pages), more)))
-                }
-                _ => Planned::Unloaded(whole.with(Content::Inline, more), pages),
-            });
-            if !more {
-                break;
-            }
-        }
+    fn plan_commits(&mut self, volume: VolumeName, commits: Vec<Arc<Commit>>) {
+        let detail = self.detail;
+        let parts = move |commit| plan_commit(volume.clone(), commit, detail);
+        self.unplanned = Box::new(commits.into_iter().flat_map(parts));
     }
 
     fn note(&self, step: &Step) {
@@ -234,6 +212,31 @@ impl Part {
     fn with(&self, content: Content, more: bool) -> Self {
         Self { volume: self.volume.clone(), commit: self.commit.clone(), content, rows: None, more }
     }
+}
+
+fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Vec<Planned> {
+    let whole = Part { volume, commit, content: Content::Inline, rows: None, more: false };
+    let changes = &whole.commit.changes;
+    let suits =
+        |write: &Write| detail == Detail::Changes || (detail == Detail::Pages && write.is_whole());
+    if changes.bulk().is_none() && changes.inline().iter().all(suits) {
+        return split(whole).collect();
+    }
+    let mut chunks = match (detail, changes.bulk()) {
+        (Detail::Changes, Some(bulk)) => upload_stretches(&whole.volume, bulk, BLOCKS_AT_ONCE),
+        (Detail::Numbers, _) => chunks(changes.pages(), NUMBERS_AT_ONCE).collect(),
+        _ => chunks(changes.pages(), PAGES_AT_ONCE).collect(),
+    };
+    // A commit without pages has a part too.
+    chunks.resize(chunks.len().max(1), Vec::new());
+    let count = chunks.len();
+    let parts = chunks.into_iter().zip(1..).map(move |(pages, number)| match detail {
+        Detail::Numbers => {
+            Planned::Ready(Step::Part(whole.with(Content::Numbers(pages), number < count)))
+        }
+        _ => Planned::Unloaded(whole.with(Content::Inline, number < count), pages),
+    });
+    parts.collect()
 }
 
 async fn load(

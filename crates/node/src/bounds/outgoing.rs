@@ -41,7 +41,7 @@ impl Outgoing {
         if !mem::take(&mut self.is_first) && self.uncounted_bytes < STEP_BYTES {
             return data;
         }
-        let counted_bytes = mem::take(&mut self.uncounted_bytes);
+        let counted_bytes = mem::take(&mut self.uncounted_bytes).min(self.hold.frame_bytes_max());
         self.hold.change(|held| held + counted_bytes);
         Bytes::from_owner(Queued { data, counted_bytes, hold: self.hold.clone() })
     }

@@ -167,6 +167,12 @@ impl Hold {
         Ok(())
     }
 
+    /// The most that one frame counts as. A larger one would have its client closed before that could
+    /// read a byte, at every try. Two of this size fit side by side.
+    pub fn frame_bytes_max(&self) -> usize {
+        self.pool.limit_bytes / 4 * 3
+    }
+
     /// Like [`Hold::set`], from the bytes that are held now.
     pub fn change(&self, bytes: impl FnOnce(usize) -> usize) {
         let mut state = self.share.state.lock();

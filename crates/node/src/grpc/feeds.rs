@@ -4,6 +4,8 @@
 //! one message, and a commit that several feeds deliver is in it once. Each feed has its own credit,
 //! so one that is not read holds up no other.
 
+mod calls;
+
 use std::task::{Context, Poll, Waker, ready};
 use std::{future::poll_fn, mem, sync::Arc};
 
@@ -17,6 +19,7 @@ use prost::Message;
 use rustc_hash::FxHashMap;
 use tonic::Status;
 
+use self::calls::read_ahead;
 use super::feed::{cursors, encoded_event, parse, trouble};
 use super::{Replies, messages::Messages};
 use crate::api::{Caller, Delivery, Part, Step, detached};
@@ -58,11 +61,7 @@ struct Feeds {
 /// The feeds do work only while the stream is polled.
 pub fn start(caller: Caller, calls: Messages) -> Result<Replies<FeedBatch>> {
     let ticket = caller.admit_stream(STREAM_BYTES)?;
-    let mut calls = stream::try_unfold(calls, async |mut calls| {
-        Ok(calls.next_feed_call().await?.map(|call| (call, calls)))
-    })
-    .fuse()
-    .boxed();
+    let mut calls = read_ahead(calls, caller.client().buffer(0)).boxed();
     let (outbox, running) = Default::default();
     let mut feeds = Feeds { caller: caller.clone(), outbox, running, last_number: 0 };
     let batches = stream::poll_fn(move |cx| {

@@ -135,3 +135,27 @@ async fn a_request_that_a_small_node_can_never_take_is_too_large() {
     assert_eq!(answer.status(), 413);
     assert!(answer.text().await.unwrap().contains("more memory"));
 }
+
+#[tokio::test]
+async fn calls_that_pile_up_behind_unread_feeds_count_as_a_slow_clients() {
+    let node = Node::within(Budgets::LEAST, None, "");
+    let call = |number, kind| proto::FeedCall { number, kind: Some(kind) };
+    let cursors = vec![proto::Cursor { volume: "v".into(), after: Some(0), ..Default::default() }];
+    let detail = proto::Detail::Changes.into();
+    let open = proto::feed_call::Kind::Open(proto::FollowRequest {
+        cursors,
+        detail,
+        ..Default::default()
+    });
+    let mut streams = Vec::new();
+    for _ in 0..12 {
+        let (calls, sent) = mpsc::unbounded();
+        calls.unbounded_send(call(1, open.clone())).unwrap();
+        streams.push((calls, node.grpc().await.follow_many(sent).await.unwrap()));
+    }
+    eventually("no client was closed", async || {
+        let credits = || (0..100).map(|_| call(1, proto::feed_call::Kind::Credit(u32::MAX)));
+        streams.iter().any(|(calls, _)| credits().any(|call| calls.unbounded_send(call).is_err()))
+    })
+    .await;
+}

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use fencepost_bucket::envelope::Stored;
 use fencepost_core::{Changes, Commit, Error, Lane, Proposal, VolumeName};
 use fencepost_log::{Content, Slot};
-use fencepost_service::{At, Service};
+use fencepost_service::{At, Follow, Service};
 use fencepost_sim::world::{Kind, Request, ms};
 use fencepost_sim::{Clients, Cluster, Setup, compact_briskly, script};
+use futures::StreamExt;
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -198,6 +199,28 @@ fn a_commit_that_no_segment_can_take_is_set_aside() {
                 cluster.store.tamper(&key, Some(slot.seal()));
             }
             assert_suffers_alone(&clients, &upload.volume).await;
+        },
+    );
+}
+
+#[test]
+fn a_feed_from_a_copy_that_outlived_its_shard_ends_with_the_damage() {
+    script(
+        || Setup::nodes(2),
+        async |clients| {
+            let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+            let node = cluster.node(others[0]);
+            clients.read(&node, &shop(), At::Head, &[0]).await.unwrap().unwrap();
+            sleep(ms(10_000)).await;
+            cluster.kill(sequencer);
+            let segments = remove(cluster, ".young");
+            sleep(ms(10_000)).await;
+            let cursors = vec![(shop(), Some(clients.acknowledged(&shop()).into()))];
+            let feed = node.wait(node.engine.follow(Follow { cursors, ..Follow::default() })).await;
+            let item = node.wait(feed.unwrap().unwrap().skip(1).next()).await.unwrap();
+            assert!(matches!(item, Some(Err(Error::Damaged { .. }))), "{item:?}");
+            put_back(cluster, segments);
+            cluster.restart_cold().await;
         },
     );
 }

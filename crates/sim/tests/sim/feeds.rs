@@ -1,10 +1,10 @@
 //! Ways in which feeds of such systems have skipped commits or gone stale.
 
-use fencepost_core::Lsn;
+use fencepost_core::{Changes, Lsn, Proposal, Resize, VolumeName};
 use fencepost_service::{At, Feed, FeedItem, Follow, Service};
 use fencepost_sim::world::{Kind, ms, now, trace};
-use fencepost_sim::{Clients, Follower, Setup, script};
-use futures::{StreamExt, future::join_all};
+use fencepost_sim::{Clients, Follower, Setup, sale, script};
+use futures::{FutureExt, StreamExt, future::join_all};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -162,4 +162,101 @@ fn prefix_feeds_find_new_volumes_without_a_listing_each() {
             assert!(bytes < bytes_max, "{bytes} bytes for {name}");
         }
     });
+}
+
+async fn delete(clients: &Clients, node: usize, volume: &VolumeName) -> Lsn {
+    let deletion = Proposal {
+        changes: Changes::Inline(Vec::new()),
+        resize: Resize::Delete,
+        ..sale(volume, clients.acknowledged(volume))
+    };
+    clients.commit(&clients.cluster.node(node), &deletion).await.unwrap().unwrap()
+}
+
+async fn reopen(clients: &Clients, node: usize, volume: &VolumeName) {
+    let first = sale(volume, clients.acknowledged(volume));
+    clients.commit(&clients.cluster.node(node), &first).await.unwrap().unwrap();
+}
+
+#[test]
+fn a_feed_goes_on_if_one_volume_is_back_before_the_other_is_deleted() {
+    script(
+        || Setup::nodes(1),
+        async |clients| {
+            open_shop(&clients).await;
+            let (node, depot) = (clients.cluster.node(0), "depot".parse().unwrap());
+            clients.sell(&node, &depot).await.unwrap().unwrap();
+            let deleted = delete(&clients, 0, &shop()).await;
+            let mut follower = Follower::of([(shop(), Some(deleted)), (depot.clone(), None)]);
+            follower.connect(&clients, node.clone()).await.unwrap();
+            follower.next(&clients).await.unwrap();
+            // The depot is first in the feed's queue.
+            clients.sell(&node, &depot).await.unwrap().unwrap();
+            sleep(ms(100)).await;
+            reopen(&clients, 0, &shop()).await;
+            delete(&clients, 0, &depot).await;
+            sleep(ms(100)).await;
+            drain(&clients, follower).await;
+        },
+    );
+}
+
+#[test]
+fn a_node_that_missed_a_new_volume_does_not_end_its_feed_at_the_old_deletion() {
+    script(three_nodes, async |clients| {
+        let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+        let node = cluster.node(others[0]);
+        clients.read(&node, &shop(), At::Head, &[0]).await.unwrap().unwrap();
+        let deleted = delete(&clients, sequencer, &shop()).await;
+        sleep(ms(100)).await;
+        cluster.cut(&[others[0]], &[sequencer, others[1]]);
+        reopen(&clients, sequencer, &shop()).await;
+        let request = Follow { cursors: vec![(shop(), Some(deleted.into()))], ..Follow::default() };
+        let mut feed = node.wait(node.engine.follow(request)).await.unwrap().unwrap().skip(1);
+        assert!(node.wait(feed.next()).await.unwrap().is_some(), "the feed ended");
+        cluster.mend(&[others[0]], &[sequencer, others[1]]);
+    });
+}
+
+#[test]
+fn a_deleted_volume_among_several_starts_at_its_deletion() {
+    script(
+        || Setup::nodes(1),
+        async |clients| {
+            open_shop(&clients).await;
+            let (node, depot) = (clients.cluster.node(0), "depot".parse().unwrap());
+            clients.sell(&node, &depot).await.unwrap().unwrap();
+            let deleted = delete(&clients, 0, &shop()).await;
+            let start = async |cursors| {
+                let request = Follow { cursors, ..Follow::default() };
+                let mut feed = node.wait(node.engine.follow(request)).await.unwrap()?;
+                feed.next().await.unwrap()
+            };
+            let both = start(vec![(shop(), None), (depot, None)]).await;
+            assert!(matches!(both, Ok(FeedItem::Started(at)) if at[0].1.lsn == deleted));
+            assert_eq!(start(vec![(shop(), None)]).await.unwrap_err().code(), "no_such_volume");
+        },
+    );
+}
+
+#[test]
+fn a_subscriber_may_pause_for_minutes_while_its_feed_reads_the_bucket() {
+    script(
+        || brisk(1),
+        async |clients| {
+            open_shop(&clients).await;
+            let depot: VolumeName = "depot".parse().unwrap();
+            clients.sell(&clients.cluster.node(0), &depot).await.unwrap().unwrap();
+            sleep(ms(20_000)).await;
+            clients.cluster.restart_cold().await;
+            let node = clients.cluster.node(0);
+            let cursors = [shop(), depot].map(|name| (name, Some(Lsn::EMPTY.into()))).into();
+            let request = Follow { cursors, ..Follow::default() };
+            let mut feed = node.wait(node.engine.follow(request)).await.unwrap().unwrap();
+            feed.next().await.unwrap().unwrap();
+            assert!(feed.next().now_or_never().is_none(), "it has begun to read the bucket");
+            sleep(ms(120_000)).await;
+            node.wait(reach(&mut feed, "shop")).await.unwrap();
+        },
+    );
 }

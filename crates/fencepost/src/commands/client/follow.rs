@@ -150,12 +150,16 @@ impl Run for Args {
         if !named {
             return printed.await;
         }
-        tokio::select! {
-            printed = printed => printed?,
-            () = interruption()? => {}
+        let printed = tokio::select! {
+            printed = printed => printed,
+            () = interruption()? => Ok(()),
+        };
+        // If the output failed, the cursors are ahead of what it took.
+        if printed.as_ref().is_err_and(|error| !error.is::<fencepost::Error>()) {
+            return printed;
         }
         out.flush()?;
-        Ok(feed.save().await?)
+        printed.and(feed.save().await.map_err(Into::into))
     }
 }
 

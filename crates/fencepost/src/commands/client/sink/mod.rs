@@ -14,7 +14,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::builder::{BoolishValueParser, FalseyValueParser};
-use fencepost::{Client, Follow, HUNG_AFTER, Lease, VolumeName};
+use fencepost::{Client, ErrorKind, Feed, Follow, HUNG_AFTER, Lease, Lsn, VolumeName};
 use futures::FutureExt;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -122,5 +122,16 @@ impl Args {
         let named =
             self.volume.iter().fold(Follow::new(), |all, name| all.volume(name.as_str(), None));
         self.prefix.iter().fold(named, |all, prefix| all.prefix_from_now(prefix))
+    }
+}
+
+/// Starts a feed from now. A lone volume that is deleted starts at its deletion, as among several.
+async fn follow_heads(client: &Client, request: Follow) -> fencepost::Result<Feed> {
+    let feed = client.follow(request).await;
+    match feed.as_ref().map_err(fencepost::Error::kind) {
+        Err(ErrorKind::NoSuchVolume { volume, head }) if *head > Lsn::EMPTY => {
+            client.follow(Follow::new().volume(volume.as_str(), Some(*head))).await
+        }
+        _ => feed,
     }
 }

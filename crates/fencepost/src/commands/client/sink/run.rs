@@ -8,12 +8,12 @@ use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use fencepost::{Client, Cursor, ErrorKind, Feed, Follow, Lease, Lsn, Trouble, VolumeName};
-use futures::future::OptionFuture;
+use futures::future::{Either, OptionFuture};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{Args, RETRY_AFTER, batch::Batch, checkpoint::Step, target::Target};
+use super::{Args, RETRY_AFTER, batch::Batch, checkpoint::Step, follow_heads, target::Target};
 use crate::commands::client::follow::warn;
 use crate::commands::output::{Output, printable};
 
@@ -60,7 +60,7 @@ struct Pass {
 impl Sink<'_> {
     pub async fn run(mut self) -> Result<()> {
         if self.args.once {
-            let heads = self.client.follow(self.args.heads()).await?;
+            let heads = follow_heads(self.client, self.args.heads()).await?;
             self.notes.awaited = heads.cursors().map(|(name, lsn)| (name.clone(), lsn)).collect();
         }
         while !self.interrupted.is_cancelled() {
@@ -94,10 +94,12 @@ impl Sink<'_> {
         self.target.refresh().await.with_context(|| self.args.cannot_write())?;
         let begins = self.args.start_at_head && self.target.checkpoint().is_new();
         let follow = match begins {
-            true => self.args.heads(),
-            false => share.into_iter().fold(self.request()?, Follow::share),
+            true => Either::Left(follow_heads(self.client, self.args.heads())),
+            false => Either::Right(
+                self.client.follow(share.into_iter().fold(self.request()?, Follow::share)),
+            ),
         };
-        match self.interrupted.run_until_cancelled(self.client.follow(follow)).await {
+        match self.interrupted.run_until_cancelled(follow).await {
             Some(Ok(heads)) if begins => {
                 let cursors =
                     heads.checked_cursors().map(|(name, at)| (name.clone(), Lsn::EMPTY, at));

@@ -65,8 +65,8 @@ impl Args {
     async fn skip_in(&self, target: &Path, client: &Client) -> Result<()> {
         let (volume, (first, last)) = (self.volume.clone(), self.commits.clone().into_inner());
         let gap = Gap { volume, first, last, time: now(), reason: self.reason.clone() };
-        let heads =
-            client.follow(fencepost::Follow::new().volume(gap.volume.as_str(), None)).await?;
+        let from_now = fencepost::Follow::new().volume(gap.volume.as_str(), None);
+        let heads = super::follow_heads(client, from_now).await?;
         gap.check(heads.cursors().next().map_or(Lsn::EMPTY, |(_, head)| head))?;
         let at_once = CancellationToken::new();
         at_once.cancel();

@@ -1,0 +1,13 @@
+# Row consumers of 0.2 missed altered rows on newer nodes
+
+**Found by** an independent test of the connectors, by a model.
+
+**How it showed.** A sink of 0.2 wrote nothing for a renamed table or a new column, and its totals were wrong for good.
+
+**Cause.** Since 0.3 such a change comes as steps, in fields that a client of 0.2 drops.
+
+**Fix.** A gRPC request with none of the newer options gets the rows of 0.2. The Rust and Python clients always set one. Over HTTP the two cannot be told apart, so that answer stays.
+
+**Test.** `test_a_client_that_knows_no_steps_…` in `python/tests/test_feed_edges.py`.
+
+**Cost.** A hand-written gRPC client that sets no option gets rows in place of steps. Its copy stays exact.

@@ -1,0 +1,121 @@
+"""Feeds that meet very large rows and commits, deleted volumes and old clients."""
+
+import json
+import socket
+import sqlite3
+import subprocess
+from contextlib import ExitStack, closing
+from urllib.request import ProxyHandler, build_opener
+
+import pytest
+
+import fencepost
+from fencepost import Write
+from fencepost.v1 import fencepost_pb2 as pb
+
+HTTP = build_opener(ProxyHandler({}))
+MANY = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 5000)"
+
+
+@pytest.fixture
+def small(start_cluster):
+    return start_cluster(1, "0", ["--memory", "1GiB"])
+
+
+def load(cluster, volume, path, sql):
+    with closing(sqlite3.connect(path)) as db:
+        db.executescript(sql)
+    cluster.run("import", volume, path)
+
+
+def events(cluster, path):
+    """Each event's last value of each field."""
+    with HTTP.open(cluster.urls[0] + path, timeout=30) as lines:
+        event = {}
+        for line in lines:
+            if line != b"\n":
+                field, _, value = line.decode().rstrip("\n").partition(": ")
+                event[field] = value
+            elif "event" in event:
+                yield event
+                event = {}
+
+
+def test_a_snapshot_that_is_cut_short_leaves_the_cursor_at_0(cluster, volume, tmp_path):
+    for name in ("a", "b"):
+        cluster.run("sql", f"{volume}-{name}", "CREATE TABLE t(x)")
+    rows = f"{MANY} INSERT INTO t SELECT zeroblob(100) FROM r"
+    too_large = "INSERT INTO t VALUES (zeroblob(17000000))"
+    with closing(sqlite3.connect(tmp_path / "b.db")) as db:
+        db.executescript(f"CREATE TABLE t(x); {rows}; {too_large}")
+    with fencepost.Client(cluster.urls) as client:
+        client.delete(f"{volume}-b")
+    cluster.run("import", f"{volume}-b", tmp_path / "b.db")
+    feed = events(cluster, f"/v1/feed?prefix={volume}-&snapshot=true")
+    assert next(it for it in feed if it["event"] == "aborted")["id"] == f"{volume}-b:0"
+
+
+def test_a_client_that_knows_no_steps_gets_the_rows_of_an_altered_table(cluster, client, volume):
+    cluster.run("sql", volume, "CREATE TABLE t(x); INSERT INTO t VALUES (1), (2)")
+    head = client.head(volume).lsn
+    cluster.run("sql", volume, "ALTER TABLE t ADD COLUMN y")
+    for options, rows in [({}, 2), ({"report_troubles": True}, 0)]:
+        cursors = [pb.Cursor(volume=volume, after=head)]
+        request = pb.FollowRequest(cursors=cursors, rows=pb.RowFilter(**options))
+        with closing(client._nodes.current.stream("Follow", [request], pb.FeedMessage)) as feed:
+            assert len(next(it for it in feed if it.events).events[0].rows.rows) == rows
+
+
+def test_a_row_whose_json_is_larger_than_the_nodes_buffers_arrives(small, tmp_path):
+    controls = "replace(hex(zeroblob(7000000)), '0', char(1))"
+    load(small, "shop", tmp_path / "shop.db", f"CREATE TABLE t AS SELECT {controls} AS x")
+    commit = next(events(small, "/v1/volumes/shop/feed?after=0&rows=true"))
+    assert len(json.loads(commit["data"])["rows"][0]["after"]["x"]) == 14_000_000
+
+
+def test_a_feeds_list_of_tables_counts_as_its_memory(small):
+    small.run("sql", "shop", "CREATE TABLE t(x)")
+    tables = [f"{number:01000}" for number in range(500)]
+    with fencepost.Client(small.urls) as client, ExitStack() as feeds:
+        request = pb.FollowRequest(cursors=[pb.Cursor(volume="shop")], rows={"tables": tables})
+        with pytest.raises(fencepost.Overloaded):
+            for _ in range(300):
+                feed = client._nodes.current.stream("Follow", [request], pb.FeedMessage)
+                next(feeds.enter_context(closing(feed)))
+
+
+def test_a_feed_that_is_behind_lists_the_pages_of_one_commit_at_a_time(small):
+    [node], commits, subscribers = small.nodes, 14, 60
+    with fencepost.Client(small.urls) as client:
+        writes = [Write(page, b"x", 0) for page in range(200_000)]
+        for base in range(commits):
+            client.commit("shop", base, writes)
+    before = node.peak_bytes()
+    with ExitStack() as stack:
+        for _ in range(subscribers):
+            feed = stack.enter_context(socket.create_connection(("127.0.0.1", node.port), 30))
+            feed.sendall(b"GET /v1/volumes/shop/feed?after=0&pages=true HTTP/1.1\r\n")
+            feed.sendall(b"host: localhost\r\n\r\n")
+            assert b"event: commit\n" in stack.enter_context(feed.makefile("rb"))
+        assert node.peak_bytes() - before < subscribers * (5 << 20)
+
+
+def test_follow_saves_what_it_has_printed_when_its_feed_fails(cluster, client, binary, volume):
+    cluster.run("sql", volume, "CREATE TABLE t(x)")
+    good = client.head(volume).lsn
+    client.commit(volume, good, [Write(0, b"no database", 0)])
+    options = ["--rows", "--consumer", volume, "--node", cluster.urls[0]]
+    done = subprocess.run([binary, "follow", volume, *options], env=cluster.env, timeout=60)
+    assert done.returncode == 1
+    with client.follow(volume, consumer=volume) as feed:
+        assert feed.cursors[volume] == good
+
+
+def test_a_sink_that_runs_once_writes_a_deleted_volumes_rows(cluster, client, volume, tmp_path):
+    open_shop, closed_shop = f"{volume}-open", f"{volume}-closed"
+    for shop in (open_shop, closed_shop):
+        cluster.run("sql", shop, "CREATE TABLE t(x); INSERT INTO t VALUES (1)")
+    client.delete(closed_shop)
+    for target, shops in [("both", [open_shop, closed_shop]), ("one", [closed_shop])]:
+        cluster.run("sink", tmp_path / target, *shops, "--once")
+        assert list((tmp_path / target / "t").glob("*.parquet"))
