@@ -10,7 +10,7 @@ stopped half way and exited with 0.
 **Fix.** The result of a change is printed by `Output::receipt`, which falls back on standard error. A script runs to
 its end whatever happens to its output, and exits with 4 if results were lost.
 
-`dev` and `store`, which aborted when a print failed, go on.
+`dev` and `store`, which aborted when a print failed, go on. An export to a named pipe fails if its reader dies.
 
 **Test.** `tests/commands/test_command_outcomes.py`: the tests with `/dev/full`.
 

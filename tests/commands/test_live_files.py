@@ -192,3 +192,12 @@ def test_an_export_keeps_the_old_files_mode(commands, client, volume, tmp_path):
     path.chmod(0o666)
     assert commands.run("export", volume, path)[0] == 0
     assert path.stat().st_mode & 0o777 == 0o666
+
+
+def test_an_export_to_a_named_pipe_fails_if_its_reader_dies(commands, client, volume, large):
+    client.import_file(volume, large)
+    os.mkfifo(pipe := commands.folder / "pipe")
+    with commands.start("export", volume, pipe) as exporter:
+        pipe.open("rb").close()
+        assert "cannot export" in exporter.communicate()[1]
+    assert exporter.returncode == 1

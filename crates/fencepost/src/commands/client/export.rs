@@ -5,7 +5,7 @@ use std::io::{BufWriter, IsTerminal, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use fencepost::{Client, Lsn, PAGE_BYTES, Snapshot};
 use futures::TryStreamExt;
@@ -41,7 +41,12 @@ impl Run for Args {
         let written = async {
             // A device or a pipe must be written to, never replaced.
             if path.metadata().is_ok_and(|target| !target.is_file()) {
-                return copy(&snapshot, File::options().write(true).open(&path)?).await;
+                let copied = copy(&snapshot, File::options().write(true).open(&path)?).await;
+                // Only the reader of standard output may have had enough.
+                return copied.map_err(|error| match error.downcast::<std::io::Error>() {
+                    Ok(error) => anyhow!("{error}"),
+                    Err(error) => error,
+                });
             }
             tokio::select! {
                 biased;
