@@ -3,6 +3,9 @@
 //! The thread appends a batch of changes, syncs once, and only then shows them in the index. It
 //! reclaims the oldest file first, by copying what is live in it forward. So when a delete's record
 //! goes, the puts that it hid have gone already.
+//!
+//! Two kinds of note show that a file at either end is missing. They are deletes of keys that no
+//! object can have, as they lack a slash.
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
@@ -11,7 +14,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
@@ -25,6 +28,10 @@ const SLACK_BYTES: u64 = 2 * FILE_BYTES;
 /// A batch copies forward this much more than it appended: enough to keep up, and quick.
 const COPY_BYTES: u64 = 1 << 20;
 const BATCH_JOBS_MAX: usize = 256;
+/// Ends a file, once the next exists.
+const CONTINUED: &str = "continued";
+/// Is followed by the number of the oldest file that is needed. Each file begins with one.
+const OLDEST: &str = "oldest ";
 
 pub struct Job {
     pub change: Change,
@@ -37,6 +44,22 @@ struct DataFile {
     length: u64,
     /// Of the puts that may still be live.
     keys: Vec<String>,
+}
+
+impl DataFile {
+    fn write_head(&mut self, key: &str, object: Option<&Object>) -> io::Result<()> {
+        let head = record::head(key, object);
+        self.file.write_all_at(&head, self.length)?;
+        self.length += head.len() as u64;
+        Ok(())
+    }
+}
+
+/// The numbers of files, as the last note of each kind gives them.
+#[derive(Default)]
+struct Needed {
+    oldest: Option<u64>,
+    next: Option<u64>,
 }
 
 pub struct Disk {
@@ -70,15 +93,33 @@ impl Disk {
             unsynced: Default::default(),
         };
         if let Some(pair) = numbers.windows(2).find(|pair| pair[0] + 1 != pair[1]) {
-            bail!("{} is missing; restore it from a copy", disk.path(pair[0] + 1).display());
+            return Err(disk.missing(pair[0] + 1));
         }
+        let is_opening =
+            matches!(numbers[..], [.., _, last] if fs::metadata(disk.path(last))?.len() == 0);
+        // A crash came while that file was begun, and may have torn the end of the one before.
+        numbers.truncate(numbers.len() - usize::from(is_opening));
+        let mut needed = Needed::default();
         for &number in &numbers {
-            disk.replay(number, Some(&number) == numbers.last())?;
+            disk.replay(number, Some(&number) == numbers.last(), &mut needed)?;
         }
-        if numbers.is_empty() {
-            disk.add_file(0).with_context(cannot)?;
+        if let Some(oldest) = needed.oldest.filter(|oldest| *oldest < numbers[0]) {
+            return Err(disk.missing(oldest));
+        }
+        match needed.next.filter(|next| !numbers.contains(next)) {
+            _ if is_opening => disk.start_next_file().with_context(cannot)?,
+            Some(next) => return Err(disk.missing(next)),
+            None if numbers.is_empty() => disk.add_file(0).with_context(cannot)?,
+            None => {}
+        }
+        if needed.oldest.is_none() {
+            disk.note_oldest(disk.files[0].number).with_context(cannot)?;
         }
         Ok(disk)
+    }
+
+    fn missing(&self, number: u64) -> anyhow::Error {
+        anyhow!("{} is missing; restore it from a copy", self.path(number).display())
     }
 
     fn path(&self, number: u64) -> PathBuf {
@@ -102,7 +143,7 @@ impl Disk {
         self.files.back_mut().expect("there is always a file")
     }
 
-    fn replay(&mut self, number: u64, is_last: bool) -> Result<()> {
+    fn replay(&mut self, number: u64, is_last: bool, needed: &mut Needed) -> Result<()> {
         let path = self.path(number);
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         self.add_file(number)?;
@@ -114,8 +155,15 @@ impl Disk {
             match record::parse(&bytes[at as usize..], place) {
                 Ok(record) => {
                     data.length += record.length as u64;
-                    data.keys.push(record.key.clone());
-                    index.write().set(record.key, record.object);
+                    if record.key == CONTINUED {
+                        needed.next = Some(number + 1);
+                    } else if let Some(Ok(oldest)) = record.key.strip_prefix(OLDEST).map(str::parse)
+                    {
+                        needed.oldest = Some(oldest);
+                    } else {
+                        data.keys.push(record.key.clone());
+                        index.write().set(record.key, record.object);
+                    }
                 }
                 Err(Flaw::Torn) if is_last => {
                     data.file.set_len(at)?;
@@ -173,6 +221,9 @@ impl Disk {
         let outcomes = changes.into_iter().map(|change| self.stage(change));
         let outcomes = outcomes.collect::<io::Result<_>>()?;
         let emptied = self.is_wasteful() && self.copy_forward(self.file_bytes() - before)?;
+        if emptied {
+            self.note_oldest(self.files[0].number + 1)?;
+        }
         self.newest().file.sync_data()?;
         {
             let mut index = self.index.write();
@@ -206,7 +257,15 @@ impl Disk {
     fn start_next_file(&mut self) -> io::Result<()> {
         self.newest().file.sync_data()?;
         let number = self.newest().number + 1;
-        self.add_file(number)
+        self.add_file(number)?;
+        let closed = self.files.len() - 2;
+        self.files[closed].write_head(CONTINUED, None)?;
+        self.files[closed].file.sync_data()?;
+        self.note_oldest(self.files[0].number)
+    }
+
+    fn note_oldest(&mut self, number: u64) -> io::Result<()> {
+        self.newest().write_head(&format!("{OLDEST}{number}"), None)
     }
 
     fn append(&mut self, key: String, mut object: Option<Object>) -> io::Result<()> {
@@ -214,9 +273,7 @@ impl Disk {
             self.start_next_file()?;
         }
         let data = self.newest();
-        let head = record::head(&key, object.as_ref());
-        data.file.write_all_at(&head, data.length)?;
-        data.length += head.len() as u64;
+        data.write_head(&key, object.as_ref())?;
         if let Some(object) = &mut object {
             data.file.write_all_at(&object.read(0..object.size)?, data.length)?;
             object.place = Place::Disk { file: data.file.clone(), offset: data.length };
