@@ -33,6 +33,8 @@ pub struct Parts {
     pub tls: Tls,
     /// Who may come in.
     pub gate: Arc<Gate>,
+    /// Which nodes use the same bucket.
+    pub membership: Arc<peer::Membership>,
 }
 
 pub struct Front {
@@ -76,8 +78,7 @@ impl Front {
             ));
         }
         if path.starts_with(peer::ROUTES) {
-            return peer::answer(self.parts.peer.clone(), self.sql.clone(), keys, address, request)
-                .await;
+            return peer::answer(&self.parts, self.sql.clone(), request).await;
         }
         let caller = Caller::new(self.node.clone(), gate.admit(keys, &request)?, client.clone());
         request.extensions_mut().insert(caller);

@@ -19,5 +19,5 @@ mod server;
 
 pub use bounds::Budgets;
 pub use front::Parts;
-pub use peer::PeerNetwork;
+pub use peer::{Membership, PeerNetwork};
 pub use server::Server;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{Sink, stream::BoxStream};
 
 /// Rises with any change to the engine's messages that an earlier release cannot read.
-pub const PEER_PROTOCOL: u32 = 3;
+pub const PEER_PROTOCOL: u32 = 4;
 
 /// Frames in both directions: in order, at most once, and none after a lost one.
 /// Dropping both halves closes it.

@@ -11,18 +11,23 @@ use fencepost_core::{Error, Result};
 use fencepost_service::{PEER_PROTOCOL, Peer};
 
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, MESSAGE_BYTES_MAX, PROOF_HEADER, UPGRADE};
-use super::{SQL_ROUTE, VERSION_HEADER, frames};
-use crate::{access::Keys, http::Sql};
+use super::{INTRODUCTION, SQL_ROUTE, VERSION_HEADER, frames, membership::Card};
+use crate::{Parts, access::Keys, http::Sql};
 
-/// Serves a request under [`ROUTES`](super::ROUTES) at the node that advertises `address`.
-pub async fn answer(
-    peer: Arc<dyn Peer>,
-    sql: Arc<Sql>,
-    keys: &Keys,
-    address: &str,
-    request: Request,
-) -> Result<Response> {
+/// Serves a request under [`ROUTES`](super::ROUTES).
+pub async fn answer(parts: &Parts, sql: Arc<Sql>, request: Request) -> Result<Response> {
+    let Parts { peer, keys, address, membership, .. } = parts;
     check(request.headers(), keys, address)?;
+    let card = Card::read(request.headers());
+    let card = card.ok_or_else(|| Error::Invalid("the peer does not say who it is".into()))?;
+    if !membership.admits(&card).await? {
+        return Ok((INTRODUCTION, [membership.bare_card().header()]).into_response());
+    }
+    let response = serve(peer.clone(), sql, request).await?;
+    Ok(([membership.card().header()], response).into_response())
+}
+
+async fn serve(peer: Arc<dyn Peer>, sql: Arc<Sql>, request: Request) -> Result<Response> {
     match request.uri().path() {
         CONNECT_ROUTE => {
             tokio::spawn(async move {

@@ -1,6 +1,6 @@
 //! The side of the transport that dials.
 
-use std::{collections::HashMap, io, time::Duration};
+use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use axum::body::{Body, to_bytes};
@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::{net::TcpStream, time::Instant};
 
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, MESSAGE_BYTES_MAX, PROOF_HEADER, UPGRADE};
-use super::{VERSION_HEADER, frames};
+use super::{INTRODUCTION, Membership, VERSION_HEADER, frames, membership::Card};
 use crate::access::{Keys, Tls};
 
 /// Idle connections kept to each peer.
@@ -35,19 +35,26 @@ pub enum Unanswered {
     Sent(io::Error),
 }
 
+impl From<Unanswered> for io::Error {
+    fn from((Unanswered::NotSent(cause) | Unanswered::Sent(cause)): Unanswered) -> Self {
+        cause
+    }
+}
+
 /// Reaches nodes that advertise `HOST:PORT`, or `https://HOST:PORT` if they demand TLS.
 pub struct PeerNetwork {
     address: String,
     keys: Keys,
     tls: Tls,
+    membership: Arc<Membership>,
     idle: Mutex<HashMap<String, Vec<Idle>>>,
     warned: Mutex<Option<Instant>>,
 }
 
 impl PeerNetwork {
     /// The network of the node that advertises `address`.
-    pub fn new(address: String, keys: Keys, tls: Tls) -> Self {
-        Self { address, keys, tls, idle: Mutex::default(), warned: Mutex::default() }
+    pub fn new(address: String, keys: Keys, tls: Tls, membership: Arc<Membership>) -> Self {
+        Self { address, keys, tls, membership, idle: Mutex::default(), warned: Mutex::default() }
     }
 
     /// Asks one question on a route of peers. It may hang.
@@ -57,18 +64,52 @@ impl PeerNetwork {
         address: &str,
         question: Bytes,
     ) -> Result<Bytes, Unanswered> {
-        let mut sender = match self.reuse(address) {
-            Some(sender) => sender,
-            None => self.dial(address).await.map_err(Unanswered::NotSent)?,
-        };
-        let response = send(&mut sender, self.request(route, address), question.into()).await;
-        let response = response.map_err(Unanswered::Sent)?;
+        let request = || (self.request(route, address), question.clone().into());
+        let (sender, response) = self.exchange(address, self.reuse(address), request).await?;
         if response.status() != StatusCode::OK {
             return Err(Unanswered::NotSent(self.refusal(address, response).await));
         }
         let answer = read(response).await.map_err(Unanswered::Sent)?;
         self.keep(address, sender);
         Ok(answer)
+    }
+
+    /// Sends a request, on a new connection unless there is an `idle` one. If the other node does
+    /// not know this one yet, looks for its mark and sends the request again.
+    async fn exchange(
+        &self,
+        address: &str,
+        idle: Option<SendRequest<Body>>,
+        request: impl Fn() -> (Builder, Body),
+    ) -> Result<(SendRequest<Body>, Response<Incoming>), Unanswered> {
+        let attempt = |idle, found| {
+            let ((request, body), card) = (request(), Card { found, ..self.membership.card() });
+            async move {
+                let mut sender = match idle {
+                    Some(sender) => sender,
+                    None => self.dial(address).await.map_err(Unanswered::NotSent)?,
+                };
+                let (name, card) = card.header();
+                let response = send(&mut sender, request.header(name, card), body).await;
+                Ok((sender, response.map_err(Unanswered::Sent)?))
+            }
+        };
+        let (mut sender, mut response) = attempt(idle, None).await?;
+        if response.status() == INTRODUCTION
+            && let Some(Card { mark, .. }) = Card::read(response.headers())
+        {
+            if let Err(error) = self.membership.confirm(mark).await {
+                let why = format!("{address} is not taken for a peer: {error}");
+                return Err(Unanswered::NotSent(self.failure(why, !error.is_transient())));
+            }
+            (sender, response) = attempt(None, Some(mark)).await?;
+        }
+        if response.status() != INTRODUCTION
+            && let Some(card) = Card::read(response.headers())
+        {
+            self.membership.join(&card);
+        }
+        Ok((sender, response))
     }
 
     async fn dial(&self, address: &str) -> io::Result<SendRequest<Body>> {
@@ -109,8 +150,12 @@ impl PeerNetwork {
         let body = read(response).await.unwrap_or_default();
         let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
         let why = format!("{address} refused this node ({status}): {}", body["message"]);
+        self.failure(why, status.is_client_error())
+    }
+
+    fn failure(&self, why: String, is_lasting: bool) -> io::Error {
         let mut warned = self.warned.lock();
-        if status.is_client_error() && warned.is_none_or(|at| at.elapsed() > WARNING_GAP) {
+        if is_lasting && warned.is_none_or(|at| at.elapsed() > WARNING_GAP) {
             *warned = Some(Instant::now());
             tracing::warn!("{why}");
         }
@@ -121,10 +166,11 @@ impl PeerNetwork {
 #[async_trait]
 impl Network for PeerNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let request = self.request(CONNECT_ROUTE, address);
-        let request =
-            request.header(header::CONNECTION, "upgrade").header(header::UPGRADE, UPGRADE);
-        let response = send(&mut self.dial(address).await?, request, Body::empty()).await?;
+        let request = || {
+            let request = self.request(CONNECT_ROUTE, address).header(header::UPGRADE, UPGRADE);
+            (request.header(header::CONNECTION, "upgrade"), Body::empty())
+        };
+        let (_, response) = self.exchange(address, None, request).await?;
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             return Err(self.refusal(address, response).await);
         }
@@ -132,8 +178,7 @@ impl Network for PeerNetwork {
     }
 
     async fn call(&self, address: &str, question: Bytes) -> io::Result<Bytes> {
-        let answer = self.post(CALL_ROUTE, address, question).await;
-        answer.map_err(|(Unanswered::NotSent(cause) | Unanswered::Sent(cause))| cause)
+        Ok(self.post(CALL_ROUTE, address, question).await?)
     }
 }
 

@@ -5,9 +5,11 @@
 mod answer;
 mod dial;
 mod frames;
+mod membership;
 
 pub use answer::answer;
 pub use dial::{PeerNetwork, Unanswered};
+pub use membership::Membership;
 
 /// Every route of peers starts with this.
 pub const ROUTES: &str = "/peer/";
@@ -20,6 +22,9 @@ const UPGRADE: &str = "fencepost-peer";
 const FROM_HEADER: &str = "fencepost-peer-from";
 const PROOF_HEADER: &str = "fencepost-peer-proof";
 const VERSION_HEADER: &str = "fencepost-peer-version";
+
+/// The reply to a request that was not read, because its sender has yet to find the node's mark.
+const INTRODUCTION: axum::http::StatusCode = axum::http::StatusCode::PRECONDITION_REQUIRED;
 
 /// The largest frame, question or answer.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;

@@ -23,7 +23,7 @@ use fencepost_core::{
     VolumeName, Write, limits::PAGES_MAX, zero_page,
 };
 use fencepost_node::access::{Gate, Keys, Tls, Tokens};
-use fencepost_node::{Parts, Server};
+use fencepost_node::{Membership, Parts, Server};
 use fencepost_service::{
     At, Connection, Feed, FeedItem, Follow, Outcome, Peer, Service, Status, Transaction,
 };
@@ -34,6 +34,9 @@ use tokio_util::sync::CancellationToken;
 
 const SLOT_GAP: Duration = Duration::from_millis(8);
 const SLOTS_IN_FLIGHT: u32 = 7;
+
+/// Where nodes leave their marks.
+pub static BUCKET: LazyLock<Arc<MemoryBucket>> = LazyLock::new(Arc::default);
 
 #[derive(Default)]
 pub struct Scripted {
@@ -48,6 +51,11 @@ pub struct Scripted {
 impl Scripted {
     /// Makes `server` serve a new engine, as a node of store 1 that advertises `address`.
     pub fn behind(server: &Server, address: String) -> Arc<Self> {
+        Self::behind_on(server, address, BUCKET.clone())
+    }
+
+    /// The same, with its mark in a bucket of the caller's.
+    pub fn behind_on(server: &Server, address: String, bucket: Arc<MemoryBucket>) -> Arc<Self> {
         let (engine, (keys, tls)) = (Arc::<Self>::default(), keys(1));
         let store = Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared());
         server.open(Parts {
@@ -62,9 +70,16 @@ impl Scripted {
             address,
             keys,
             tls,
+            membership: member_of(&Store::new(bucket, SystemHost::shared())),
         });
         engine
     }
+}
+
+pub fn member_of(store: &Store) -> Arc<Membership> {
+    let membership = Membership::new(store.clone());
+    membership.enter().now_or_never().unwrap().unwrap();
+    membership
 }
 
 pub fn keys(store: u8) -> (Keys, Tls) {

@@ -1,17 +1,64 @@
 //! The transport between nodes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use fencepost_node::PeerNetwork;
+use fencepost_bucket::{MemoryBucket, Store, SystemHost};
+use fencepost_node::{Budgets, PeerNetwork, Server};
 use fencepost_service::Network;
 use futures::{SinkExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::engine::{BUCKET, Scripted, member_of};
 use crate::{Node, keys};
 
 fn network(store: u8) -> PeerNetwork {
+    network_on(store, &open(&BUCKET))
+}
+
+fn network_on(store: u8, marks: &Store) -> PeerNetwork {
     let (keys, tls) = keys(store);
-    PeerNetwork::new("127.0.0.1:1".into(), keys, tls)
+    PeerNetwork::new("127.0.0.1:1".into(), keys, tls, member_of(marks))
+}
+
+fn open(bucket: &Arc<MemoryBucket>) -> Store {
+    Store::new(bucket.clone(), SystemHost::shared())
+}
+
+fn node_on(bucket: &Arc<MemoryBucket>) -> Node {
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), Budgets::MOST).unwrap();
+    let address = server.address().to_string();
+    Node { engine: Scripted::behind_on(&server, address.clone(), bucket.clone()), server, address }
+}
+
+#[tokio::test]
+async fn nodes_of_a_bucket_and_of_a_copy_with_its_marks_refuse_each_other() {
+    let (original, copy) = (Arc::default(), Arc::default());
+    let (node, network) = (node_on(&original), network_on(1, &open(&original)));
+    network.call(&node.address, Bytes::new()).await.unwrap();
+    for mark in open(&original).list("").await.unwrap() {
+        open(&copy).create(&mark.key, "copied".into()).await.unwrap();
+    }
+    let (copys_node, copys_network) = (node_on(&copy), network_on(1, &open(&copy)));
+    copys_network.call(&copys_node.address, Bytes::new()).await.unwrap();
+    for (network, node) in [(&network, &copys_node), (&copys_network, &node)] {
+        let refusal = network.call(&node.address, Bytes::new()).await.unwrap_err();
+        assert!(refusal.to_string().contains("different copies of one store"), "{refusal}");
+        assert!(network.connect(&node.address).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_share_a_peer_need_no_read_to_trust_each_other() {
+    let bucket = Arc::default();
+    let (first, second, store) = (node_on(&bucket), node_on(&bucket), open(&bucket));
+    let (between, newcomer) = (network_on(1, &open(&bucket)), network_on(1, &store));
+    for (network, node) in [(&between, &first), (&between, &second), (&newcomer, &first)] {
+        network.call(&node.address, Bytes::new()).await.unwrap();
+    }
+    newcomer.connect(&second.address).await.unwrap();
+    assert_eq!(store.counts().reads, 1);
 }
 
 #[tokio::test]
@@ -65,7 +112,7 @@ async fn a_proof_works_at_one_address_and_in_one_version() {
     };
     assert!(answer(&Node::start(""), &head).await.starts_with("HTTP/1.1 403"));
     let meant = Node::advertising(Some(address), "");
-    assert!(answer(&meant, &head).await.starts_with("HTTP/1.1 200"));
+    assert!(answer(&meant, &head).await.starts_with("HTTP/1.1 428"));
     let newer = head.replace("fencepost-peer-version: ", "fencepost-peer-version: 9");
     assert!(answer(&meant, &newer).await.contains("upgrade the older node"));
 }

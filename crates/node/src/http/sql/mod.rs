@@ -106,7 +106,8 @@ pub fn router(sql: Arc<Sql>) -> Router {
 }
 
 impl Sql {
-    pub fn new(Parts { service, address, keys, tls, .. }: &Parts, budgets: &Budgets) -> Arc<Self> {
+    pub fn new(parts: &Parts, budgets: &Budgets) -> Arc<Self> {
+        let Parts { service, address, keys, tls, membership, .. } = parts;
         fencepost_sql::limits::set_memory(budgets.sql);
         Arc::new(Self {
             runner: Runner::new(service.clone()),
@@ -114,7 +115,12 @@ impl Sql {
             requests: Shares::new(budgets.sql_requests),
             address: address.clone(),
             keys: keys.clone(),
-            network: PeerNetwork::new(address.clone(), keys.clone(), tls.clone()),
+            network: PeerNetwork::new(
+                address.clone(),
+                keys.clone(),
+                tls.clone(),
+                membership.clone(),
+            ),
         })
     }
 

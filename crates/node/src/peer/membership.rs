@@ -1,0 +1,154 @@
+//! How two nodes know that they use the same bucket.
+//!
+//! A copy of a bucket has its secret too, and one bucket may have many names. Only something that
+//! is written after the copy tells the two apart. So each process leaves a random *mark* in its
+//! bucket, and two processes are peers once each has found the other's. One alone would not do, as
+//! a copy of a live bucket has the original's marks.
+//!
+//! A takeover should not wait for such reads. So peers also share the ids of *groups*, which are
+//! never stored and are told only to peers. A process that names one of ours needs no read.
+
+use std::collections::{BTreeSet, HashMap};
+use std::{sync::Arc, time::Duration};
+
+use axum::http::{HeaderMap, HeaderValue};
+use fencepost_bucket::Store;
+use fencepost_core::{Error, Result};
+use futures::future::{BoxFuture, FutureExt, Shared};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+const CARD_HEADER: &str = "fencepost-peer-card";
+const MARK_TEXT: &str = "A node made this when it started, and deletes it when it stops.\n";
+/// A process keeps the oldest groups that it hears of, so all come to have the same.
+const GROUPS_MAX: usize = 4;
+/// Past this many, the marks that were found are forgotten.
+const LOOKS_MAX: usize = 4096;
+/// A mark that stays behind does no harm, so a stop waits no longer for its delete.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(1);
+
+type Mark = u128;
+/// When it was founded, and a random number.
+type Group = (u64, u64);
+type Look = Shared<BoxFuture<'static, Result<bool>>>;
+
+/// What a process says of itself in each request to another, and in each reply.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Card {
+    pub mark: Mark,
+    pub groups: BTreeSet<Group>,
+    /// The other side's mark, if this side has found that in its bucket.
+    pub found: Option<Mark>,
+}
+
+impl Card {
+    pub fn read(headers: &HeaderMap) -> Option<Self> {
+        serde_json::from_slice(headers.get(CARD_HEADER)?.as_bytes()).ok()
+    }
+
+    pub fn header(&self) -> (&'static str, HeaderValue) {
+        let text = serde_json::to_string(self).expect("a card is plain JSON");
+        (CARD_HEADER, text.try_into().expect("JSON of numbers fits a header"))
+    }
+}
+
+/// This process, as one of those that use its bucket.
+pub struct Membership {
+    store: Store,
+    mark: Mark,
+    groups: Mutex<BTreeSet<Group>>,
+    /// Reads of marks that are under way, or have found them.
+    looks: Mutex<HashMap<Mark, Look>>,
+}
+
+impl Membership {
+    /// It sends no request. Peers refuse it until [`Membership::enter`] has succeeded.
+    pub fn new(store: Store) -> Arc<Self> {
+        let mark = u128::from(store.host().random()) << 64 | u128::from(store.host().random());
+        Arc::new(Self { store, mark, groups: Mutex::default(), looks: Mutex::default() })
+    }
+
+    /// Leaves this process's mark in the bucket. It may be repeated.
+    pub async fn enter(&self) -> Result<()> {
+        self.store.create(&key(self.mark), MARK_TEXT.into()).await.map(drop)
+    }
+
+    /// Deletes the mark.
+    pub async fn leave(&self) {
+        drop(tokio::time::timeout(LEAVE_PATIENCE, self.store.delete(&[key(self.mark)])).await);
+    }
+
+    /// The card for a request, or for the reply to a peer.
+    pub(super) fn card(&self) -> Card {
+        Card { mark: self.mark, groups: self.groups.lock().clone(), found: None }
+    }
+
+    /// The card for the reply to a process that is not known to be a peer.
+    pub(super) fn bare_card(&self) -> Card {
+        Card { groups: BTreeSet::new(), ..self.card() }
+    }
+
+    /// Whether the sender of a request is a peer. False if it has yet to look for our mark.
+    pub(super) async fn admits(self: &Arc<Self>, card: &Card) -> Result<bool> {
+        if self.groups.lock().is_disjoint(&card.groups) {
+            // The two sides then read at the same time.
+            let confirmed = self.confirm(card.mark);
+            if card.found != Some(self.mark) {
+                return Ok(false);
+            }
+            confirmed.await?;
+        }
+        self.join(card);
+        Ok(true)
+    }
+
+    /// Takes on the groups of a peer, or founds one if neither has any.
+    pub(super) fn join(&self, peer: &Card) {
+        let mut groups = self.groups.lock();
+        groups.extend(&peer.groups);
+        if groups.is_empty() {
+            groups.insert((self.store.host().now().0, self.store.host().random()));
+        }
+        while groups.len() > GROUPS_MAX {
+            groups.pop_last();
+        }
+    }
+
+    /// Starts to look for another process's mark, and fails unless it is found. The read outlives
+    /// a dial that is given up, or nodes with a slow bucket would never meet.
+    pub(super) fn confirm(
+        self: &Arc<Self>,
+        mark: Mark,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let mut looks = self.looks.lock();
+        if looks.len() >= LOOKS_MAX {
+            looks.clear();
+        }
+        let look = looks.entry(mark).or_insert_with(|| {
+            let look = self.clone().look(mark).boxed().shared();
+            self.store.host().detach(look.clone().map(drop));
+            look
+        });
+        look.clone().map(move |found| {
+            found?.then_some(()).ok_or_else(|| {
+                Error::Forbidden(format!(
+                    "the two nodes use different copies of one store, as only one of those has {}; \
+                     if they are meant to be one cluster, give them the same --store",
+                    key(mark)
+                ))
+            })
+        })
+    }
+
+    async fn look(self: Arc<Self>, mark: Mark) -> Result<bool> {
+        let found = self.store.get(&key(mark)).await.map(|object| object.is_some());
+        if found != Ok(true) {
+            self.looks.lock().remove(&mark);
+        }
+        found
+    }
+}
+
+fn key(mark: Mark) -> String {
+    format!("nodes/{mark:032x}")
+}
