@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use fencepost_core::Timestamp;
 
 use crate::Pace;
 
@@ -17,6 +18,8 @@ pub struct Object {
     pub bytes: Bytes,
     /// What [`Condition::Is`] needs to replace it.
     pub version: Version,
+    /// When it was stored, by the store's clock, and rounded down.
+    pub modified: Timestamp,
 }
 
 /// An entry of a listing.
@@ -88,6 +91,12 @@ pub trait Bucket: Send + Sync {
         condition: Condition,
         pace: Pace,
     ) -> Result<Version, BucketError>;
+
+    /// Creates an object, but changes its bytes after their checksum is made. A bucket that is not
+    /// behind a network has no checksum to try, and refuses.
+    async fn put_damaged(&self, _key: &str, _bytes: Bytes) -> Result<Version, BucketError> {
+        Err(BucketError::Failed("the checksum does not match".into()))
+    }
 
     /// Every object under a folder, given with its final slash, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError>;

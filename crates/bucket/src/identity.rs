@@ -27,9 +27,21 @@ impl Identity {
         Ok(store.load(KEY).await?.map(|(identity, _)| identity))
     }
 
+    /// The same, but it is damage if a prefix with data has none. A new one would end every token,
+    /// and part the nodes that run from those that start.
+    pub async fn find(store: &Store) -> Result<Option<Self>> {
+        if let Some(identity) = Self::load(store).await? {
+            return Ok(Some(identity));
+        }
+        let Some(data) = any_data(store).await? else { return Ok(None) };
+        // Another node may have set the prefix up meanwhile.
+        let missing = || Error::damaged(KEY, format!("it is missing, though there is {data}"));
+        Self::load(store).await?.ok_or_else(missing).map(Some)
+    }
+
     /// Reads the identity, or sets the prefix up. Many nodes may do so at once.
     pub async fn establish(store: &Store) -> Result<Self> {
-        if let Some(identity) = Self::load(store).await? {
+        if let Some(identity) = Self::find(store).await? {
             return Ok(identity);
         }
         let random = || store.host().random();
@@ -42,6 +54,14 @@ impl Identity {
             Race::Lost(first) => Self::open(KEY, &first.bytes),
         }
     }
+}
+
+/// The key of any object of a lane or a shard.
+pub async fn any_data(store: &Store) -> Result<Option<String>> {
+    let (lanes, shards) =
+        futures::try_join!(store.list_soon("lanes/"), store.list_soon("shards/"))?;
+    // An empty object is some tool's marker of a folder.
+    Ok(lanes.into_iter().chain(shards).find(|object| object.size_bytes > 0).map(|it| it.key))
 }
 
 /// Sees that no later release has written the identity, or the object at `key`.

@@ -7,6 +7,7 @@
 
 mod backlog;
 mod bucket;
+mod clock;
 mod connections;
 mod dns;
 pub mod envelope;
@@ -31,12 +32,12 @@ mod virtual_host;
 pub use bucket::{Bucket, BucketError, Condition, Listed, Object, Version};
 pub use connections::{CONNECTIONS_MAX, Urgency};
 pub use host::{Host, SystemHost, Task};
-pub use identity::{Identity, check_format};
+pub use identity::{Identity, any_data, check_format};
 pub use memory::MemoryBucket;
 pub use pacer::Pacer;
 pub use pacing::Pace;
 pub use s3_options::S3Options;
 pub use spread::S3Bucket;
 pub use store::{Race, RequestCounts, RequestKind, Store};
-pub use trial::prove_conditions;
+pub use trial::{probe_conditions, prove_conditions};
 pub use virtual_host::VirtualHost;

@@ -5,13 +5,20 @@ use std::{collections::BTreeMap, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use fencepost_core::Timestamp;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, Version};
 
-/// As in S3, an object's version is a hash of its content.
-#[derive(Default)]
-pub struct MemoryBucket(Mutex<BTreeMap<String, Object>>);
+/// As in S3, an object's version is a hash of its content. Its clock is Tokio's, and starts at 0.
+pub struct MemoryBucket(Mutex<BTreeMap<String, Object>>, Instant);
+
+impl Default for MemoryBucket {
+    fn default() -> Self {
+        Self(Mutex::default(), Instant::now())
+    }
+}
 
 #[async_trait]
 impl Bucket for MemoryBucket {
@@ -42,7 +49,8 @@ impl Bucket for MemoryBucket {
             return Err(BucketError::Condition);
         }
         let version = BuildHasherDefault::<DefaultHasher>::new().hash_one(&bytes).to_string();
-        objects.insert(key.into(), Object { bytes, version: version.clone() });
+        let modified = Timestamp(self.1.elapsed().as_micros() as u64);
+        objects.insert(key.into(), Object { bytes, version: version.clone(), modified });
         Ok(version)
     }
 

@@ -2,7 +2,8 @@
 //!
 //! At full speed a merge of 64 MiB would fill a sequencer's link for most of a second, and every
 //! commit would queue behind it. The S3 library sends bodies only whole, so a put that carries a
-//! [`Pace`] goes through an HTTP client of its own.
+//! [`Pace`] goes through an HTTP client of its own. This is also the one place that sees requests
+//! as they are sent, and replies before the library does.
 
 use std::{ops::Range, time::Duration};
 
@@ -17,6 +18,7 @@ use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::{Body, Certificate, Client, NoProxy, Proxy};
 use tokio::time::{Instant, sleep_until};
 
+use crate::s3_error::bulk_error;
 use crate::s3_options::{IDLE_CONNECTION_MAX, REQUEST_MAX};
 
 /// What leaves at once. A link of 100 Mbit/s takes 1.4 ms over it.
@@ -55,6 +57,10 @@ impl Pace {
     }
 }
 
+/// Marks a put whose body is changed after it is signed.
+#[derive(Clone, Copy)]
+pub(crate) struct Damage;
+
 /// Passes all other requests on to the library's client.
 #[derive(Debug)]
 pub(crate) struct Pacing {
@@ -84,6 +90,16 @@ impl Pacing {
     }
 }
 
+/// The library panics at an error for a key that the request did not name, so it is shown none.
+async fn without_bulk_errors(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    match bulk_error(&String::from_utf8_lossy(&body)).filter(|_| head.status.is_success()) {
+        Some(why) => Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why))),
+        None => Ok(HttpResponse::from_parts(head, body.into())),
+    }
+}
+
 /// The words that the library takes for true.
 fn is_true(word: &str) -> bool {
     ["1", "true", "on", "yes", "y"].contains(&word.to_ascii_lowercase().as_str())
@@ -92,6 +108,14 @@ fn is_true(word: &str) -> bool {
 #[async_trait]
 impl HttpService for Pacing {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.uri().query() == Some("delete") {
+            return without_bulk_errors(self.unpaced.execute(request).await?).await;
+        }
+        if request.extensions().get::<Damage>().is_some() {
+            let (head, body) = request.into_parts();
+            let body = Vec::from_iter(body.collect().await?.to_bytes().iter().map(|byte| byte ^ 1));
+            return self.unpaced.execute(HttpRequest::from_parts(head, body.into())).await;
+        }
         let Some(&pace) = request.extensions().get::<Pace>() else {
             return self.unpaced.execute(request).await;
         };

@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use fencepost_core::{Error, Result};
+use fencepost_core::{Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion};
 use object_store::{aws::AmazonS3, path::Path};
 use url::Url;
 
-use crate::s3_error::Failure;
 use crate::{BucketError, Condition, Listed, Object, Pace, S3Bucket, S3Options, Version};
+use crate::{pacing::Damage, s3_error::Failure};
 
 impl S3Bucket {
     /// Checks the options. It sends no request.
@@ -81,18 +81,18 @@ impl Server {
         let wants_nothing = range.as_ref().is_some_and(Range::is_empty);
         let range = if wants_nothing { Some(0..1) } else { range };
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        let (tag, bytes) = match self.client.get_opts(&path, options).await.map_err(Failure::from) {
-            Ok(found) if wants_nothing => (found.meta.e_tag, Bytes::new()),
-            Ok(found) => {
-                (found.meta.e_tag.clone(), found.bytes().await.map_err(|e| self.classify(e))?)
-            }
+        let found = self.client.get_opts(&path, options).await.map_err(Failure::from);
+        let (meta, bytes) = match found {
+            Ok(found) if wants_nothing => (found.meta, Bytes::new()),
+            Ok(found) => (found.meta.clone(), found.bytes().await.map_err(|e| self.classify(e))?),
             Err(failure) if failure.is_missing_key() => return Ok(None),
             Err(failure) if failure.is_past_the_end() => {
-                (self.client.head(&path).await.map_err(|e| self.classify(e))?.e_tag, Bytes::new())
+                (self.client.head(&path).await.map_err(|e| self.classify(e))?, Bytes::new())
             }
             Err(failure) => return Err(self.classify(failure)),
         };
-        Ok(Some(Object { bytes, version: version(tag)? }))
+        let modified = Timestamp(meta.last_modified.timestamp_micros().try_into().unwrap_or(0));
+        Ok(Some(Object { bytes, version: version(meta.e_tag)?, modified }))
     }
 
     pub async fn put(
@@ -112,6 +112,21 @@ impl Server {
         if !pace.delay(bytes.len()).is_zero() {
             options.extensions.insert(pace);
         }
+        self.put_with(key, bytes, options).await
+    }
+
+    pub async fn put_damaged(&self, key: &str, bytes: Bytes) -> Result<Version, BucketError> {
+        let mut options = PutOptions::from(PutMode::Create);
+        options.extensions.insert(Damage);
+        self.put_with(key, bytes, options).await
+    }
+
+    async fn put_with(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        options: PutOptions,
+    ) -> Result<Version, BucketError> {
         let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
         match put.map_err(Failure::from) {
             Ok(stored) => version(stored.e_tag),
@@ -125,6 +140,8 @@ impl Server {
         let entries = self.client.list(Some(&self.path(folder)?));
         let entries = entries.try_filter_map(|meta| async move {
             let key = meta.location.as_ref().strip_prefix(&self.prefix);
+            // Some tools mark a folder with an object, and the library drops its final slash.
+            let key = key.filter(|key| key.starts_with(folder));
             Ok(key.map(|key| Listed {
                 key: key.into(),
                 size_bytes: meta.size,

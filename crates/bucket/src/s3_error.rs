@@ -28,6 +28,10 @@ impl From<object_store::Error> for Failure {
         let request = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
         let Some((request, status)) = request.and_then(|r| Some((r, r.status()?))) else {
             let (outer, inner) = (error.to_string(), causes().last().map(ToString::to_string));
+            // S3's answer to a wrong region. The library keeps neither its status nor its body.
+            if outer.contains("redirect without LOCATION") {
+                return Self::Reply { status: 301, code: String::new(), message: String::new() };
+            }
             return Self::Other(match inner {
                 Some(inner) if !outer.contains(&inner) => format!("{outer}: {inner}"),
                 _ => outer,
@@ -36,6 +40,18 @@ impl From<object_store::Error> for Failure {
         let element = |name| element(request.body().unwrap_or_default(), name);
         Self::Reply { status: status.as_u16(), code: element("Code"), message: element("Message") }
     }
+}
+
+/// The first error in the reply to a bulk delete, in the form that [`Failure::classify`] reads.
+pub(crate) fn bulk_error(xml: &str) -> Option<String> {
+    let is_error = |tag: &&str| {
+        let name = tag.split(|c: char| matches!(c, '>' | '/') || c.is_whitespace()).next();
+        name.is_some_and(|name| name.rsplit(':').next() == Some("Error"))
+    };
+    xml.split('<').skip(1).find(is_error)?;
+    let [key, code, message] = ["Key", "Code", "Message"]
+        .map(|name| element(xml.split_once("<Error").map_or("", |(_, error)| error), name));
+    Some(format!("the delete of {key} failed: {message} (code: {code})"))
 }
 
 fn element(xml: &str, name: &str) -> String {
@@ -62,7 +78,7 @@ impl Failure {
     pub fn classify(self, has_role: bool) -> BucketError {
         let (status, code, message) = match self {
             Self::Reply { status, code, message } => (status, code, message),
-            // A bulk delete answers 200, with an error for each key. The library gives only text.
+            // A bulk delete answers 200, with an error for each key.
             Self::Other(cause) if cause.contains("(code: AccessDenied)") => {
                 return BucketError::Denied(format!("{cause}; allow s3:DeleteObject"));
             }

@@ -45,6 +45,10 @@ impl Bucket for S3Bucket {
         self.servers[self.place(key)].put(key, bytes, condition, pace).await
     }
 
+    async fn put_damaged(&self, key: &str, bytes: Bytes) -> Result<Version, BucketError> {
+        self.servers[self.place(key)].put_damaged(key, bytes).await
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
         Ok(try_join_all(self.servers.iter().map(|server| server.list(folder))).await?.concat())
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::{ops::Range, pin::pin, time::Duration};
 
 use bytes::Bytes;
-use fencepost_core::{Error, Result};
+use fencepost_core::{Error, Result, Timestamp};
 use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::connections::{Connections, Permit, Urgency};
 use crate::schedule::{BACKOFF_MAX, PATIENCE, Schedule, overdue_after};
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, Version};
-use crate::{backlog::Backlog, envelope::Stored, lateness::Lateness};
+use crate::{backlog::Backlog, clock::Ceiling, envelope::Stored, lateness::Lateness};
 use crate::{repeats::RepeatBudget, stragglers::Stragglers};
 
 /// S3's limit for one bulk delete.
@@ -130,6 +130,7 @@ struct Shared {
     /// Wakes the overdue calls that wait for the budget.
     repaid: Notify,
     connections: Connections,
+    ceiling: Ceiling,
     observer: OnceLock<Observer>,
 }
 
@@ -179,6 +180,10 @@ impl Store {
 
     pub(crate) fn bucket(&self) -> &dyn Bucket {
         &*self.bucket
+    }
+
+    pub(crate) fn ceiling(&self) -> &Ceiling {
+        &self.shared.ceiling
     }
 
     /// Requests sent so far.
@@ -250,6 +255,13 @@ impl Store {
         Ok(self.insist(call, get).await?.map(|object| object.bytes))
     }
 
+    /// When an object was stored, by the store's clock.
+    pub async fn modified(&self, key: &str) -> Result<Option<Timestamp>> {
+        let call = self.call(RequestKind::Get, Urgency::Background, 0);
+        let found = self.insist(call, || self.bucket.get(key, Some(0..0))).await?;
+        Ok(found.map(|object| object.modified))
+    }
+
     /// Reads and opens a whole object.
     pub async fn load<T: Stored>(&self, key: &str) -> Result<Option<(T, Version)>> {
         let Some(object) = self.get(key).await? else { return Ok(None) };
@@ -299,7 +311,31 @@ impl Store {
 
     /// Every object under a folder, given with its final slash, sorted by key.
     pub async fn list(&self, folder: &str) -> Result<Vec<Listed>> {
-        let call = self.call(RequestKind::Other, Urgency::Background, LISTING_BYTES);
+        self.list_as(folder, self.call(RequestKind::Other, Urgency::Background, LISTING_BYTES))
+            .await
+    }
+
+    /// [`Store::list`], when writers wait for it. A listing that is late may be long or lost, so
+    /// others are sent beside it, each with the time of a small request.
+    pub async fn list_soon(&self, folder: &str) -> Result<Vec<Listed>> {
+        let beside = async {
+            loop {
+                sleep(self.usual_time(RequestKind::Get) * 2).await;
+                match self.list_as(folder, self.call(RequestKind::Other, Urgency::Log, 0)).await {
+                    Ok(listed) => return Ok(listed),
+                    // Only a store that answers other requests is worth waiting for.
+                    Err(_) => self.get(&format!("{folder}absent")).await?,
+                };
+            }
+        };
+        tokio::select! {
+            biased;
+            listed = self.list(folder) => listed,
+            listed = beside => listed,
+        }
+    }
+
+    async fn list_as(&self, folder: &str, call: Call) -> Result<Vec<Listed>> {
         let mut listed = self.insist(call, || self.bucket.list(folder)).await?;
         listed.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         Ok(listed)

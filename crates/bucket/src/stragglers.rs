@@ -85,6 +85,10 @@ impl Bucket for Stragglers {
         .await
     }
 
+    async fn put_damaged(&self, key: &str, bytes: Bytes) -> Result<Version, BucketError> {
+        self.bucket.put_damaged(key, bytes).await
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
         self.bucket.list(folder).await
     }

@@ -1,18 +1,19 @@
 //! Tries the store before a node trusts it with commits.
 //!
 //! The trial runs from one node against one endpoint, for a moment. So it catches a store that
-//! ignores conditions or checks them without a lock, and cannot catch one that is inconsistent
-//! only between regions, between gateways or during a failover.
+//! ignores conditions or checksums, or checks conditions without a lock. It cannot catch one that is
+//! inconsistent only between regions or gateways. A smaller probe goes on while a lane runs.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 
 use crate::{BucketError, Condition, Store};
 
+pub(crate) const PROBE_TEXT: &str = "A node has written this to try the store.\n";
 /// A store that checks and then writes, with no lock, loses nearly every race of this size.
 const RACERS: u8 = 8;
 const RACE_BYTES: usize = 32 << 10;
@@ -23,16 +24,56 @@ const ROUND_GAP: Duration = Duration::from_millis(1100);
 const ROUNDS_MAX: usize = 4;
 
 /// Races creates for one key, then replacements of one version, and demands one winner each time.
-/// It then deletes the key in the background, so a store that refuses deletes is reported at once.
+/// It also sends a body that does not match its checksum, and demands a refusal.
+/// It then deletes its keys in the background, so a store that refuses deletes is reported at once.
 ///
 /// [`Error::Invalid`] means that the store is unfit, or refuses this node's settings. Any other
 /// error is worth a retry.
 pub async fn prove_conditions(store: &Store) -> Result<()> {
     let key = format!("probes/{:016x}", store.host().random());
-    let verdict = run_races(store, &key).await;
+    let keys = [format!("{key}.damaged"), key];
+    let (checksums, races) = join(try_checksum(store, &keys[0]), run_races(store, &keys[1])).await;
+    // A body that was refused has left nothing to delete.
+    let stored = keys[usize::from(checksums.is_ok())..].to_vec();
     let store = store.clone();
-    store.host().clone().detach(async move { drop(store.delete(&[key]).await) });
-    verdict
+    store.host().clone().detach(async move { drop(store.delete(&stored).await) });
+    races.and(checksums)
+}
+
+/// Fails only if the store takes puts whose conditions do not hold. `key` stays, for the next call.
+pub async fn probe_conditions(store: &Store, key: &str) -> Result<()> {
+    for condition in [Condition::Absent, Condition::Is(format!("\"{:032x}\"", 0))] {
+        let put = || store.bucket().put(key, PROBE_TEXT.into(), condition.clone());
+        // The first may have found the key missing. After it, the key exists.
+        if put().await.is_ok() && put().await.is_ok() {
+            return Err(Error::Unavailable(
+                "the object store now takes puts whose If-None-Match or If-Match does not hold, so \
+                 it could lose commits; look for failed drives or servers, or a new proxy"
+                    .into(),
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Stores refuse a wrong checksum in many ways, so any failure but throttling is a pass.
+async fn try_checksum(store: &Store, key: &str) -> Result<()> {
+    for _ in 0..ROUNDS_MAX {
+        match timeout(ROUND_TIME_MAX, store.bucket().put_damaged(key, PROBE_TEXT.into())).await {
+            Ok(Ok(_)) => {
+                return Err(Error::Invalid(
+                    "the object store kept a body that did not match its checksum, so it would \
+                     acknowledge commits that were damaged on their way; if it lacks CRC-64/NVME, \
+                     set AWS_CHECKSUM_ALGORITHM=sha256"
+                        .into(),
+                ));
+            }
+            Ok(Err(BucketError::Throttled(_))) => sleep(ROUND_GAP).await,
+            Ok(Err(_)) => return Ok(()),
+            Err(_) => break,
+        }
+    }
+    Err(Error::Unavailable("a trial of checksums was not decided".into()))
 }
 
 async fn run_races(store: &Store, key: &str) -> Result<()> {

@@ -5,6 +5,8 @@ mod command;
 mod contract;
 mod durability;
 mod faults;
+mod lost_files;
+mod oddities;
 #[path = "../shared/waiting.rs"]
 mod waiting;
 

@@ -1,0 +1,9 @@
+# A store that ignored checksums, or later conditions, went unnoticed
+
+- **Found by:** a review of earlier records, and a reading of MinIO's source, by a model.
+- **How it showed:** A damaged slot was acknowledged. A store that stopped honouring conditions after the trial could let two sequencers acknowledge.
+- **Cause:** The trial never sent a wrong checksum, and ran only at start.
+- **Fix:** The trial sends a damaged body. Sequencers aim two puts that must fail at a key of their own, at each takeover and every 3 s while they commit. A success ends the node's lanes until the trial passes again. The manual calls MinIO safe only as it was tested.
+- **Test:** `a_node_refuses_a_store_that_ignores_the_checksum`, `no_lane_runs_while_the_store_ignores_conditions`.
+- **Attempts:** Commits between two probes cannot be protected: no protocol of this kind is safe without atomic puts.
+- **Cost:** Two puts every 3 s for a busy lane, beside the path of commits. A store that checks no checksum can no longer be used.
