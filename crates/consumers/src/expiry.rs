@@ -3,8 +3,9 @@
 //! A pass announces what it would drop, reads the cursors, and then makes its announcement final by
 //! compare-and-swap. A save writes its cursors, and then reads the announcement. So at least one
 //! sees the other: the pass gives up, the save cancels it, or the save comes too late and is refused.
+//! A change of the retention meets a pass in the same way.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_bucket::{Store, envelope::Stored};
 use fencepost_core::{Lsn, Result, Shard, VolumeName};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Consumers, Cursors,
     cell::{Cell, Value},
-    horizon,
+    horizon, retention,
 };
 
 /// For each volume, the oldest LSN that stays readable.
@@ -54,18 +55,25 @@ impl Expiry {
     }
 }
 
-/// Asks leave to drop a shard's history before `oldest`. On `false` or an error, all of it must stay.
-pub async fn expire(consumers: &Consumers, shard: Shard, oldest: Oldest) -> Result<bool> {
+/// Asks leave to drop a shard's history before `oldest`, which is older than `keep`. On `false` or
+/// an error, all of it must stay.
+pub async fn expire(
+    consumers: &Consumers,
+    shard: Shard,
+    oldest: Oldest,
+    keep: Duration,
+) -> Result<bool> {
     let store = consumers.store();
     let mut cell = Expiry::read(store, shard).await?;
     if cell.value().covers(&oldest) {
-        return Ok(true);
+        return Ok(retention(store).await?.is_some_and(|now| now <= keep));
     }
     let pass = Pass { nonce: store.host().random(), oldest };
     cell.update(|expiry| expiry.announced = Some(pass.clone())).await?;
     let horizon = horizon(consumers).await?;
-    let is_clear =
-        horizon.before.is_some() && passed(&pass.oldest, &horizon.keep_after).next().is_none();
+    let is_clear = horizon.before.is_some()
+        && horizon.keep <= keep
+        && passed(&pass.oldest, &horizon.keep_after).next().is_none();
     let conclude = |expiry: &mut Expiry| {
         if expiry.announced.take_if(|announced| *announced == pass).is_some() && is_clear {
             for (volume, &lsn) in &pass.oldest {
@@ -99,6 +107,18 @@ pub(crate) async fn defend(store: &Store, cursors: &Cursors) -> Result<Oldest> {
         Result::Ok(Vec::from_iter(lost.map(|(volume, oldest)| (volume.clone(), *oldest))))
     });
     Ok(try_join_all(defences).await?.into_iter().flatten().collect())
+}
+
+/// Cancels every pass that may have read the retention before it changed.
+pub(crate) async fn cancel_passes(store: &Store) -> Result<()> {
+    let cancel = async |shard| {
+        let mut cell = Expiry::read(store, shard).await?;
+        match cell.value().announced {
+            Some(_) => cell.update(|expiry| expiry.announced = None).await,
+            None => Ok(()),
+        }
+    };
+    try_join_all(Shard::all().map(cancel)).await.map(drop)
 }
 
 /// Reads every shard's object, and fails if one is damaged.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Consumers,
     cell::{Cell, Value},
+    expiry::cancel_passes,
 };
 
 const KEY: &str = "retention";
@@ -28,10 +29,11 @@ pub async fn retention(store: &Store) -> Result<Option<Duration>> {
     Ok(Cell::<Retention>::read(store, KEY.into()).await?.value().0)
 }
 
-/// Sets [`retention`] for the whole store.
+/// Sets [`retention`] for the whole store, and stops every pass that has not been decided yet.
 pub async fn set_retention(store: &Store, keep: Option<Duration>) -> Result<()> {
     let mut cell = Cell::read(store, KEY.into()).await?;
-    cell.update(|retention| *retention = Retention(keep)).await
+    cell.update(|retention| *retention = Retention(keep)).await?;
+    cancel_passes(store).await
 }
 
 /// What may expire now: commits older than the retention that every named consumer has handled.
@@ -39,8 +41,8 @@ pub async fn set_retention(store: &Store, keep: Option<Duration>) -> Result<()> 
 /// If any consumer cannot be read this fails, and the caller must let nothing expire.
 pub async fn horizon(consumers: &Consumers) -> Result<Horizon> {
     let store = consumers.store();
-    let mut horizon = Horizon { before: None, keep_after: Default::default() };
-    let Some(keep) = retention(store).await? else { return Ok(horizon) };
+    let Some(keep) = retention(store).await? else { return Ok(Horizon::default()) };
+    let mut horizon = Horizon { keep, ..Horizon::default() };
     let keep_us = u64::try_from(keep.as_micros()).unwrap_or(u64::MAX);
     horizon.before = Some(Timestamp(store.host().now().0.saturating_sub(keep_us)));
     for (_, cursors) in consumers.list().await? {

@@ -205,7 +205,7 @@ async fn retaining() -> Arc<World> {
 async fn pass(world: &Arc<World>, delay_ms: u64, oldest: u64) -> bool {
     sleep(Duration::from_millis(delay_ms)).await;
     let shard = "a".parse::<VolumeName>().unwrap().shard();
-    expire(&world.node(), shard, cursors(&[("a", oldest)])).await.unwrap()
+    expire(&world.node(), shard, cursors(&[("a", oldest)]), DAY).await.unwrap()
 }
 
 /// After `delay_ms`, saves a cursor in volume `a` through a node that has just started.

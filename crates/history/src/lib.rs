@@ -20,6 +20,7 @@ mod format;
 mod read;
 mod state;
 mod tuning;
+mod unlisted;
 mod verify;
 mod write;
 
@@ -35,6 +36,7 @@ pub use format::decode_as_every_block;
 pub use read::upload_stretches;
 pub use state::{Edit, ShardHistory, stored_history};
 pub use tuning::Tuning;
+pub use unlisted::{MIXED_TIMES, Reach};
 pub use write::Horizon;
 
 /// One node's access to compacted history, with its caches and budgets. Clones share them.

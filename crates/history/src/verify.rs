@@ -39,6 +39,7 @@ struct Audit<'a> {
     history: &'a History,
     segment: &'a Segment,
     ledger: &'a Ledger,
+    sizes: &'a BTreeMap<ObjectId, u64>,
     heads: &'a mut Heads,
     accounts: BTreeMap<VolumeName, Account>,
 }
@@ -48,14 +49,14 @@ impl History {
     pub async fn verify(&self, shard: &ShardHistory) -> Result<Vec<(VolumeName, Head)>> {
         let objects = self.objects(shard).await?;
         let checks: Vec<_> = objects.into_iter().map(|object| self.check_frames(object)).collect();
-        stream::iter(checks).buffered(OBJECTS_AT_ONCE).try_collect::<()>().await?;
+        let sizes = &stream::iter(checks).buffered(OBJECTS_AT_ONCE).try_collect().await?;
         let mut heads = Heads::default();
         for (position, segment) in shard.segments.iter().enumerate() {
             let ledger = self.ledger(segment).await?;
             heads.0.extend(ledger.oldest.0.clone());
             heads.0.retain(|_, head| head.lsn != Lsn::EMPTY);
             let accounts = BTreeMap::new();
-            Audit { history: self, segment, ledger: &ledger, heads: &mut heads, accounts }
+            Audit { history: self, segment, ledger: &ledger, sizes, heads: &mut heads, accounts }
                 .run()
                 .await?;
             if self.heads(&shard.segments[..=position]).await?.0 != heads.0 {
@@ -75,13 +76,14 @@ impl History {
         Ok(heads.0.into_iter().collect())
     }
 
-    async fn check_frames(&self, object: ObjectId) -> Result<()> {
+    /// Gives the object with its size.
+    async fn check_frames(&self, object: ObjectId) -> Result<(ObjectId, u64)> {
         let bytes = self.store().get(&object.key()).await?.ok_or_else(|| object.missing())?.bytes;
         let mut rest = &bytes[frame::check(object, &bytes)?..];
         while !rest.is_empty() {
             rest = &rest[frame::check(object, rest)?..];
         }
-        Ok(())
+        Ok((object, bytes.len() as u64))
     }
 }
 
@@ -184,6 +186,13 @@ impl Audit<'_> {
 
     /// Whether the rows are in order and the carry is right.
     async fn rows(&mut self, volume: &VolumeName, block: &RowBlock) -> Result<bool> {
+        // Of a commit that has expired, nothing else reads the uploaded pages that still show.
+        let is_cut_off =
+            |at: &Extent| self.sizes.get(&at.object).is_some_and(|size| at.range().end > *size);
+        let mut uploaded = block.carry.iter().chain(&block.rows).filter_map(Row::upload);
+        if let Some(at) = uploaded.find(is_cut_off) {
+            return Err(at.object.damaged("it is cut short"));
+        }
         let account = self.accounts.entry(volume.clone()).or_default();
         let first = &block.rows[0];
         let ordered =

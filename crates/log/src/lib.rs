@@ -6,6 +6,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod audit;
 mod batch;
 mod collect;
 mod manifest;
@@ -17,6 +18,7 @@ mod walk;
 
 pub use batch::{Batch, PackedBatch};
 pub use collect::collect_epoch;
+pub use fencepost_history::MIXED_TIMES;
 pub use manifest::{Claim, Manifest, Save};
 pub use slot::{Content, Epoch, Fence, FenceKind, Position, Slot};
 pub use takeover::{Taken, Takeover};

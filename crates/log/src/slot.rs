@@ -24,6 +24,12 @@ impl Epoch {
         Self { number: self.number.saturating_add(1), nonce }
     }
 
+    /// The epoch that is displayed as `text`.
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let (number, nonce) = text.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()? })
+    }
+
     /// One of this epoch's slots.
     pub fn slot(self, slot: u64) -> Position {
         Position { epoch: self, slot }

@@ -4,12 +4,13 @@ use std::{ops::RangeInclusive, pin::pin, time::Duration};
 
 use fencepost_bucket::Store;
 use fencepost_core::{Lane, Result, VolumeCommit};
+use fencepost_history::History;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 
 use crate::overlap::{REACH, holders};
 use crate::walk::{STRIDE, Walk};
-use crate::{Content, Epoch, Fence, FenceKind, Manifest, Position, Save, Slot};
+use crate::{Content, Epoch, Fence, FenceKind, Manifest, Position, Save, Slot, audit::Audit};
 
 /// A rival's time to claim the lane is counted in reads, so that it is longer on a slow store.
 const RIVAL_GRACE_READS: u32 = 6;
@@ -45,22 +46,36 @@ pub struct Takeover {
 
 impl Takeover {
     /// Starts from a manifest that was just read.
-    pub async fn begin(store: &Store, mut manifest: Manifest) -> Result<Self> {
-        let deposing = manifest.epoch;
-        if !manifest.is_stored()
-            && let Save::Lost(first) = manifest.save(store).await?
-        {
-            manifest = *first;
+    pub async fn begin(store: &Store, manifest: Manifest) -> Result<Self> {
+        Self::new(store, manifest).with_stored_manifest().await
+    }
+
+    /// The same, for a manifest that no running sequencer has vouched for. If the bucket holds
+    /// anything later than that leads to, it fails with the damage, and has written nothing.
+    pub async fn audited(store: &Store, history: &History, manifest: Manifest) -> Result<Self> {
+        let shards = manifest.held().map(|(shard, ..)| shard).filter(|_| manifest.is_stored());
+        let audit = Audit::begin(store, history, shards.collect()).await?;
+        let mut this = Self::new(store, manifest.clone());
+        if manifest.is_stored() {
+            this.read_log().await?;
         }
+        audit.check(&manifest, &this.walk).await?;
+        this.with_stored_manifest().await
+    }
+
+    fn new(store: &Store, manifest: Manifest) -> Self {
         // Nonce 0 belongs to epoch 0.
-        let nonce = store.host().random().max(1);
-        Ok(Self {
-            store: store.clone(),
-            walk: Walk::new(manifest),
-            deposing,
-            nonce,
-            fenced_from: None,
-        })
+        let (deposing, nonce) = (manifest.epoch, store.host().random().max(1));
+        Self { store: store.clone(), walk: Walk::new(manifest), deposing, nonce, fenced_from: None }
+    }
+
+    async fn with_stored_manifest(mut self) -> Result<Self> {
+        if !self.walk.manifest.is_stored()
+            && let Save::Lost(first) = self.walk.manifest.save(&self.store).await?
+        {
+            self.walk = Walk::new(*first);
+        }
+        Ok(self)
     }
 
     /// What a fence must name to hand the lane to this attempt.
@@ -152,6 +167,8 @@ impl Takeover {
                 if self.rival_claims().await? {
                     return Ok(false);
                 }
+                // If the walk has started again, the rival's fence fell in a collected slot.
+                graced = graced.filter(|epoch| *epoch == self.walk.next.epoch);
                 continue;
             }
             let reach = if end.epoch.number == 0 { 0 } else { REACH };

@@ -8,7 +8,7 @@ use fencepost_history::{History, upload_stretches};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
 
-use crate::{Manifest, Slot, walk::Walk};
+use crate::{Manifest, audit::Audit, walk::Walk};
 
 /// Shards checked at once.
 const SHARDS_AT_ONCE: usize = 8;
@@ -38,9 +38,19 @@ pub async fn verify(store: &Store) -> Result<Report> {
     while let Some(heads) = shards.try_next().await? {
         report.heads.extend(heads);
     }
-    for manifest in manifests.iter().filter(|manifest| manifest.is_stored()) {
-        report.lanes += usize::from(manifest.held().next().is_some());
-        verify_log(store, &history, manifest.clone(), &mut report).await?;
+    let audit = Audit::begin(store, &history, Shard::all().collect()).await?;
+    for manifest in &manifests {
+        let mut walk = Walk::new(manifest.clone());
+        if manifest.is_stored() {
+            report.lanes += usize::from(manifest.held().next().is_some());
+            walk.advance(store, None).await?;
+        }
+        audit.check(manifest, &walk).await?;
+        verify_log(&history, &walk, &mut report).await?;
+    }
+    if !manifests[0].is_stored() {
+        let reason = "it is missing, or no node has taken a lane yet";
+        return Err(Error::damaged(Manifest::key(Lane::FIRST), reason));
     }
     Ok(report)
 }
@@ -61,15 +71,8 @@ async fn verify_shard(
     }
 }
 
-async fn verify_log(
-    store: &Store,
-    history: &History,
-    manifest: Manifest,
-    report: &mut Report,
-) -> Result<()> {
-    let lane = manifest.lane;
-    let mut walk = Walk::new(manifest);
-    walk.advance(store, None).await?;
+async fn verify_log(history: &History, walk: &Walk, report: &mut Report) -> Result<()> {
+    let lane = walk.manifest.lane;
     report.slots += walk.path.len();
     let compacted = report.heads.clone();
     for (slot, (volume, commit)) in walk.commits() {
@@ -86,17 +89,6 @@ async fn verify_log(
             for pages in upload_stretches(volume, bulk, UPLOADED_BLOCKS_MAX) {
                 history.bulk_writes(volume, bulk, &pages.into_iter().collect()).await?;
             }
-        }
-    }
-    // A walk looks only a little past a missing slot. A listing finds a longer hole.
-    let folder = walk.next.epoch.folder(lane);
-    let listed = store.list(&folder).await?;
-    let numbers = listed.iter().filter_map(|object| object.key.strip_prefix(&folder)?.parse().ok());
-    for number in numbers.filter(|number| *number > walk.next.slot) {
-        if let Some(later) = Slot::load(store, lane, walk.next.epoch.slot(number)).await?
-            && later.calls_durable(walk.next.slot)
-        {
-            return Err(Error::damaged(walk.next.key(lane), "it is missing"));
         }
     }
     Ok(())

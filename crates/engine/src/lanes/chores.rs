@@ -1,16 +1,16 @@
 //! A keeper's work in the background: merging segments, and deleting what is no longer listed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::Task;
-use fencepost_core::{Result, Shard, Tenure};
-use fencepost_history::{Edit, ShardHistory};
+use fencepost_core::{Error, Result, Shard, Tenure};
+use fencepost_history::{Edit, MIXED_TIMES, Reach, ShardHistory};
 use fencepost_log::{Position, collect_epoch};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
-use super::{Retention, Running, pacers::Pacers};
+use super::{Retention, Running, pacers::Pacers, start::condemn};
 
 /// No tenure before this one has written anything.
 const FIRST_TENURE: Tenure = Tenure { moves: 0, epoch: 1 };
@@ -38,8 +38,8 @@ pub struct Chores {
     retention: Arc<Retention>,
     merges: BTreeMap<Shard, Task>,
     pacers: Arc<Pacers>,
-    /// The shards whose leftovers from earlier tenures have been looked for.
-    swept: BTreeSet<Shard>,
+    /// The shards that may have leftovers of earlier tenures, each as this tenure found it.
+    unswept: BTreeMap<Shard, Reach>,
     collecting: Vec<Position>,
     /// The keys for the next bulk delete.
     garbage: Arc<parking_lot::Mutex<Vec<String>>>,
@@ -55,7 +55,7 @@ impl Chores {
             retention,
             merges: BTreeMap::new(),
             pacers,
-            swept: BTreeSet::new(),
+            unswept: BTreeMap::new(),
             collecting: Vec::new(),
             garbage: Arc::default(),
             report,
@@ -92,8 +92,11 @@ impl Chores {
             self.lane.spawn(async move {
                 // Epoch 0 has nothing but its fence.
                 while fence.epoch.number > 0
-                    && collect_epoch(&lane.env.store, lane.lane, fence).await.is_err()
+                    && let Err(error) = collect_epoch(&lane.env.store, lane.lane, fence).await
                 {
+                    if !error.is_transient() {
+                        return tracing::error!(lane = %lane.lane, "an epoch is kept: {error}");
+                    }
                     sleep(lane.env.config.tuning.collect_delay).await;
                 }
                 drop(report.send(Done::Collected(fence)));
@@ -118,28 +121,38 @@ impl Chores {
         self.merges.remove(&shard);
     }
 
+    /// Notes how far shards' volumes had come when they got here.
+    pub fn inherit(&mut self, shards: impl IntoIterator<Item = (Shard, Reach)>) {
+        self.unswept.extend(shards);
+    }
+
     /// Deletes what earlier tenures left, once. The history must be as stored, and the log must
     /// hold no upload of theirs.
     pub fn sweep(&mut self, Holding { shard, tenure, history }: Holding) {
-        if tenure > FIRST_TENURE && self.swept.insert(shard) {
-            let env = self.lane.env.clone();
-            self.lane.spawn(async move {
-                let delay = env.config.tuning.collect_delay;
-                sleep(delay + env.host.jitter(delay)).await;
-                while let Err(error) = env.history.sweep(shard, tenure, &history, &[]).await {
-                    tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");
-                    if !error.is_transient() {
-                        break;
-                    }
-                    sleep(SWEEP_RETRY_GAP + env.host.jitter(SWEEP_RETRY_GAP)).await;
+        let Some(reach) = self.unswept.remove(&shard).filter(|_| tenure > FIRST_TENURE) else {
+            return;
+        };
+        let (lane, env) = (self.lane.clone(), self.lane.env.clone());
+        self.lane.spawn(async move {
+            let delay = env.config.tuning.collect_delay;
+            sleep(delay + env.host.jitter(delay)).await;
+            while let Err(error) = env.history.sweep(shard, tenure, &history, &[], &reach).await {
+                if matches!(&error, Error::Damaged { reason, .. } if reason.ends_with(MIXED_TIMES))
+                {
+                    return lane.with(|core| condemn(&mut core.sequencer, shard, error));
                 }
-            });
-        }
+                tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");
+                if !error.is_transient() {
+                    break;
+                }
+                sleep(SWEEP_RETRY_GAP + env.host.jitter(SWEEP_RETRY_GAP)).await;
+            }
+        });
     }
 
     /// The shard has left the lane.
     pub fn forget(&mut self, shard: Shard) {
         self.end_merge(shard);
-        self.swept.remove(&shard);
+        self.unswept.remove(&shard);
     }
 }

@@ -19,6 +19,8 @@ pub enum Departure {
     Stalled,
     #[error("most nodes cannot reach this one; check the network")]
     Misplaced,
+    #[error("a shard can be read again, and a takeover will bring it back")]
+    Readable,
     #[error(transparent)]
     Failed(#[from] Error),
 }

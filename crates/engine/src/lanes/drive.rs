@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::RequestKind;
+use fencepost_core::Error;
 use fencepost_log::{Content, Slot};
-use fencepost_sequencer::{Probe, Put};
+use fencepost_sequencer::{Probe, Put, Reply};
 use tokio::time::{Instant, timeout};
 
-use super::{Departure, Running, running::Core};
+use super::{Departure, Running, running::Core, start::condemn};
 use crate::transport::FromLane;
 
 /// How long the timer sleeps when nothing is due.
@@ -41,13 +42,26 @@ impl Running {
 
     fn step<T>(self: &Arc<Self>, core: &mut Core, change: impl FnOnce(&mut Core) -> T) -> T {
         core.now = self.env.host.uptime();
-        core.sequencer.set_time(core.now, self.env.host.now());
+        core.sequencer.set_time(core.now, self.env.store.date(core.now));
         let outcome = change(core);
         // A sequencer that hands the lane over has promised to start no further slot.
         let late_after = || self.env.store.usual_time(RequestKind::Put);
         core.sequencer.set_late_after(core.leaving_for.is_none().then(late_after));
+        let mut shortened = Vec::new();
         for (link, reply) in core.sequencer.poll_replies() {
+            if let Reply::Diverged(volume) = &reply {
+                shortened.push(volume.clone());
+            }
             core.roster.send(link, FromLane::Reply(reply));
+        }
+        // A node follows only from commits that a sequencer has sent it as durable.
+        for volume in shortened {
+            let reason = format!(
+                "a node has had later commits of {volume} than the log has, so its newest slots \
+                 were removed, or the bucket was put back while that node ran"
+            );
+            let damage = Error::damaged(format!("lanes/{}/", self.lane), reason);
+            condemn(&mut core.sequencer, volume.shard(), damage);
         }
         if let Some(put) = core.sequencer.poll_put() {
             self.spawn(self.clone().put(put));

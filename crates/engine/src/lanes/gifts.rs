@@ -37,7 +37,7 @@ impl Gifts {
         self.expected.insert(from, loaded);
         self.lane.spawn(async move {
             let claims = shards.iter().map(|(shard, moves, history)| (*shard, *moves, history));
-            drop(report.send(Arrival::load_all(&env, claims.collect()).await.unwrap_or_default()));
+            drop(report.send(Arrival::load_all(&env, claims.collect()).await));
         });
     }
 
@@ -54,7 +54,8 @@ impl Gifts {
                 let gifts = giver.claimed_for(own.lane);
                 let new = gifts.filter(|(shard, moves, _)| own.may_adopt(*shard, *moves));
                 let early = OptionFuture::from(expected).await.and_then(|early| early.ok());
-                Arrival::load_rest(&env, new.collect(), early.unwrap_or_default()).await
+                let all = Arrival::load_rest(&env, new.collect(), early.unwrap_or_default()).await;
+                all.iter().find_map(Arrival::unread).map_or(Ok(all), Err)
             }
             .await;
             // Nodes repeat the order for as long as the shards are not served.

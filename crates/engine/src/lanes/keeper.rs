@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use super::ailments::Ailments;
 use super::chores::{Chores, Done, Holding};
 use super::flush::{Flush, Reached, Written};
 use super::pacers::{BACKLOG_BYTES, Pacers};
@@ -21,7 +22,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow one write a second to a key. Only moves and takeovers write sooner.
 const SAVE_GAP: Duration = Duration::from_secs(1);
 /// With this much to compact, a lane does not wait for its usual time.
-const FLUSH_BYTES: usize = 32 << 20;
+pub(super) const FLUSH_BYTES: usize = 32 << 20;
 /// The same with this many slots above the floor, which a successor would have to read.
 const FLUSH_SLOTS: u64 = 600;
 /// A lane that cannot write its manifest for this long leaves, if that keeps it from selling.
@@ -42,6 +43,7 @@ pub struct Keeper {
     pub(super) lane: Arc<Running>,
     pub(super) chores: Chores,
     pub(super) gifts: Gifts,
+    pub(super) ailments: Ailments,
     pub(super) flush: Option<Flush>,
     pacers: Arc<Pacers>,
     /// The manifest as it will next be written. If a write is lost or given up, the lane ends.
@@ -70,6 +72,7 @@ impl Keeper {
             chores: Chores::new(lane.clone(), retention, pacers.clone()),
             pacers,
             gifts: Gifts::new(lane.clone()),
+            ailments: Ailments::new(),
             flush: None,
             lane,
             manifest,
@@ -120,6 +123,7 @@ impl Keeper {
                         retained_at = Instant::now();
                         Shard::all().for_each(|shard| self.start_merge(shard));
                     }
+                    self.pass_on_if_ailing().await?;
                     self.tend().await?;
                 }
             }
@@ -209,6 +213,7 @@ impl Keeper {
             }
             None => self.raise_floor(written.slots),
         }
+        self.ailments.is_failing = failure.is_some();
         tracing::debug!(lane = %self.lane.lane, shards = reached.len(), "flushed");
         Flushed { reached, failure }
     }
@@ -277,7 +282,8 @@ impl Keeper {
         for shard in reached.into_keys() {
             self.start_merge(shard);
             // Until the floor has passed the fences, the log may hold an earlier tenure's upload.
-            if let Some(holding) = self.holding(shard).filter(|_| self.fences.is_empty()) {
+            let may_sweep = self.fences.is_empty() && !self.damaged.contains_key(&shard);
+            if let Some(holding) = self.holding(shard).filter(|_| may_sweep) {
                 self.chores.sweep(holding);
             }
         }

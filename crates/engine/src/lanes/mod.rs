@@ -3,9 +3,11 @@
 //! A lane that was taken is rebuilt by [`start`]. It is then [`running`], with [`drive`] for its
 //! slots, [`watch`] for its health, and a [`keeper`] for its manifest, until its [`departure`].
 
+mod ailments;
 mod chores;
 mod departure;
 mod drive;
+mod fitness;
 mod flush;
 mod gifts;
 mod keeper;
@@ -31,6 +33,7 @@ use crate::config::Env;
 use crate::transport::{FromLane, Hello, Pipe, ToLane};
 use crate::waiting::wait_for;
 pub use departure::Departure;
+use fitness::Fitness;
 use retention::Retention;
 pub use running::Running;
 use start::Arrival;
@@ -50,12 +53,14 @@ pub struct Lanes {
     changed: Notify,
     takeovers: AtomicU64,
     retention: Arc<Retention>,
+    pub fitness: Arc<Fitness>,
 }
 
 impl Lanes {
     pub fn new(env: Arc<Env>) -> Arc<Self> {
         Arc::new(Self {
             retention: Arc::new(Retention::new(env.clone())),
+            fitness: Arc::default(),
             env,
             held: Mutex::default(),
             changed: Notify::new(),
@@ -105,12 +110,26 @@ impl Lanes {
         }
     }
 
-    /// Takes a lane from the sequencer that `manifest` names, unless a rival does first.
+    /// Takes a lane from the sequencer that `manifest` names, unless a rival does first, or the
+    /// bucket holds more than the manifest leads to.
     pub async fn take(self: &Arc<Self>, manifest: Manifest) -> Result<()> {
+        let (lane, env) = (manifest.lane, self.env.clone());
+        self.seize(lane, async move { Takeover::audited(&env.store, &env.history, manifest).await })
+            .await
+    }
+
+    /// The same for a lane that this node has seen running, so that its writers wait for no listing.
+    pub async fn inherit(self: &Arc<Self>, manifest: Manifest) -> Result<()> {
         let (lane, store) = (manifest.lane, self.env.store.clone());
-        let outcome = self.attempt(lane, async move {
-            Ok(Some((Takeover::begin(&store, manifest).await?, Vec::new())))
-        });
+        self.seize(lane, async move { Takeover::begin(&store, manifest).await }).await
+    }
+
+    async fn seize(
+        self: &Arc<Self>,
+        lane: Lane,
+        begin: impl Future<Output = Result<Takeover>> + Send + 'static,
+    ) -> Result<()> {
+        let outcome = self.attempt(lane, async move { Ok(Some((begin.await?, Vec::new()))) });
         self.settled(lane).await;
         outcome.await.unwrap_or(Ok(()))
     }
@@ -124,7 +143,8 @@ impl Lanes {
             let manifest = Manifest::load(&env.store, lane).await?;
             let mut takeover = Takeover::begin(&env.store, manifest.clone()).await?;
             let arrivals = Arrival::load_all(&env, manifest.held().collect());
-            let ((), arrivals) = futures::try_join!(takeover.read_log(), arrivals)?;
+            let (read, arrivals) = futures::join!(takeover.read_log(), arrivals);
+            arrivals.iter().find_map(Arrival::unread).map_or(read, Err)?;
             let fenced = ready.send(takeover.nonce()).is_ok()
                 && takeover.await_fence(HAND_OVER_PATIENCE).await?;
             Ok(fenced.then_some((takeover, arrivals)))
@@ -141,7 +161,8 @@ impl Lanes {
         let (done, outcome) = oneshot::channel();
         let mut held = self.held.lock();
         let is_busy = |hold: &Hold| matches!(hold, Hold::Taking) || hold.running().is_some();
-        if !self.env.may_sequence() || held.get(&lane).is_some_and(is_busy) {
+        let may_sequence = self.env.may_sequence() && self.fitness.check().is_ok();
+        if !may_sequence || held.get(&lane).is_some_and(is_busy) {
             return outcome;
         }
         held.insert(lane, Hold::Taking);
@@ -157,6 +178,7 @@ impl Lanes {
             let started = started.await;
             match &started {
                 Ok(Some(running)) => {
+                    running.spawn(this.fitness.clone().watch(running.clone()));
                     this.takeovers.fetch_add(1, Relaxed);
                     this.held.lock().insert(lane, Hold::Running(Arc::downgrade(running)))
                 }

@@ -9,14 +9,16 @@ use std::{collections::BTreeMap, time::Duration};
 use fencepost_core::{Lane, Shard};
 use fencepost_log::{Claim, Content, Fence, FenceKind, Manifest, Slot};
 use futures::future::join;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::keeper::{Flushed, Keeper};
-use super::{Departure, flush::Flush, start::Arrival};
+use super::{Departure, flush::Flush, flush::Reached, start::Arrival};
 use crate::transport::{Call, Order, call};
 
 /// How long a successor may take to read the log. Commits go on meanwhile.
 const RECEIVE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a node that is stopping waits for the segments of a lane that no other node takes.
+const LAST_FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 /// With this much to compact, a giver does so once before it closes shards, to leave a short tail.
 const TAIL_BYTES_MAX: usize = 4 << 20;
 
@@ -47,8 +49,33 @@ impl Keeper {
             return reason;
         }
         self.lane.drained(self.close(Shard::all(), None)).await;
+        let flushed = match self.flush_last().await {
+            Ok(reached) => reached,
+            Err(reason) => return reason,
+        };
         self.manifest.sequencer = None;
-        self.save(BTreeMap::new()).await.err().unwrap_or(Departure::Retired)
+        self.save(flushed).await.err().unwrap_or(Departure::Retired)
+    }
+
+    /// Nothing shows that the newest slots of a log have been removed, but a manifest lists its
+    /// segments. So a lane that is left alone keeps no commits only in slots, if that is quickly done.
+    async fn flush_last(&mut self) -> Result<BTreeMap<Shard, Reached>, Departure> {
+        let deadline = Instant::now() + LAST_FLUSH_PATIENCE;
+        if let Some(flush) = &self.flush {
+            flush.hurry();
+            match timeout_at(deadline, Flush::written(&mut self.flush)).await {
+                Ok(written) => self.save_flush(written).await?,
+                Err(_) => return Ok(BTreeMap::new()),
+            }
+        }
+        if self.lane.with(|core| core.sequencer.uncompacted_bytes()) == 0 {
+            return Ok(BTreeMap::new());
+        }
+        self.start_flush().hurry();
+        Ok(match timeout_at(deadline, Flush::written(&mut self.flush)).await {
+            Ok(written) => self.list_flush(written).await.reached,
+            Err(_) => BTreeMap::new(),
+        })
     }
 
     /// Once the manifest write is sent it may land, so the shards never open again in this tenure.
@@ -124,6 +151,7 @@ impl Keeper {
         }
         self.save(BTreeMap::new()).await?;
         tracing::info!(lane = %here, shards = arrivals.len(), "adopted shards");
+        self.chores.inherit(arrivals.iter().filter_map(Arrival::reach));
         self.lane.with(|core| {
             arrivals.into_iter().for_each(|new| {
                 new.join(&mut core.sequencer, self.lane.epoch.number, &mut self.damaged)
@@ -150,7 +178,7 @@ impl Keeper {
     }
 
     /// Returns `Ok` if the successor is not ready, and the lane goes on here.
-    async fn hand_over(&mut self, successor: String) -> Result<(), Departure> {
+    pub(super) async fn hand_over(&mut self, successor: String) -> Result<(), Departure> {
         let (env, lane) = (&self.lane.env, self.lane.lane);
         let ready =
             timeout(RECEIVE_PATIENCE, call::<Option<u64>>(env, &successor, Call::Receive(lane)));

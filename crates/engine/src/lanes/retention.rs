@@ -4,16 +4,19 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::Pacer;
 use fencepost_consumers::{Consumers, expire, horizon};
-use fencepost_core::{Result, Shard, Tenure};
+use fencepost_core::{Result, Shard, Tenure, Timestamp};
 use fencepost_history::{Edit, Horizon, ShardHistory};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::config::Env;
 
+/// The horizon by this node's clock, and the time by the bucket's.
+type Look = (Arc<Horizon>, Timestamp);
+
 pub struct Retention {
     env: Arc<Env>,
     consumers: Consumers,
-    known: Mutex<Option<(Instant, Arc<Horizon>)>>,
+    known: Mutex<Option<(Instant, Look)>>,
 }
 
 impl Retention {
@@ -29,11 +32,11 @@ impl Retention {
         history: &ShardHistory,
         pacer: &Pacer,
     ) -> Result<Option<Edit>> {
-        let horizon = self.horizon(history).await;
+        let horizon = self.horizon(history).await?;
         let merged =
             self.env.history.merge_paced(shard, tenure, history, &horizon, Some(pacer)).await?;
         let Some(edit) = merged else { return Ok(None) };
-        match self.permits(shard, history, &edit).await {
+        match self.permits(shard, history, &edit, horizon.keep).await {
             Ok(true) => Ok(Some(edit)),
             refusal => {
                 self.env.history.withdraw(edit);
@@ -44,34 +47,55 @@ impl Retention {
 
     /// Whether an edit may be applied, however much later. From then on, a cursor that it would
     /// pass is refused.
-    async fn permits(&self, shard: Shard, history: &ShardHistory, edit: &Edit) -> Result<bool> {
+    async fn permits(
+        &self,
+        shard: Shard,
+        history: &ShardHistory,
+        edit: &Edit,
+        keep: Duration,
+    ) -> Result<bool> {
         let oldest = self.env.history.expiring(history, edit).await?;
-        Ok(oldest.is_empty() || expire(&self.consumers, shard, oldest).await?)
+        Ok(oldest.is_empty() || expire(&self.consumers, shard, oldest, keep).await?)
     }
 
     /// What the next merge of `history` may drop. Nothing goes by an earlier look, since a cursor
     /// may have been saved, or the setting taken back.
-    async fn horizon(&self, history: &ShardHistory) -> Arc<Horizon> {
-        let horizon = self.look(self.env.config.tuning.retention_gap).await;
+    async fn horizon(&self, history: &ShardHistory) -> Result<Arc<Horizon>> {
+        let horizon = self.confirmed(history, self.env.config.tuning.retention_gap).await?;
         match self.env.history.would_trim(history, &horizon) {
             // Where thousands of consumers move, a look is dear. This merge then keeps everything.
-            true if !self.consumers.is_rested() => Arc::default(),
-            true => self.look(Duration::ZERO).await,
-            false => horizon,
+            true if !self.consumers.is_rested() => Ok(Arc::default()),
+            true => self.confirmed(history, Duration::ZERO).await,
+            false => Ok(horizon),
         }
+    }
+
+    /// The horizon of a look, as far as the bucket's clock agrees with it.
+    async fn confirmed(&self, history: &ShardHistory, age: Duration) -> Result<Arc<Horizon>> {
+        let (mut horizon, store_time) = self.look(age).await;
+        if self.env.history.would_trim(history, &horizon) {
+            let before = self.env.history.confirm(history, &horizon, store_time).await?;
+            if before != horizon.before {
+                Arc::make_mut(&mut horizon).before = before;
+            }
+        }
+        Ok(horizon)
     }
 
     /// A look that began less than `age` before this call. While the setting cannot be read,
     /// everything is kept.
-    async fn look(&self, age: Duration) -> Arc<Horizon> {
+    async fn look(&self, age: Duration) -> Look {
         let asked = Instant::now();
         // All shards ask at once, and each must get the answer.
         let mut known = self.known.lock().await;
-        if let Some((_, horizon)) = known.as_ref().filter(|(began, _)| *began + age > asked) {
-            return horizon.clone();
+        if let Some((_, look)) = known.as_ref().filter(|(began, _)| *began + age > asked) {
+            return look.clone();
         }
         let began = Instant::now();
-        let horizon = horizon(&self.consumers).await.unwrap_or_default();
-        known.insert((began, Arc::new(horizon))).1.clone()
+        let look = async {
+            let horizon = horizon(&self.consumers).await.ok().filter(|it| it.before.is_some())?;
+            Some((Arc::new(horizon), self.env.store.time().await.ok()?))
+        };
+        known.insert((began, look.await.unwrap_or_default())).1.clone()
     }
 }

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Head, Result, Shard, Tenure, VolumeCommit, VolumeName};
-use fencepost_history::{History, ShardHistory};
+use fencepost_history::{History, Reach, ShardHistory};
 use fencepost_log::Taken;
 use fencepost_sequencer::{LEASE, Sequencer};
-use futures::future::{try_join, try_join_all};
+use futures::future::{join_all, try_join};
 
 use super::{Retention, Running, keeper::Keeper};
 use crate::config::Env;
@@ -17,7 +17,8 @@ const LEASE_MARGIN: f64 = 1.1;
 /// The lane's damaged shards, each with those of its commits that only slots hold.
 pub type DamagedShards = BTreeMap<Shard, Vec<VolumeCommit>>;
 
-/// A shard with the heads in its segments, or the damage that hides them.
+/// A shard with the heads in its segments, or why they could not be read.
+#[derive(Clone)]
 pub struct Arrival {
     pub shard: Shard,
     pub moves: u32,
@@ -28,23 +29,20 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    pub async fn load_all(
-        env: &Env,
-        claims: Vec<(Shard, u32, &Arc<ShardHistory>)>,
-    ) -> Result<Vec<Self>> {
-        let claims =
-            claims.into_iter().map(|(shard, moves, history)| (shard, moves, history.clone()));
-        let claims: Vec<_> = claims.collect();
-        try_join_all(claims.into_iter().map(|(shard, moves, history)| async move {
-            let loaded = try_join(env.history.catalog(&history), env.history.quarantined(&history));
-            let (catalog, quarantined) = match loaded.await {
-                Ok((catalog, quarantined)) => (Ok(catalog), quarantined),
-                Err(damage @ Error::Damaged { .. }) => (Err(damage), Vec::new()),
-                Err(error) => return Err(error),
-            };
-            Ok(Self { shard, moves, history, catalog, quarantined })
-        }))
-        .await
+    pub async fn load(env: &Env, shard: Shard, moves: u32, history: Arc<ShardHistory>) -> Self {
+        let loaded = try_join(env.history.catalog(&history), env.history.quarantined(&history));
+        let (catalog, quarantined) = match loaded.await {
+            Ok((catalog, quarantined)) => (Ok(catalog), quarantined),
+            Err(error) => (Err(error), Vec::new()),
+        };
+        Self { shard, moves, history, catalog, quarantined }
+    }
+
+    pub async fn load_all(env: &Env, claims: Vec<(Shard, u32, &Arc<ShardHistory>)>) -> Vec<Self> {
+        let load = |(shard, moves, history): (_, _, &Arc<ShardHistory>)| {
+            Self::load(env, shard, moves, history.clone())
+        };
+        join_all(Vec::from_iter(claims.into_iter().map(load))).await
     }
 
     /// The same, with those of `early` that still match their claims.
@@ -52,17 +50,27 @@ impl Arrival {
         env: &Env,
         mut claims: Vec<(Shard, u32, &Arc<ShardHistory>)>,
         mut early: Vec<Self>,
-    ) -> Result<Vec<Self>> {
+    ) -> Vec<Self> {
         early.retain(|arrival| {
             let claim = claims.iter().position(|claim| arrival.is_of(*claim));
             claim.filter(|_| arrival.catalog.is_ok()).map(|claim| claims.remove(claim)).is_some()
         });
-        early.extend(Self::load_all(env, claims).await?);
-        Ok(early)
+        early.extend(Self::load_all(env, claims).await);
+        early
+    }
+
+    /// Why the heads are missing, unless that is damage.
+    pub fn unread(&self) -> Option<Error> {
+        self.catalog.as_ref().err().filter(|error| !matches!(error, Error::Damaged { .. })).cloned()
     }
 
     fn is_of(&self, claim: (Shard, u32, &Arc<ShardHistory>)) -> bool {
         (self.shard, self.moves, &self.history) == claim
+    }
+
+    /// How far its volumes have come, unless damage hides that.
+    pub fn reach(&self) -> Option<(Shard, Reach)> {
+        Some((self.shard, Reach::of(self.catalog.as_ref().ok()?, &self.quarantined)))
     }
 
     /// Has the sequencer carry the shard, with what it can replay of the quarantine.
@@ -73,7 +81,8 @@ impl Arrival {
         let mut replays =
             quarantined.into_iter().map(|(key, commit)| replay(sequencer, &commit, || key));
         if let Some(damage) = hidden.or_else(|| replays.find_map(Result::err)) {
-            condemn(sequencer, shard, damage, damaged);
+            condemn(sequencer, shard, damage);
+            damaged.insert(shard, Vec::new());
         }
     }
 }
@@ -92,10 +101,9 @@ fn replay(
     Err(Error::damaged(key(), reason))
 }
 
-fn condemn(sequencer: &mut Sequencer, shard: Shard, damage: Error, damaged: &mut DamagedShards) {
+pub fn condemn(sequencer: &mut Sequencer, shard: Shard, damage: Error) {
     tracing::error!(%shard, "a shard's volumes cannot be served: {damage}");
     sequencer.condemn(shard, damage);
-    damaged.insert(shard, Vec::new());
 }
 
 /// `early` are shards that were loaded before the lane was taken, and may be out of date.
@@ -113,20 +121,27 @@ pub async fn start(
         sequencer.start_slowly();
     }
     sequencer.set_fan_out(env.config.tuning.fan_out);
-    let mut damaged = DamagedShards::new();
-    for arrival in Arrival::load_rest(&env, manifest.held().collect(), early).await? {
+    let (mut damaged, mut inherited) = (DamagedShards::new(), BTreeMap::new());
+    let arrivals = Arrival::load_rest(&env, manifest.held().collect(), early).await;
+    let unread = Vec::from_iter(arrivals.iter().filter(|it| it.unread().is_some()).cloned());
+    for arrival in arrivals {
+        inherited.extend(arrival.reach());
         arrival.join(&mut sequencer, epoch.number, &mut damaged);
     }
+    // Their volumes wait, as for a lane that is away, and the other shards are served.
+    unread.iter().for_each(|arrival| sequencer.close(arrival.shard));
     for (slot, commit) in commits {
         let shard = commit.0.shard();
         if manifest.shards.get(&shard).is_none_or(|claim| claim.lane != lane) {
             let reason = format!("it has a commit of shard {shard}, which the lane does not carry");
             return Err(Error::damaged(slot.key(lane), reason));
         }
+        inherited.entry(shard).and_modify(|reach| reach.add(&commit));
         if !damaged.contains_key(&shard)
             && let Err(damage) = replay(&mut sequencer, &commit, || slot.key(lane))
         {
-            condemn(&mut sequencer, shard, damage, &mut damaged);
+            condemn(&mut sequencer, shard, damage);
+            damaged.insert(shard, Vec::new());
         }
         if let Some(unrecovered) = damaged.get_mut(&shard) {
             unrecovered.push(commit);
@@ -137,6 +152,9 @@ pub async fn start(
     let handed_over = leases_began_before.is_none();
     tracing::info!(%lane, epoch = epoch.number, recovered, handed_over, "took the lane");
     let (running, orders) = Running::start(env, &manifest, sequencer, speaks_at);
-    running.spawn(Keeper::new(running.clone(), retention, manifest, fences, damaged).run(orders));
+    let mut keeper = Keeper::new(running.clone(), retention, manifest, fences, damaged);
+    keeper.chores.inherit(inherited);
+    keeper.await_unread(unread);
+    running.spawn(keeper.run(orders));
     Ok(running)
 }

@@ -65,16 +65,18 @@ impl Search<'_> {
         if has_other_heirs(&self.inquiry.lock()) {
             self.peers_fail().await;
         }
-        let mut failed_since = None;
+        // Only a link tells how many members a lane has.
+        let (mut failed_since, mut is_vouched_for) = (None, self.inquiry.lock().clues.members > 0);
         while self.linker.routes.uses(self.lane) {
             let asked_at = failed_since.unwrap_or_else(Instant::now);
-            let outcome = self.consult_bucket(asked_at).await;
+            let outcome = self.consult_bucket(asked_at, is_vouched_for).await;
             failed_since = outcome.is_err().then_some(asked_at);
             match outcome {
                 Ok(Some(opened)) => return Some(opened),
                 Ok(None) => {}
                 Err(trouble) => {
                     let lasting = !trouble.is_transient();
+                    is_vouched_for &= !lasting;
                     self.linker.routes.set_trouble(self.lane, Some(trouble));
                     sleep(MANIFEST_GAP * if lasting { 10 } else { 1 }).await;
                 }
@@ -102,8 +104,21 @@ impl Search<'_> {
     }
 
     /// `asked_at` is the first try of those that have had no answer, this one included.
-    async fn consult_bucket(&self, asked_at: Instant) -> Result<Option<Opened>> {
+    /// `is_vouched_for` says that this node has had a link to the lane, and met no damage since.
+    async fn consult_bucket(
+        &self,
+        asked_at: Instant,
+        is_vouched_for: bool,
+    ) -> Result<Option<Opened>> {
+        self.linker.lanes.fitness.check()?;
+        // A sequencer speaks only once the manifest names its epoch.
+        let seen = self.inquiry.lock().clues.epoch().unwrap_or_default();
         let manifest = Manifest::load(&self.env.store, self.lane).await?;
+        if manifest.epoch.number < seen.number {
+            let reason =
+                format!("it is missing, or older than epoch {seen}, which this node has seen");
+            return Err(Error::damaged(Manifest::key(self.lane), reason));
+        }
         self.note(|known| known.is_back(asked_at));
         self.linker.routes.set_trouble(self.lane, None);
         self.linker.learn(self.lane, &placements(&manifest));
@@ -137,7 +152,10 @@ impl Search<'_> {
             }
         }
         self.env.twins.begins(self.lane, manifest.epoch.number + 1);
-        self.linker.lanes.take(manifest).await?;
+        match is_vouched_for {
+            true => self.linker.lanes.inherit(manifest).await?,
+            false => self.linker.lanes.take(manifest).await?,
+        }
         let own = self.linker.dial(self.lane, &self.env.config.address, None, ANSWER_TIME).await;
         if own.is_err() {
             sleep(DIAL_GAP).await;
@@ -241,9 +259,14 @@ impl Search<'_> {
         }
         let (began, patience) =
             (Instant::now(), patience + self.env.detector.hesitation(self.lane));
+        let mut counter = manifest.counter;
         while began.elapsed() < INBOX_PATIENCE_MAX {
             if !self.lives(manifest, patience).await? {
-                return Ok(Ringing::Gone);
+                // A sequencer that works through a long inbox notes its progress in the manifest.
+                let latest = Manifest::load(&self.env.store, self.lane).await?.counter;
+                if std::mem::replace(&mut counter, latest) == latest {
+                    return Ok(Ringing::Gone);
+                }
             }
         }
         Ok(Ringing::Busy)

@@ -31,7 +31,7 @@ impl StoreOptions {
     /// Refuses a prefix that no node has set up, as its name is probably mistyped.
     pub async fn open_existing(&self) -> anyhow::Result<(Store, Identity)> {
         let store = self.open()?;
-        let identity = Identity::load(&store).await?.with_context(|| {
+        let identity = Identity::find(&store).await?.with_context(|| {
             format!("no node has used {} yet; check the name, or start a node first", self.store)
         })?;
         Ok((store, identity))

@@ -3,7 +3,7 @@
 use clap::builder::BoolishValueParser;
 use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
-use fencepost_log::Report;
+use fencepost_log::{MIXED_TIMES, Report};
 use fencepost_node::access::Tokens;
 use serde_json::{Value, json};
 
@@ -34,7 +34,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             anyhow::anyhow!(
                 "the object {object} is damaged: {reason}. If nodes are running, stop them and \
-                 verify again, as compaction removes objects; otherwise restore it from a backup"
+                 verify again, as compaction removes objects. Otherwise, {}",
+                remedy(&object, &reason)
             )
         }
         Err(Ok(error)) => error.into(),
@@ -42,6 +43,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     output.flush()?;
     Err(error)
+}
+
+/// A manifest describes its whole lane at one moment, so an older one would drop commits.
+fn remedy(object: &str, reason: &str) -> &'static str {
+    if object.ends_with("/manifest") || reason.ends_with(MIXED_TIMES) {
+        "do not put back an older manifest alone. Restore the very last version of every \
+         manifest, or put a whole copy back as docs/operations.md says"
+    } else {
+        "restore it from a backup"
+    }
 }
 
 async fn check(options: &StoreOptions) -> anyhow::Result<Report> {

@@ -2,6 +2,7 @@
 
 mod aside;
 mod commands;
+mod copies;
 mod files;
 mod format;
 mod migrate;

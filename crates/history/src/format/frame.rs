@@ -19,7 +19,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use super::{Extent, ObjectId};
 
-const HEADER_BYTES: usize = 11;
+pub const HEADER_BYTES: usize = 11;
 const CHECKSUM_BYTES: usize = 8;
 /// The largest blocks are lists of heads. This fits two million volumes in one shard.
 const PLAIN_BYTES_MAX: usize = 256 << 20;
@@ -66,10 +66,14 @@ pub fn seal<'a, B: Block>(
     frame.into()
 }
 
+/// The size that the frame at the start of `bytes` says it has.
+pub fn size(bytes: &[u8]) -> Option<u32> {
+    bytes.get(3..7).map(|mut field| field.get_u32_le())
+}
+
 /// Checks the frame at the start of `bytes`, and returns its size.
 pub fn check(object: ObjectId, bytes: &[u8]) -> Result<usize> {
-    let len = bytes.get(3..7).map(|mut field| field.get_u32_le() as usize);
-    let frame = len.and_then(|len| bytes.get(..len));
+    let frame = size(bytes).and_then(|len| bytes.get(..len as usize));
     let frame = frame.filter(|frame| frame.len() >= HEADER_BYTES + CHECKSUM_BYTES);
     let frame = frame.ok_or_else(|| object.damaged("a block is cut short"))?;
     let (covered, mut sum) = frame.split_at(frame.len() - CHECKSUM_BYTES);

@@ -56,7 +56,7 @@ impl History {
 }
 
 /// The results of `reads`, in order.
-async fn few_at_once<T>(reads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+pub(crate) async fn few_at_once<T>(reads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
     const AT_ONCE: usize = 16;
     stream::iter(reads).buffered(AT_ONCE).try_collect().await
 }

@@ -2,7 +2,7 @@
 //!
 //! Whole segments expire, so a commit may outlive the horizon, but never the reverse.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_core::{Lsn, Result, Timestamp, VolumeName};
 
@@ -18,6 +18,8 @@ const WORTHWHILE_SHARE: u64 = 4;
 pub struct Horizon {
     /// Commits older than this may go. Each volume's state at that time stays.
     pub before: Option<Timestamp>,
+    /// The retention from which that follows.
+    pub keep: Duration,
     /// Cursors. The state at each, and all later commits, stay whatever their age.
     pub keep_after: BTreeMap<VolumeName, Lsn>,
 }
@@ -55,6 +57,30 @@ impl Horizon {
 }
 
 impl History {
+    /// The horizon's time, or that of an earlier segment that the bucket has not held for the retention.
+    /// `store_time` is a past time by the bucket's clock.
+    ///
+    /// A segment is younger than its commits. So these never go early, however wrong the clock that
+    /// dated them or the one that gave the horizon.
+    pub async fn confirm(
+        &self,
+        shard: &ShardHistory,
+        horizon: &Horizon,
+        store_time: Timestamp,
+    ) -> Result<Option<Timestamp>> {
+        let is_due = |segment: &&Segment| Some(segment.time) < horizon.before;
+        // The commits in a trimmed segment have passed this test.
+        for segment in shard.segments.iter().take_while(is_due).filter(|it| it.trim.is_none()) {
+            let object = segment.id();
+            let stored = self.store().modified(&object.key()).await?;
+            let age = store_time.0.saturating_sub(stored.ok_or_else(|| object.missing())?.0);
+            if Duration::from_micros(age) <= horizon.keep {
+                return Ok(Some(segment.time));
+            }
+        }
+        Ok(horizon.before)
+    }
+
     /// The volumes whose oldest LSN an edit of `shard` raises, each with the new one.
     pub async fn expiring(
         &self,

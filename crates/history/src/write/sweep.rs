@@ -7,7 +7,7 @@ use futures::future::try_join;
 
 use super::few_at_once;
 use crate::format::{Layout, ObjectId, Role};
-use crate::{History, ShardHistory};
+use crate::{History, Reach, ShardHistory};
 
 impl History {
     /// Lists the shard's folder, and deletes the objects of tenures before `tenure` that neither
@@ -15,12 +15,16 @@ impl History {
     ///
     /// `history` must be durable, and `uncompacted` must have the upload of every commit after it.
     /// An earlier tenure can add nothing more, so the call is safe however late it runs.
+    ///
+    /// `inherited` is how far the volumes had come when `tenure` began. A leftover with a later
+    /// commit is damage, and then nothing is deleted.
     pub async fn sweep(
         &self,
         shard: Shard,
         tenure: Tenure,
         history: &ShardHistory,
         uncompacted: &[Bulk],
+        inherited: &Reach,
     ) -> Result<()> {
         let listed = self.store().list(&ObjectId::folder(shard)).await?;
         let objects = listed.iter().filter_map(|object| ObjectId::parse(shard, &object.key));
@@ -35,6 +39,7 @@ impl History {
         for object in self.objects(history).await? {
             garbage.remove(&object);
         }
+        self.check_leftovers(&garbage, inherited).await?;
         self.delete(&Vec::from_iter(garbage)).await
     }
 

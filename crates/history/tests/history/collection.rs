@@ -56,7 +56,7 @@ async fn a_sweep_that_runs_tenures_late_deletes_nothing_in_use() {
         world.trade(3, 10, 4).await;
         world.take_over();
         // It may find its own segments gone, and then gives up.
-        let _ = sleeper.sweep(world.shard, tenure, &state, upload.as_slice()).await;
+        let _ = sleeper.sweep(world.shard, tenure, &state, upload.as_slice(), &world.reach()).await;
         world.assert_verifies().await;
     }
 }
@@ -80,7 +80,11 @@ async fn a_sweep_spares_a_quarantine_and_the_uploads_of_its_commits() {
     assert!(listed.iter().filter(|key| key.ends_with(".quarantine")).count() > 1);
 
     world.take_over();
-    world.history.sweep(world.shard, world.tenure, &world.state, &[]).await.unwrap();
+    world
+        .history
+        .sweep(world.shard, world.tenure, &world.state, &[], &world.reach())
+        .await
+        .unwrap();
     assert_eq!(world.keys().await, listed);
     let kept = world.history.quarantined(&world.state).await.unwrap();
     assert!(kept.into_iter().map(|(_, commit)| commit).eq(commits));

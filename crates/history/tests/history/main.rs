@@ -4,6 +4,7 @@ mod bucket;
 mod collection;
 mod damage;
 mod decoders;
+mod leftovers;
 mod model;
 mod random;
 mod requests;

@@ -160,7 +160,17 @@ impl World {
     pub async fn sweep(&self) {
         let waiting = self.volumes.values().flat_map(|volume| &volume.commits[volume.flushed..]);
         let uploads: Vec<_> = waiting.filter_map(|commit| commit.changes.bulk().cloned()).collect();
-        sendable(self.history.sweep(self.shard, self.tenure, &self.state, &uploads)).await.unwrap();
+        let (shard, tenure, reach) = (self.shard, self.tenure, self.reach());
+        sendable(self.history.sweep(shard, tenure, &self.state, &uploads, &reach)).await.unwrap();
+    }
+
+    /// All commits that have been made.
+    pub fn reach(&self) -> fencepost_history::Reach {
+        let mut reach = fencepost_history::Reach::default();
+        for (name, volume) in &self.volumes {
+            volume.commits.iter().for_each(|commit| reach.add(&(name.clone(), commit.clone())));
+        }
+        reach
     }
 
     pub async fn keys(&self) -> Vec<String> {

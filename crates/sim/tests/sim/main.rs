@@ -1,7 +1,9 @@
 //! Seeded runs, and hard cases told as scripts. Times are virtual, so they can be asserted.
 
 mod addresses;
+mod ailing;
 mod bounds;
+mod clocks;
 mod compaction;
 mod crowds;
 mod damage;
@@ -18,6 +20,7 @@ mod peeks;
 mod planted;
 mod recovery;
 mod relays;
+mod removals;
 mod resends;
 mod retention;
 mod seeds;

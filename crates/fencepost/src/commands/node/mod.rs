@@ -16,7 +16,7 @@ use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::access::{Gate, Keys, Tokens};
-use fencepost_node::{Parts, PeerNetwork, Server};
+use fencepost_node::{Membership, Parts, PeerNetwork, Server};
 use futures::future::try_join;
 
 pub use options::Args;
@@ -63,25 +63,37 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let store = args.store.open()?;
     let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
+    let membership = Membership::new(store.clone());
     let (identity, tokens) = tokio::select! {
-        joined = join(&store) => joined?,
+        joined = join(&store, &membership) => joined?,
         () = &mut stop => return Ok(()),
     };
     let (keys, address) = (Keys::new(&identity), args.address(server.address()));
     let tls = args.tls(&keys)?;
+    tokio::spawn(store.clone().follow_clock());
     tokio::spawn(hangups.reload(tls.clone()));
-    let network = Arc::new(PeerNetwork::new(address.clone(), keys.clone(), tls.clone()));
+    let network = PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
+    let network = Arc::new(network);
     let engine = Engine::start(config(&args, &memory, &address, &identity), store.clone(), network);
     let (service, peer) = (engine.clone(), engine.clone());
     let gate = Arc::new(Gate::new(store.clone(), tokens, args.is_guarded()));
     first_token::remember(&args.cache_dir, &identity, &gate);
-    server.open(Parts { service, peer, store, address, keys, tls, gate });
+    server.open(Parts {
+        service,
+        peer,
+        store,
+        address,
+        keys,
+        tls,
+        gate,
+        membership: membership.clone(),
+    });
     let scheme = if args.demands_tls() { "https" } else { "http" };
     tracing::info!("serving {} at {scheme}://{}", args.store.store, server.address());
     stop.await;
     tracing::info!("stopping: handing lanes over and finishing the requests in flight");
     engine.stop().await;
-    server.stop().await;
+    tokio::join!(server.stop(), membership.leave());
     Ok(())
 }
 
@@ -111,7 +123,7 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
 
 /// Waits for the store, however long it is away. It gives up on one that is unfit or too new, or
 /// that refuses this node's keys. Also reads what it says about tokens.
-async fn join(store: &Store) -> anyhow::Result<(Identity, Tokens)> {
+async fn join(store: &Store, membership: &Membership) -> anyhow::Result<(Identity, Tokens)> {
     let (manifest, mut wait) = (Manifest::key(Lane::FIRST), RETRY_WAIT);
     loop {
         let settle = try_join(Identity::establish(store), Tokens::read(store));
@@ -119,10 +131,16 @@ async fn join(store: &Store) -> anyhow::Result<(Identity, Tokens)> {
             tokio::join!(check_format(store, &manifest), prove_conditions(store), settle);
         let errors = [format.as_ref().err(), trial.as_ref().err(), settled.as_ref().err()];
         // An error that waiting cannot cure counts before one that it can.
-        match errors.into_iter().flatten().min_by_key(|error| error.is_transient()) {
+        let error = errors.into_iter().flatten().min_by_key(|error| error.is_transient()).cloned();
+        // The mark comes last, so that a node which exits here leaves none.
+        let error = match error {
+            None => try_join(membership.enter(), store.read_clock()).await.err(),
+            error => error,
+        };
+        match error {
             None => return Ok(settled?),
             Some(Error::Unavailable(cause)) => tracing::warn!("waiting for the store: {cause}"),
-            Some(error) => return Err(error.clone().into()),
+            Some(error) => return Err(error.into()),
         }
         tokio::time::sleep(wait + store.host().jitter(wait)).await;
         wait = RETRY_WAIT_MAX.min(wait * 2);

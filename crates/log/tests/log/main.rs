@@ -1,5 +1,7 @@
 //! Taking a lane from states planted in a bucket, and reading damaged objects.
 
+mod audit;
+
 use std::{fmt::Debug, ops::RangeInclusive, sync::Arc};
 
 use fencepost_bucket::envelope::{FORMAT_VERSION, Stored, checksum};

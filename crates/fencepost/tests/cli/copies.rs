@@ -1,0 +1,192 @@
+//! Copies of a bucket, and buckets that are put together from objects of different times.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use fencepost_bucket::Condition;
+use fencepost_cluster::Disk;
+
+use super::{waiting::eventually, *};
+
+const VERIFY: &str = "fencepost verify --store $STORE";
+const MANIFEST: &str = "lanes/00/manifest";
+
+type Objects = BTreeMap<String, Bytes>;
+
+impl Shell {
+    async fn objects(&self) -> Objects {
+        let (store, mut objects) = (self.store(), Objects::new());
+        for listed in store.list("").await.unwrap() {
+            let found = store.get(&listed.key).await.unwrap();
+            objects.extend(found.map(|object| (listed.key, object.bytes)));
+        }
+        objects
+    }
+
+    /// Writes as a copying tool does, which deletes nothing.
+    async fn overwrite(&self, objects: &Objects) {
+        let store = self.store();
+        for (key, bytes) in objects {
+            let found = store.get(key).await.unwrap();
+            let condition = found.map_or(Condition::Absent, |found| Condition::Is(found.version));
+            store.put(key, bytes.clone(), condition).await.unwrap();
+        }
+    }
+
+    async fn remove(&self, prefix: &str) {
+        let keys = self.objects().await.into_keys().filter(|key| key.starts_with(prefix));
+        self.store().delete(&Vec::from_iter(keys)).await.unwrap();
+    }
+
+    fn sell(&self, times: usize) {
+        self.ok(&"printf sold | fencepost write shop 0 - --offset 0\n".repeat(times));
+    }
+
+    fn head(&self) -> u64 {
+        self.json("fencepost head shop")[0]["head"].as_u64().unwrap()
+    }
+
+    async fn restart(&mut self) {
+        self.cluster.restart_all(Disk::Empty).await.unwrap();
+    }
+
+    /// `verify` and a node both name `cause`, and the node leaves the lanes and shards as they are.
+    async fn is_refused(&mut self, cause: &str) {
+        let data = |objects: Objects| {
+            let is_data = |key: &String| key.starts_with("lanes/") || key.starts_with("shards/");
+            Objects::from_iter(objects.into_iter().filter(|(key, _)| is_data(key)))
+        };
+        let before = data(self.objects().await);
+        assert!(self.fails(VERIFY, cause).contains("do not put back an older manifest alone"));
+        self.restart().await;
+        self.fails("fencepost head shop", cause);
+        self.cluster.stop_nodes().await;
+        assert!(data(self.objects().await) == before, "the node has changed the bucket");
+    }
+}
+
+#[tokio::test]
+async fn a_node_on_a_copy_stays_apart_from_the_original() {
+    let original = Shell::new().await;
+    original.sell(1);
+    let mut copy = Shell::at(Cluster::start_store(Options::new(BINARY, 0)).await.unwrap());
+    copy.overwrite(&original.objects().await).await;
+    original.sell(2);
+    copy.cluster.spawn_node(&[]).unwrap();
+    copy.cluster.wait_for_all().await.unwrap();
+
+    assert_eq!(copy.head(), 1);
+    copy.sell(1);
+    assert_eq!([original.head(), copy.head()], [3, 2]);
+    assert!(copy.cluster.node(0).process().log().contains("different copies of one store"));
+    original.cluster.stop_nodes().await;
+    assert!(original.objects().await.keys().all(|key| !key.starts_with("nodes/")));
+}
+
+#[tokio::test]
+async fn an_older_manifest_is_refused_until_the_last_one_is_back() {
+    let mut shell = Shell::new().await;
+    shell.sell(1);
+    shell.cluster.stop_nodes().await;
+    let manifest = |all: Objects| Objects::from([(MANIFEST.into(), all[MANIFEST].clone())]);
+    let backup = manifest(shell.objects().await);
+    shell.restart().await;
+    shell.sell(2);
+    shell.cluster.stop_nodes().await;
+    let last = manifest(shell.objects().await);
+
+    // As once the slots have been collected.
+    shell.remove("lanes/00/00000002").await;
+    shell.overwrite(&backup).await;
+    shell.is_refused("it has LSN 3 of shop, but the manifests lead only to LSN 1").await;
+    shell.overwrite(&last).await;
+    shell.ok(VERIFY);
+    shell.restart().await;
+    assert_eq!(shell.head(), 3);
+}
+
+#[tokio::test]
+async fn segments_without_lanes_are_not_taken_for_a_new_cluster() {
+    let mut shell = Shell::new().await;
+    shell.sell(1);
+    shell.cluster.stop_nodes().await;
+    shell.remove("lanes/").await;
+    shell.is_refused("lanes/00/manifest is damaged: it is missing, though there is shards/").await;
+    shell.remove("shards/").await;
+    shell.fails(VERIFY, "lanes/00/manifest is damaged: it is missing");
+}
+
+#[tokio::test]
+async fn a_shard_that_two_lanes_hold_is_refused() {
+    let mut shell = Shell::on(Options::new(BINARY, 2)).await;
+    shell.sell(1);
+    shell.cluster.stop_nodes().await;
+    let copy = shell.objects().await;
+    shell.restart().await;
+    shell.ok("fencepost lanes --store $STORE --min-lanes 2");
+    eventually("a second lane has shards", async || {
+        let lanes = shell.json("fencepost status").remove(0)["lanes"].take();
+        lanes[1]["shards"].as_u64() > Some(0)
+    })
+    .await;
+    shell.cluster.stop_nodes().await;
+    shell.ok(VERIFY);
+
+    shell.remove("lanes/00/").await;
+    shell.overwrite(&copy).await;
+    shell.is_refused("lanes/01/manifest has a later claim").await;
+    shell.remove("").await;
+    shell.overwrite(&copy).await;
+    shell.ok(VERIFY);
+}
+
+#[tokio::test]
+async fn a_missing_identity_is_not_replaced() {
+    let mut shell = Shell::new().await;
+    shell.sell(1);
+    shell.cluster.stop_nodes().await;
+    shell.remove("identity").await;
+    shell.fails(VERIFY, "identity is damaged: it is missing");
+    let why = shell.cluster.restart_all(Disk::Old).await.unwrap_err().to_string();
+    assert!(why.contains("it is missing, though there is lanes/"), "{why}");
+    assert!(!shell.objects().await.contains_key("identity"));
+}
+
+#[tokio::test]
+async fn a_stopped_cluster_has_no_commits_only_in_slots() {
+    let mut shell = Shell::new().await;
+    shell.sell(3);
+    shell.cluster.stop_nodes().await;
+    shell.remove("lanes/00/00000001").await;
+    shell.restart().await;
+    assert_eq!(shell.head(), 3);
+}
+
+/// Nothing of the lost history is then left anywhere.
+#[tokio::test]
+#[should_panic(expected = "it goes on unawares")]
+async fn a_consumer_that_is_put_back_with_the_log_is_told() {
+    let mut shell = Shell::new().await;
+    let client = fencepost::Client::new(&shell.cluster.node(0).url()).unwrap();
+    let sell_and_handle = async |shell: &Shell| {
+        shell.sell(1);
+        let client = fencepost::Client::new(&shell.cluster.node(0).url()).unwrap();
+        let cursors = [("shop".parse().unwrap(), client.head("shop").await.unwrap())];
+        client.save_cursors("audit", cursors).await.unwrap();
+        shell.cluster.stop_nodes().await;
+    };
+    sell_and_handle(&shell).await;
+    let copy = shell.objects().await;
+    shell.restart().await;
+    sell_and_handle(&shell).await;
+
+    shell.remove("").await;
+    shell.overwrite(&copy).await;
+    shell.restart().await;
+    shell.ok("printf other | fencepost write shop 0 - --offset 0");
+    let resumed =
+        async { client.follow(fencepost::Follow::new().consumer("audit")).await?.next().await };
+    let resumed = resumed.await;
+    drop(shell);
+    assert!(resumed.is_err(), "it goes on unawares");
+}

@@ -1,0 +1,129 @@
+//! Tells leftovers from the commits that a stale manifest has lost.
+//!
+//! Only durable commits are written to a shard's folder. So whatever a history does not list, it or
+//! its lane's log has the same commits, unless the manifest is older than the folder.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use fencepost_bucket::Listed;
+use fencepost_core::{Error, Head, Lsn, Result, Shard, VolumeCommit, VolumeName};
+
+use crate::format::{Extent, Leaf, ObjectId, QuarantineBlock, Role, frame};
+use crate::write::few_at_once;
+use crate::{History, ShardHistory};
+
+/// How the reason ends for damage that no single object can mend.
+pub const MIXED_TIMES: &str = "so the bucket mixes objects of different times";
+
+/// The highest LSN that each volume is known to have.
+#[derive(Clone, Debug, Default)]
+pub struct Reach(BTreeMap<VolumeName, Lsn>);
+
+impl Reach {
+    /// That of a shard's catalog and its quarantine.
+    pub fn of(catalog: &[(VolumeName, Head)], quarantined: &[(String, VolumeCommit)]) -> Self {
+        let mut reach = Self(catalog.iter().map(|(name, head)| (name.clone(), head.lsn)).collect());
+        quarantined.iter().for_each(|(_, commit)| reach.add(commit));
+        reach
+    }
+
+    /// Takes in one more commit.
+    pub fn add(&mut self, (volume, commit): &VolumeCommit) {
+        let lsn = self.0.entry(volume.clone()).or_default();
+        *lsn = commit.lsn().max(*lsn);
+    }
+}
+
+impl History {
+    /// Lists a shard's folder, for [`History::check_unlisted`].
+    pub async fn list(&self, shard: Shard) -> Result<Vec<Listed>> {
+        self.store().list_soon(&ObjectId::folder(shard)).await
+    }
+
+    /// Fails if one of `listed` has a commit that neither `history` nor the log has, which must have
+    /// been read after the listing. A history that is damaged in itself is left to its readers.
+    pub async fn check_unlisted(
+        &self,
+        shard: Shard,
+        listed: &[Listed],
+        history: &ShardHistory,
+        logged: &[VolumeCommit],
+    ) -> Result<()> {
+        let objects = listed.iter().filter_map(|object| ObjectId::parse(shard, &object.key));
+        let mut unlisted: BTreeSet<_> = objects.filter(has_commits).collect();
+        let parts = history.segments.iter().map(async |of| unless_damaged(self.parts(of).await));
+        for part in few_at_once(parts.collect()).await?.into_iter().flatten().flatten() {
+            unlisted.remove(&part);
+        }
+        if unlisted.is_empty() {
+            return Ok(());
+        }
+        let stored = futures::try_join!(self.catalog(history), self.quarantined(history));
+        let Some((catalog, quarantined)) = unless_damaged(stored)? else { return Ok(()) };
+        let mut reach = Reach::of(&catalog, &quarantined);
+        logged.iter().for_each(|commit| reach.add(commit));
+        self.check_leftovers(&unlisted, &reach).await
+    }
+
+    /// Fails if one of `objects` has a commit beyond `reach`. One that cannot be read shows nothing.
+    pub(crate) async fn check_leftovers(
+        &self,
+        objects: &BTreeSet<ObjectId>,
+        reach: &Reach,
+    ) -> Result<()> {
+        let check = |object: ObjectId| async move {
+            for (volume, lsn) in unless_damaged(self.lsns_in(object).await)?.unwrap_or_default() {
+                let head = reach.0.get(&volume).copied().unwrap_or_default();
+                if lsn > head {
+                    return Err(object.damaged(format!(
+                        "it has LSN {lsn} of {volume}, but the manifests lead only to LSN {head}, \
+                         {MIXED_TIMES}"
+                    )));
+                }
+            }
+            Ok(())
+        };
+        let checks = objects.iter().copied().filter(has_commits).map(check);
+        few_at_once(checks.collect()).await.map(drop)
+    }
+
+    /// The LSNs at which an object's blocks end.
+    async fn lsns_in(&self, object: ObjectId) -> Result<Vec<(VolumeName, Lsn)>> {
+        let (at, bytes) = self.first_frame(object).await?;
+        if object.role == Role::Quarantine {
+            let QuarantineBlock(commits) = frame::open(at, &bytes)?;
+            return Ok(commits
+                .into_iter()
+                .map(|(volume, commit)| (volume, commit.lsn()))
+                .collect());
+        }
+        let runs = frame::open::<Leaf>(at, &bytes)?.runs.into_iter();
+        let ends = runs.filter_map(|run| {
+            Some((run.volume, run.blocks.iter().map(|entry| entry.about.last.lsn).max()?))
+        });
+        Ok(ends.collect())
+    }
+
+    async fn first_frame(&self, object: ObjectId) -> Result<(Extent, Bytes)> {
+        let read = |len| async move {
+            let at = Extent::start_of(object).next(len);
+            let bytes = self.store().get_range(&object.key(), at.range()).await?;
+            Result::Ok((at, bytes.ok_or_else(|| object.missing())?))
+        };
+        let (_, header) = read(frame::HEADER_BYTES as u32).await?;
+        read(frame::size(&header).unwrap_or_default()).await
+    }
+}
+
+/// An upload has only writes, and may never have been committed.
+fn has_commits(object: &ObjectId) -> bool {
+    !matches!(object.role, Role::Upload(_))
+}
+
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Damaged { .. }) => Ok(None),
+        read => read.map(Some),
+    }
+}

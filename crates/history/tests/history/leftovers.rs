@@ -1,0 +1,43 @@
+//! Objects that a history does not list, and uploads that only its older rows refer to.
+
+use fencepost_bucket::{Bucket, Condition};
+use fencepost_core::{Error, Resize, Timestamp};
+use fencepost_history::Tuning;
+
+use crate::world::World;
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_deletes_nothing_if_a_leftover_is_ahead_of_what_its_tenure_found() {
+    let mut world = World::new(4, 1, Tuning::default());
+    world.trade(1, 5, 4).await;
+    let inherited = world.reach();
+    world.commit(0, Vec::new(), Resize::Fit);
+    world.start_flush().await;
+    world.take_over();
+    // The new tenure has given that LSN out again.
+    world.flush().await;
+    let keys = world.keys().await;
+    let swept = world.history.sweep(world.shard, world.tenure, &world.state, &[], &inherited).await;
+    assert!(swept.unwrap_err().to_string().contains("the manifests lead only to LSN"));
+    assert_eq!(world.keys().await, keys);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_finds_an_expired_commits_upload_that_ends_early_at_a_frame() {
+    let mut world = World::new(5, 1, Tuning::default());
+    let writes = (0..200).map(|page| world.whole(page)).collect();
+    world.commit_uploaded(0, writes).await;
+    world.horizon.before = Some(Timestamp(u64::MAX));
+    world.compact().await;
+    world.assert_verifies().await;
+
+    let key = world.keys().await.into_iter().find(|key| key.contains("upload")).unwrap();
+    let whole = world.store.get(&key).await.unwrap().unwrap();
+    let first_frame = u32::from_le_bytes(whole.bytes[3..7].try_into().unwrap()) as usize;
+    let short = whole.bytes.slice(..first_frame);
+    world.bucket.objects.put(&key, short, Condition::Is(whole.version)).await.unwrap();
+    assert_eq!(
+        world.cold().verify(&world.state).await,
+        Err(Error::damaged(key, "it is cut short"))
+    );
+}

@@ -1,0 +1,174 @@
+//! Checks that the bucket holds nothing later than its manifests lead to.
+//!
+//! A manifest that was put back alone, or a copy that is partial or mixed with another, is whole in
+//! every object. A node that trusted it would give LSNs out again, and delete the commits that had
+//! them. What shows it is the rest of the bucket: other lanes' claims, slots, and segments.
+//!
+//! Nodes may be at work meanwhile. So everything is listed before the log is walked, and a verdict
+//! counts only if the lane's manifest is still the same afterwards.
+
+use std::collections::BTreeMap;
+
+use fencepost_bucket::{Listed, Store, any_data};
+use fencepost_core::{Error, Lane, Result, Shard, VolumeCommit};
+use fencepost_history::{History, MIXED_TIMES, ShardHistory};
+use futures::future::{try_join, try_join_all};
+
+use crate::{Epoch, Manifest, Position, Slot, walk::Walk};
+
+/// What the bucket holds beside one lane's manifest and log.
+pub(crate) struct Audit<'a> {
+    store: &'a Store,
+    history: &'a History,
+    lanes: Vec<Listed>,
+    /// A lane whose manifest is damaged fails by itself, and is left out.
+    manifests: Vec<Manifest>,
+    shards: BTreeMap<Shard, Vec<Listed>>,
+}
+
+impl<'a> Audit<'a> {
+    /// Only the segments of `shards` will be checked.
+    pub async fn begin(store: &'a Store, history: &'a History, shards: Vec<Shard>) -> Result<Self> {
+        let lanes = async {
+            let listed = store.list_soon("lanes/").await?;
+            let has_manifest = |lane: &Lane| {
+                listed.binary_search_by(|object| object.key.cmp(&Manifest::key(*lane))).is_ok()
+            };
+            let load = |lane| async move {
+                match Manifest::load(store, lane).await {
+                    Err(Error::Damaged { .. }) => Ok(None),
+                    loaded => loaded.map(Some),
+                }
+            };
+            let manifests = try_join_all(Lane::all().filter(has_manifest).map(load)).await?;
+            Ok((listed, manifests.into_iter().flatten().collect()))
+        };
+        let list = |shard| async move { Result::Ok((shard, history.list(shard).await?)) };
+        let ((lanes, manifests), shards) =
+            try_join(lanes, try_join_all(shards.into_iter().map(list))).await?;
+        Ok(Self { store, history, lanes, manifests, shards: shards.into_iter().collect() })
+    }
+
+    /// `manifest` was read before the audit began, and `walk` has gone from it to the log's end since.
+    pub async fn check(&self, manifest: &Manifest, walk: &Walk) -> Result<()> {
+        let verdict = async {
+            self.check_stored(manifest).await?;
+            let shards = self.check_claims(manifest)?;
+            try_join(self.check_log(walk), self.check_segments(shards, walk)).await.map(drop)
+        };
+        match verdict.await {
+            Err(Error::Damaged { .. })
+                if Manifest::load(self.store, manifest.lane).await? != *manifest =>
+            {
+                Ok(())
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// A lane's manifest is its first object, and the first lane's comes before all data.
+    async fn check_stored(&self, manifest: &Manifest) -> Result<()> {
+        let later = match manifest.lane {
+            _ if manifest.is_stored() => None,
+            Lane::FIRST => any_data(self.store).await?,
+            lane => self.epochs(lane).next().map(|(_, key)| key.into()),
+        };
+        later.map_or(Ok(()), |key| {
+            let reason = format!("it is missing, though there is {key}");
+            Err(Error::damaged(Manifest::key(manifest.lane), reason))
+        })
+    }
+
+    /// Gives the shards that the lane carries or has been given. No other claim may outrank those.
+    fn check_claims<'b>(&'b self, own: &'b Manifest) -> Result<Vec<(Shard, &'b ShardHistory)>> {
+        let (lane, mut shards) = (own.lane, Vec::new());
+        let damaged =
+            |reason| Error::damaged(Manifest::key(lane), format!("{reason}, {MIXED_TIMES}"));
+        for shard in Shard::all() {
+            let all = self.manifests.iter().filter(|other| other.lane != lane).chain([own]);
+            let claims = all.filter_map(|of| Some((of.lane, of.shards.get(&shard)?)));
+            let for_lane = claims.clone().filter(|(_, claim)| claim.lane == lane);
+            let Some((source, best)) =
+                for_lane.max_by_key(|(of, claim)| (claim.moves, *of == lane))
+            else {
+                continue;
+            };
+            if own.shards.get(&shard).is_some_and(|given_on| given_on.moves > best.moves) {
+                continue;
+            }
+            let mut rivals = claims.filter(|(_, it)| it.lane != lane && it.moves >= best.moves);
+            if let Some((rival, _)) = rivals.next() {
+                let rival = Manifest::key(rival);
+                return Err(damaged(format!("{rival} has a later claim to its shard {shard}")));
+            }
+            let Some(history) = &best.history else {
+                let giver = Manifest::key(source);
+                return Err(damaged(format!("it lacks shard {shard}, which {giver} has given it")));
+            };
+            shards.push((shard, &**history));
+        }
+        Ok(shards)
+    }
+
+    /// From the floor on, each epoch lies on the walk's path, and has no commits past its end.
+    async fn check_log(&self, walk: &Walk) -> Result<()> {
+        let Manifest { lane, floor, .. } = walk.manifest;
+        let ends = Vec::from_iter(walk.fences().map(|(at, _)| at).chain([walk.next]));
+        let is_stray = |epoch: Epoch| {
+            epoch.number >= floor.epoch.number && ends.iter().all(|end| end.epoch != epoch)
+        };
+        if let Some((epoch, _)) = self.epochs(lane).find(|(epoch, _)| is_stray(*epoch)) {
+            let reason = format!("it does not lead to {}, {MIXED_TIMES}", epoch.folder(lane));
+            return Err(Error::damaged(Manifest::key(lane), reason));
+        }
+        let checks = ends.iter().map(|end| check_end(self.store, lane, *end, &self.lanes));
+        let unreadable = try_join_all(Vec::from_iter(checks)).await?.pop().flatten();
+        // Past the fences that ended an epoch, it does not matter what a slot holds.
+        unreadable.map_or(Ok(()), Err)
+    }
+
+    async fn check_segments(&self, shards: Vec<(Shard, &ShardHistory)>, walk: &Walk) -> Result<()> {
+        let mut logged = BTreeMap::<Shard, Vec<VolumeCommit>>::new();
+        for (_, commit) in walk.commits() {
+            logged.entry(commit.0.shard()).or_default().push(commit.clone());
+        }
+        let checks = shards.into_iter().filter_map(|(shard, history)| {
+            let logged = logged.get(&shard).map_or(&[][..], Vec::as_slice);
+            Some(self.history.check_unlisted(shard, self.shards.get(&shard)?, history, logged))
+        });
+        try_join_all(Vec::from_iter(checks)).await.map(drop)
+    }
+
+    /// The keys in a lane's epochs, each with its epoch.
+    fn epochs(&self, lane: Lane) -> impl Iterator<Item = (Epoch, &str)> {
+        let folder = format!("lanes/{lane}/");
+        // An empty object is some tool's marker of a folder.
+        self.lanes.iter().filter(|object| object.size_bytes > 0).filter_map(move |object| {
+            let (name, _) = object.key.strip_prefix(&folder)?.split_once('/')?;
+            Some((Epoch::parse(name)?, object.key.as_str()))
+        })
+    }
+}
+
+/// Fails if one of `listed` shows that an epoch did not end at `end`. A walk looks only a little
+/// past a missing slot. Gives the damage of a slot there that cannot be read, if there is one.
+pub(crate) async fn check_end(
+    store: &Store,
+    lane: Lane,
+    end: Position,
+    listed: &[Listed],
+) -> Result<Option<Error>> {
+    let folder = end.epoch.folder(lane);
+    let numbers = listed.iter().filter_map(|object| object.key.strip_prefix(&folder)?.parse().ok());
+    let check = |number| async move {
+        match Slot::load(store, lane, end.epoch.slot(number)).await {
+            Ok(Some(later)) if later.calls_durable(end.slot) => {
+                Err(Error::damaged(end.key(lane), "it is missing"))
+            }
+            Err(damage @ Error::Damaged { .. }) => Ok(Some(damage)),
+            loaded => loaded.map(|_| None),
+        }
+    };
+    let checks = Vec::from_iter(numbers.filter(|number: &u64| *number > end.slot).map(check));
+    Ok(try_join_all(checks).await?.into_iter().flatten().next())
+}

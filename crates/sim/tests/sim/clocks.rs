@@ -1,0 +1,90 @@
+//! Retention drops nothing that is younger than the setting, whatever a node's clock says.
+
+use std::time::Duration;
+
+use fencepost_consumers::set_retention;
+use fencepost_core::Lsn;
+use fencepost_service::Service;
+use fencepost_sim::world::{Kind, ms};
+use fencepost_sim::{Clients, Setup, compact_briskly, sale, script};
+use tokio::time::sleep;
+
+use crate::stage::*;
+
+const HOUR_US: i64 = 3_600_000_000;
+const KEEP: Duration = Duration::from_secs(60);
+
+fn one_node() -> Setup {
+    Setup::nodes(1).configured(|_, config| {
+        compact_briskly(config);
+        config.tuning.retention_gap = ms(1000);
+    })
+}
+
+async fn commit_five(clients: &Clients) {
+    let node = clients.cluster.node(0);
+    for base in 0..5 {
+        let commit = node.engine.commit(sale(&"ledger".parse().unwrap(), Lsn(base)));
+        node.wait(commit).await.unwrap().unwrap();
+    }
+}
+
+/// Whether the bucket still has the first of those.
+async fn is_kept(clients: &Clients) -> bool {
+    clients.cluster.restart_cold().await;
+    let (node, ledger) = (clients.cluster.node(0), "ledger".parse().unwrap());
+    node.wait(node.engine.commits(&ledger, Lsn(0), 1)).await.unwrap().is_ok()
+}
+
+fn outlives_a_wrong_clock(at_commit_us: i64, afterwards_us: i64) {
+    script(one_node, async move |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        set_retention(&cluster.operator(), Some(KEEP)).await.unwrap();
+        cluster.process(0).skew_clock(at_commit_us);
+        commit_five(&clients).await;
+        cluster.process(0).skew_clock(afterwards_us);
+        sleep(KEEP / 2).await;
+        assert!(is_kept(&clients).await);
+        sleep(KEEP).await;
+        assert!(!is_kept(&clients).await);
+    });
+}
+
+#[test]
+fn a_clock_that_is_ahead_drops_nothing_early() {
+    outlives_a_wrong_clock(0, HOUR_US);
+}
+
+#[test]
+fn commits_from_a_clock_that_was_behind_do_not_go_early() {
+    outlives_a_wrong_clock(-HOUR_US, 0);
+}
+
+#[test]
+fn a_longer_retention_stops_a_pass_that_is_writing_or_concluding() {
+    for (folder, puts_before) in [(SEGMENTS, 0), ("expiry/", 1)] {
+        script(one_node, async move |clients| {
+            let cluster = &clients.cluster;
+            cluster.start_all().await;
+            commit_five(&clients).await;
+            sleep(ms(30_000)).await;
+            let hold = move |token: &tokio_util::sync::CancellationToken, before| {
+                (before >= puts_before).then(|| fencepost_sim::world::Fate::Held(token.clone()))
+            };
+            let trap = Trap::new(
+                cluster,
+                move |put| put.node == 0 && put.kind == Kind::Put && put.key.starts_with(folder),
+                hold,
+            );
+            set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
+            while trap.keys().len() <= puts_before {
+                sleep(ms(1)).await;
+            }
+            set_retention(&cluster.operator(), Some(KEEP * 60)).await.unwrap();
+            trap.release().await;
+            sleep(ms(10_000)).await;
+            assert!(is_kept(&clients).await);
+        });
+    }
+}

@@ -1,0 +1,85 @@
+//! Someone takes the newest objects of a lane away, or puts an older manifest in its place.
+
+use std::rc::Rc;
+
+use fencepost_core::{Error, Lane, Lsn, Result, VolumeName};
+use fencepost_log::Manifest;
+use fencepost_service::{At, Service};
+use fencepost_sim::world::ms;
+use fencepost_sim::{Clients, sale, script};
+use tokio::time::sleep;
+
+use crate::stage::*;
+
+fn ledger() -> VolumeName {
+    "ledger".parse().unwrap()
+}
+
+async fn head(clients: &Clients, node: usize) -> Result<Lsn> {
+    let node = clients.cluster.node(node);
+    node.wait(node.engine.head(&ledger(), At::Head)).await.unwrap().map(|head| head.lsn)
+}
+
+/// Makes two commits, kills the sequencer and removes the second's slots. Gives a node that saw both.
+async fn lose_the_newest_slots(clients: &Rc<Clients>) -> usize {
+    let (cluster, (old, others)) = (&clients.cluster, open_shop(clients).await);
+    let node = cluster.node(others[0]);
+    node.wait(node.engine.commit(sale(&ledger(), Lsn(0)))).await.unwrap().unwrap();
+    sleep(ms(15_000)).await;
+    let older = cluster.store.keys("lanes/");
+    node.wait(node.engine.commit(sale(&ledger(), Lsn(1)))).await.unwrap().unwrap();
+    node.wait(node.engine.read(&ledger(), At::Head, &[0])).await.unwrap().unwrap();
+    cluster.process(old).pause();
+    for key in cluster.store.keys("lanes/").iter().filter(|key| !older.contains(key)) {
+        cluster.store.tamper(key, None);
+    }
+    cluster.kill(old);
+    others[0]
+}
+
+#[test]
+fn a_node_that_saw_the_removed_commits_has_their_shard_refused() {
+    script(three_nodes, async |clients| {
+        let witness = lose_the_newest_slots(&clients).await;
+        sleep(ms(5000)).await;
+        let answer = head(&clients, witness).await;
+        assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+    });
+}
+
+/// The bucket is then the same, byte for byte, as one to which the commit never came.
+#[test]
+#[should_panic(expected = "a shorter history passes for whole")]
+fn removed_slots_are_noticed_although_no_node_outlives_them() {
+    script(three_nodes, async |clients| {
+        let node = lose_the_newest_slots(&clients).await;
+        clients.cluster.restart_cold().await;
+        assert!(head(&clients, node).await != Ok(Lsn(1)), "a shorter history passes for whole");
+    });
+}
+
+#[test]
+fn nodes_call_a_manifest_damaged_that_is_older_than_an_epoch_they_have_seen() {
+    script(three_nodes, async |clients| {
+        let (cluster, (first, _)) = (&clients.cluster, open_shop(&clients).await);
+        let key = Manifest::key(Lane::FIRST);
+        let older = cluster.store.read(&key);
+        cluster.stop(first).await;
+        sleep(ms(5000)).await;
+        let second = sequencer(cluster).await;
+        let last = cluster.store.read(&key);
+        cluster.store.tamper(&key, older);
+        cluster.kill(second);
+        sleep(ms(5000)).await;
+
+        let node = cluster.numbers().find(|node| ![first, second].contains(node)).unwrap();
+        let answer = head(&clients, node).await;
+        assert!(
+            matches!(&answer, Err(Error::Damaged { object, .. }) if *object == key),
+            "{answer:?}"
+        );
+        cluster.store.tamper(&key, last);
+        sleep(ms(10_000)).await;
+        sell(&clients, node).await;
+    });
+}
