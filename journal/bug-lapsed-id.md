@@ -12,10 +12,13 @@ stores the id under a unique key, which is safe at any age.
 | where | why not |
 |---|---|
 | In all retained history | Retention deletes it. And a node read 95,000 small commits in 0.38 s: a shop with 4 sales a second has a hundred times that in a month, to be read at each change of home, with some 60 bytes of memory for each. |
+| In the last 100,000 commits, whatever their age | It only moves the edge. And 700 such shops on a node would need 5 GB, where ids have 256 MiB at most, so each sale would read them again. |
 | In a hidden table of the volume | At some 50 bytes each, the ids of that shop fill a volume's 2 GiB in four months. |
 | In an index in the bucket | It could work. It is a new stored structure with its own compaction, backup and check, must be written before retention may act, and costs each sale reads from the bucket. It was not built. |
 
-These are estimates. Refusing ids whose age is unknown would refuse every new sale.
+These are estimates, and none of the four was tried in code. Refusing ids whose age is unknown would refuse every new sale.
+
+On a real node whose clock was set 12 minutes ahead, the release sold twice and the fix did not.
 
 **Tests.** `a_clock_that_jumps_ahead_lapses_no_id` and those in `ids/window.rs`. `test_a_sale_applies_once_however_late_it_is_sent_again` is expected to fail.
 

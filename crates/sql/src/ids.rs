@@ -181,7 +181,9 @@ impl Index {
 
     /// Adds the ids of later commits, and drops those that are then too old.
     fn extend(&mut self, commits: impl IntoIterator<Item = Seen>) {
-        for Seen { head, key } in commits {
+        // A turn's durable state may be behind what another look has brought.
+        let known = self.through.lsn;
+        for Seen { head, key } in commits.into_iter().filter(|seen| seen.head.lsn > known) {
             self.clock += window::gap(&self.through, &head);
             self.through = head;
             let is_old = |old: &mut Entry| {
@@ -253,6 +255,14 @@ mod tests {
         save(index, "a", 1..=1, 100);
         save(index, "b", 2..=2, 86_400_000);
         assert_eq!(save(index, "c", 3..=5000, 100), Some(Lsn(1)));
+    }
+
+    #[test]
+    fn commits_that_come_twice_age_an_id_once() {
+        let index = &mut Index::default();
+        save(index, "a", 1..=1, 100);
+        save(index, "b", 2..=4000, 100);
+        assert_eq!(save(index, "b", 2..=4000, 100), Some(Lsn(1)));
     }
 
     #[test]
