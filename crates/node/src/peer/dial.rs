@@ -66,8 +66,13 @@ impl PeerNetwork {
     ) -> Result<Bytes, Unanswered> {
         let request = || (self.request(route, address), question.clone().into());
         let (sender, response) = self.exchange(address, self.reuse(address), request).await?;
-        if response.status() != StatusCode::OK {
-            return Err(Unanswered::NotSent(self.refusal(address, response).await));
+        let status = response.status();
+        if status != StatusCode::OK {
+            // A proxy may answer in the place of a node that has acted. It gives 408 and 499 too
+            // when a connection times out or ends.
+            let is_unread = status.is_client_error() && ![408, 499].contains(&status.as_u16());
+            let why = self.refusal(address, response).await;
+            return Err(if is_unread { Unanswered::NotSent(why) } else { Unanswered::Sent(why) });
         }
         let answer = read(response).await.map_err(Unanswered::Sent)?;
         self.keep(address, sender);
