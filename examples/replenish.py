@@ -32,7 +32,7 @@ def order(shop: str, lsn: int, item: fencepost.Value) -> bool:
                 return db.execute(insert, [lsn, item]).rowcount == 1
         except sqlite3.OperationalError as error:
             # A node failed during the transaction, and nothing was saved.
-            if error.sqlite_errorname != "SQLITE_BUSY_SNAPSHOT":
+            if not str(error).startswith("database is locked"):
                 raise
 
 

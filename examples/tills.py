@@ -36,7 +36,7 @@ def sell(db: sqlite3.Connection, till: int, item: str) -> bool:
             return bool(taken)
         except sqlite3.OperationalError as error:
             # A node failed during the transaction, and nothing was saved.
-            if error.sqlite_errorname != "SQLITE_BUSY_SNAPSHOT":
+            if not str(error).startswith("database is locked"):
                 raise
 
 

@@ -31,5 +31,5 @@ def test_the_examples_and_the_trap(own_cluster, extension, tmp_path):
 
     forgetful = examples[-1][1].replace("export SQLITE_USE_URI=1", "")
     assert "SQLITE_CANTOPEN" in run("sh", forgetful).stderr
-    run("sh", forgetful.replace("fileMustExist: true", ""))
-    assert [file.name for file in tmp_path.iterdir()] == ["file:shop?vfs=fencepost"]
+    assert "turn URIs on" in run("sh", forgetful.replace("fileMustExist: true", "")).stderr
+    assert not list(tmp_path.iterdir())

@@ -66,6 +66,11 @@ impl Schema {
         !self.is_garbled && !next.is_garbled && self.pages == next.pages
     }
 
+    /// What its pages hold, in their order.
+    pub fn bytes(&self) -> impl Iterator<Item = u8> {
+        self.pages.values().flatten().copied()
+    }
+
     /// The pages that hold it.
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
         self.pages.keys().copied()

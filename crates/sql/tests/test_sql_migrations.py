@@ -33,7 +33,7 @@ def test_a_client_that_closes_its_streams_must_send_one_script(shop, cluster, vo
     with pytest.raises(SqlError, match="FOREIGN_KEYS"):
         script = {"type": "sequence", "sql": f"{OFF}; DROP TABLE notes"}
         shop.send(script, {"type": "close"})
-    db.executescript(";".join([OFF, *REBUILD, ON]))
+    db.cursor().executescript(";".join([OFF, *REBUILD, ON]))
     assert shop.run(SOLD, "SELECT * FROM items, notes", "SELECT name FROM items") == [
         [(1,)],
         [],
@@ -76,3 +76,17 @@ def test_a_stream_keeps_its_settings_when_its_transaction_is_lost(shop):
 def test_a_node_has_the_functions_of_a_usual_build(stream):
     calls = "floor(1.5), ceil(1.5), mod(5, 2), pow(2, 3), sqrt(4), ln(1), median(3), soundex('a')"
     assert stream().run(f"SELECT {calls}") == [[(1, 2, 1, 8, 2, 0, 3, "A000")]]
+
+
+@pytest.mark.parametrize(
+    "runner",
+    [
+        lambda db: db.cursor(),
+        pytest.param(lambda db: db, marks=pytest.mark.xfail(strict=True, reason="libSQL drops it")),
+    ],
+    ids=["cursor", "connection"],
+)
+def test_a_script_that_is_refused_raises_in_python(shop, cluster, volume, runner):
+    db = libsql.connect(f"{cluster.urls[0]}/v1/volumes/{volume}/sql/")
+    with pytest.raises(ValueError, match="FOREIGN_KEYS"):
+        runner(db).executescript(";".join([OFF, *REBUILD]))

@@ -14,12 +14,14 @@ pub struct Fault {
     pub message: String,
     /// Whether applications expect this code, so that standard error need not hear of it.
     pub is_routine: bool,
+    /// Whether the nodes were away or too busy.
+    pub may_pass: bool,
 }
 
 impl Fault {
     pub fn new(code: c_int, message: impl Into<String>) -> Self {
         let is_routine = [sys::SQLITE_BUSY, sys::SQLITE_INTERRUPT].contains(&(code & 0xff));
-        Self { code, message: message.into(), is_routine }
+        Self { code, message: message.into(), is_routine, may_pass: false }
     }
 
     /// Something that a volume cannot do.
@@ -68,7 +70,8 @@ impl From<Error> for Fault {
             ErrorKind::TooLarge(_) => sys::SQLITE_FULL,
             _ => sys::SQLITE_IOERR,
         };
-        Self::new(code, error.to_string())
+        let may_pass = matches!(error.kind(), ErrorKind::Unavailable(_) | ErrorKind::Overloaded(_));
+        Self { may_pass, ..Self::new(code, error.to_string()) }
     }
 }
 

@@ -1,8 +1,6 @@
 //! The ways in which SQLite sees the database header differently from how it is stored.
 
-use std::ops::Range;
-
-use fencepost_client::{Page, PageNo};
+use fencepost_client::{PAGE_BYTES, Page, PageNo};
 use fencepost_dbfile::Schema;
 use fencepost_dbfile::header::{
     self, CHANGE_COUNTER, SCHEMA_COOKIE, number, translate, usable_bytes,
@@ -13,8 +11,7 @@ use crate::{
     state::State,
 };
 
-/// The header's numbers from the schema cookie to the application's id.
-const SETTINGS: Range<usize> = SCHEMA_COOKIE..72;
+pub const DECOY_PAGES: u64 = 2;
 
 /// Whether SQLite wrote `first` to commit. A rollback writes the change counter that was there.
 pub fn is_commit(first: &[u8], before: &State) -> bool {
@@ -22,9 +19,16 @@ pub fn is_commit(first: &[u8], before: &State) -> bool {
     before.first.as_deref().map(counter) != Some(counter(first))
 }
 
-/// Whether `first` is that of a database in which nothing has been made or set.
-pub fn is_blank(first: &[u8]) -> bool {
-    header::page_count(first) == 1 && first[SETTINGS].iter().all(|byte| *byte == 0)
+/// A first page whose cookie and change counter are no real one's. Its database has a second page,
+/// so that a backup cannot take it for the whole.
+pub fn decoy() -> Page {
+    // The magic text, the page size, a rollback journal, no reserved bytes, and the fixed fractions.
+    let mut page = b"SQLite format 3\0\x10\0\x01\x01\0\x40\x20\x20".to_vec();
+    page.resize(PAGE_BYTES, 0);
+    for at in [CHANGE_COUNTER, SCHEMA_COOKIE] {
+        page[at..][..4].fill(0xFF);
+    }
+    page.into()
 }
 
 pub fn other_page_size() -> Fault {
@@ -40,8 +44,12 @@ pub struct Lens {
     shift: u32,
     /// The cookie that SQLite last saw, and the schema that went with it.
     last: Option<(u32, Schema)>,
-    /// SQLite may still have a schema under this cookie or a lower one, from before a deletion.
+    /// SQLite may have a schema under this cookie or a lower one, which it is to drop.
     old_cookie: Option<u32>,
+    /// Whether another's commit has been shown since the last integrity check.
+    has_moved: bool,
+    /// Whether a check is being prepared again.
+    is_renewed: bool,
 }
 
 impl Lens {
@@ -49,6 +57,7 @@ impl Lens {
     pub fn observe(&mut self, state: &State, schema: Schema) {
         if let Some((shown, last)) = &self.last {
             self.raise(state, shown.wrapping_add((!last.survives(&schema)).into()));
+            self.has_moved = true;
         }
         self.accept(state, schema);
     }
@@ -59,7 +68,21 @@ impl Lens {
         self.shift = 0;
     }
 
-    /// Mends what [`Self::start_again`] did, which only a new lock can. Returns whether it had to.
+    /// FTS5 checks its index against what it remembers of it, and forgets that only with the schema.
+    /// Once for each check is enough, and on a busy volume more would never end.
+    pub fn renew_for_check(&mut self, is_checking: impl FnOnce() -> bool) {
+        if !self.has_moved || !is_checking() {
+            return;
+        }
+        if std::mem::take(&mut self.is_renewed) {
+            self.has_moved = false;
+        } else {
+            self.is_renewed = true;
+            self.old_cookie = self.old_cookie.max(self.last.as_ref().map(|(shown, _)| *shown));
+        }
+    }
+
+    /// Makes SQLite drop an old schema, which only a new lock can. Returns whether it had to.
     pub fn pass_old_cookies(&mut self, state: &State) -> bool {
         let Some(old) = self.old_cookie.take() else { return false };
         self.raise(state, old.wrapping_add(1));
@@ -84,6 +107,10 @@ impl Lens {
     /// The pages that held the schema last time.
     pub fn schema_pages(&self) -> impl Iterator<Item = PageNo> {
         self.last.iter().flat_map(|(_, schema)| schema.pages())
+    }
+
+    pub fn schema_bytes(&self) -> impl Iterator<Item = u8> {
+        self.last.iter().flat_map(|(_, schema)| schema.bytes())
     }
 
     fn cookie(&self, state: &State) -> u32 {

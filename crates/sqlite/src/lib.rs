@@ -12,6 +12,7 @@ mod fault;
 mod ffi;
 mod journal;
 mod lens;
+mod note;
 mod options;
 mod patience;
 mod pragma;

@@ -29,9 +29,12 @@ pub struct Options {
 
 impl Options {
     pub fn parse(name: &str, parameters: Vec<(String, String)>) -> Result<Self> {
-        let mut given = Parameters(
-            parameters.into_iter().map(|(key, value)| (key.to_lowercase(), value)).collect(),
-        );
+        // SQLite ignores its own parameters in any other letter case, so those stay unknown.
+        let fold = |(key, value): (String, String)| match key.to_lowercase() {
+            lower if SQLITES_OWN.contains(&lower.as_str()) => (key, value),
+            lower => (lower, value),
+        };
+        let mut given = Parameters(parameters.into_iter().map(fold).collect());
         if !given.0.contains_key("vfs") && !given.0.contains_key("node") {
             return Err(Fault::refused(format!(
                 "write ./{name} for a local file, or file:{name}?vfs=fencepost for a volume"

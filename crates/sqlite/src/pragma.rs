@@ -34,6 +34,13 @@ pub fn exclusive_locking() -> Fault {
     )
 }
 
+pub fn unauthorized() -> Fault {
+    Fault::refused(
+        "an attached volume has to ask for PRAGMA locking_mode, as it would go stale in exclusive \
+         mode; let the connection's authorizer allow that pragma",
+    )
+}
+
 /// SQLite would share it by name alone, whatever the node and the LSN.
 pub fn shared_cache() -> Fault {
     Fault::refused("a volume cannot use the shared cache; give cache=private")

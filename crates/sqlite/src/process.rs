@@ -5,11 +5,12 @@ use std::{
     thread::{self, ThreadId},
 };
 
-use fencepost_client::VolumeName;
+use fencepost_client::{Lsn, VolumeName};
 use libsqlite3_sys as sys;
 
 use crate::driver::Driver;
 use crate::fault::{Fault, Result};
+use crate::options::Options;
 use crate::sharing::Sharing;
 
 pub struct Process {
@@ -24,6 +25,9 @@ struct Writer {
     connection: usize,
     thread: ThreadId,
     volume: VolumeName,
+    nodes: String,
+    /// The LSN that its turn began from, if that was not durable yet.
+    tip: Option<Lsn>,
 }
 
 impl Process {
@@ -42,22 +46,43 @@ impl Process {
         self.id == std::process::id()
     }
 
-    /// Whether this thread would wait for itself if it asked for a turn on `volume`.
-    pub fn thread_writes(&self, volume: &VolumeName) -> bool {
+    /// This thread's write transactions on volumes of that name.
+    fn thread_writers(&self, volume: &VolumeName) -> Vec<Writer> {
         let thread = thread::current().id();
-        lock(&self.writers).iter().any(|writer| writer.thread == thread && writer.volume == *volume)
+        let is_own = |writer: &&Writer| writer.thread == thread && writer.volume == *volume;
+        lock(&self.writers).iter().filter(is_own).cloned().collect()
     }
 
-    /// Records a write transaction, unless it could not wait for its turn or could not be atomic.
-    pub fn claim(&'static self, connection: usize, volume: &VolumeName) -> Result<Bound<Claim>> {
+    /// Whether this thread writes to that name through other nodes, which may be another cluster.
+    pub fn thread_may_write(&self, options: &Options) -> bool {
+        self.thread_writers(&options.volume).iter().any(|writer| writer.nodes != options.nodes)
+    }
+
+    pub fn thread_tip(&self, volume: &VolumeName) -> Option<Lsn> {
+        self.thread_writers(volume).iter().find_map(|writer| writer.tip)
+    }
+
+    /// Fails if a write transaction could not be atomic, or would wait for its own thread.
+    pub fn may_claim(&self, connection: usize, options: &Options) -> Result<()> {
         if lock(&self.writers).iter().any(|writer| writer.connection == connection) {
             return Err(two_databases());
         }
-        if self.thread_writes(volume) {
-            let message = "another connection of this thread is writing to the volume";
-            return Err(Fault::new(sys::SQLITE_BUSY, message));
+        if self.thread_writers(&options.volume).iter().any(|writer| writer.nodes == options.nodes) {
+            return Err(waits_for_itself());
         }
-        let writer = Writer { connection, thread: thread::current().id(), volume: volume.clone() };
+        Ok(())
+    }
+
+    /// Records a write transaction.
+    pub fn claim(
+        &'static self,
+        connection: usize,
+        options: &Options,
+        tip: Option<Lsn>,
+    ) -> Result<Bound<Claim>> {
+        self.may_claim(connection, options)?;
+        let (volume, nodes) = (options.volume.clone(), options.nodes.clone());
+        let writer = Writer { connection, thread: thread::current().id(), volume, nodes, tip };
         lock(&self.writers).push(writer.clone());
         Ok(self.bind(Claim { process: self, writer }))
     }
@@ -72,6 +97,10 @@ pub fn two_databases() -> Fault {
         "a transaction that writes to a volume cannot lock another database for writing; attach \
          the others with mode=ro, or write to each in a transaction of its own",
     )
+}
+
+pub fn waits_for_itself() -> Fault {
+    Fault::new(sys::SQLITE_BUSY, "another connection of this thread is writing to the volume")
 }
 
 pub struct Claim {

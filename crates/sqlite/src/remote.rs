@@ -68,6 +68,17 @@ impl Remote {
         }
     }
 
+    /// Whether `state` is in the durable history, or gets there in a short time.
+    pub fn comes_to(&mut self, state: &State) -> Result<bool> {
+        let lsn = state.head.lsn;
+        Ok(self.head_from(lsn)?.lsn >= lsn && state.is(&self.head(At::Lsn(lsn))?))
+    }
+
+    /// Whether it is there now.
+    pub fn has(&mut self, state: &State) -> Result<bool> {
+        Ok(self.head(At::Head)?.lsn >= state.head.lsn && self.comes_to(state)?)
+    }
+
     /// The state that the connection's URI asks for: a past one, or a fresh head. `wanted` are
     /// cached with a head, and start with the first page.
     pub fn state(&mut self, wanted: &[PageNo]) -> Result<Durable> {

@@ -5,8 +5,12 @@ pub enum Kind {
     /// A `CREATE` or `DROP` with `IF [NOT] EXISTS`. It mostly finds nothing to do.
     IfNeeded,
     Vacuum,
-    /// `PRAGMA integrity_check` or `quick_check`.
+    /// `PRAGMA integrity_check` or `quick_check`, or a query of one as a table.
     Check,
+    /// The pragma that is running while `sqlite3_serialize` reads.
+    Serialize,
+    /// Any other pragma.
+    Pragma,
     /// An open blob, which is a statement without any text.
     Blob,
     Other,
@@ -17,11 +21,18 @@ pub fn kind(sql: &str) -> Kind {
     let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
     match words.next() {
         Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
+        _ if sql.starts_with("PRAGMA \"") && sql.ends_with("\".page_count") => Kind::Serialize,
+        Some(verb) if is(verb, "select") || is(verb, "with") => {
+            let sql = sql.to_ascii_lowercase();
+            let is_check =
+                sql.contains("pragma_integrity_check") || sql.contains("pragma_quick_check");
+            if is_check { Kind::Check } else { Kind::Other }
+        }
         Some(verb) if is(verb, "pragma") => {
             // A schema's name, in any kind of quotes, may come first.
             let sql = sql.to_ascii_lowercase();
             let is_check = sql.contains("integrity_check") || sql.contains("quick_check");
-            if is_check { Kind::Check } else { Kind::Other }
+            if is_check { Kind::Check } else { Kind::Pragma }
         }
         // As late as in CREATE UNIQUE INDEX IF.
         Some(verb) if is(verb, "create") || is(verb, "drop") => {
@@ -29,6 +40,14 @@ pub fn kind(sql: &str) -> Kind {
         }
         _ => Kind::Other,
     }
+}
+
+/// Whether SQL in any encoding has what looks like a call of `changes` or `total_changes`.
+pub fn may_call_changes(text: impl Iterator<Item = u8>) -> bool {
+    const CALL: &[u8] = b"changes(";
+    let counts = |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'(';
+    let letters = Vec::from_iter(text.filter(counts));
+    letters.windows(CALL.len()).any(|word| word.eq_ignore_ascii_case(CALL))
 }
 
 /// The leading words, without comments.
@@ -64,6 +83,8 @@ mod tests {
             ("\nVacuum;", Kind::Vacuum),
             ("pragma 'main'.Quick_Check(5)", Kind::Check),
             ("SELECT quick_check FROM t", Kind::Other),
+            ("SELECT * FROM Pragma_Quick_Check", Kind::Check),
+            ("PRAGMA \"main\".page_count", Kind::Serialize),
             ("/* é", Kind::Other),
         ];
         for (sql, expected) in cases {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use fencepost_client::{At, Attempt, Commit, CommitId, Outcome, Page, PageNo};
+use fencepost_client::{Attempt, Commit, CommitId, Outcome, Page, PageNo};
 use fencepost_dbfile::Draft;
 use rand::{TryRng, rngs::SysRng};
 
@@ -45,7 +45,11 @@ impl Turn {
         let driving = remote.process().bind(remote.process().driver.take_over());
         for _ in 0..STALE_TURNS_MAX {
             let (mut attempt, head) = remote.begin(wanted, length, patience)?;
-            let first = remote.process().driver.block_on(attempt.read(&[0]))?.remove(0);
+            let read = remote.process().driver.block_on(attempt.read(&[0]));
+            let first = match read.map_err(Fault::in_turn) {
+                Err(fault) if fault.is_lost() => continue,
+                read => read?.remove(0),
+            };
             let state = State::new(attempt.head(), first);
             let is_provisional = state.head.lsn > head.lsn;
             if is_provisional || state.is(&head) {
@@ -60,7 +64,7 @@ impl Turn {
                 });
             }
         }
-        Err(Fault::lost("each turn was behind the head by the time that it came"))
+        Err(Fault::lost("each turn was lost, or behind the head, by the time that it came"))
     }
 
     pub fn read(&mut self, ahead: &mut ReadAhead, page: PageNo) -> Result<Page> {
@@ -117,9 +121,8 @@ impl Turn {
                 Err(error) => Some(Fault::in_turn(error)),
             };
             // A turn that has lapsed or lost its node confirms nothing, but the history still can.
-            let lsn = self.state.head.lsn;
             if let Some(fault) = fault
-                && (remote.head_from(lsn)?.lsn < lsn || !self.state.is(&remote.head(At::Lsn(lsn))?))
+                && !remote.comes_to(&self.state)?
             {
                 return Err(fault);
             }

@@ -169,3 +169,8 @@ def test_tokens_and_tls(extension, start_cluster, volume, tmp_path, monkeypatch,
             sell(db)
         assert tea(db) == 10
     assert writer not in capfd.readouterr().err
+
+
+def test_a_mode_that_sqlite_would_ignore_is_refused(connect, shop):
+    with fails("SQLITE_CANTOPEN"):
+        connect(Mode="ro")

@@ -1,6 +1,7 @@
 """Client for Fencepost, a transactional, versioned page store. Start with `connect`."""
 
 from ._client import Client
+from ._connection import Connection
 from ._errors import (
     Conflict,
     Damaged,
@@ -24,7 +25,7 @@ from ._errors import (
 from ._feed import Detail, Feed, Trouble
 from ._rows import Row, SchemaChange, Value
 from ._snapshot import Snapshot
-from ._sqlite import Connection, connect, extension_path, sqlite_uri
+from ._sqlite import connect, extension_path, sqlite_uri
 from ._transaction import Transaction
 from ._values import PAGE_BYTES, PAGES_MAX, Committed, Cursor, Event, Position, State, Write
 

@@ -12,17 +12,20 @@ import grpc
 from google.protobuf.message import Message
 
 from ._errors import Invalid, NoSuchVolume, Unavailable, Unreachable, from_status
+from ._silence import Watch
 from .v1 import fencepost_pb2 as pb
 
 _URL = re.compile(r"((?P<scheme>https?)://)?(?P<host>[\w.-]+|\[[\da-f:.]+\])(:(?P<port>\d+))?/*")
 # A node answers within 10 s, whatever has failed behind it.
 _ANSWER_TIME_MAX_S = 12.0
+# One message may take longer on a slow link. So each silence doubles the next limit, for this long.
+_SLOW_LINK_S = 600.0
 _BACKOFF_S = 0.01
 _BACKOFF_MAX_S = 1.0
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.enable_http_proxy", 0),
-    # Streams have no deadline, so it is pings that find a frozen or cut-off node.
+    # Pings find a frozen or cut-off node sooner than its silence does.
     ("grpc.keepalive_time_ms", 2000),
     ("grpc.keepalive_timeout_ms", 4000),
     ("grpc.http2.ping_timeout_ms", 4000),
@@ -67,6 +70,7 @@ class Node:
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self._answered = False
         self.anew: Callable[[], Node] = lambda: Node(url, token, authorities)
+        self._silences: list[float] = []
 
     def call(self, method: str, request: Message, reply: type[M]) -> M:
         call = self.channel.unary_unary(_path(method), _encode, reply.FromString)
@@ -77,8 +81,18 @@ class Node:
 
     def upload(self, method: str, requests: Iterator[Message], reply: type[M]) -> M:
         call = self.channel.stream_unary(_path(method), _encode, reply.FromString)
-        with self.translating():
-            return call(requests, metadata=self._metadata)
+        with self.watching(lambda: future.cancel()) as watch:
+
+            def sent() -> Iterator[Message]:
+                for request in requests:
+                    watch.renew()
+                    yield request
+
+            future = call.future(sent(), metadata=self._metadata)
+            try:
+                return future.result()
+            finally:
+                future.cancel()
 
     def stream(self, method: str, requests: Iterable[Message], reply: type[M]) -> "Stream[M]":
         call = self.channel.stream_stream(_path(method), _encode, reply.FromString)
@@ -89,6 +103,23 @@ class Node:
         if not self._answered:
             with suppress(NoSuchVolume):
                 self.call("Head", pb.HeadRequest(volume=volume), pb.VolumeState)
+
+    @contextmanager
+    def watching(self, cancel: Callable[[], object]) -> Iterator[Watch]:
+        """A wait in a streaming call, which has no deadline of its own."""
+        self._silences = [at for at in self._silences if time.monotonic() - at < _SLOW_LINK_S]
+        limit_s = _ANSWER_TIME_MAX_S * 2 ** len(self._silences)
+        with self.translating(), Watch(limit_s, cancel) as watch:
+            try:
+                yield watch
+            except (grpc.RpcError, grpc.FutureCancelledError):
+                if not watch.has_fired:
+                    raise
+                # Calls that fall silent together count once.
+                if not self._silences or time.monotonic() - self._silences[-1] > limit_s / 2:
+                    self._silences.append(time.monotonic())
+                self._answered = False
+                raise Unreachable(f"{self.url} was silent for {limit_s:g} s") from None
 
     @contextmanager
     def translating(self) -> Iterator[None]:
@@ -111,7 +142,7 @@ class Stream(Generic[M]):
         return self
 
     def __next__(self) -> M:
-        with self.node.translating():
+        with self.node.watching(self.close):
             return next(self._answers)
 
     def close(self) -> None:

@@ -2,6 +2,7 @@
 
 import itertools
 import queue
+import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
@@ -28,17 +29,21 @@ class _Session:
         self._calls: queue.SimpleQueue[pb.Calls | None] = queue.SimpleQueue()
         self._answers = node.stream("Session", iter(self._calls.get, None), pb.Answers)
         self._numbers = itertools.count(1)
+        # The function may read from several threads.
+        self._asking = threading.Lock()
         # Kept, as the function may catch the error of a read and carry on without the page.
         self.failed_read: Error | None = None
 
     def ask(self, call: pb.Call) -> pb.Answer:
-        call.number = next(self._numbers)
-        self._calls.put(pb.Calls(calls=[call]))
-        for batch in self._answers:
-            for answer in batch.answers:
-                if answer.HasField("failure"):
-                    raise from_failure(answer.failure)
-                return answer
+        with self._asking:
+            call.number = next(self._numbers)
+            self._calls.put(pb.Calls(calls=[call]))
+            for batch in self._answers:
+                # An earlier call's answer is still to come if a signal ended the wait for it.
+                for answer in (answer for answer in batch.answers if answer.number == call.number):
+                    if answer.HasField("failure"):
+                        raise from_failure(answer.failure)
+                    return answer
         raise Unreachable(f"{self._answers.node.url} ended the session")
 
     def transaction(self, answer: pb.Answer, pages: Sequence[int]) -> Transaction:

@@ -25,9 +25,11 @@ pub struct Connection {
     pub is_shared: bool,
     /// Whether the application has run `PRAGMA busy_timeout = ...`.
     pub(super) chose_timeout: bool,
-    /// The names of the databases, in a SQLite that has no call for them.
-    pub(super) listed: Option<Vec<CString>>,
 }
+
+/// How far a statement had been stepped.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Progress(*mut sys::sqlite3_stmt, c_int);
 
 impl Connection {
     pub fn id(&self) -> usize {
@@ -50,6 +52,38 @@ impl Connection {
         self.running().any(|statement| kind(statement) == wanted)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.running().next().is_none()
+    }
+
+    pub fn is_writing_blob(&self) -> bool {
+        self.running().any(|statement| writes(statement) && kind(statement) == Kind::Blob)
+    }
+
+    /// Whether an integrity check is running, in a SQLite that extends it to virtual tables.
+    pub fn checks_virtual_tables(&self) -> bool {
+        api().version >= 3_044_000 && self.is_running(Kind::Check)
+    }
+
+    /// SQLite keeps no text of a statement that is prepared meanwhile.
+    pub fn is_loading_schema(&self) -> bool {
+        self.prepare(c"PRAGMA temp_store").is_ok_and(|statement| unsafe {
+            let has_text = !(api().sqlite3_sql)(statement).is_null();
+            (api().sqlite3_finalize)(statement);
+            !has_text
+        })
+    }
+
+    /// A running statement that writes and has result columns.
+    pub fn returning_write(&self) -> Option<Progress> {
+        self.running().find(|statement| writes(*statement) && has_columns(*statement)).map(progress)
+    }
+
+    /// Whether the statement is still there, and no step of it has ended since.
+    pub fn is_at(&self, before: Progress) -> bool {
+        self.statements().any(|statement| progress(statement) == before)
+    }
+
     /// Whether the transaction is one statement that SQLite can run again, and that returns no rows,
     /// so that the application cannot have seen any of it.
     pub fn can_rerun(&self) -> bool {
@@ -58,7 +92,27 @@ impl Connection {
         !self.is_in_transaction()
             && writes(statement)
             && !matches!(kind(statement), Kind::Blob | Kind::Vacuum)
-            && unsafe { (api().sqlite3_column_count)(statement) } == 0
+            && !has_columns(statement)
+    }
+
+    /// Whether a running statement, or a temporary trigger or view, may call `changes()`.
+    pub fn may_call_changes(&self, has_write_lock: bool) -> bool {
+        let sql = |statement| unsafe { text((api().sqlite3_sql)(statement)) };
+        // Otherwise the query might load the volume's schema, in the middle of a call to it.
+        let has_schema = has_write_lock && !self.is_running(Kind::Pragma);
+        let query = "SELECT group_concat(sql) FROM temp.sqlite_master";
+        let temporary = if has_schema && !self.is_alone() { self.column(query) } else { Ok(None) };
+        let Ok(temporary) = temporary else { return true };
+        let mut texts = self.running().filter_map(sql).chain(temporary.map(Into::into));
+        texts.any(|sql| statement::may_call_changes(sql.bytes()))
+    }
+
+    pub fn last_rowid(&self) -> i64 {
+        unsafe { (api().sqlite3_last_insert_rowid)(self.db()) }
+    }
+
+    pub fn set_last_rowid(&self, rowid: i64) {
+        unsafe { (api().sqlite3_set_last_insert_rowid)(self.db(), rowid) }
     }
 
     /// Whether `sqlite3_interrupt` has been called. SQLite's tokenizer checks that at any space.
@@ -74,51 +128,88 @@ impl Connection {
         }
     }
 
+    /// Fails every statement until all have ended, if any outlasts the one that is ending.
+    pub fn stop_other_statements(&self) {
+        if self.running().nth(1).is_some() {
+            unsafe { (api().sqlite3_interrupt)(self.db()) }
+        }
+    }
+
+    /// Makes a statement that is failing and rolling back give `SQLITE_NOMEM` in place of its own
+    /// error, which may rest on lost commits. SQLite lets nothing else overrule that error.
+    pub fn replace_statements_error(&self) {
+        if self.running().any(writes) {
+            _ = self.column("SELECT fencepost_fail()");
+        }
+    }
+
     /// The busy timeout, if the application has set one.
     pub fn busy_timeout(&self) -> Option<Duration> {
         /// The drivers of Python, Rust, Go and Node set this unasked.
-        const DRIVERS_DEFAULT_MS: u64 = 5000;
-        let ms = self.pragma("busy_timeout", 0).pop()?.parse().ok()?;
+        const DRIVERS_DEFAULT_MS: c_int = 5000;
+        let ms = self.busy_timeout_ms();
         let is_set = ms > 0 && (ms != DRIVERS_DEFAULT_MS || self.chose_timeout);
-        is_set.then(|| Duration::from_millis(ms))
+        is_set.then(|| Duration::from_millis(ms as u64))
     }
 
-    /// Keeps SQLite from waiting out `timeout` a second time when it is told `SQLITE_BUSY`.
+    /// Keeps SQLite from waiting out the busy timeout when it is told `SQLITE_BUSY`.
     ///
-    /// SQLite calls no busy handler for the rest of a step once one has given up. So a stand-in
-    /// gives up here, and puts the application's timeout back as it does.
-    pub fn spend_busy_timeout(&self, timeout: Duration) {
-        unsafe extern "C" fn give_up(setting: *mut c_void, _: c_int) -> c_int {
+    /// SQLite calls no busy handler for the rest of a step once one has given up.
+    pub fn spend_busy_timeout(&self) {
+        if let Some(BusyHandler(invoke, argument)) = unsafe { self.busy_handler.as_ref() }
+            && self.busy_timeout_ms() > 0
+        {
+            self.answer_busy_once(false);
+            unsafe { invoke(*argument) };
+        }
+    }
+
+    /// If it is a backup that asks for the write lock, makes SQLite start again after a busy code.
+    pub fn start_backup_again(&self) -> bool {
+        let is_backup = self.is_idle();
+        if is_backup {
+            self.answer_busy_once(true);
+        }
+        is_backup
+    }
+
+    /// Installs a busy handler that puts the application's timeout back as it answers.
+    fn answer_busy_once(&self, again: bool) {
+        type Setting = (*mut sys::sqlite3, c_int, bool);
+        unsafe extern "C" fn answer(setting: *mut c_void, _: c_int) -> c_int {
             unsafe {
-                let (db, ms) = *setting.cast::<(*mut sys::sqlite3, c_int)>();
+                let (db, ms, again) = *Box::from_raw(setting.cast::<Setting>());
                 (api().sqlite3_busy_timeout)(db, ms);
-            }
-            0
-        }
-        let mut setting = (self.db(), timeout.as_millis() as c_int);
-        unsafe {
-            if let Some(BusyHandler(invoke, argument)) = self.busy_handler.as_ref() {
-                (api().sqlite3_busy_handler)(self.db(), give_up, (&raw mut setting).cast());
-                invoke(*argument);
+                again.into()
             }
         }
+        let setting: Box<Setting> = Box::new((self.db(), self.busy_timeout_ms(), again));
+        unsafe { (api().sqlite3_busy_handler)(self.db(), answer, Box::into_raw(setting).cast()) };
     }
 
-    /// One column of a pragma's rows. There are none if the application's authorizer refuses.
+    fn busy_timeout_ms(&self) -> c_int {
+        self.column("PRAGMA busy_timeout")
+            .ok()
+            .flatten()
+            .and_then(|ms| ms.parse().ok())
+            .unwrap_or(0)
+    }
+
+    /// The first column of a statement's last row. The application's authorizer may refuse the
+    /// statement, or make it give no row.
     ///
-    /// It runs in the middle of another statement, so the pragma must not read any database.
-    pub(super) fn pragma(&self, pragma: &str, column: c_int) -> Vec<String> {
-        let sql = CString::new(format!("PRAGMA {pragma}")).unwrap_or_default();
-        let Ok(statement) = self.prepare(&sql) else { return Vec::new() };
-        let mut values = Vec::new();
+    /// It runs in the middle of another statement, so it must not read any volume.
+    pub(super) fn column(&self, sql: &str) -> Result<Option<String>, c_int> {
+        let (statement, mut value) = (self.prepare(&CString::new(sql).unwrap_or_default())?, None);
         unsafe {
             while (api().sqlite3_step)(statement) == sys::SQLITE_ROW {
-                let value = (api().sqlite3_column_text)(statement, column);
-                values.extend(text(value.cast()).map(String::from));
+                value = text((api().sqlite3_column_text)(statement, 0).cast()).map(String::from);
             }
-            (api().sqlite3_finalize)(statement);
+            match (api().sqlite3_finalize)(statement) {
+                sys::SQLITE_OK => Ok(value),
+                failed => Err(failed),
+            }
         }
-        values
     }
 
     fn prepare(&self, sql: &CStr) -> Result<*mut sys::sqlite3_stmt, c_int> {
@@ -130,12 +221,16 @@ impl Connection {
     }
 
     fn running(&self) -> impl Iterator<Item = *mut sys::sqlite3_stmt> {
+        self.statements().filter(|statement| unsafe { (api().sqlite3_stmt_busy)(*statement) } != 0)
+    }
+
+    fn statements(&self) -> impl Iterator<Item = *mut sys::sqlite3_stmt> {
         let mut statement = null_mut();
         let all = std::iter::from_fn(move || {
             statement = unsafe { (api().sqlite3_next_stmt)(self.db(), statement) };
             (!statement.is_null()).then_some(statement)
         });
-        all.fuse().filter(|statement| unsafe { (api().sqlite3_stmt_busy)(*statement) } != 0)
+        all.fuse()
     }
 
     pub(super) fn db(&self) -> *mut sys::sqlite3 {
@@ -145,6 +240,17 @@ impl Connection {
 
 fn writes(statement: *mut sys::sqlite3_stmt) -> bool {
     unsafe { (api().sqlite3_stmt_readonly)(statement) == 0 }
+}
+
+fn has_columns(statement: *mut sys::sqlite3_stmt) -> bool {
+    unsafe { (api().sqlite3_column_count)(statement) > 0 }
+}
+
+/// SQLite adds to the count as a step returns, and not at a reset.
+fn progress(statement: *mut sys::sqlite3_stmt) -> Progress {
+    let steps =
+        unsafe { (api().sqlite3_stmt_status)(statement, sys::SQLITE_STMTSTATUS_VM_STEP, 0) };
+    Progress(statement, steps)
 }
 
 fn kind(statement: *mut sys::sqlite3_stmt) -> Kind {

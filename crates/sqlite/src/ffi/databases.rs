@@ -5,18 +5,45 @@
 //! super-journal. So the volume asks.
 
 use std::{
-    ffi::{CStr, CString, c_int},
-    ptr::null_mut,
+    ffi::{CStr, CString, c_char, c_int, c_void},
+    ptr::{null, null_mut},
 };
 
 use libsqlite3_sys as sys;
 
-use super::{Connection, api};
+use super::{Connection, api, methods};
+use crate::{
+    database::Database,
+    fault::{Fault, Result},
+    pragma,
+};
+
+/// How `struct sqlite3` starts in 3.34 to 3.38, which have no call for the databases' names.
+#[repr(C)]
+struct OldConnection {
+    before: [*const c_void; 4],
+    databases: *const OldDatabase,
+    count: c_int,
+}
+
+/// `struct Db` in those releases.
+#[repr(C)]
+struct OldDatabase {
+    name: *const c_char,
+    tree: *const c_void,
+    flags: [u8; 2],
+    schema: *const c_void,
+}
 
 impl Connection {
-    /// Whether SQLite would keep its first lock on this attached volume for good.
-    pub fn never_unlocks(&self) -> bool {
-        !self.is_main() && self.pragma("locking_mode", 0) == ["exclusive"]
+    /// Fails if SQLite may keep its lock on this attached volume for good.
+    pub fn check_unlocking(&self) -> Result<()> {
+        match self.column("PRAGMA locking_mode") {
+            Ok(Some(mode)) if mode == "exclusive" => Err(pragma::exclusive_locking()),
+            Ok(Some(_)) => Ok(()),
+            Ok(None) | Err(sys::SQLITE_AUTH) => Err(pragma::unauthorized()),
+            Err(code) => Err(Fault::new(code, "SQLite did not tell its locking mode")),
+        }
     }
 
     /// Whether SQLite is writing without a journal, in memory or in a file.
@@ -30,8 +57,7 @@ impl Connection {
     /// memory do not count, as they can roll back until the volume's commit is saved.
     pub fn writes_another_file(&self) -> bool {
         self.names().iter().any(|name| {
-            let state = unsafe { (api().sqlite3_txn_state)(self.db(), name.as_ptr()) };
-            state == sys::SQLITE_TXN_WRITE && self.is_file(name) && !self.is_volume(name)
+            self.state(name) == sys::SQLITE_TXN_WRITE && self.is_file(name) && !self.is_volume(name)
         })
     }
 
@@ -50,35 +76,89 @@ impl Connection {
 
     /// Takes the volume out of an exclusive mode that began while it was locked.
     pub fn allow_unlocking(&self) {
-        if self.never_unlocks() {
+        if !self.is_main() && self.check_unlocking().is_err() {
             self.set("locking_mode = NORMAL");
         }
+    }
+
+    /// Makes SQLite offer to map each page before it uses it, even one that it has cached.
+    pub fn announce_pages(&self) {
+        self.set("mmap_size = 1");
+    }
+
+    /// Whether no other database is open, not even the temporary one.
+    pub fn is_alone(&self) -> bool {
+        self.other_files().is_empty()
+    }
+
+    pub fn for_other_volumes(
+        &self,
+        mut work: impl FnMut(&mut Database) -> Result<()>,
+    ) -> Result<()> {
+        // SQLite calls one file at a time, so no other is borrowed.
+        let volume = |(_, file)| unsafe { methods::database(file) };
+        self.other_files().into_iter().filter_map(volume).try_for_each(&mut work)
+    }
+
+    /// Writes out the changed pages of temporary databases that have outgrown their caches. SQLite
+    /// would do that after the volume's commit, and report a full disk as if nothing were saved.
+    ///
+    /// The volume itself must have no changed page left in SQLite's cache.
+    pub fn flush_temporary_files(&self) -> Result<()> {
+        let has_spilled = |(name, file): &(CString, *mut sys::sqlite3_file)| {
+            self.state(name) == sys::SQLITE_TXN_WRITE
+                && !self.is_file(name)
+                && unsafe { !(**file).pMethods.is_null() }
+        };
+        if !self.other_files().iter().any(has_spilled) {
+            return Ok(());
+        }
+        match unsafe { (api().sqlite3_db_cacheflush)(self.db()) } {
+            sys::SQLITE_OK => Ok(()),
+            code => {
+                Err(Fault::new(code, "a temporary file could not be written; nothing was saved"))
+            }
+        }
+    }
+
+    /// Reads the temporary database, which then stays locked until the transaction ends.
+    pub fn mark_transaction(&self) -> bool {
+        self.column("PRAGMA temp.user_version").is_ok() && self.has_mark()
+    }
+
+    pub fn has_mark(&self) -> bool {
+        self.state(c"temp") > sys::SQLITE_TXN_NONE
+    }
+
+    fn state(&self, name: &CStr) -> c_int {
+        unsafe { (api().sqlite3_txn_state)(self.db(), name.as_ptr()) }
+    }
+
+    fn other_files(&self) -> Vec<(CString, *mut sys::sqlite3_file)> {
+        let with_file = |name: CString| {
+            let file = self.pointer(&name, sys::SQLITE_FCNTL_FILE_POINTER);
+            (!file.is_null() && file != self.file).then_some((name, file))
+        };
+        self.names().into_iter().filter_map(with_file).collect()
     }
 
     fn set(&self, setting: &str) {
         if let Some(name) = self.name() {
             let name = name.to_string_lossy().replace('"', "\"\"");
-            self.pragma(&format!("\"{name}\".{setting}"), 0);
-        }
-    }
-
-    /// Before 3.39 only a pragma names the databases, and it loads their schemas. That is safe at
-    /// the first lock of an attached volume alone, when ATTACH is loading them already.
-    pub fn list_databases(&mut self) {
-        if self.listed.is_none() && api().sqlite3_db_name.is_none() {
-            let names =
-                if self.is_main() { vec!["main".into()] } else { self.pragma("database_list", 1) };
-            self.listed =
-                Some(names.into_iter().filter_map(|name| CString::new(name).ok()).collect());
+            _ = self.column(&format!("PRAGMA \"{name}\".{setting}"));
         }
     }
 
     /// In the order in which they commit.
     fn names(&self) -> Vec<CString> {
-        let Some(db_name) = api().sqlite3_db_name else {
-            return self.listed.clone().unwrap_or_default();
-        };
-        let names = (0..).map(|index| unsafe { db_name(self.db(), index) });
+        let names = (0..).map(|index| unsafe {
+            let old = self.db().cast::<OldConnection>();
+            match api().sqlite3_db_name {
+                Some(db_name) => db_name(self.db(), index),
+                None if index < (*old).count => (*(*old).databases.add(index as usize)).name,
+                None => null(),
+            }
+        });
         let names = names.take_while(|name| !name.is_null());
         names.map(|name| unsafe { CStr::from_ptr(name) }.into()).collect()
     }
@@ -87,7 +167,7 @@ impl Connection {
         self.names().into_iter().find(|name| self.is_volume(name))
     }
 
-    fn is_main(&self) -> bool {
+    pub fn is_main(&self) -> bool {
         self.is_volume(c"main")
     }
 

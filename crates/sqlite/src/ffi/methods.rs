@@ -6,7 +6,7 @@ use fencepost_dbfile::file::{Reporting, call, file, methods};
 use libsqlite3_sys as sys;
 
 use super::{give, report, text};
-use crate::{database::Database, fault::Fault, journal::Journal, pragma, statement::Kind};
+use crate::{database::Database, fault::Fault, journal::Journal, pragma};
 
 impl Reporting for Journal {
     fn fail(&mut self, fault: Fault) -> c_int {
@@ -15,16 +15,15 @@ impl Reporting for Journal {
 }
 
 impl Reporting for Database {
-    fn fail(&mut self, mut fault: Fault) -> c_int {
+    fn fail(&mut self, fault: Fault) -> c_int {
         if fault.code == sys::SQLITE_SCHEMA {
             return fault.code;
         }
+        self.drop_deferred();
         let code = if self.should_rerun(&fault) {
             // SQLite answers this code by rolling back and running the statement again.
             sys::SQLITE_SCHEMA
         } else {
-            // A blob is saved as it is closed, and some drivers drop the code that closing returns.
-            fault.is_routine &= !self.connection.is_running(Kind::Blob);
             report(self.name(), &fault)
         };
         self.last_error = Some(fault.message);
@@ -35,6 +34,9 @@ impl Reporting for Database {
 pub static JOURNAL: sys::sqlite3_io_methods = methods::<Journal>();
 
 pub static DATABASE: sys::sqlite3_io_methods = sys::sqlite3_io_methods {
+    iVersion: 3,
+    xFetch: Some(fetch),
+    xUnfetch: Some(unfetch),
     xLock: Some(lock),
     xUnlock: Some(unlock),
     xFileControl: Some(control),
@@ -65,6 +67,23 @@ unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_i
     sys::SQLITE_OK
 }
 
+/// No page is ever mapped, so SQLite goes on to its cache and to `xRead`.
+unsafe extern "C" fn fetch(
+    handle: *mut sys::sqlite3_file,
+    offset: i64,
+    _: c_int,
+    page: *mut *mut c_void,
+) -> c_int {
+    unsafe {
+        *page = std::ptr::null_mut();
+        call(handle, |db: &mut Database| db.will_use(offset as u64))
+    }
+}
+
+extern "C" fn unfetch(_: *mut sys::sqlite3_file, _: i64, _: *mut c_void) -> c_int {
+    sys::SQLITE_OK
+}
+
 unsafe extern "C" fn control(
     handle: *mut sys::sqlite3_file,
     operation: c_int,
@@ -83,10 +102,12 @@ unsafe extern "C" fn control(
                 sys::SQLITE_OK
             }
             // Unlike xSync it comes whatever `synchronous` says. Its argument names a super-journal.
-            sys::SQLITE_FCNTL_SYNC => {
-                call(handle, |db: &mut Database| db.sync(!argument.is_null()))
-            }
-            sys::SQLITE_FCNTL_COMMIT_PHASETWO => call(handle, Database::finish_commit),
+            sys::SQLITE_FCNTL_SYNC => call(handle, |db: &mut Database| {
+                db.sync(!argument.is_null()).map_err(|fault| db.commit_failed(fault))
+            }),
+            sys::SQLITE_FCNTL_COMMIT_PHASETWO => call(handle, |db: &mut Database| {
+                db.finish_commit().map_err(|fault| db.commit_failed(fault))
+            }),
             sys::SQLITE_FCNTL_PRAGMA => answer_pragma(handle, argument.cast()),
             sys::SQLITE_FCNTL_VFSNAME => {
                 *argument.cast() = give("fencepost");
@@ -100,13 +121,25 @@ unsafe extern "C" fn control(
 /// `words` has room for the answer, then the pragma's name and its value.
 unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char) -> c_int {
     unsafe {
-        let (Some(name), Some(value)) = (text(*words.add(1)), text(*words.add(2))) else {
-            return sys::SQLITE_NOTFOUND;
+        let name = text(*words.add(1)).unwrap_or_default().to_lowercase();
+        let outcome = match text(*words.add(2)) {
+            _ if name == "fencepost_confirm" => match confirm(file(handle)) {
+                Ok(()) => Ok(Some("ok")),
+                // Programs know this failure by SQLite's words for it.
+                Err(fault) if fault.is_lost() => {
+                    Err(Fault::new(fault.code, format!("database is locked: {}", fault.message)))
+                }
+                Err(fault) => Err(fault),
+            },
+            None => Ok(None),
+            Some(value) => {
+                if name == "busy_timeout" {
+                    file::<Database>(handle).connection.chose_timeout = true;
+                }
+                pragma::intercept(&name, &value)
+            }
         };
-        if name.eq_ignore_ascii_case("busy_timeout") {
-            file::<Database>(handle).connection.chose_timeout = true;
-        }
-        let (code, answer) = match pragma::intercept(&name, &value) {
+        let (code, answer) = match outcome {
             Ok(None) => return sys::SQLITE_NOTFOUND,
             Ok(Some(answer)) => (sys::SQLITE_OK, give(answer)),
             Err(fault) => (fault.code, give(&fault.message)),
@@ -114,4 +147,10 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
         *words = answer;
         code
     }
+}
+
+/// SQLite tells only one database of a pragma, so that one asks the others.
+fn confirm(database: &mut Database) -> Result<(), Fault> {
+    database.confirm_all()?;
+    database.connection.for_other_volumes(Database::confirm_all)
 }

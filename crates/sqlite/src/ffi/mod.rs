@@ -17,7 +17,7 @@ use std::{
     io::Write,
 };
 
-pub use connection::Connection;
+pub use connection::{Connection, Progress};
 use libsqlite3_sys as sys;
 use routines::api;
 
@@ -47,7 +47,7 @@ pub unsafe extern "C" fn sqlite3_fencepostsqlite_init(
 ///
 /// SQLite has no way for a VFS to word an error, and few applications listen to its log. So what
 /// a retry cannot cure also goes to standard error.
-fn report(subject: &str, fault: &Fault) -> c_int {
+pub fn report(subject: &str, fault: &Fault) -> c_int {
     let line = format!("fencepost: {}: {}", subject.escape_debug(), fault.message);
     if !fault.is_routine {
         // A closed standard error is no reason to fail differently.

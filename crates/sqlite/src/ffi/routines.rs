@@ -23,7 +23,7 @@ const DB_NAME_SINCE: c_int = 3_039_000;
 
 type Table = *const sys::sqlite3_api_routines;
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, Table) -> c_int;
-type Scalar = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+pub type Scalar = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 type BusyHandler = unsafe extern "C" fn(*mut c_void, c_int) -> c_int;
 type DbName = unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char;
 type Unused = Option<unsafe extern "C" fn()>;
@@ -34,13 +34,14 @@ macro_rules! routines {
         pub struct Routines {
             $(pub $name: unsafe extern "C" fn($($arguments)*) $(-> $result)?,)*
             pub sqlite3_db_name: Option<DbName>,
+            pub version: c_int,
         }
 
         impl Routines {
             unsafe fn read(table: Table, version: c_int) -> Self {
                 unsafe {
                     let sqlite3_db_name = (version >= DB_NAME_SINCE).then(|| entry(table, DB_NAME));
-                    Self { $($name: entry(table, $index),)* sqlite3_db_name }
+                    Self { $($name: entry(table, $index),)* sqlite3_db_name, version }
                 }
             }
 
@@ -62,6 +63,7 @@ routines! {
     57 sqlite3_finalize(*mut sqlite3_stmt) -> c_int;
     60 sqlite3_get_autocommit(*mut sqlite3) -> c_int;
     64 sqlite3_interrupt(*mut sqlite3);
+    65 sqlite3_last_insert_rowid(*mut sqlite3) -> i64;
     80 sqlite3_result_error(*mut sqlite3_context, *const c_char, c_int);
     83 sqlite3_result_int64(*mut sqlite3_context, i64);
     84 sqlite3_result_null(*mut sqlite3_context);
@@ -73,6 +75,7 @@ routines! {
         *mut sqlite3, *const c_char, c_int, *mut *mut sqlite3_stmt, *mut *const c_char
     ) -> c_int;
     127 sqlite3_file_control(*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int;
+    137 sqlite3_result_error_nomem(*mut sqlite3_context);
     141 sqlite3_vfs_find(*const c_char) -> *mut sqlite3_vfs;
     142 sqlite3_vfs_register(*mut sqlite3_vfs, c_int) -> c_int;
     149 sqlite3_context_db_handle(*mut sqlite3_context) -> *mut sqlite3;
@@ -82,6 +85,7 @@ routines! {
         *mut sqlite3, *const c_char, c_int, c_int, *mut c_void, Scalar, Unused, Unused, Unused
     ) -> c_int;
     167 sqlite3_log(c_int, *const c_char, ...);
+    170 sqlite3_stmt_status(*mut sqlite3_stmt, c_int, c_int) -> c_int;
     180 sqlite3_db_filename(*mut sqlite3, *const c_char) -> *const c_char;
     181 sqlite3_db_readonly(*mut sqlite3, *const c_char) -> c_int;
     184 sqlite3_stmt_busy(*mut sqlite3_stmt) -> c_int;
@@ -89,6 +93,8 @@ routines! {
     189 sqlite3_uri_parameter(*const c_char, *const c_char) -> *const c_char;
     192 sqlite3_auto_extension(EntryPoint) -> c_int;
     197 sqlite3_malloc64(u64) -> *mut c_void;
+    212 sqlite3_db_cacheflush(*mut sqlite3) -> c_int;
+    216 sqlite3_set_last_insert_rowid(*mut sqlite3, i64);
     245 sqlite3_uri_key(*const c_char, c_int) -> *const c_char;
     252 sqlite3_txn_state(*mut sqlite3, *const c_char) -> c_int;
 }
@@ -101,7 +107,13 @@ pub unsafe fn load(table: Table) -> Result<()> {
     if version < VERSION_MIN {
         return Err(Fault::refused("the extension needs SQLite 3.34 or later"));
     }
-    ROUTINES.get_or_init(|| unsafe { Routines::read(table, version) });
+    let read = || unsafe { Routines::read(table, version) };
+    if !std::ptr::fn_addr_eq(ROUTINES.get_or_init(read).sqlite3_step, read().sqlite3_step) {
+        return Err(Fault::refused(
+            "the extension already serves another copy of SQLite in this process; give this one a \
+             copy of the extension's file, in another folder",
+        ));
+    }
     Ok(())
 }
 

@@ -4,6 +4,7 @@
 use std::{
     ffi::{CStr, c_char, c_int},
     ptr::null,
+    sync::OnceLock,
 };
 
 use fencepost_dbfile::file::{Handle, install};
@@ -19,6 +20,12 @@ use crate::{
 };
 
 const NAME: &CStr = c"fencepost";
+
+type FullPathname =
+    unsafe extern "C" fn(*mut sys::sqlite3_vfs, *const c_char, c_int, *mut c_char) -> c_int;
+
+/// The default VFS's own method, which [`refuse_uri`] has replaced.
+static LOCAL_PATHNAME: OnceLock<FullPathname> = OnceLock::new();
 
 pub unsafe fn register() -> c_int {
     unsafe {
@@ -39,7 +46,33 @@ pub unsafe fn register() -> c_int {
             xFullPathname: Some(full_pathname),
             ..default
         };
+        if let Some(own) = default.xFullPathname {
+            LOCAL_PATHNAME.get_or_init(|| own);
+            (*local).xFullPathname = Some(refuse_uri);
+        }
         (api().sqlite3_vfs_register)(Box::leak(Box::new(vfs)), 0)
+    }
+}
+
+/// Stands in the default VFS, where a connection that has URIs turned off would make a file of a
+/// volume's URI, and commit to that.
+unsafe extern "C" fn refuse_uri(
+    vfs: *mut sys::sqlite3_vfs,
+    name: *const c_char,
+    capacity: c_int,
+    out: *mut c_char,
+) -> c_int {
+    unsafe {
+        let uri =
+            text(name).filter(|name| name.starts_with("file:") && name.contains("vfs=fencepost"));
+        if let Some(uri) = uri {
+            let message = "this connection takes a volume's URI for a file's name; turn URIs on, as by \
+                           uri=True in Python or SQLITE_USE_URI=1 for better-sqlite3";
+            // The parameters may have a token.
+            let start = uri.split('?').next().unwrap_or_default();
+            return report(start, &Fault::new(sys::SQLITE_CANTOPEN, message));
+        }
+        LOCAL_PATHNAME.get().map_or(sys::SQLITE_ERROR, |own| own(vfs, name, capacity, out))
     }
 }
 

@@ -1,18 +1,24 @@
 //! One connection's view of a volume, from SQLite's first lock to its unlock.
 
-use std::time::Duration;
+mod others;
+mod pages;
+mod reruns;
+mod untold;
 
-use fencepost_client::{
-    At, Lsn, PAGE_BYTES, Page, PageNo,
-    limits::{NOTE_BYTES_MAX, PAGES_MAX},
+use std::{collections::BTreeSet, time::Duration};
+
+use fencepost_client::{At, Lsn, PageNo};
+use fencepost_dbfile::{
+    Draft, Schema,
+    header::{self, Format},
 };
-use fencepost_dbfile::{Draft, Schema, file::File, header};
 use libsqlite3_sys as sys;
 
 use crate::{
     fault::{Fault, Result},
     ffi::Connection,
     lens::{self, Lens},
+    note::Note,
     options::Options,
     patience::Patience,
     pragma,
@@ -23,13 +29,11 @@ use crate::{
     statement::Kind,
     turn::Turn,
 };
+use reruns::Reruns;
+use untold::Untold;
 
-const PAGE: u64 = PAGE_BYTES as u64;
 /// The turn taken in case a transaction goes on to write. It is short because that is a guess.
 const SPARE_TURN: Duration = Duration::from_secs(1);
-/// SQLite prepares a statement again 25 times or more, and a rerun that meets a new schema uses up
-/// two of those. Stopping short makes the last error the true one.
-const RERUNS_MAX: u32 = 10;
 
 enum Phase {
     Unlocked,
@@ -64,19 +68,17 @@ pub struct Database {
     sqlite_is_mistaken: bool,
     /// Whether the last transaction read, and then found that it was too late to write.
     lost_race: bool,
+    /// Whether that was a backup, which SQLite has been told to start again.
+    backup_lost_race: bool,
     turn_is_spare: bool,
-    reruns: u32,
+    /// The roots of an attached volume's b-trees, once this lock has needed them.
+    roots: Option<BTreeSet<PageNo>>,
+    /// The LSN of the connection's commit, until a statement or a backup reads again.
+    committed: Option<Lsn>,
+    reruns: Reruns,
     note: Note,
-    /// A failure that SQLite gave no chance to report.
-    untold: Option<Fault>,
+    untold: Untold,
     pub last_error: Option<String>,
-}
-
-#[derive(Default)]
-struct Note {
-    text: String,
-    /// Whether it was set after BEGIN, and so ends with that transaction.
-    inside: bool,
 }
 
 impl Database {
@@ -105,10 +107,13 @@ impl Database {
             sqlite_has_pages: false,
             sqlite_is_mistaken: false,
             lost_race: false,
+            backup_lost_race: false,
             turn_is_spare: false,
-            reruns: 0,
+            roots: None,
+            committed: None,
+            reruns: Reruns::default(),
             note: Note::default(),
-            untold: None,
+            untold: Untold::default(),
             last_error: None,
         })
     }
@@ -123,7 +128,7 @@ impl Database {
 
     /// The last durable LSN that this connection read or committed.
     pub fn lsn(&self) -> Lsn {
-        self.durable.state.head.lsn
+        self.committed.unwrap_or(self.durable.state.head.lsn)
     }
 
     pub fn head(&mut self) -> Result<Lsn> {
@@ -132,10 +137,7 @@ impl Database {
     }
 
     pub fn set_note(&mut self, text: String) -> Result<()> {
-        if text.len() > NOTE_BYTES_MAX {
-            return Err(Fault::refused(format!("a note is at most {NOTE_BYTES_MAX} bytes")));
-        }
-        self.note = Note { text, inside: self.connection.is_in_transaction() };
+        self.note = Note::new(text, &self.connection, self.claim.is_some())?;
         Ok(())
     }
 
@@ -144,18 +146,33 @@ impl Database {
     /// SQLite reads the first page before it asks to write, and cannot move to another state in
     /// between. So a statement that is going to write takes its turn here.
     pub fn lock_to_read(&mut self) -> Result<()> {
+        self.keep_rowid();
+        self.tell_deferred()?;
+        self.start_reading().or_else(|fault| self.defer(fault))
+    }
+
+    fn start_reading(&mut self) -> Result<()> {
         self.remote.follow_fork()?;
-        self.end_note();
-        self.untold.take().map_or(Ok(()), Err)?;
+        self.note.end_with_transaction(&self.connection);
+        self.tell_untold()?;
         if self.connection.is_shared {
             return Err(pragma::shared_cache());
         }
-        self.connection.list_databases();
-        if self.remote.options.at == At::Head && self.connection.never_unlocks() {
-            return Err(pragma::exclusive_locking());
+        let may_go_stale = self.remote.options.at == At::Head && !self.connection.is_main();
+        if may_go_stale {
+            self.connection.check_unlocking()?;
         }
         self.phase = self.begin()?;
-        self.show().inspect_err(|_| self.phase = Phase::Unlocked)
+        self.show().inspect_err(|_| self.phase = Phase::Unlocked)?;
+        self.committed.take_if(|_| !self.connection.is_idle());
+        self.roots = None;
+        let connection = &self.connection;
+        if may_go_stale
+            || (self.is_guess() && connection.is_in_transaction() && !connection.is_alone())
+        {
+            connection.announce_pages();
+        }
+        Ok(())
     }
 
     /// SQLite keeps its cache only for the very state that it last saw, and its schema for as long
@@ -164,10 +181,12 @@ impl Database {
         let state = self.state().clone();
         if !state.is(&self.shown.head) || !self.has_locked {
             let schema = Schema::read(|page| self.stored_page(page))?;
+            self.warn_of_encoding(&state);
             self.lens.observe(&state, schema);
             self.sqlite_is_stale = std::mem::replace(&mut self.has_locked, true);
             self.shown = state;
         }
+        self.lens.renew_for_check(|| self.connection.checks_virtual_tables());
         self.sqlite_is_stale |= self.lens.pass_old_cookies(&self.shown);
         let has_pages = self.shown.first.as_deref().is_some_and(header::is_sqlite);
         self.sqlite_is_mistaken = has_pages != self.sqlite_has_pages;
@@ -181,8 +200,11 @@ impl Database {
     }
 
     fn take_turn(&mut self, length: Duration) -> Result<Turn> {
-        let wanted = self.first_pages();
-        Turn::take(&mut self.remote, &wanted, length, &Patience::new(&self.connection))
+        self.end_other_guesses()?;
+        let may_wait_for_itself = self.remote.process().thread_may_write(&self.remote.options);
+        let (wanted, patience) =
+            (self.first_pages(), Patience::new(&self.connection, may_wait_for_itself));
+        Turn::take(&mut self.remote, &wanted, length, &patience)
     }
 
     fn begin(&mut self) -> Result<Phase> {
@@ -190,10 +212,12 @@ impl Database {
             return Ok(Phase::Reading);
         }
         let lost_race = std::mem::take(&mut self.lost_race);
-        let is_rerun = self.reruns > 0 && self.connection.can_rerun();
+        let is_rerun = std::mem::take(&mut self.backup_lost_race)
+            || (self.reruns.count > 0 && self.connection.can_rerun());
         let writes = !self.read_only && (is_rerun || self.connection.is_writing());
+        let process = self.remote.process();
         if (writes || lost_race)
-            && !self.remote.process().thread_writes(&self.remote.options.volume)
+            && process.may_claim(self.connection.id(), &self.remote.options).is_ok()
         {
             let length = if writes { self.remote.options.turn } else { SPARE_TURN };
             match self.take_turn(length) {
@@ -202,6 +226,10 @@ impl Database {
                 Err(fault) if fault.code == sys::SQLITE_PERM => {}
                 // A reader does without its spare turn.
                 Err(fault) if fault.code == sys::SQLITE_BUSY && !writes => {}
+                // So does a statement that may turn out to be a reader.
+                Err(fault)
+                    if fault.code == sys::SQLITE_BUSY
+                        && process.thread_may_write(&self.remote.options) => {}
                 Err(fault) => return Err(fault),
             }
         }
@@ -209,6 +237,10 @@ impl Database {
     }
 
     fn read_head(&mut self) -> Result<Phase> {
+        // As in a local file, a thread reads what its own write transaction began from.
+        if let Some(tip) = self.remote.process().thread_tip(&self.remote.options.volume) {
+            self.remote.head_from(tip)?;
+        }
         self.durable = self.remote.state(&self.first_pages())?;
         Ok(Phase::Reading)
     }
@@ -236,8 +268,9 @@ impl Database {
             return Err(Fault::again());
         }
         self.connection.allow_unlocking();
-        let claim =
-            self.remote.process().claim(self.connection.id(), &self.remote.options.volume)?;
+        self.note.end_with_transaction(&self.connection);
+        let tip = self.is_provisional().then(|| self.state().head.lsn);
+        let claim = self.remote.process().claim(self.connection.id(), &self.remote.options, tip)?;
         match &self.phase {
             Phase::Failed(fault) => return Err(fault.clone()),
             Phase::Turn(_) => {}
@@ -245,6 +278,7 @@ impl Database {
                 let turn = self.take_turn(self.remote.options.turn)?;
                 if !turn.state.is(&self.durable.state.head) {
                     self.lost_race = true;
+                    self.backup_lost_race = self.connection.start_backup_again();
                     return Err(Fault::lost(
                         "another commit came between this transaction's reads and its first write, \
                          which BEGIN IMMEDIATE prevents",
@@ -266,6 +300,7 @@ impl Database {
     /// stop a file that comes before the volume. It asks only once, so such a volume must not spill.
     pub fn lock_to_commit(&mut self) -> Result<()> {
         self.lock_to_write()?;
+        self.check_other_names()?;
         let connection = &self.connection;
         if connection.writes_another_file() {
             return Err(self.fail(two_databases()));
@@ -274,6 +309,10 @@ impl Database {
         if spills && connection.follows_a_file() {
             let message = "a volume that is attached to a writable file is written only at COMMIT";
             return Err(Fault::new(sys::SQLITE_BUSY, message));
+        }
+        // With no page changed, the volume's next word comes after earlier databases have committed.
+        if self.is_provisional() && !connection.is_main() && connection.lacks_journal() {
+            self.await_tip().map_err(|fault| self.fail(fault))?;
         }
         Ok(())
     }
@@ -286,12 +325,15 @@ impl Database {
         };
         let (shown, is_new) = (shown.clone(), self.shown.first.is_none());
         self.sqlite_has_pages = true;
-        if is_new && lens::is_blank(&shown) {
+        if is_new && header::is_blank(&shown) && Format::of(&shown) == Format::default() {
             // SQLite makes a first page at any write lock, and that alone is to make no volume.
             self.sqlite_is_stale = true;
             return Ok(());
         }
         let schema = Schema::read(|page| self.page(page)).map_err(|fault| self.fail(fault))?;
+        self.connection.flush_temporary_files().map_err(|fault| self.fail(fault))?;
+        // After a spill or BEGIN EXCLUSIVE, `lock_to_commit` is not called again.
+        self.check_other_names()?;
         let mut draft = std::mem::take(&mut self.draft);
         self.end_turn(|this, turn| {
             if with_others || this.connection.writes_another_file() {
@@ -304,13 +346,13 @@ impl Database {
             // SQLite cuts the file only after it has committed.
             draft.truncate(header::page_count(&stored));
             draft.write(0, stored);
-            turn.commit(&this.remote, draft, &this.note.text)
+            turn.commit(&this.remote, draft, this.note.text())
         })?;
         if is_new {
             self.lens.start_again();
         }
         self.lens.accept(&self.shown, schema);
-        self.note = Note::default();
+        (self.note, self.committed) = (Note::default(), Some(self.shown.head.lsn));
         Ok(())
     }
 
@@ -320,7 +362,7 @@ impl Database {
         if !matches!(self.phase, Phase::Reading) {
             self.confirm()?;
         }
-        if std::mem::take(&mut self.reruns) > 0 {
+        if std::mem::take(&mut self.reruns.count) > 0 {
             self.last_error = None;
         }
         Ok(())
@@ -328,15 +370,16 @@ impl Database {
 
     /// Leaves SQLite its read lock, which it keeps while another statement is running.
     pub fn unlock_writing(&mut self) {
-        if self.claim.take().is_some() && matches!(self.phase, Phase::Turn(_)) {
-            // SQLite ignores what a rollback returns.
-            if let Err(fault) = self.confirm() {
-                let message = format!(
-                    "what the last transaction read before it failed or rolled back could not be \
-                     confirmed, so do not rely on it: {}",
-                    fault.message
-                );
-                self.untold = Some(Fault::new(sys::SQLITE_IOERR_UNLOCK, message));
+        if self.claim.take().is_some() {
+            self.note.end();
+            if matches!(self.phase, Phase::Turn(_))
+                && let Err(fault) = self.confirm()
+            {
+                self.rollback_failed(&fault);
+            }
+            // SQLite goes on from its own cache for as long as it keeps the read lock.
+            if !self.shown.is(&self.durable.state.head) {
+                self.connection.stop_other_statements();
             }
         }
         self.draft = Draft::default();
@@ -346,14 +389,37 @@ impl Database {
         self.unlock_writing();
         self.phase = Phase::Unlocked;
         self.durable.end_read_ahead();
-        self.end_note();
+        self.note.end_with_transaction(&self.connection);
     }
 
-    /// Whether SQLite should run the statement again, and not report `fault`.
-    pub fn should_rerun(&mut self, fault: &Fault) -> bool {
-        let rerun = fault.is_lost() && self.reruns < RERUNS_MAX && self.connection.can_rerun();
-        self.reruns = if rerun { self.reruns + 1 } else { 0 };
-        rerun
+    fn is_provisional(&self) -> bool {
+        matches!(&self.phase, Phase::Turn(turn) if turn.is_provisional)
+    }
+
+    /// Waits until the state that the turn began from is durable, and keeps the turn.
+    fn await_tip(&mut self) -> Result<()> {
+        if let Phase::Turn(turn) = &mut self.phase
+            && turn.is_provisional
+        {
+            if !self.remote.comes_to(&turn.state)? {
+                return Err(Fault::lost(
+                    "the commits that the transaction read were not saved in time",
+                ));
+            }
+            turn.is_provisional = false;
+            self.durable = Durable::new(turn.state.clone(), None);
+        }
+        Ok(())
+    }
+
+    /// Whether the turn was taken for a statement that has not asked to write here.
+    fn is_guess(&self) -> bool {
+        matches!(self.phase, Phase::Turn(_)) && !self.turn_is_spare && self.claim.is_none()
+    }
+
+    /// The statement that took the turn writes to another database, and only reads this one.
+    fn end_guess(&mut self) -> Result<()> {
+        if self.is_guess() { self.confirm() } else { Ok(()) }
     }
 
     fn confirm(&mut self) -> Result<()> {
@@ -379,108 +445,10 @@ impl Database {
         fault
     }
 
-    fn end_note(&mut self) {
-        if self.note.inside && !self.connection.is_in_transaction() {
-            self.note = Note::default();
-        }
-    }
-
     fn state(&self) -> &State {
         match &self.phase {
             Phase::Turn(turn) => &turn.state,
             _ => &self.durable.state,
         }
     }
-
-    /// A page as SQLite sees it.
-    fn page(&mut self, page: PageNo) -> Result<Option<Page>> {
-        if let Some(data) = self.draft.get(page) {
-            return Ok(Some(data.clone()));
-        }
-        let in_turn = matches!(self.phase, Phase::Turn(_)) && !self.turn_is_spare;
-        if page > 0 && in_turn && self.claim.is_none() {
-            // The statement that took the turn writes to another database, and only reads this one.
-            self.confirm()?;
-        }
-        let data = self.stored_page(page)?;
-        Ok(if page == 0 { data.map(|first| self.lens.show(&first)) } else { data })
-    }
-
-    fn stored_page(&mut self, page: PageNo) -> Result<Option<Page>> {
-        let page_count = self.state().head.page_count;
-        let data = match &mut self.phase {
-            Phase::Failed(fault) => return Err(fault.clone()),
-            // SQLite peeks at the page size when it opens a file, and does without.
-            Phase::Unlocked => return Ok(None),
-            _ if page >= page_count => return Ok(None),
-            _ if page == 0 => return Ok(self.state().first.clone()),
-            Phase::Reading => self.durable.read(&mut self.remote, &mut self.ahead, page)?,
-            Phase::Turn(turn) => match turn.read(&mut self.ahead, page) {
-                Ok(data) => data,
-                // A reader needs no turn, and any node has a durable state.
-                Err(_) if self.claim.is_none() && !turn.is_provisional => {
-                    self.durable = Durable::new(turn.state.clone(), None);
-                    self.phase = Phase::Reading;
-                    return self.stored_page(page);
-                }
-                Err(fault) => return Err(self.fail(fault)),
-            },
-        };
-        Ok(Some(data))
-    }
-}
-
-impl File for Database {
-    type Error = Fault;
-
-    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        let span = offset as usize..offset as usize + buffer.len();
-        if span == header::VERSION && std::mem::take(&mut self.sqlite_is_stale) {
-            buffer.fill(header::VERSION_UNSEEN);
-            return Ok(buffer.len());
-        }
-        let mut done = 0;
-        while done < buffer.len() {
-            let position = offset + done as u64;
-            let page = self.page(page_number(position));
-            let Some(page) = page.inspect_err(|_| self.connection.stop_check())? else { break };
-            let rest = &page[(position % PAGE) as usize..];
-            let length = rest.len().min(buffer.len() - done);
-            buffer[done..][..length].copy_from_slice(&rest[..length]);
-            done += length;
-        }
-        Ok(done)
-    }
-
-    fn write(&mut self, offset: u64, data: &[u8]) -> Result<()> {
-        let page = page_number(offset);
-        if !offset.is_multiple_of(PAGE) || data.len() != PAGE_BYTES {
-            return Err(self.fail(lens::other_page_size()));
-        }
-        if page >= PAGES_MAX {
-            let message = format!("a volume has at most {PAGES_MAX} pages, which is 2 GiB");
-            return Err(self.fail(Fault::new(sys::SQLITE_FULL, message)));
-        }
-        if matches!(self.phase, Phase::Unlocked | Phase::Reading) {
-            return Err(self.fail(pragma::exclusive_locking()));
-        }
-        if self.draft.is_empty() && self.connection.lacks_journal() {
-            return Err(self.fail(pragma::without_journal()));
-        }
-        self.draft.write(page, Page::copy_from_slice(data));
-        Ok(())
-    }
-
-    fn truncate(&mut self, size: u64) -> Result<()> {
-        self.draft.truncate(page_number(size.next_multiple_of(PAGE)));
-        Ok(())
-    }
-
-    fn size(&mut self) -> Result<u64> {
-        Ok(u64::from(self.draft.page_count(self.shown.head.page_count)) * PAGE)
-    }
-}
-
-fn page_number(offset: u64) -> PageNo {
-    (offset / PAGE).try_into().unwrap_or(PageNo::MAX)
 }

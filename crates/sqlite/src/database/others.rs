@@ -1,0 +1,32 @@
+//! What a volume needs of its connection's other databases.
+
+use fencepost_client::At;
+
+use super::{Database, Phase};
+use crate::fault::{Fault, Result};
+
+impl Database {
+    /// Two connections that each kept one volume's turn, and waited for the other's, would deadlock.
+    pub(super) fn end_other_guesses(&self) -> Result<()> {
+        self.connection.for_other_volumes(Self::end_guess)
+    }
+
+    /// Fails the transaction if it has seen an earlier state of this volume under another name.
+    pub(super) fn check_other_names(&mut self) -> Result<()> {
+        let (remote, state) = (&mut self.remote, &self.shown);
+        let checked = self.connection.for_other_volumes(|other| {
+            let is_behind = other.remote.options.volume == remote.options.volume
+                && other.remote.options.at == At::Head
+                && !matches!(other.phase, Phase::Unlocked)
+                && other.shown.head.lsn < state.head.lsn;
+            // One name may also be that of two volumes, in two clusters.
+            if is_behind && (!remote.comes_to(state)? || other.remote.has(state)?) {
+                return Err(Fault::lost(
+                    "the transaction read an earlier state of the volume, under another name",
+                ));
+            }
+            Ok(())
+        });
+        checked.map_err(|fault| self.fail(fault))
+    }
+}

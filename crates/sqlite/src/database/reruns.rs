@@ -1,0 +1,39 @@
+//! Running a lone statement again once it has lost its turn.
+
+use super::Database;
+use crate::{fault::Fault, statement::may_call_changes};
+
+/// SQLite prepares a statement again 25 times or more, and a rerun that meets a new schema uses up
+/// two of those. Stopping short makes the last error the true one.
+const RERUNS_MAX: u32 = 10;
+
+#[derive(Default)]
+pub struct Reruns {
+    pub count: u32,
+    /// `last_insert_rowid()` as the statement began.
+    rowid: i64,
+    /// Whether a lost run may have changed that, which no rollback undoes.
+    is_rowid_spoiled: bool,
+}
+
+impl Database {
+    /// Whether SQLite should run the statement again, and not report `fault`.
+    pub fn should_rerun(&mut self, fault: &Fault) -> bool {
+        // A run that fails sets `changes()` to 0, and nothing can set it back.
+        let rerun = fault.is_lost()
+            && self.reruns.count < RERUNS_MAX
+            && self.connection.can_rerun()
+            && !self.connection.may_call_changes(self.claim.is_some())
+            && !may_call_changes(self.lens.schema_bytes());
+        self.reruns.count = if rerun { self.reruns.count + 1 } else { 0 };
+        self.reruns.is_rowid_spoiled = rerun;
+        rerun
+    }
+
+    pub(super) fn keep_rowid(&mut self) {
+        if std::mem::take(&mut self.reruns.is_rowid_spoiled) {
+            self.connection.set_last_rowid(self.reruns.rowid);
+        }
+        self.reruns.rowid = self.connection.last_rowid();
+    }
+}

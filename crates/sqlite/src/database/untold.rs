@@ -1,0 +1,120 @@
+//! Failures that SQLite or a driver would drop, and how the application hears of them all the same.
+
+use fencepost_dbfile::header::{TEXT_ENCODING, number};
+use libsqlite3_sys as sys;
+
+use super::{Database, Phase};
+use crate::{
+    fault::{Fault, Result},
+    ffi::{Progress, report},
+    state::State,
+    statement::Kind,
+};
+
+#[derive(Default)]
+pub struct Untold {
+    /// For the next lock, or for `PRAGMA fencepost_confirm`.
+    fault: Option<Fault>,
+    /// If set, the fault has been told unless this statement was reset where it stood.
+    statement: Option<Progress>,
+    /// Why the last lock failed, which showed a decoy and did not say so.
+    deferred: Option<Fault>,
+}
+
+impl Database {
+    /// Fails unless all that the connection has returned so far is durable.
+    pub fn confirm_all(&mut self) -> Result<()> {
+        self.take_untold()?;
+        match &self.phase {
+            Phase::Failed(fault) if self.claim.is_some() => Err(fault.clone()),
+            _ => self.await_tip().map_err(|fault| self.fail(fault)),
+        }
+    }
+
+    pub(super) fn tell_untold(&mut self) -> Result<()> {
+        self.take_untold().map_err(|fault| Fault::new(sys::SQLITE_IOERR_UNLOCK, fault.message))
+    }
+
+    fn take_untold(&mut self) -> Result<()> {
+        let (fault, statement) = (self.untold.fault.take(), self.untold.statement.take());
+        fault.filter(|_| statement.is_none_or(|at| self.connection.is_at(at))).map_or(Ok(()), Err)
+    }
+
+    /// SQLite ignores what a rollback returns.
+    pub(super) fn rollback_failed(&mut self, fault: &Fault) {
+        let what = "what the last transaction read before it failed or rolled back could not be \
+                    confirmed, so do not rely on it";
+        self.keep_untold(what, fault);
+        self.connection.replace_statements_error();
+    }
+
+    /// A statement that has returned rows commits when it is reset, and a blob when it is closed.
+    /// Some drivers drop the code of both calls. A backup's driver may take any busy code for its end.
+    pub fn commit_failed(&mut self, fault: Fault) -> Fault {
+        if self.connection.is_idle() && fault.is_lost() {
+            return Fault::new(sys::SQLITE_IOERR, fault.message);
+        }
+        if self.connection.is_writing_blob() {
+            self.keep_untold("the commit of a blob failed", &fault);
+        } else if let Some(statement) = self.connection.returning_write() {
+            self.keep_untold("the commit of a statement failed after it had returned rows", &fault);
+            self.untold.statement = Some(statement);
+        }
+        fault
+    }
+
+    pub(super) fn read_failed(&mut self, fault: &Fault) {
+        self.connection.stop_check();
+        if self.untold.fault.is_none() && self.connection.is_running(Kind::Serialize) {
+            self.keep_untold("a page could not be serialized, so do not use that copy", fault);
+        }
+    }
+
+    fn keep_untold(&mut self, what: &str, cause: &Fault) {
+        let fault = Fault::new(cause.code, format!("{what}: {}", cause.message));
+        self.warn(fault.message.clone());
+        (self.untold.fault, self.untold.statement) = (Some(fault), None);
+    }
+
+    /// Before SQLite says "no such table" it checks the schema cookie, and ignores a lock that fails.
+    /// So that lock succeeds, on a decoy with another cookie, and loading the schema fails in its place.
+    pub(super) fn defer(&mut self, fault: Fault) -> Result<()> {
+        if !self.has_locked || !self.connection.is_idle() || self.connection.is_loading_schema() {
+            return Err(fault);
+        }
+        (self.sqlite_has_pages, self.sqlite_is_mistaken) = (true, false);
+        (self.untold.deferred, self.phase) = (Some(fault.clone()), Phase::Failed(fault));
+        Ok(())
+    }
+
+    /// A failure is on its way to the application, so nothing need be deferred.
+    pub fn drop_deferred(&mut self) {
+        self.untold.deferred = None;
+    }
+
+    pub(super) fn shows_decoy(&self) -> bool {
+        self.untold.deferred.is_some()
+    }
+
+    pub(super) fn tell_deferred(&mut self) -> Result<()> {
+        let fault = self.untold.deferred.take();
+        fault.filter(|_| self.connection.is_loading_schema()).map_or(Ok(()), Err)
+    }
+
+    /// SQLite's own error blames attached databases.
+    pub(super) fn warn_of_encoding(&mut self, next: &State) {
+        let encoding =
+            |state: &State| state.first.as_deref().map_or(0, |first| number(first, TEXT_ENCODING));
+        if self.has_locked && encoding(next) > 0 && encoding(next) != encoding(&self.shown).max(1) {
+            let message = "the volume's text encoding has changed, and SQLite never changes a \
+                           connection's; open it again";
+            self.warn(message.into());
+        }
+    }
+
+    fn warn(&mut self, message: String) {
+        let fault = Fault::new(sys::SQLITE_WARNING, message);
+        report(self.name(), &fault);
+        self.last_error = Some(fault.message);
+    }
+}

@@ -1,0 +1,122 @@
+"""Failures that SQLite or a driver would keep from the application."""
+
+import shutil
+import sqlite3
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from volumes import assert_sound, fails, fill, in_another_thread, one, sell, tea, uri
+
+
+@pytest.fixture
+def overtaken(connect, shop):
+    """A connection whose function `overtake` makes it lose its turn."""
+    db = connect(1, turn=0.01)
+    db.create_function("overtake", 0, lambda: in_another_thread(sell, shop))
+    return db
+
+
+def test_a_commit_that_fails_at_a_reset_fails_the_next_statement(overtaken, capfd):
+    sale = overtaken.execute("INSERT INTO stock VALUES ('a', overtake()), ('b', 1) RETURNING item")
+    assert sale.fetchone() == ("a",)
+    sale.close()
+    assert "after it had returned rows" in capfd.readouterr().err
+    with fails("SQLITE_IOERR_UNLOCK"):
+        tea(overtaken)
+    assert tea(overtaken) == 9
+
+
+def test_a_commit_whose_failure_was_reported_fails_nothing_more(overtaken):
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        overtaken.execute("INSERT INTO stock VALUES ('a', overtake()) RETURNING item").fetchall()
+    assert tea(overtaken) == 9
+
+
+def test_a_blob_that_is_not_saved_fails_the_next_statement(shop, overtaken):
+    with overtaken.blobopen("stock", "count", add_label(shop)) as blob:
+        blob.write(b"hi")
+        in_another_thread(sell, shop)
+    with fails("SQLITE_IOERR_UNLOCK"):
+        tea(overtaken)
+
+
+def add_label(db):
+    return db.execute("INSERT INTO stock VALUES ('label', zeroblob(2))").lastrowid
+
+
+@pytest.mark.parametrize("was_empty", [False, True])
+def test_an_outage_is_not_called_a_missing_table(start_cluster, connect, was_empty):
+    cluster = start_cluster(nodes=1, latency="0")
+    db, writer = connect(on=cluster, timeout=0.5), connect(on=cluster)
+    if not was_empty:
+        writer.execute("CREATE TABLE items(x)")
+    one(db, "SELECT count(*) FROM sqlite_schema")
+    writer.execute("CREATE TABLE recalls AS SELECT 'jam' AS item")
+    cluster.nodes[0].kill()
+    for _ in range(2):
+        with fails("SQLITE_IOERR"):
+            one(db, "SELECT item FROM recalls")
+    with closing(sqlite3.connect(":memory:")) as copy, fails("SQLITE_IOERR"):
+        db.backup(copy)
+    cluster.nodes[0].start()
+    assert one(writer, "SELECT count(*) FROM recalls") == 1
+    assert one(db, "SELECT item FROM recalls") == "jam"
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+def test_serialize_outlasts_an_outage(start_cluster, connect, begin):
+    cluster = start_cluster(nodes=1, latency="0")
+    with closing(connect(on=cluster)) as writer:
+        writer.execute("CREATE TABLE t(x)")
+        fill(writer, "t", 8)
+    db = connect(on=cluster, timeout=0.2)
+    db.execute(begin)
+    one(db, "SELECT count(*) FROM sqlite_schema")
+    cluster.nodes[0].kill()
+    with ThreadPoolExecutor(1) as pool, closing(sqlite3.connect(":memory:")) as copy:
+        serializing = pool.submit(db.serialize)
+        time.sleep(1)
+        cluster.nodes[0].start()
+        copy.deserialize(serializing.result())
+        assert_sound(copy)
+
+
+@pytest.fixture
+def reencoded(cluster, volume, shop, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "wide.db")) as file:
+        file.executescript("PRAGMA encoding = 'UTF-16'; CREATE TABLE stock(item, count)")
+    cluster.run("import", volume, tmp_path / "wide.db")
+    return shop
+
+
+def test_a_change_of_encoding_is_named(reencoded):
+    with fails("SQLITE_ERROR"):
+        one(reencoded, "SELECT count(*) FROM stock")
+    assert "encoding has changed" in one(reencoded, "SELECT fencepost_error()")
+
+
+@pytest.mark.xfail(strict=True, reason="SQLite never changes a connection's encoding")
+def test_a_connection_goes_on_in_another_encoding(reencoded):
+    assert one(reencoded, "SELECT count(*) FROM stock") == 0
+
+
+def test_a_second_copy_of_sqlite_is_refused(extension, cluster, volume, shop, tmp_path):
+    maps = Path("/proc/self/maps").read_text().split()
+    shutil.copy(next(path for path in maps if "/libsqlite3.so" in path), tmp_path / "second.so")
+    program = f"""
+import ctypes, os, sqlite3, volumes
+volumes.load({str(extension)!r})
+second, db = ctypes.CDLL({str(tmp_path / "second.so")!r}, os.RTLD_DEEPBIND), ctypes.c_void_p()
+second.sqlite3_open(b":memory:", ctypes.byref(db))
+second.sqlite3_enable_load_extension(db, 1)
+print(second.sqlite3_load_extension(db, {bytes(extension)!r}, None, None))
+print(volumes.tea(sqlite3.connect({uri(volume, cluster.urls[0])!r}, uri=True)))
+"""
+    options = {"cwd": Path(__file__).parent, "text": True, "capture_output": True}
+    done = subprocess.run([sys.executable, "-c", program], **options)
+    assert done.stdout.split() == ["1", "10"] and "another copy of SQLite" in done.stderr

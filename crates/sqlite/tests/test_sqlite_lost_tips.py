@@ -1,0 +1,125 @@
+"""What a connection makes of commits that it has read, and that are then lost."""
+
+import sqlite3
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+import pytest
+from volumes import fails, one, uri
+
+import fencepost
+
+REPEAT = "INSERT INTO orders SELECT id FROM orders WHERE id = 7 AND lose(id)"
+
+
+class Tip:
+    """Order 7, whose commit the bucket refuses."""
+
+    def __init__(self, cluster, writer):
+        self._cluster, self._writer, self._is_stuck = cluster, writer, threading.Event()
+        self.uri = uri("shop", cluster.urls[0])
+        writer.executescript("CREATE TABLE orders(id UNIQUE); INSERT INTO orders VALUES (1), (2)")
+
+    def open(self, name=None, factory=sqlite3.Connection):
+        options = {"uri": True, "isolation_level": None, "check_same_thread": False}
+        db = sqlite3.connect(name or self.uri, factory=factory, **options)
+        db.create_function("lose", 1, lambda _: self.lose() or 1)
+        return closing(db)
+
+    def follow(self, db, statement="BEGIN IMMEDIATE"):
+        """Runs a statement in the turn after the order's."""
+        self._writer.executescript("BEGIN IMMEDIATE; INSERT INTO orders VALUES (7)")
+        with ThreadPoolExecutor(1) as pool:
+            self._cluster.set_store_faults({"kind": "conflict"})
+            waiting = pool.submit(db.execute, statement)
+            with fails("SQLITE_IOERR_COMMIT_ATOMIC"):
+                self._writer.commit()
+            self._is_stuck.set()
+            waiting.result()
+
+    def lose(self):
+        assert self._is_stuck.wait(60)
+        self._cluster.nodes[0].kill()
+        self._cluster.set_store_faults()
+        self._cluster.nodes[0].start()
+
+
+@pytest.fixture
+def tip(start_cluster, connect):
+    cluster = start_cluster(nodes=1, latency="0")
+    return Tip(cluster, connect(on=cluster, name="shop", timeout=1))
+
+
+def test_an_open_cursor_keeps_no_lost_row_readable(tip):
+    with tip.open() as db:
+        tip.follow(db)
+        newest = db.execute("SELECT id FROM orders ORDER BY id DESC")
+        assert newest.fetchone() == (7,)
+        tip.lose()
+        db.execute("ROLLBACK")
+        with fails("SQLITE_INTERRUPT"):
+            one(db, "SELECT max(id) FROM orders")
+        newest.close()
+        with fails("SQLITE_IOERR_UNLOCK"):
+            one(db, "SELECT id FROM no_such_table")
+        assert one(db, "SELECT max(id) FROM orders") == 2
+
+
+def test_a_commit_that_fails_keeps_nothing_in_an_earlier_database(tip):
+    with tip.open(":memory:") as db:
+        db.execute("CREATE TABLE copies(id)")
+        db.execute("ATTACH ? AS shop", [tip.uri])
+        tip.follow(db)
+        assert db.execute("INSERT INTO copies SELECT id FROM orders").rowcount == 3
+        tip.lose()
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            db.execute("COMMIT")
+        assert one(db, "SELECT count(*) FROM copies") == 0
+
+
+def test_a_lone_statement_gives_no_constraint_error_for_a_lost_row(tip, capfd):
+    with tip.open() as db:
+        with pytest.raises(MemoryError):
+            tip.follow(db, REPEAT)
+        assert "do not rely on it" in capfd.readouterr().err
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            db.execute("PRAGMA fencepost_confirm")
+        assert one(db, "SELECT max(id) FROM orders") == 2
+
+
+@pytest.mark.parametrize("end", ["alone", "inside", "rollback", "close"])
+def test_the_packages_connection_raises_the_loss_itself(tip, end):
+    with tip.open(factory=fencepost.Connection) as db, fails("SQLITE_BUSY_SNAPSHOT"):
+        tip.follow(db, REPEAT if end == "alone" else "BEGIN IMMEDIATE")
+        if end == "inside":
+            db.execute(REPEAT)
+        one(db, "SELECT lose(max(id)) FROM orders")
+        getattr(db, end)()
+
+
+@pytest.mark.xfail(strict=True, reason="SQLite ignores what a rollback and a close return")
+def test_another_driver_hears_of_the_loss_before_it_closes(tip):
+    with fails("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_UNLOCK"), tip.open() as db:
+        tip.follow(db)
+        with suppress(sqlite3.IntegrityError):
+            db.execute(REPEAT)
+        db.rollback()
+
+
+@pytest.mark.parametrize(
+    "factory",
+    [
+        fencepost.Connection,
+        pytest.param(
+            sqlite3.Connection,
+            marks=pytest.mark.xfail(strict=True, reason="SQLite fills unread pages with zeros"),
+        ),
+    ],
+)
+def test_a_lost_state_is_not_serialized(tip, factory):
+    with tip.open(factory=factory) as db:
+        tip.follow(db)
+        tip.lose()
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            db.serialize()

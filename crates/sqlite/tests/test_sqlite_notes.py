@@ -1,0 +1,31 @@
+"""A note ends with its transaction, however that began and ended."""
+
+import pytest
+from volumes import sell
+
+import fencepost
+
+NOTE = "SELECT fencepost_note('refund')"
+
+
+@pytest.mark.parametrize(
+    ("work", "has_cursor"),
+    [
+        ("DELETE FROM jobs WHERE x = 3", False),
+        ("DELETE FROM jobs WHERE x = 3", True),
+        ("SELECT * FROM stock", False),
+        ("", False),
+        pytest.param("", True, marks=pytest.mark.xfail(strict=True, reason="no lock changes")),
+    ],
+)
+def test_the_note_of_a_rollback_goes_with_no_commit(cluster, volume, shop, work, has_cursor):
+    shop.executescript("CREATE TABLE jobs(x); INSERT INTO jobs VALUES (1), (2), (3)")
+    cursor = shop.execute("SELECT x FROM jobs")
+    if not has_cursor:
+        cursor.close()
+    for statement in "BEGIN", work, NOTE, "ROLLBACK", "BEGIN":
+        shop.execute(statement).fetchall()
+    sell(shop)
+    shop.execute("COMMIT")
+    with fencepost.Client(cluster.urls[0]) as client:
+        assert [event.note for event in client.log(volume, after=3)] == [""]

@@ -1,0 +1,147 @@
+"""A volume beside itself, another volume, a temporary database, or another cluster."""
+
+import resource
+import signal
+import sqlite3
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from volumes import fails, fill, in_another_thread, one, sell, tea, uri
+
+OLD_SHELL = Path(__file__).parents[3] / ".tools/sqlite-3.38/bin/sqlite3"
+
+
+@pytest.fixture
+def attached(cluster, volume, shop):
+    """A database in memory, with the shop attached."""
+    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
+        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+        yield db
+
+
+def test_a_volume_that_is_attached_to_itself_loses_no_update(start_cluster, connect):
+    cluster = start_cluster(nodes=1, latency="20")
+
+    def till(_):
+        db, saved = connect(on=cluster, name="shop"), 0
+        db.execute("ATTACH ? AS same", [uri("shop", cluster.urls[0], mode="ro")])
+        for _ in range(10):
+            try:
+                db.execute("UPDATE main.t SET n = (SELECT n + 1 FROM same.t)")
+                saved += 1
+            except sqlite3.OperationalError as error:
+                assert error.sqlite_errorname == "SQLITE_BUSY_SNAPSHOT"
+        return saved
+
+    db = connect(on=cluster, name="shop")
+    db.execute("CREATE TABLE t AS SELECT 0 AS n")
+    with ThreadPoolExecutor(3) as pool:
+        assert sum(pool.map(till, range(3))) == one(db, "SELECT n FROM t") > 0
+
+
+def test_a_write_fails_after_a_stale_read_under_another_name(connect, cluster, volume, shop):
+    shop.execute("ATTACH ? AS same", [uri(volume, cluster.urls[1], mode="ro")])
+    shop.execute("BEGIN")
+    count = one(shop, "SELECT count FROM same.stock")
+    sell(connect(2))
+    shop.execute("UPDATE main.stock SET count = ?", [count - 1])
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        shop.execute("COMMIT")
+
+
+def test_one_name_in_two_clusters_is_two_volumes(start_cluster, connect, cluster, volume, shop):
+    other = connect(on=start_cluster(nodes=1, latency="0"))
+    other.execute("PRAGMA busy_timeout = 0")
+    shop.execute("BEGIN IMMEDIATE")
+    other.executescript("CREATE TABLE a(x); CREATE TABLE b(x)")
+    shop.execute("COMMIT")
+    other.execute("ATTACH ? AS old", [uri(volume, cluster.urls[0], mode="ro")])
+    other.execute("INSERT INTO a SELECT count FROM old.stock")
+    assert one(other, "SELECT x FROM a") == 10
+
+
+def test_a_writer_takes_no_turn_on_a_volume_that_it_only_reads(connect, cluster, volume, shop):
+    shop.execute("VACUUM INTO ?", [uri(f"{volume}-2", cluster.urls[0])])
+    holder = connect(name=f"{volume}-2")
+    in_another_thread(holder.execute, "BEGIN IMMEDIATE")
+    shop.execute("PRAGMA busy_timeout = 200")
+    shop.execute("ATTACH ? AS other", [uri(f"{volume}-2", cluster.urls[0])])
+    shop.execute("UPDATE main.stock SET count = count + (SELECT count FROM other.stock)")
+    assert tea(shop) == 20
+
+
+def test_a_report_on_cached_pages_gives_up_its_turn(connect, shop):
+    till = connect(1)
+    till.execute("PRAGMA busy_timeout = 10000")
+    shop.execute("SELECT * FROM stock").fetchall()
+    shop.execute("BEGIN")
+    shop.execute("CREATE TEMP TABLE report AS SELECT * FROM stock")
+    sell(till)
+    assert (tea(shop), tea(till)) == (10, 9)
+
+
+def test_an_old_sqlite_commits_to_no_file_beside_a_volume(
+    extension, cluster, volume, shop, tmp_path
+):
+    script = [
+        f".load {extension}",
+        f".open {uri(volume, cluster.urls[0])}",
+        "ATTACH './queue.db' AS queue; PRAGMA queue.journal_mode = WAL; CREATE TABLE queue.t(x)",
+        "BEGIN; DELETE FROM stock; INSERT INTO t VALUES (1); COMMIT",
+    ]
+    command = [OLD_SHELL, ":memory:", *script]
+    done = subprocess.run(command, cwd=tmp_path, text=True, capture_output=True)
+    assert "cannot lock another database" in done.stderr
+    with closing(sqlite3.connect(tmp_path / "queue.db")) as queue:
+        assert (tea(shop), one(queue, "SELECT count(*) FROM t")) == (10, 0)
+
+
+def test_a_commit_that_fails_for_a_temporary_file_is_not_saved(connect, shop):
+    shop.executescript("BEGIN IMMEDIATE; CREATE TEMP TABLE staged(x)")
+    fill(shop, "staged", 6000)
+    sell(shop)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    handler = signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (5 << 20, limits[1]))
+    try:
+        with fails("SQLITE_IOERR_WRITE"):
+            shop.execute("COMMIT")
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        signal.signal(signal.SIGXFSZ, handler)
+    assert tea(connect(1)) == 10
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        "SELECT count FROM stock",
+        pytest.param(
+            "PRAGMA shop.user_version",
+            marks=pytest.mark.xfail(strict=True, reason="SQLite tells nothing of the first page"),
+        ),
+    ],
+)
+def test_exclusive_mode_set_inside_a_read_gives_no_stale_read(shop, attached, read):
+    attached.executescript("BEGIN; SELECT * FROM stock; PRAGMA locking_mode = EXCLUSIVE; COMMIT")
+    shop.executescript("UPDATE stock SET count = 9; PRAGMA user_version = 9")
+    with fails("SQLITE_ERROR"):
+        one(attached, read)
+
+
+@pytest.mark.parametrize("verdict", [sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE])
+def test_an_authorizer_does_not_hide_exclusive_mode(shop, attached, verdict):
+    def authorize(action, *_):
+        return verdict if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK
+
+    attached.execute("PRAGMA locking_mode = EXCLUSIVE")
+    attached.set_authorizer(authorize)
+    with fails("SQLITE_ERROR"):
+        tea(attached)
+    assert "authorizer" in one(attached, "SELECT fencepost_error('shop')")
+    shop.set_authorizer(authorize)
+    sell(shop)
+    assert tea(shop) == 9

@@ -1,0 +1,13 @@
+# After an import in another text encoding, open connections fail
+
+**Found by** an independent test of the clients, by a model.
+
+**How it showed.** Every statement fails with a message about attached databases, until the connection is opened again.
+
+**Cause.** SQLite fixes a connection's encoding at its first schema. No pragma, reset of the schema or VACUUM clears that.
+
+**Fix.** None is possible in the extension, short of rewriting every page's text. It names the cause in `fencepost_error()` and on standard error. Refusing such imports would miss restores, and volumes that are deleted and made again.
+
+**Cost.** None. Nothing wrong is read or written.
+
+**Test.** The two on encodings in `crates/sqlite/tests/test_sqlite_dropped_errors.py`. One is expected to fail.

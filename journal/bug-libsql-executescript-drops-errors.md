@@ -1,0 +1,13 @@
+# The manual's way to migrate from Python hid every error
+
+**Found by** an independent test of SQL, by a model.
+
+**How it showed.** libSQL's `db.executescript` returned normally when the node refused the script.
+
+**Cause.** That method drops its result. The node answers rightly, so nothing on our side can make it raise.
+
+**Fix.** The manual names the cursor's method, which raises. The connection's method stays as it is, with a test that is expected to fail.
+
+**Cost.** None.
+
+**Test.** `test_a_script_that_is_refused_raises_in_python` in `crates/sql/tests/test_sql_migrations.py`.

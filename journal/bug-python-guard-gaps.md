@@ -1,0 +1,18 @@
+# Python's guard let updates be lost
+
+**Found by** an independent test of the clients, by a model.
+
+**How it showed.** A stale read was written back after an inner `with` block, on a loop's last row, after an idle `commit()`, after a pragma, in `executescript`, and through a cursor class of the user's own. A blob's failed commit raised nothing.
+
+**Cause.** The guard saw only `execute` on its own cursor, and any block's end forgot all reads.
+
+**Fix.** Inner blocks are savepoints. Fetching a row counts as a read, as do pragmas and blobs. Cursor classes get the guard mixed in. A script that follows a read runs statement by statement. A blob's `close` asks for its commit's error.
+
+**Still open.** With `isolation_level=None`, or a plain `sqlite3.connect`, a read and a later write are two transactions, exactly as on a local file. The extension cannot tell
+that one depends on the other, and refusing would fail every autocommit program on a busy volume, Django included. Its test is marked as expected to fail.
+
+**Rejected.** Putting a blob in a transaction: programs that rely on its being saved at `close` would lose it.
+
+**Cost.** Such programs now get `database is locked` where they lost an update, and also where the write did not depend on the read. A Python call for each row fetched singly; not measured.
+
+**Test.** `python/tests/test_connect_paths.py`.

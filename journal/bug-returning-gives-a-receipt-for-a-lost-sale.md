@@ -1,0 +1,20 @@
+# `.get()` on `INSERT ... RETURNING` gave a receipt for a lost sale
+
+**Found by** an independent test of the clients, by a model.
+
+**How it showed.** better-sqlite3 returned the new row, with no error and nothing on standard error, and the sale was not saved.
+
+**Cause.** SQLite returns such rows before it commits, and commits when the statement is reset. The driver drops the result of that call.
+
+**Fix.** The extension prints the loss and keeps it. If no step of that statement has ended since, the driver dropped it, and the next transaction fails. `PRAGMA fencepost_confirm` gives it at once, and the manual's recipe for Node runs that. Python's cursor finishes a lone write before it gives a row. A blob's commit is kept likewise.
+
+**Still open: a bare `.get()`.** The driver makes two calls, and ignores the second. So the commit would have to come, and be able to fail, within the first.
+
+- SQLite calls no VFS between the last change and the first row.
+- Its trace hook is called there, but cannot fail the step, and the changed pages that cursors still hold cannot be flushed. The progress hook could fail it, but better-sqlite3 is built without that.
+- When the statement starts, `.get()` and `.all()` look the same. Refusing both would refuse Django's `create()`.
+- Running the statement again at the reset may give another id than the one already returned.
+
+**Cost.** A pragma after each transaction in the recipe, with no round trip.
+
+**Test.** `test_get_gives_no_receipt_for_a_lost_sale` in `crates/sqlite/tests/test_sqlite_node.py`, and the first three in `crates/sqlite/tests/test_sqlite_dropped_errors.py`.

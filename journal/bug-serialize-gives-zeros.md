@@ -1,0 +1,15 @@
+# `serialize` gave pages of zeros
+
+**Found by** an independent test of the clients, by a model.
+
+**How it showed.** A copy made during an outage looked whole, and failed `quick_check`.
+
+**Cause.** SQLite fills a page with zeros if its read fails, whatever the code.
+
+**Fix.** Under `serialize`, a read keeps trying past `timeout`, and reads a lost turn's state by its LSN. An error that cannot pass is printed and fails the next transaction, and `fencepost.connect` raises it at once.
+
+**Still open.** Other drivers get the zeros after an error that cannot pass, as nothing can fail that call. That case is expected to fail.
+
+**Cost.** `serialize` waits for as long as the outage lasts.
+
+**Test.** `test_serialize_outlasts_an_outage` in `crates/sqlite/tests/test_sqlite_dropped_errors.py`, and the last in `crates/sqlite/tests/test_sqlite_lost_tips.py`.

@@ -1,0 +1,265 @@
+"""An `sqlite3` connection that loses no update and hides no failure."""
+
+import sqlite3
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, Literal, cast
+from weakref import WeakSet
+
+from ._cursors import Blob, Cursor, Rows, guarded
+from ._statements import kind, split
+
+_BUSY_SNAPSHOT = 517
+_SAVEPOINT = "fencepost_block"
+
+
+class Connection(sqlite3.Connection):
+    """An `sqlite3` connection that does not lose another writer's update.
+
+    `with connection:` is one transaction from its first line, which waits for its turn to write.
+    Elsewhere a read sees the latest commits, and a write begins a transaction for `commit` to end.
+    However a transaction begins, its first write fails if the volume has changed since a read that
+    came between it and the last transaction.
+    """
+
+    def __init__(self, *arguments: Any, **named: Any) -> None:
+        super().__init__(*arguments, **named)
+        # SQLite's `data_version` before the first of those reads.
+        self._version_read: int | None = None
+        self._has_read_inside = False
+        # For each open `with` block, whether it is a savepoint in the one around it.
+        self._blocks: list[bool] = []
+        # Cursors with rows left, which keep the whole connection at their snapshot.
+        self._unfinished: WeakSet[Rows] = WeakSet()
+        self._is_in_the_past = False
+
+    def __enter__(self) -> "Connection":
+        is_inner = bool(self._blocks) and self.in_transaction
+        if is_inner:
+            self._run(f"SAVEPOINT {_SAVEPOINT}")
+        elif not self.in_transaction:
+            self._catch_up()
+            self._begin()
+        self._blocks.append(is_inner)
+        return self
+
+    def __exit__(self, *exception: Any) -> Literal[False]:
+        failure = exception[1]
+        if self._blocks.pop() and self._end_savepoint(undo=failure is not None):
+            return False
+        if self._blocks:
+            self._keep_reads()
+        else:
+            self._version_read = None
+        if self.in_transaction and self._commits_by_itself():
+            # From Python 3.12, `commit` and `rollback` may do nothing in this mode.
+            self._run("COMMIT" if failure is None else "ROLLBACK")
+        super().__exit__(*exception)
+        if isinstance(failure, Exception):
+            self._confirm()
+        return False
+
+    def cursor(self, factory: Any = Cursor) -> Any:
+        cursor = super().cursor(guarded(factory) if isinstance(factory, type) else factory)
+        cursor.__class__ = guarded(cursor.__class__)
+        return cursor
+
+    def execute(self, sql: str, parameters: Any = (), /) -> sqlite3.Cursor:
+        return cast(sqlite3.Cursor, self.cursor().execute(sql, parameters))
+
+    def executemany(self, sql: str, parameters: Iterable[Any], /) -> sqlite3.Cursor:
+        return cast(sqlite3.Cursor, self.cursor().executemany(sql, parameters))
+
+    def executescript(self, script: str, /) -> sqlite3.Cursor:
+        return cast(sqlite3.Cursor, self.cursor().executescript(script))
+
+    def blobopen(self, *place: Any, readonly: bool = False, name: str = "main") -> Any:
+        self._catch_up()
+        if readonly and not self.in_transaction:
+            self._note_version()
+        blob = cast(Any, super()).blobopen(*place, readonly=readonly, name=name)
+        if readonly:
+            return blob
+        if self._is_stale():
+            blob.close()
+            raise self._refuse()
+        return Blob(self, blob)
+
+    def serialize(self, *, name: str = "main") -> bytes:
+        self._catch_up()
+        copy: bytes = cast(Any, super()).serialize(name=name)
+        self._confirm()
+        return copy
+
+    def commit(self) -> None:
+        if self._blocks:
+            self._keep_reads()
+        elif self.in_transaction:
+            self._version_read = None
+        super().commit()
+
+    def rollback(self) -> None:
+        self._version_read = None
+        super().rollback()
+        self._confirm()
+
+    def close(self) -> None:
+        try:
+            with suppress(sqlite3.Error):
+                super().rollback()
+            self._confirm()
+        finally:
+            super().close()
+
+    def _end_savepoint(self, undo: bool) -> bool:
+        """Returns whether it was still there: the block may have ended the whole transaction."""
+        try:
+            if undo:
+                self._run(f"ROLLBACK TO {_SAVEPOINT}")
+            self._run(f"RELEASE {_SAVEPOINT}")
+        except sqlite3.OperationalError as error:
+            if "no such savepoint" not in str(error):
+                raise
+            return False
+        return True
+
+    def _guard(self, sql: str, parameters: Any = ()) -> int | None:
+        """Runs before each statement. Returns the version that a query's rows may be as old as."""
+        if not self.in_transaction:
+            self._has_read_inside = False
+        elif self._version_read is None:
+            return None
+        what = kind(sql)
+        if what == "end":
+            if self.in_transaction:
+                self._version_read = None
+            return None
+        # In SQLite's own autocommit mode a read and a write are two transactions, as on a file.
+        is_checked = not self._commits_by_itself()
+        has_work = self._unfinished or (is_checked and self._version_read is None)
+        if what == "query" and has_work and not self._reads(sql, parameters):
+            return None
+        self._catch_up()
+        if is_checked and what == "write":
+            self._begin_write()
+        elif what == "query":
+            self._note_version()
+            return self._version_read
+        return None
+
+    def _prepare_script(self) -> None:
+        """`executescript` commits first, but its writes may depend on the transaction's reads."""
+        self._keep_reads()
+        super().commit()
+        self._catch_up()
+
+    def _run_guarded(self, script: str) -> None:
+        """Like `executescript`, this commits each statement that is outside a transaction."""
+        for statement in split(script):
+            is_write = kind(statement) == "write"
+            is_alone = is_write and not self.in_transaction
+            try:
+                if is_write:
+                    self._begin_write()
+                self._run(statement)
+                if is_alone:
+                    super().commit()
+            except BaseException:
+                if is_alone:
+                    super().rollback()
+                raise
+
+    def _begin(self) -> None:
+        self._has_read_inside = False
+        self._run("BEGIN IMMEDIATE")
+
+    def _begin_write(self) -> None:
+        if not self.in_transaction:
+            self._begin()
+        if self._is_stale():
+            raise self._refuse()
+
+    def _is_stale(self) -> bool:
+        read, self._version_read = self._version_read, None
+        return read is not None and read != self._version()
+
+    def _refuse(self) -> sqlite3.OperationalError:
+        self.rollback()
+        error = sqlite3.OperationalError(
+            "database is locked: the volume has changed since this connection read it, and nothing "
+            "was written; put the reads and the writes in one `with connection:` block, or call "
+            "`rollback()` after reads that the writes do not depend on"
+        )
+        error.sqlite_errorcode, error.sqlite_errorname = _BUSY_SNAPSHOT, "SQLITE_BUSY_SNAPSHOT"
+        return error
+
+    def _note_version(self) -> None:
+        if self._version_read is None and not self._commits_by_itself():
+            self._version_read = self._version()
+
+    def _note_read(self, version: int | None) -> None:
+        """A cursor has given rows, perhaps of a query from before the last transaction."""
+        self._has_read_inside = self.in_transaction
+        if version is not None and (self._version_read is None or version < self._version_read):
+            self._version_read = version
+
+    def _keep_reads(self) -> None:
+        """The transaction is about to end, but the work that it is part of goes on."""
+        if self.in_transaction and self._has_read_inside:
+            self._note_version()
+
+    def _catch_up(self) -> None:
+        """Ends the snapshot of unfinished cursors, if the volume has moved on from it."""
+        if self.in_transaction or self._is_in_the_past or not self._unfinished:
+            return
+        # Should no node answer, the statement itself will say so.
+        with suppress(sqlite3.OperationalError):
+            if self._run("SELECT fencepost_head() = fencepost_lsn()") == [(1,)]:
+                return
+        for cursor in list(self._unfinished):
+            cursor._set_aside()
+
+    @contextmanager
+    def _certain(self) -> Iterator[None]:
+        """Lets a constraint's error out only if the commits that it rests on are saved."""
+        try:
+            yield
+        except (sqlite3.IntegrityError, MemoryError):
+            self._confirm()
+            raise
+
+    def _confirm(self) -> None:
+        """Raises a failure that SQLite or `sqlite3` has dropped."""
+        try:
+            self._run("PRAGMA fencepost_confirm")
+        except sqlite3.OperationalError as error:
+            if str(error) != "interrupted":
+                raise
+        except sqlite3.DatabaseError:
+            pass  # The connection is closed, or its authorizer refuses. The next statement fails.
+
+    def _commits_by_itself(self) -> bool:
+        return self.isolation_level is None or getattr(self, "autocommit", None) is True
+
+    def _reads(self, sql: str, parameters: Any) -> bool:
+        """Whether a query opens a database or a virtual table. `SELECT fencepost_lsn()` does not.
+
+        `_version` reads the volume's head, which would change the answer to such a query.
+        """
+        own_texts, self.text_factory = self.text_factory, bytes
+        try:
+            program = self._run(f"EXPLAIN {sql}", parameters)
+        except sqlite3.Error as error:
+            if str(error) == "disk I/O error":
+                raise
+            return True
+        finally:
+            self.text_factory = own_texts
+        return any(opcode in (b"Transaction", b"VOpen") for _, opcode, *_ in program)
+
+    def _version(self) -> int:
+        [(version,)] = self._run("PRAGMA data_version")
+        return cast(int, version)
+
+    def _run(self, sql: str, parameters: Any = ()) -> list[Any]:
+        return sqlite3.Cursor(self).execute(sql, parameters).fetchall()

@@ -1,0 +1,168 @@
+"""Cursors and blobs that tell their `Connection` what they read and write."""
+
+import functools
+import itertools
+import sqlite3
+from collections import deque
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any, cast
+
+from ._statements import kind
+
+if TYPE_CHECKING:
+    from ._connection import Connection
+
+_FETCHES = ("__iter__", "__next__", "fetchone", "fetchmany", "fetchall")
+
+
+class Rows(sqlite3.Cursor):
+    """Gives a query's rows, also once they have been set aside to end its snapshot."""
+
+    # SQLite's `data_version` before the query, if a later write may depend on its rows.
+    _version: int | None = None
+    _aside: deque[Any] | None = None
+    # What ended the query after the rows that are set aside.
+    _failure: Exception | None = None
+
+    @property
+    def _db(self) -> "Connection":
+        return cast("Connection", self.connection)
+
+    def __next__(self) -> Any:
+        if self._aside is None:
+            try:
+                row = super().__next__()
+            except StopIteration:
+                self._db._unfinished.discard(self)
+                raise
+        elif self._aside:
+            row = self._aside.popleft()
+        else:
+            failure, self._failure = self._failure, None
+            raise failure or StopIteration
+        self._db._note_read(self._version)
+        return row
+
+    def fetchone(self) -> Any:
+        return next(self._rest(), None)
+
+    def fetchmany(self, size: int | None = None) -> list[Any]:
+        size = self.arraysize if size is None else size
+        return list(itertools.islice(self._rest(), size if size > 0 else None))
+
+    def fetchall(self) -> list[Any]:
+        if self._aside is not None:
+            return list(self._rest())
+        if rows := super().fetchall():
+            self._db._note_read(self._version)
+        self._db._unfinished.discard(self)
+        return rows
+
+    def close(self) -> None:
+        super().close()
+        self._forget()
+
+    def _rest(self) -> Iterator[Any]:
+        return iter(functools.partial(Rows.__next__, self), object())
+
+    def _forget(self) -> None:
+        self._db._unfinished.discard(self)
+        self._version = self._aside = self._failure = None
+
+    def _set_aside(self) -> None:
+        """Runs the query to its end, unless the user's class may fetch past this one."""
+        self._db._unfinished.discard(self)
+        if any(getattr(type(self), name) is not getattr(Rows, name) for name in _FETCHES):
+            return
+        self._aside = deque()
+        try:
+            self._aside.extend(iter(functools.partial(sqlite3.Cursor.__next__, self), object()))
+        except Exception as failure:
+            self._failure = failure
+
+
+class Statements(sqlite3.Cursor):
+    """Has each statement checked. It comes before the user's class, and `Rows` comes after."""
+
+    def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
+        rows = self._start()
+        version = rows._db._guard(sql, more[0] if more and more[0] is not None else ())
+        with rows._db._certain():
+            result = super().execute(sql, *more, **named)
+        if self.description is not None:
+            rows._version = version
+            rows._db._unfinished.add(rows)
+            if not rows._db.in_transaction and kind(sql) == "write":
+                # It commits after its last row, and `close` would drop that error.
+                rows._set_aside()
+                if rows._failure:
+                    rows._aside = deque()
+                    next(rows)
+        return result
+
+    def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
+        db = self._start()._db
+        db._guard(sql)
+        with db._certain():
+            return super().executemany(sql, *more, **named)
+
+    def executescript(self, script: str, /) -> Any:
+        db = self._start()._db
+        db._prepare_script()
+        with db._certain():
+            if db._version_read is None:
+                return super().executescript(script)
+            db._run_guarded(script)
+        return self
+
+    def _start(self) -> Rows:
+        """Ends the cursor's last query, whose snapshot the checks would otherwise see."""
+        rows = cast(Rows, self)
+        if rows in rows._db._unfinished:
+            sqlite3.Cursor.execute(self, "")
+        rows._forget()
+        return rows
+
+
+class Cursor(Statements, Rows):
+    pass
+
+
+@functools.lru_cache
+def guarded(factory: type) -> type:
+    """A cursor class of the user's own, with the checks around it."""
+    if factory is sqlite3.Cursor:
+        return Cursor
+    if issubclass(factory, Statements):
+        return factory
+    return type(factory.__name__, (Statements, factory, Rows), {})
+
+
+class Blob:
+    """A blob that is open for writing. `sqlite3.Blob` drops the error of the commit at its end."""
+
+    def __init__(self, db: "Connection", blob: Any) -> None:
+        self._db, self._blob = db, blob
+
+    def close(self) -> None:
+        self._blob.close()
+        if not self._db.in_transaction:
+            self._db._confirm()
+
+    def __enter__(self) -> "Blob":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._blob, name)
+
+    def __len__(self) -> int:
+        return len(self._blob)
+
+    def __getitem__(self, key: int | slice) -> Any:
+        return self._blob[key]
+
+    def __setitem__(self, key: int | slice, value: Any) -> None:
+        self._blob[key] = value

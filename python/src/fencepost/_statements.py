@@ -1,0 +1,32 @@
+"""What SQL's text says about a statement."""
+
+import re
+import sqlite3
+from collections.abc import Iterator
+from typing import Literal
+
+_QUOTED_OR_COMMENT = re.compile(
+    r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|--[^\n]*|/\*.*?\*/|[;\ufeff]""", re.DOTALL
+)
+_WRITE = re.compile(r"\s*(WITH\b.*\b)?(INSERT|UPDATE|DELETE|REPLACE)\b(?!\s*\()", re.I | re.DOTALL)
+_END = re.compile(r"\s*(COMMIT|END|ROLLBACK)\b(?!.*\bTO\b)", re.I | re.DOTALL)
+_QUERY = re.compile(r"\s*(SELECT\b|VALUES\b|WITH\b|PRAGMA\b(?!.*(=|fencepost_)))", re.I | re.DOTALL)
+
+
+def kind(sql: str) -> Literal["write", "end", "query", "other"]:
+    """A write changes rows, and an end is that of a whole transaction."""
+    words = _QUOTED_OR_COMMENT.sub(" ", sql)
+    if _WRITE.match(words):
+        return "write"
+    if _END.match(words):
+        return "end"
+    return "query" if _QUERY.match(words) else "other"
+
+
+def split(script: str) -> Iterator[str]:
+    start = 0
+    for semicolon in re.finditer(";", script):
+        if sqlite3.complete_statement(statement := script[start : semicolon.end()]):
+            start = semicolon.end()
+            yield statement
+    yield script[start:]

@@ -1,0 +1,182 @@
+"""The less trodden paths of `fencepost.connect` lose no update either."""
+
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+
+import pytest
+
+import fencepost
+
+
+@pytest.fixture
+def connect(extension, cluster, volume):
+    with ExitStack() as stack:
+
+        def connect(**more):
+            return stack.enter_context(closing(fencepost.connect(volume, cluster.urls, **more)))
+
+        connect().executescript(
+            "CREATE TABLE stock(item, count, label);"
+            "INSERT INTO stock VALUES ('jam', 10, x'00'), ('tea', 10, x'00'), ('oil', 10, x'00')"
+        )
+        yield connect
+
+
+@pytest.fixture
+def sell_elsewhere(connect):
+    """From another thread, since this one may hold the turn."""
+    db = connect(check_same_thread=False, isolation_level=None)
+
+    def sell():
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(db.executescript, "UPDATE stock SET count = count - 1").result()
+
+    return sell
+
+
+def oil(db):
+    [(count,)] = db.execute("SELECT count FROM stock WHERE item = 'oil'")
+    return count
+
+
+def refused():
+    return pytest.raises(sqlite3.OperationalError, match="database is locked")
+
+
+def test_with_no_isolation_level_each_statement_is_saved(connect):
+    connect(isolation_level=None).execute("UPDATE stock SET count = 3")
+    assert oil(connect()) == 3
+
+
+@pytest.mark.parametrize(("name", "mode"), [("", None), (":memory:", None), ("shop", "memory")])
+def test_nothing_opens_a_database_that_is_no_volume(extension, cluster, name, mode):
+    with pytest.raises(fencepost.Invalid):
+        fencepost.connect(name, cluster.urls, mode=mode)
+
+
+def test_an_inner_block_is_part_of_the_outer_one(connect):
+    db, other = connect(), connect()
+    with db:
+        with db:
+            db.execute("UPDATE stock SET count = 1")
+        with suppress(KeyError), db:
+            db.execute("UPDATE stock SET count = 2")
+            raise KeyError
+        assert (oil(db), oil(other)) == (1, 10)
+        with db:
+            db.commit()
+            db.execute("UPDATE stock SET count = 3")
+    assert oil(other) == 3
+
+
+class OwnCursor(sqlite3.Cursor):
+    def execute(self, sql, values=()):
+        return sqlite3.Cursor.execute(self, sql.replace("%s", "?"), values)
+
+
+WRITES = {
+    "statement": lambda db: db.execute("UPDATE stock SET count = 0"),
+    "script": lambda db: db.executescript("SELECT ';'; UPDATE stock SET count = 0"),
+    "script with a transaction": lambda db: db.executescript("BEGIN; DELETE FROM stock; COMMIT"),
+    "own cursor": lambda db: db.cursor(OwnCursor).execute("UPDATE stock SET count = %s", [0]),
+    "made cursor": lambda db: db.cursor(lambda db: OwnCursor(db)).execute("DELETE FROM stock"),
+    "blob": lambda db: db.blobopen("stock", "label", 1).close(),
+}
+READS = {
+    "query": oil,
+    "query and commit": lambda db: (oil(db), db.commit()),
+    "pragma": lambda db: db.execute("PRAGMA user_version").fetchall(),
+    "own cursor": lambda db: db.cursor(OwnCursor).execute("SELECT * FROM stock").fetchall(),
+    "blob": lambda db: db.blobopen("stock", "label", 1, readonly=True).close(),
+}
+
+
+@pytest.mark.parametrize(
+    ("read", "write"),
+    [("query", write) for write in WRITES] + [(r, "statement") for r in READS][1:],
+)
+def test_a_write_after_a_stale_read_is_refused(connect, sell_elsewhere, read, write):
+    db = connect()
+    READS[read](db)
+    sell_elsewhere()
+    with refused():
+        WRITES[write](db)
+    assert not db.in_transaction and oil(db) == 9
+    WRITES[write](db)
+    db.commit()
+
+
+def test_a_checked_script_commits_statement_by_statement(connect):
+    db = connect()
+    oil(db)
+    with pytest.raises(sqlite3.OperationalError, match="no such table"):
+        db.executescript(
+            "UPDATE stock SET count = 4; BEGIN; DELETE FROM stock; ROLLBACK; DELETE FROM x"
+        )
+    assert not db.in_transaction and oil(connect()) == 4
+
+
+@pytest.mark.parametrize("end", [lambda db: db.commit(), lambda db: db.executescript("")])
+def test_a_block_that_is_committed_early_keeps_its_reads(connect, sell_elsewhere, end):
+    with refused(), connect() as db:
+        oil(db)
+        end(db)
+        sell_elsewhere()
+        db.execute("UPDATE stock SET count = 9")
+
+
+def test_the_last_row_of_a_loop_counts_as_a_read(connect, sell_elsewhere):
+    db = connect()
+    with refused():
+        for item, count in db.execute("SELECT item, count FROM stock"):
+            if item == "oil":
+                sell_elsewhere()
+            with db:
+                db.execute("UPDATE stock SET count = ? WHERE item = ?", [count - 1, item])
+    assert db.execute("SELECT count FROM stock").fetchall() == [(8,), (8,), (9,)]
+
+
+@pytest.mark.parametrize("isolation_level", ["IMMEDIATE", None])
+def test_an_unfinished_cursor_keeps_only_itself_in_the_past(
+    connect, sell_elsewhere, isolation_level
+):
+    db = connect(isolation_level=isolation_level)
+    unfinished = db.execute("SELECT count FROM stock")
+    assert unfinished.fetchone() == (10,)
+    sell_elsewhere()
+    assert oil(db) == 9
+    assert (unfinished.fetchmany(), unfinished.fetchall(), unfinished.fetchone()) == (
+        [(10,)],
+        [(10,)],
+        None,
+    )
+
+
+def test_a_blob_that_is_not_saved_raises(connect, sell_elsewhere):
+    with refused(), connect(turn=0.01).blobopen("stock", "label", 1) as label:
+        label[0] = 1
+        sell_elsewhere()
+
+
+def test_a_write_gives_no_row_before_it_is_saved(connect, sell_elsewhere):
+    db = connect(turn=0.01)
+    db.isolation_level = None
+    db.create_function("overtake", 0, sell_elsewhere)
+    with refused():
+        db.execute("UPDATE stock SET label = overtake() RETURNING item").fetchone()
+
+
+@pytest.mark.xfail(strict=True, reason="these are two transactions, as on a local file")
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_a_read_outside_any_check_loses_no_update(
+    connect, sell_elsewhere, cluster, volume, is_plain
+):
+    uri = fencepost.sqlite_uri(volume, cluster.urls)
+    with closing(
+        sqlite3.connect(uri, uri=True) if is_plain else connect(isolation_level=None)
+    ) as db:
+        count = oil(db)
+        sell_elsewhere()
+        with refused():
+            db.execute("UPDATE stock SET count = ?", [count - 1])
