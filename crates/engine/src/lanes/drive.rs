@@ -3,16 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::RequestKind;
-use fencepost_core::Error;
+use fencepost_core::{Error, VolumeName};
 use fencepost_log::{Content, Slot};
 use fencepost_sequencer::{Probe, Put, Reply};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, Running, running::Core, start::condemn};
 use crate::transport::FromLane;
 
 /// How long the timer sleeps when nothing is due.
 const TIMER_IDLE: Duration = Duration::from_millis(100);
+const PROOF_LOOK_GAP: Duration = Duration::from_millis(10);
 
 impl Running {
     /// Changes the lane's state, then starts the I/O and sends the replies that follow from it.
@@ -47,21 +48,11 @@ impl Running {
         // A sequencer that hands the lane over has promised to start no further slot.
         let late_after = || self.env.store.usual_time(RequestKind::Put);
         core.sequencer.set_late_after(core.leaving_for.is_none().then(late_after));
-        let mut shortened = Vec::new();
         for (link, reply) in core.sequencer.poll_replies() {
             if let Reply::Diverged(volume) = &reply {
-                shortened.push(volume.clone());
+                self.spawn(self.clone().report_loss(volume.clone(), core.now));
             }
             core.roster.send(link, FromLane::Reply(reply));
-        }
-        // A node follows only from commits that a sequencer has sent it as durable.
-        for volume in shortened {
-            let reason = format!(
-                "a node has had later commits of {volume} than the log has, so its newest slots \
-                 were removed, or the bucket was put back while that node ran"
-            );
-            let damage = Error::damaged(format!("lanes/{}/", self.lane), reason);
-            condemn(&mut core.sequencer, volume.shard(), damage);
         }
         if let Some(put) = core.sequencer.poll_put() {
             self.spawn(self.clone().put(put));
@@ -73,6 +64,20 @@ impl Running {
             self.spawn(self.clone().scan(step));
         }
         outcome
+    }
+
+    /// A node has had durable commits of a volume that the log lacks. They may be a successor's, if
+    /// this machine's clock stood still, so only a proof from `after` that shows them to be lost.
+    async fn report_loss(self: Arc<Self>, volume: VolumeName, after: Duration) {
+        while self.core.lock().sequencer.proven_at() <= Some(after) {
+            sleep(PROOF_LOOK_GAP).await;
+        }
+        let reason = format!(
+            "a node has had later commits of {volume} than the log has, so its newest slots were \
+             removed, or the bucket was put back while that node ran"
+        );
+        let damage = Error::damaged(format!("lanes/{}/", self.lane), reason);
+        self.with(|core| condemn(&mut core.sequencer, volume.shard(), damage));
     }
 
     async fn put(self: Arc<Self>, Put { slot, durable, batches }: Put) {
