@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Commit, CommitId, Head, Lsn, PageSet, Proposal, Result, Shard, Tenure, VolumeName,
+    Commit, CommitId, Head, Lsn, PageSet, Proposal, Result, Shard, Tenure, Timestamp, VolumeName,
 };
 use fencepost_history::ShardHistory;
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,8 @@ pub enum Question {
     Confirm(Arc<Proposal>),
     /// A fresh head.
     Head(VolumeName),
+    /// The same, once every commit that is dated at or before this time is durable.
+    HeadPast(VolumeName, Timestamp),
     /// Fresh heads of volumes of one shard, whether they exist or not.
     Heads(Shard, Vec<VolumeName>),
     /// The fresh heads of one shard's volumes, in name order.
@@ -125,6 +127,7 @@ impl Question {
         match self {
             Self::Commit { proposal, .. } | Self::Confirm(proposal) => proposal.volume.shard(),
             Self::Head(volume)
+            | Self::HeadPast(volume, _)
             | Self::Writers(volume)
             | Self::Homes { volume, .. }
             | Self::Recall { volume, .. }

@@ -37,7 +37,11 @@ impl Edge {
     }
 
     pub(super) async fn fresh_head(&self, volume: &VolumeName) -> Result<Head> {
-        match self.routes.ask(Question::Head(volume.clone())).await? {
+        self.ask_head(Question::Head(volume.clone())).await
+    }
+
+    async fn ask_head(&self, question: Question) -> Result<Head> {
+        match self.routes.ask(question).await? {
             Answer::Head(head) => Ok(head),
             other => Err(unexpected(&other)),
         }
@@ -62,10 +66,15 @@ impl Edge {
                 }
                 head => Ok(head),
             },
-            At::Time(time) => match self.head_reaching(volume, Lsn::EMPTY).await? {
-                head if head.time <= time => Ok(head),
-                head => self.archived_head_at(volume, time, head.lsn).await,
-            },
+            At::Time(time) => {
+                match self.ask_head(Question::HeadPast(volume.clone(), time)).await? {
+                    Head { lsn: head @ Lsn::EMPTY, .. } => {
+                        Err(Error::NoSuchVolume { volume: volume.clone(), head })
+                    }
+                    head if head.time <= time => Ok(head),
+                    head => self.archived_head_at(volume, time, head.lsn).await,
+                }
+            }
             At::Lsn(Lsn::EMPTY) => {
                 self.head_reaching(volume, Lsn::EMPTY).await.map(|_| Head::default())
             }

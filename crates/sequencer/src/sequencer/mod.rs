@@ -293,6 +293,14 @@ impl Sequencer {
             }
             Question::Locate(locate) => self.defer(asker, 0, Deferred::Locate(locate)),
             Question::Head(name) => self.defer(asker, 0, Deferred::Head(name)),
+            Question::HeadPast(name, time) => {
+                let volume = self.shards[&name.shard()].volumes.get(&name);
+                let is_due = |volume: &&Volume| {
+                    volume.recent.state_at(volume.durable.next()).is_some_and(|it| it.time <= time)
+                };
+                let slots = volume.filter(is_due).map_or(0, |volume| volume.slots_needed);
+                self.defer(asker, slots, Deferred::Head(name));
+            }
             Question::Heads(_, names) => {
                 let head = |name| self.head(&name).map(|head| (name, head));
                 let listed = names.into_iter().filter_map(head).collect();
