@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
-use fencepost_core::{Result, Timestamp};
+use fencepost_core::{Error, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
@@ -64,6 +64,20 @@ impl<T: Value> Cell<T> {
             cell.adopt(T::open_stamped(&cell.key, &found.bytes)?, found.version);
         }
         Ok(cell)
+    }
+
+    /// Stores `fresh` in the place of an object that was found damaged, unless another has done so.
+    pub async fn mend(store: &Store, key: &str, fresh: T) -> Result<()> {
+        let found = store.get(key).await?;
+        if let Some(damaged) = found.filter(|found| T::open_stamped(key, &found.bytes).is_err()) {
+            let host = store.host();
+            let stamped = Stamped { value: fresh, written: host.now(), nonce: host.random() };
+            let race = store.put(key, stamped.seal(), Condition::Is(damaged.version)).await?;
+            if matches!(race, Race::Won(_)) {
+                return Ok(());
+            }
+        }
+        Err(Error::Unavailable(format!("{key} was damaged, and has just changed; try again")))
     }
 
     pub fn value(&self) -> &T {

@@ -130,10 +130,17 @@ impl Consumers {
         self.census.is_rested()
     }
 
-    /// Forgets a consumer, and tells whether there was one. A later save makes it anew.
+    /// Forgets a consumer, even a damaged one, and tells whether there was one. A later save makes it anew.
     pub async fn remove(&self, name: &str) -> Result<bool> {
         in_time(async {
-            let mut cell = Cell::<Record>::read(&self.store, key(name)?).await?;
+            let mut cell = match Cell::<Record>::read(&self.store, key(name)?).await {
+                Err(Error::Damaged { object, .. }) => {
+                    let mut removed = Record::default();
+                    removed.remove();
+                    return Cell::mend(&self.store, &object, removed).await.map(|()| true);
+                }
+                cell => cell?,
+            };
             if !cell.value().exists() {
                 return Ok(false);
             }

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_bucket::{Store, envelope::Stored};
-use fencepost_core::{Lsn, Result, Shard, VolumeName};
+use fencepost_core::{Error, Lsn, Result, Shard, VolumeName};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -112,10 +112,13 @@ pub(crate) async fn defend(store: &Store, cursors: &Cursors) -> Result<Oldest> {
 /// Cancels every pass that may have read the retention before it changed.
 pub(crate) async fn cancel_passes(store: &Store) -> Result<()> {
     let cancel = async |shard| {
-        let mut cell = Expiry::read(store, shard).await?;
-        match cell.value().announced {
-            Some(_) => cell.update(|expiry| expiry.announced = None).await,
-            None => Ok(()),
+        match Expiry::read(store, shard).await {
+            Ok(mut cell) if cell.value().announced.is_some() => {
+                cell.update(|expiry| expiry.announced = None).await
+            }
+            // No pass gets past an object that is damaged.
+            Ok(_) | Err(Error::Damaged { .. }) => Ok(()),
+            Err(error) => Err(error),
         }
     };
     try_join_all(Shard::all().map(cancel)).await.map(drop)

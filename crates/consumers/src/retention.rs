@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fencepost_bucket::{Store, envelope::Stored};
-use fencepost_core::{Result, Timestamp};
+use fencepost_core::{Error, Result, Timestamp};
 use fencepost_history::Horizon;
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +31,10 @@ pub async fn retention(store: &Store) -> Result<Option<Duration>> {
 
 /// Sets [`retention`] for the whole store, and stops every pass that has not been decided yet.
 pub async fn set_retention(store: &Store, keep: Option<Duration>) -> Result<()> {
-    let mut cell = Cell::read(store, KEY.into()).await?;
-    cell.update(|retention| *retention = Retention(keep)).await?;
+    match Cell::read(store, KEY.into()).await {
+        Err(Error::Damaged { .. }) => Cell::mend(store, KEY, Retention(keep)).await?,
+        cell => cell?.update(|retention| *retention = Retention(keep)).await?,
+    }
     cancel_passes(store).await
 }
 

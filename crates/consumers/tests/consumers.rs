@@ -173,6 +173,19 @@ async fn without_retention_the_horizon_costs_one_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_damaged_consumer_can_be_removed_and_a_damaged_retention_set() {
+    let world = World::new();
+    let (store, node) = (world.store(), world.node());
+    for key in ["consumers/audit", "retention"] {
+        store.create(key, Bytes::from_static(b"junk")).await.unwrap();
+    }
+    assert_eq!(node.remove("audit").await, Ok(true));
+    assert_eq!(node.load("audit").await, Ok(None));
+    set_retention(&store, Some(DAY)).await.unwrap();
+    assert_eq!(horizon(&node).await.unwrap().keep, DAY);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_horizon_stops_at_the_slowest_cursor() {
     let world = World::new();
     let store = world.store();

@@ -92,8 +92,13 @@ impl Retention {
             return look.clone();
         }
         let began = Instant::now();
+        let warn = |error: &_| tracing::warn!("retention drops nothing for now: {error}");
         let look = async {
-            let horizon = horizon(&self.consumers).await.ok().filter(|it| it.before.is_some())?;
+            let horizon = horizon(&self.consumers)
+                .await
+                .inspect_err(warn)
+                .ok()
+                .filter(|it| it.before.is_some())?;
             Some((Arc::new(horizon), self.env.store.time().await.ok()?))
         };
         known.insert((began, look.await.unwrap_or_default())).1.clone()
