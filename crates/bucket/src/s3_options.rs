@@ -8,6 +8,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::{ClientConfigKey, RetryConfig};
 use url::{Host, Url};
 
+use crate::SystemHost;
 use crate::{dns::CachingConnector, role::Role};
 
 pub(crate) const REQUEST_MAX: Duration = Duration::from_secs(60);
@@ -101,12 +102,13 @@ impl S3Options {
                 .map_err(|error| Error::Invalid(format!("an AWS_ variable is wrong: {error}")))
         };
         let builder = self.builder(endpoint)?.with_bucket_name(bucket);
-        let client = build(builder.clone())?;
         if self.keys.is_some() {
-            return Ok(client);
+            return build(builder);
         }
         // Building a client is the library's only way to choose among the sources of a role.
-        build(builder.with_credentials(Arc::new(Role::new(client.credentials().clone()))))
+        let plain = builder.clone();
+        let new_source = Arc::new(move || Ok(plain.clone().build()?.credentials().clone()));
+        build(builder.with_credentials(Arc::new(Role::new(SystemHost::shared(), new_source))))
     }
 
     fn builder(&self, endpoint: Option<&Url>) -> Result<AmazonS3Builder> {
