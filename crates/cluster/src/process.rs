@@ -193,7 +193,8 @@ fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
     child.recv().map_err(io::Error::other)?
 }
 
-/// A command that sees none of this process's `AWS_` settings, which may name a real account.
+/// A command that sees none of this process's `AWS_` settings, which may name a real account,
+/// and none that suit only a node of some other cluster.
 pub(crate) fn isolated(program: impl AsRef<std::ffi::OsStr>) -> Command {
     let mut command = Command::new(program);
     // A backtrace after an error would push its message out of the end of the log.
@@ -202,6 +203,7 @@ pub(crate) fn isolated(program: impl AsRef<std::ffi::OsStr>) -> Command {
         let text = name.to_string_lossy().to_ascii_uppercase();
         if text.starts_with("AWS_")
             || text.starts_with("FENCEPOST_STORE")
+            || matches!(&*text, "FENCEPOST_NO_LANES" | "FENCEPOST_ADVERTISE")
             || text.ends_with("_PROXY")
         {
             command.env_remove(name);

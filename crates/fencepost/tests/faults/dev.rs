@@ -17,6 +17,8 @@ impl Dev {
     async fn start(dir: &Path, log: &str) -> Self {
         let mut command = Command::new(BINARY);
         command.args(["dev", "--port", "0", "--dir"]).arg(dir.join("data"));
+        // As in a shell that is set up for a node of another cluster.
+        command.env("FENCEPOST_NO_LANES", "true");
         let process = Process::spawn(command, &dir.join(log)).unwrap();
         eventually("dev is ready", async || {
             assert_eq!(process.exit_status(), None, "{}", process.log());

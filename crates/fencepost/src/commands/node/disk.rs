@@ -54,15 +54,24 @@ impl Folder {
         let mut found = BTreeMap::<_, Files>::new();
         for entry in fs::read_dir(&path)? {
             let (name, file) = entry.map(|entry| (entry.file_name(), entry.path()))?;
-            match name.to_string_lossy().rsplit_once('.').map(|(name, kind)| (name.parse(), kind)) {
-                Some((Ok(volume), PAGES | INDEX)) => {
+            let name = name.to_string_lossy();
+            let Some((Ok(volume), kind)) = name.rsplit_once('.').map(|(a, b)| (a.parse(), b))
+            else {
+                continue;
+            };
+            // Other programs have such extensions too, but only a cache has whole pages beside them.
+            let is_whole =
+                |it: Metadata| it.is_file() && it.len().is_multiple_of(PAGE_BYTES as u64);
+            match kind {
+                _ if !file.with_extension(PAGES).metadata().is_ok_and(is_whole) => {}
+                PAGES | INDEX => {
                     fs::set_permissions(&file, Permissions::from_mode(0o600))?;
                     let (files, metadata) = (found.entry(volume).or_default(), file.metadata()?);
                     files.bytes += room_bytes(&metadata);
                     let written = u64::try_from(metadata.mtime()).unwrap_or(0);
                     files.written = files.written.max(Timestamp(written.saturating_mul(1_000_000)));
                 }
-                Some((_, DRAFT)) => fs::remove_file(file)?,
+                DRAFT => fs::remove_file(file)?,
                 _ => {}
             }
         }
@@ -158,8 +167,9 @@ impl Disk for Folder {
     }
 
     async fn write_index(&self, volume: &VolumeName, index: Bytes) -> io::Result<u64> {
-        let [draft, path] = [DRAFT, INDEX].map(|kind| self.file(volume, kind));
+        let [pages, draft, path] = [PAGES, DRAFT, INDEX].map(|kind| self.file(volume, kind));
         let write = move || {
+            private().open(pages)?;
             private().truncate(true).open(&draft)?.write_all(&index)?;
             fs::rename(draft, path)
         };
@@ -277,6 +287,19 @@ mod tests {
         [&own, &old].iter().for_each(|file| fs::write(file, "text").unwrap());
         Folder::open(dir.path()).unwrap();
         assert_eq!((own.exists(), old.exists()), (true, false));
+    }
+
+    #[tokio::test]
+    async fn only_a_caches_own_files_are_taken_from_the_folder_of_volumes() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        folder.write_index(&shop(), "index".into()).await.unwrap();
+        let own = ["letter.draft", "book.index", "novel.pages"].map(|name| folder.path.join(name));
+        let draft = folder.file(&shop(), DRAFT);
+        own.iter().chain([&draft]).for_each(|file| fs::write(file, "text").unwrap());
+        let found = Folder::open(dir.path()).unwrap().found();
+        assert_eq!(Vec::from_iter(found.into_iter().map(|(volume, _)| volume)), [shop()]);
+        assert!(own.iter().all(|file| file.exists()) && !draft.exists());
     }
 
     #[test]
