@@ -20,6 +20,6 @@ These are estimates, and none of the four was tried in code. Refusing ids whose 
 
 On a real node whose clock was set 12 minutes ahead, the release sold twice and the fix did not.
 
-**Tests.** `a_clock_that_jumps_ahead_lapses_no_id` and those in `ids/window.rs`. `test_a_sale_applies_once_however_late_it_is_sent_again` is expected to fail.
+**Tests.** `a_clock_that_jumps_ahead_lapses_no_id` and those in `ids/window.rs`. `an_id_is_found_however_late_it_is_sent_again` is expected to fail.
 
 **Cost.** A node's first look-up in a quiet volume reads up to 2,400 commits, where it read 10 minutes' worth. Not measured.

@@ -250,6 +250,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a resend would apply again")]
+    fn an_id_is_found_however_late_it_is_sent_again() {
+        let index = &mut Index::default();
+        save(index, "a", 1..=1, 100);
+        assert!(save(index, "b", 2..=36_000, 100).is_some(), "a resend would apply again");
+    }
+
+    #[test]
     fn a_clock_that_jumps_ahead_lapses_no_id() {
         let index = &mut Index::default();
         save(index, "a", 1..=1, 100);

@@ -156,24 +156,3 @@ def test_a_request_that_is_refused_unread_ends_its_transaction(cluster, till, no
     with pytest.raises(SqlError, match="STREAM_EXPIRED"):
         till.run("COMMIT")
     assert till.one(TEA) == 10
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an id is forgotten in the end")
-def test_a_sale_applies_once_however_late_it_is_sent_again(start_cluster, stream, volume):
-    """A short retention stands in for the 10 minutes."""
-    cluster = start_cluster(nodes=1)
-    [node], till = cluster.nodes, stream(on=cluster)
-    cluster.run("retention", "1s", "--short")
-    node.stop()
-    node.start()
-    till.script(f"{SHOP}; CREATE TABLE filler AS SELECT 1 AS x").run("BEGIN", NAME, SELL, "COMMIT")
-    with suppress(AssertionError):
-        for _ in range(300):
-            till.run("UPDATE filler SET x = randomblob(1000000)")
-            time.sleep(0.2)
-            cluster.run("export", volume, cluster.folder / f"{till.lsn}.db", "--lsn", "2")
-    node.kill()
-    node.start()
-    with suppress(SqlError):
-        till.run("BEGIN", NAME, SELL, "COMMIT")
-    assert till.one(TEA) == 9
