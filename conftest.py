@@ -39,9 +39,9 @@ class Process:
         self._probe = "/healthz" if command[0] == "node" else "/_control/stats"
         self._spawn()
 
-    def start(self) -> None:
-        """Starts it again after `kill` or `stop`."""
-        self._spawn()
+    def start(self, through: Sequence[str] = ()) -> None:
+        """Starts it again after `kill` or `stop`, as the arguments of `through` if given."""
+        self._spawn(through)
         self.wait_until_serving()
 
     def kill(self) -> None:
@@ -78,9 +78,10 @@ class Process:
             time.sleep(0.02)
         pytest.fail(f"{self._command} did not start:\n{self.log.read_text()}")
 
-    def _spawn(self) -> None:
+    def _spawn(self, through: Sequence[str] = ()) -> None:
+        command = [*through, *self._command]
         with self.log.open("ab") as log:
-            self._process = subprocess.Popen(self._command, env=self._env, stdout=log, stderr=log)
+            self._process = subprocess.Popen(command, env=self._env, stdout=log, stderr=log)
 
 
 class Cluster(ExitStack):

@@ -58,7 +58,8 @@ def read_around(user: User, volume: str, lsn: int) -> int:
 def keep_whole(user: User) -> None:
     """Cursors at 0 must keep all history of the other volumes, whatever the retention."""
     target = user.wire.target
-    insist(partial(save, user, "keeper", dict.fromkeys(target.volumes + target.shops, 0)))
+    volumes = target.volumes + target.shops + target.ledgers + target.banks
+    insist(partial(save, user, "keeper", dict.fromkeys(volumes, 0)))
 
 
 class Tills:

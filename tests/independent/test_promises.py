@@ -17,8 +17,9 @@ def test_every_promise_holds_through_every_fault(binary, extension, tmp_path):
     step("local", tmp_path / "run", "--binary", binary, "--seconds=0", *clients)
 
 
-def test_retention_spares_consumers_through_every_fault(binary, tmp_path):
-    step("local", tmp_path / "run", "--binary", binary, "--seconds=0", "--retention=2")
+def test_retention_spares_consumers_through_every_fault(binary, extension, tmp_path):
+    clients = ("--retention=2", "--extension", extension)
+    step("local", tmp_path / "run", "--binary", binary, "--seconds=0", *clients)
 
 
 def test_a_guarded_cluster_is_checked_with_the_standard_library_alone(guarded, tmp_path):

@@ -90,15 +90,16 @@ impl SystemHost {
 
     /// The host of this process.
     pub fn shared() -> Arc<dyn Host> {
-        let background = tokio::runtime::Builder::new_current_thread()
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder
             .max_blocking_threads(Self::BACKGROUND_THREADS_MAX)
             .thread_name("background")
             .on_thread_start(|| {
                 // Only Linux gives each thread a priority of its own.
                 #[cfg(target_os = "linux")]
                 let _ = rustix::process::nice(10);
-            })
-            .build()
+            });
+        let background = crate::with_lasting_threads(&mut builder)
             .expect("a runtime without drivers needs nothing of the system");
         Arc::new(Self { background: Some(background) })
     }

@@ -26,6 +26,7 @@ mod schedule;
 mod spread;
 mod store;
 mod stragglers;
+mod threads;
 mod trial;
 mod virtual_host;
 
@@ -39,5 +40,6 @@ pub use pacing::Pace;
 pub use s3_options::S3Options;
 pub use spread::S3Bucket;
 pub use store::{Race, RequestCounts, RequestKind, Store};
+pub use threads::with_lasting_threads;
 pub use trial::{probe_conditions, prove_conditions};
 pub use virtual_host::VirtualHost;

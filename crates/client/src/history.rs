@@ -5,13 +5,20 @@ use std::time::Duration;
 use fencepost_core::Resize;
 use fencepost_proto::{self as proto, DiffRequest, ListRequest, LogRequest, RestoreRequest};
 
-use crate::{Client, Commit, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName, Write};
+use crate::{
+    Base, Client, Commit, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName, Write,
+};
 use crate::{commit::random_id, route::Tries};
 
 /// Volumes that one request asks for.
 const LIST_VOLUMES_MAX: u32 = 1000;
 /// Keeps a busy volume's writers off for the one round trip that a deletion needs.
 const DELETE_TURN: Duration = Duration::from_secs(1);
+/// The longest turn that a node gives.
+const RESTORE_TURN_MAX: Duration = Duration::from_secs(120);
+/// The commits under a turn that are not durable after this long are probably lost.
+const DURABLE_PATIENCE: Duration = Duration::from_secs(3);
+const DURABLE_LOOK_GAP: Duration = Duration::from_millis(20);
 
 /// A commit, or one part of a large one, as a feed or the log gives it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,11 +113,30 @@ impl Client {
     }
 
     /// Makes the state at `lsn` the head again, by a new commit. It also brings back a deleted
-    /// volume. If other commits keep getting in first, that is [`ErrorKind::Conflict`].
+    /// volume. If another commit gets in first, it starts again in a turn, for which all writers wait.
     pub async fn restore(&self, volume: &str, lsn: Lsn) -> Result<Lsn> {
-        let once =
-            || async { self.restore_once(volume, lsn, self.latest(volume).await?.lsn).await };
+        let once = || async {
+            match self.restore_once(volume, lsn, self.latest(volume).await?.lsn.into()).await {
+                Err(error) if error.is_conflict() => self.restore_in_turn(volume, lsn).await,
+                outcome => outcome,
+            }
+        };
         self.until_first(once).await
+    }
+
+    async fn restore_in_turn(&self, volume: &str, lsn: Lsn) -> Result<Lsn> {
+        let turn = self.begin(volume, &[], Some(self.nodes.timeout.min(RESTORE_TURN_MAX))).await?;
+        let (base, tries) = (turn.base(), Tries::new(DURABLE_PATIENCE));
+        // A restore compares durable states.
+        while let head = self.latest(volume).await?.lsn
+            && head < base.lsn
+        {
+            if tries.is_over() {
+                return Err(ErrorKind::Conflict { head }.into());
+            }
+            tokio::time::sleep(DURABLE_LOOK_GAP).await;
+        }
+        self.restore_once(volume, lsn, base).await
     }
 
     /// Like [`Client::restore`], but only if `base` is the head, so that it undoes no commit that
@@ -118,7 +144,7 @@ impl Client {
     pub async fn restore_on(&self, volume: &str, lsn: Lsn, base: Lsn) -> Result<Lsn> {
         let mut tries = Tries::new(self.nodes.timeout);
         loop {
-            match self.restore_once(volume, lsn, base).await {
+            match self.restore_once(volume, lsn, base.into()).await {
                 Err(error) if error.is_refusal() => {
                     tries.pause(&self.nodes, error.into_kind()).await?
                 }
@@ -127,10 +153,15 @@ impl Client {
         }
     }
 
-    async fn restore_once(&self, volume: &str, lsn: Lsn, base: Lsn) -> Result<Lsn> {
+    async fn restore_once(&self, volume: &str, lsn: Lsn, base: Base) -> Result<Lsn> {
         let id = random_id();
-        let request =
-            &RestoreRequest { volume: volume.into(), lsn: lsn.0, id: id.to_string(), base: base.0 };
+        let request = &RestoreRequest {
+            volume: volume.into(),
+            lsn: lsn.0,
+            id: id.to_string(),
+            base: base.lsn.0,
+            tip: base.tip.map(Into::into),
+        };
         let name = volume.parse()?;
         let restored = self.until_known(&name, false, |this| async move {
             // A node that cannot be reached at all leaves no doubt.

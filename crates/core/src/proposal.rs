@@ -35,7 +35,7 @@ impl From<Head> for Base {
 }
 
 /// Names a provisional state. In any other tenure the same LSN may hold other commits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tip {
     /// Whose queue the state was read from.
     pub tenure: Tenure,

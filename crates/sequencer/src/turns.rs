@@ -9,8 +9,9 @@ use fencepost_core::{Lsn, PageSet, Proposal, Resize};
 use crate::sequencer::{Asker, Submission};
 use crate::{Excerpt, LinkId, TurnTerms};
 
-/// A plain commit waits at most this long for other writers' turns.
-const PARKED_MAX: Duration = Duration::from_secs(3);
+/// A plain commit waits at most this long for other writers' turns, and is then refused. That outlasts
+/// any turn over HTTP, and leaves time to answer.
+const PARKED_MAX: Duration = Duration::from_secs(6);
 
 /// With this many waiting for a turn on some pages, whoever only peeks at them would lose.
 const WAITERS_CONTENDED: usize = 3;
@@ -50,14 +51,19 @@ impl Turns {
         self.queue.push_back((pages, waiter));
     }
 
+    /// Takes a commit that has waited for too long.
+    pub fn pop_late(&mut self, now: Duration) -> Option<Asker> {
+        let is_late = |(_, waiter): &(PageSet, Waiter)| matches!(waiter, Waiter::Commit(parked) if now >= parked.asker.asked_at + PARKED_MAX);
+        Some(self.queue.remove(self.queue.iter().position(is_late)?)?.1.asker())
+    }
+
     /// Takes the first waiter whose pages are neither held nor wanted by one ahead of it, so that
     /// small requests cannot keep passing a large one. A node then holds its turn.
     pub fn pop_ready(&mut self, now: Duration, tip: Lsn) -> Option<Waiter> {
-        let is_ready = |(index, (pages, waiter)): (usize, &(PageSet, Waiter))| {
+        let is_ready = |(index, (pages, _)): (usize, &(PageSet, Waiter))| {
             let ahead = self.queue.range(..index).map(|(pages, _)| pages);
             let mut rivals = self.held.iter().map(|held| &held.pages).chain(ahead);
-            matches!(waiter, Waiter::Commit(parked) if now >= parked.asker.asked_at + PARKED_MAX)
-                || !rivals.any(|rival| rival.overlaps(pages))
+            !rivals.any(|rival| rival.overlaps(pages))
         };
         let (pages, waiter) =
             self.queue.remove(self.queue.iter().enumerate().position(is_ready)?)?;

@@ -9,6 +9,9 @@ use futures::{Sink, stream::BoxStream};
 /// Rises with any change to the engine's messages that an earlier release cannot read.
 pub const PEER_PROTOCOL: u32 = 4;
 
+/// The most that a [`Connection`] takes at once.
+pub const FRAME_BYTES_MAX: usize = 128 << 20;
+
 /// Frames in both directions: in order, at most once, and none after a lost one.
 /// Dropping both halves closes it.
 pub struct Connection {

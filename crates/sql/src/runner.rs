@@ -362,12 +362,13 @@ impl Attempt {
 
 impl Threads {
     fn new(name: &str, on_start: fn()) -> Self {
-        let threads = Builder::new_current_thread()
+        let mut builder = Builder::new_current_thread();
+        builder
             .max_blocking_threads(THREADS_MAX)
             .thread_name(name)
             .thread_stack_size(memory::STACK_BYTES)
-            .on_thread_start(on_start)
-            .build();
+            .on_thread_start(on_start);
+        let threads = fencepost_bucket::with_lasting_threads(&mut builder);
         Self(Some(threads.expect("a runtime without drivers needs nothing of the system")))
     }
 

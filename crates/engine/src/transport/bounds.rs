@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use fencepost_core::limits::NAME_PART_BYTES_MAX;
 use fencepost_sequencer::{LISTED_MAX, Question, Request};
+use fencepost_service::FRAME_BYTES_MAX;
 use serde::de::DeserializeOwned;
 
 use super::{Call, FromLane, Hello, Opening, ToLane};
@@ -65,8 +66,8 @@ impl Bounded for ToLane {
 }
 
 impl Bounded for FromLane {
-    /// A grant has all of a volume's queued commits.
-    const BYTES_MAX: usize = 64 << 20;
+    /// A grant has all of a volume's queued commits, which may take 96 MiB.
+    const BYTES_MAX: usize = FRAME_BYTES_MAX - (1 << 20);
 }
 
 #[cfg(test)]

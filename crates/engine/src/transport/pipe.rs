@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use fencepost_bucket::Host;
 use fencepost_service::Connection;
-use futures::{SinkExt, StreamExt, future::ready, stream, stream::BoxStream};
+use futures::future::{pending, ready};
+use futures::{SinkExt, StreamExt, TryFutureExt, stream, stream::BoxStream};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::timeout;
+use tokio::{sync::oneshot, time::timeout};
 
 use super::bounds::{Bounded, take};
 
@@ -37,7 +38,7 @@ impl<Out: Send + 'static, In: Send + 'static> Pipe<Out, In> {
         )
     }
 
-    /// This end of a link to another node. A frame that cannot be read ends it.
+    /// This end of a link to another node. A frame that cannot be read or sent ends it.
     pub fn over(host: &Arc<dyn Host>, connection: Connection) -> Self
     where
         Out: Serialize,
@@ -45,6 +46,7 @@ impl<Out: Send + 'static, In: Send + 'static> Pipe<Out, In> {
     {
         let Connection { mut sink, stream } = connection;
         let (outbox, mut queue) = unbounded_channel::<Out>();
+        let (fail, failed) = oneshot::channel();
         host.detach(async move {
             while let Some(first) = queue.recv().await {
                 let mut frame = append(Vec::with_capacity(2048), &first);
@@ -54,12 +56,14 @@ impl<Out: Send + 'static, In: Send + 'static> Pipe<Out, In> {
                     frame = append(frame, &next);
                 }
                 if !matches!(timeout(SEND_PATIENCE, sink.send(frame.into())).await, Ok(Ok(()))) {
-                    return;
+                    return fail.send(()).unwrap_or_default();
                 }
             }
             drop(timeout(SEND_PATIENCE, sink.close()).await);
         });
-        Self { outbox, inbox: stream.scan((), |(), frame| ready(decode_all(&frame))).boxed() }
+        let failed = failed.or_else(|_| pending::<Result<(), ()>>());
+        let inbox = stream.take_until(failed).scan((), |(), frame| ready(decode_all(&frame)));
+        Self { outbox, inbox: inbox.boxed() }
     }
 }
 
@@ -106,6 +110,16 @@ mod tests {
 
     use super::*;
     use crate::transport::{Call, FromLane, Hello, Order, Presence, ToLane};
+
+    #[tokio::test]
+    async fn a_link_that_cannot_send_ends() {
+        let sink = futures::sink::unfold((), async |(), _: Bytes| Err(std::io::Error::other("no")));
+        let connection = Connection { sink: Box::pin(sink), stream: stream::pending().boxed() };
+        let mut pipe =
+            Pipe::<u8, ToLane>::over(&fencepost_bucket::SystemHost::shared(), connection);
+        pipe.outbox.send(1).unwrap();
+        assert!(matches!(timeout(SEND_PATIENCE, pipe.inbox.next()).await, Ok(None)));
+    }
 
     fn frames() -> (Vec<u8>, Vec<u8>) {
         let proposal = Proposal {

@@ -32,6 +32,28 @@ async fn the_past_can_be_read_compared_and_restored(store: StoreKind) {
     assert!(reader.diff("v", Lsn(1), Lsn(4)).await.unwrap().pages.is_empty());
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_gets_in_on_a_volume_that_always_has_a_commit_on_its_way() {
+    let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), 2);
+    let cluster =
+        Cluster::start(Options { latency: Latency::even(60, 80), ..options }).await.unwrap();
+    let (till, operator) = (client(&cluster, 0), client(&cluster, 1));
+    till.commit(Commit::new("v", Lsn(0)).unwrap().write(1, filled(1))).await.unwrap();
+    till.commit(Commit::new("v", Lsn(1)).unwrap().write(1, filled(2))).await.unwrap();
+    let sell = async || loop {
+        bump(&till, "v", 1).await;
+    };
+    let restore = async {
+        until(async || stock(&operator, "v").await > 100).await;
+        operator.restore("v", Lsn(1)).await.unwrap()
+    };
+    let restored = tokio::select! {
+        _ = futures::future::join_all((0..64).map(|_| sell())) => unreachable!("tills never stop"),
+        lsn = restore => lsn,
+    };
+    assert!(operator.diff("v", Lsn(1), restored).await.unwrap().pages.is_empty());
+}
+
 async fn an_export_outlives_its_node(store: StoreKind) {
     let cluster = start(store, 2).await;
     let client = client(&cluster, 0);

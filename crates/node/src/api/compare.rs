@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use fencepost_core::rows::Origin;
 use fencepost_core::{
-    Attributes, CommitId, Error, Head, Lsn, PageSet, Proposal, Resize, Result, VolumeName, Write,
-    zero_page,
+    Attributes, Base, CommitId, Error, Head, Lsn, PageSet, Proposal, Resize, Result, Tip,
+    VolumeName, Write, zero_page,
 };
 use fencepost_service::{At, Service};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream::BoxStream};
@@ -29,6 +29,8 @@ pub struct Restore {
     pub lsn: Lsn,
     pub id: CommitId,
     pub base: Lsn,
+    /// Names the turn that its client holds for it.
+    pub tip: Option<Tip>,
 }
 
 impl Caller {
@@ -66,7 +68,7 @@ impl Caller {
 }
 
 async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
-    let Restore { volume, lsn, id, base } = request;
+    let Restore { volume, lsn, id, base, tip } = request;
     let note = format!("{}{lsn}", Origin::RESTORE_NOTE);
     let head = match service.head(&volume, At::Head).await {
         Err(Error::NoSuchVolume { head, .. }) if head != Lsn::EMPTY => head,
@@ -106,7 +108,7 @@ async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
         .commit(Proposal {
             volume,
             id,
-            base: base.into(),
+            base: Base { tip, ..base.into() },
             reads: None,
             changes,
             resize,

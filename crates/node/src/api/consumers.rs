@@ -120,7 +120,7 @@ impl Caller {
 
     /// Cursors never move back, so one past the head or from a lost history would skip commits for
     /// good. Those that move are given back with their checksums, by which the consumer will learn of
-    /// a bucket that is put back. The others may be many and old, and are not looked up.
+    /// a bucket that is put back. The others may be many and old, so only those at a head are checked.
     async fn check_save(&self, name: &str, mut cursors: CheckedCursors) -> Result<CheckedCursors> {
         self.grant().may_steer(name)?;
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
@@ -133,7 +133,8 @@ impl Caller {
             if cursor.lsn > head.lsn {
                 return Err(Error::NoSuchLsn { lsn: cursor.lsn, head: head.lsn });
             }
-            if cursor.lsn > saved.get(volume).map_or(Lsn::EMPTY, |at| at.lsn) {
+            let is_at_head = cursor.lsn == head.lsn && head.lsn > Lsn::EMPTY;
+            if is_at_head || cursor.lsn > saved.get(volume).map_or(Lsn::EMPTY, |at| at.lsn) {
                 checks.push(async move {
                     self.checked(volume, *cursor, head).await.map(|checked| *cursor = checked)
                 });

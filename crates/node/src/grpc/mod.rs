@@ -215,6 +215,7 @@ impl Fencepost for Face {
                 lsn: Lsn(request.lsn),
                 id: if request.id.is_empty() { new_id() } else { request.id.parse()? },
                 base: Lsn(request.base),
+                tip: request.tip.map(Into::into),
             };
             Ok(proto::CommitReply { lsn: caller.restore(restore).await?.0 })
         })

@@ -127,7 +127,7 @@ pub async fn restore(
 ) -> Answer<Json<Saved>> {
     let volume = writable(&caller, params)?;
     let (RestoreBody { id, base, lsn }, _) = request::json(&caller, body, VALUES_MAX).await?;
-    let restore = Restore { volume, lsn, id: id.unwrap_or_else(new_id), base };
+    let restore = Restore { volume, lsn, id: id.unwrap_or_else(new_id), base, tip: None };
     Ok(Json(Saved { lsn: caller.restore(restore).await? }))
 }
 

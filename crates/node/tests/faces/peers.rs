@@ -72,9 +72,9 @@ async fn frames_and_calls_arrive_whole_with_and_without_tls() {
             assert!(connection.stream.next().await.unwrap() == message);
             assert!(network.call(&node.address, message.clone()).await.unwrap() == message);
         }
-        let too_large = Bytes::from(vec![0; (64 << 20) + 1]);
+        let too_large = Bytes::from(vec![0; fencepost_service::FRAME_BYTES_MAX + 1]);
         connection.sink.send(too_large.clone()).await.unwrap_err();
-        network.call(&node.address, too_large).await.unwrap_err();
+        network.call(&node.address, too_large.slice(..=64 << 20)).await.unwrap_err();
     }
 }
 

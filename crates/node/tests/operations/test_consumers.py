@@ -42,16 +42,21 @@ def test_a_bare_cursor_is_stored_with_its_checksum(start_cluster, how):
         client.save_cursors("audit", {"shop": 2 if how == "save" else 1})
         if how == "skip":
             cluster.run("skip", "shop", "2", "--consumer", "audit")
-        kept = cluster.s3("GET", "consumers/audit")
+        lost = client.head("shop").cursor
+        client.save_cursors("newest", {"shop": lost})
+        kept = {key: cluster.s3("GET", key) for key in ("consumers/audit", "consumers/newest")}
         for process in (*cluster.nodes, cluster.store):
             process.kill()
         cluster.store.start()
         cluster.nodes[0].start()
-        cluster.s3("PUT", "consumers/audit", kept)
+        for key, content in kept.items():
+            cluster.s3("PUT", key, content)
         for base in range(3):
             commit(client, base, b"another history")
         with pytest.raises(fencepost.Diverged), client.follow("shop", consumer="audit") as feed:
             next(iter(feed))
+        with pytest.raises(fencepost.Diverged):
+            client.save_cursors("newest", {"shop": lost})
         with pytest.raises(AssertionError, match="no longer has the checksum"):
             cluster.run("skip", "shop", "3", "--consumer", "audit")
 

@@ -68,7 +68,10 @@ impl Sequencer {
             Verdict::Conflict { cause, identical } => (once_durable(cause), conflict(identical)),
             Verdict::Ahead => return self.defer_without_lease(asker, conflict(None)),
             Verdict::IdReused(lsn) => {
-                let message = format!("LSN {lsn} has this id and other content; use a new id");
+                let message = format!(
+                    "LSN {lsn} has this id, with another base or other content; send a commit \
+                     again only unchanged, and give a new one a new id"
+                );
                 (once_durable(lsn), invalid(message))
             }
             Verdict::NeedsHistory(scan) => {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Attributes, Changes, Commit, Head, Lsn, PageSet, VolumeName};
+use fencepost_core::{Attributes, Changes, Commit, Error, Head, Lsn, PageSet, VolumeName};
 
 use super::{Asker, Sequencer, Submission};
 use crate::{Answer, Excerpt, Grant, TurnTerms, turns::Waiter, volume::Volume};
@@ -27,6 +27,10 @@ impl Sequencer {
     /// Grants the turns, and judges the parked commits, that no longer have to wait.
     pub(super) fn serve_queue(&mut self, name: &VolumeName) {
         let now = self.now;
+        while let Some(late) = self.volume_mut(name).and_then(|volume| volume.turns.pop_late(now)) {
+            let why = "other writers hold turns on these pages; nothing was committed";
+            self.answer(late, Err(Error::Overloaded(why.into())));
+        }
         while let Some(volume) = self.volume_mut(name)
             && let Some(waiter) = volume.turns.pop_ready(now, volume.recent.end().lsn)
         {

@@ -42,14 +42,16 @@ fn a_plain_commit_waits_for_a_turn_but_not_for_ever() {
     let mut rig = Rig::new();
     rig.turn(1, &[0]);
     let plain = rig.commit(sale("a", Lsn(1), 0));
-    let accepted_after = (1..40).find(|_| {
+    let answered = (1..40).find_map(|steps| {
         rig.wait(LAPSE / 2);
         rig.request(Request::Renew(shop(), 1));
-        rig.sequencer.slots_needed() > 1
+        let [answer] = rig.answers([plain]);
+        (answer != "waits").then_some((steps, answer))
     });
-    assert_eq!(accepted_after, Some(12), "3 s");
+    assert_eq!(answered, Some((24, "overloaded".into())), "6 s");
+    let holder = rig.attempt(sale("b", in_turn(1, 1, 0), 0), Some(0));
     rig.store();
-    assert_eq!(rig.answers([plain]), ["saved 2"]);
+    assert_eq!(rig.answers([holder]), ["saved 2"]);
 }
 
 #[test]

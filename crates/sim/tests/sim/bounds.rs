@@ -1,8 +1,8 @@
-//! What readers cannot take from a node, however many they are.
+//! What a node's queues and caches hold, however much is asked of them.
 
-use fencepost_core::{Error, PageSet, VolumeName};
+use fencepost_core::{Error, Lsn, PageSet, Proposal, VolumeName};
 use fencepost_service::{At, Service};
-use fencepost_sim::{script, world::ms};
+use fencepost_sim::{sale, script, world::ms, world::trace};
 use futures::future::{join, join_all, try_join_all};
 use tokio::time::sleep;
 
@@ -19,6 +19,35 @@ fn reads_of_volumes_that_do_not_exist_leave_few_replicas() {
             assert!(reads.iter().all(|read| matches!(read, Err(Error::NoSuchVolume { .. }))));
             assert!(engine.status().volumes_followed < 6000);
         }
+    });
+}
+
+#[test]
+fn a_grant_with_all_that_may_be_queued_arrives() {
+    script(three_nodes, async |clients| {
+        let (sequencer, others) = open_shop(&clients).await;
+        let [hub, edge] = [sequencer, others[0]].map(|node| clients.cluster.node(node).engine);
+        let shop: VolumeName = "large".parse().unwrap();
+        hub.commit(sale(&shop, Lsn::EMPTY)).await.unwrap();
+        let holder = hub.begin(&shop, Some(ms(2000)), &[]).await.unwrap();
+        let large = |number: u32| {
+            let changes = whole_pages(&clients, number * 200..(number + 1) * 200).changes;
+            blind(Proposal { changes, ..sale(&shop, Lsn(1)) })
+        };
+        let commits = try_join_all((1..100).map(|number| hub.commit(large(number))));
+        let turn = async {
+            sleep(ms(300)).await;
+            let release = async {
+                sleep(ms(300)).await;
+                drop(holder);
+            };
+            join(timed(edge.begin(&shop, Some(ms(100)), &[])), release).await.0
+        };
+        let links = trace::counted("linked");
+        let (commits, (turn, took)) = join(commits, turn).await;
+        assert_eq!(trace::counted("linked"), links, "a link broke");
+        assert!(commits.is_ok() && turn.is_ok());
+        assert!(took < ms(500), "{took:?}");
     });
 }
 

@@ -607,16 +607,18 @@ class DiffReply(_message.Message):
     def __init__(self, to: _Optional[_Union[VolumeState, _Mapping]] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., **kwargs) -> None: ...
 
 class RestoreRequest(_message.Message):
-    __slots__ = ("volume", "lsn", "id", "base")
+    __slots__ = ("volume", "lsn", "id", "base", "tip")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     LSN_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     BASE_FIELD_NUMBER: _ClassVar[int]
+    TIP_FIELD_NUMBER: _ClassVar[int]
     volume: str
     lsn: int
     id: str
     base: int
-    def __init__(self, volume: _Optional[str] = ..., lsn: _Optional[int] = ..., id: _Optional[str] = ..., base: _Optional[int] = ...) -> None: ...
+    tip: Tip
+    def __init__(self, volume: _Optional[str] = ..., lsn: _Optional[int] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ...) -> None: ...
 
 class SaveCursorsRequest(_message.Message):
     __slots__ = ("consumer", "cursors")

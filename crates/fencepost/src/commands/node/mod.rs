@@ -33,7 +33,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
-    let runtime = runtime.worker_threads(args.threads()).enable_all().build()?;
+    let runtime = fencepost_bucket::with_lasting_threads(
+        runtime.worker_threads(args.threads()).enable_all(),
+    )?;
     let result = runtime.block_on(serve(args));
     // All that was acknowledged is in the bucket, so nothing here is worth waiting for.
     runtime.shutdown_background();

@@ -2,17 +2,29 @@
 //!
 //! On the node's own threads, every step of a sale would queue behind that work.
 
-use std::sync::OnceLock;
-
 use fencepost_core::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::api::streams::detached_on;
 
-/// The threads start when they are first needed. There are half as many as the node has.
-#[derive(Default)]
-pub struct Backlog(OnceLock<Runtime>);
+/// It has half as many threads as the node.
+pub struct Backlog(Option<Runtime>);
+
+impl Default for Backlog {
+    fn default() -> Self {
+        let threads = Handle::current().metrics().num_workers().div_ceil(2);
+        let runtime = fencepost_bucket::with_lasting_threads(
+            Builder::new_multi_thread()
+                .worker_threads(threads)
+                .max_blocking_threads(threads + 1)
+                .thread_stack_size(fencepost_account::STACK_BYTES)
+                .thread_name("row-backlog")
+                .enable_time(),
+        );
+        Self(Some(runtime.expect("a runtime without I/O needs nothing but threads")))
+    }
+}
 
 impl Backlog {
     /// Like [`detached`](crate::api::detached). The work must leave its I/O to the node's threads.
@@ -30,18 +42,7 @@ impl Backlog {
     }
 
     fn threads(&self) -> &Handle {
-        let runtime = self.0.get_or_init(|| {
-            let threads = Handle::current().metrics().num_workers().div_ceil(2);
-            Builder::new_multi_thread()
-                .worker_threads(threads)
-                .max_blocking_threads(threads + 1)
-                .thread_stack_size(fencepost_account::STACK_BYTES)
-                .thread_name("row-backlog")
-                .enable_time()
-                .build()
-                .expect("a runtime without I/O needs nothing but threads")
-        });
-        runtime.handle()
+        self.0.as_ref().expect("it is taken only when dropped").handle()
     }
 }
 
