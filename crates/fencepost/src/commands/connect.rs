@@ -6,7 +6,7 @@ use clap::builder::FalseyValueParser;
 use fencepost::{Client, Options};
 use reqwest::{Certificate, header::AUTHORIZATION};
 
-use super::output::{json_text, printable, unless_pipe_closed};
+use super::output::{json_text, printable, remark, unless_pipe_closed};
 
 /// The exit code of a commit that may or may not be saved.
 const EXIT_UNKNOWN: i32 = 3;
@@ -88,9 +88,9 @@ impl Connect {
         let code = error_code(error);
         let message = format!("{error:#}");
         if self.json {
-            eprintln!("{}", json_text(&serde_json::json!({"error": code, "message": message})));
+            remark(json_text(&serde_json::json!({"error": code, "message": message})));
         } else {
-            eprintln!("Error: {}", printable(&message));
+            remark(format_args!("Error: {}", printable(&message)));
         }
         std::process::exit(match code {
             "outcome_unknown" => EXIT_UNKNOWN,

@@ -31,7 +31,7 @@ impl Output {
     pub fn receipt(&mut self, json: Value, text: impl Display) {
         self.or_go_on(|out| out.result(|| json, &text));
         if let Some(error) = self.failure() {
-            _ = writeln!(io::stderr(), "Warning: cannot print this result ({error}): {text}");
+            remark(format_args!("Warning: cannot print this result ({error}): {text}"));
         }
     }
 
@@ -50,6 +50,11 @@ impl Output {
     pub fn flush(&mut self) -> io::Result<()> {
         if self.failure.is_none() { self.bytes.flush() } else { Ok(()) }
     }
+}
+
+/// Writes a line to standard error. Unlike `eprintln!`, it goes on if that fails.
+pub fn remark(line: impl Display) {
+    _ = writeln!(io::stderr(), "{line}");
 }
 
 /// Prints a setting of the store, which the command may just have changed.

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Run, events, interruption};
-use crate::commands::output::{Output, printable};
+use crate::commands::output::{Output, printable, remark};
 
 /// How soon printed commits are saved under the consumer's name.
 const SAVE_AFTER: Duration = Duration::from_secs(1);
@@ -130,7 +130,7 @@ impl Run for Args {
             let mut interrupted = interruption()?;
             let worker = client.work(self.request()?).await?;
             let mut worker = worker.hung_after(Duration::from_secs(self.hung_after));
-            eprintln!("Joined the workers of this consumer.");
+            remark("Joined the workers of this consumer.");
             let printed = tokio::select! {
                 biased;
                 () = &mut interrupted => Ok(()),
@@ -223,7 +223,10 @@ async fn work(worker: &mut Worker, args: &Args, out: &mut Output) -> Result<()> 
 fn bear(error: fencepost::Error) -> Result<()> {
     match error.trouble() {
         Some(trouble) => {
-            eprintln!("Warning: {}; the other volumes go on", printable(&trouble.to_string()));
+            remark(format_args!(
+                "Warning: {}; the other volumes go on",
+                printable(&trouble.to_string())
+            ));
         }
         None if error.kind().is_transient() => warn(&error),
         None => return Err(error.into()),
@@ -232,5 +235,5 @@ fn bear(error: fencepost::Error) -> Result<()> {
 }
 
 pub fn warn(error: &impl std::fmt::Display) {
-    eprintln!("Warning: {}; still trying", printable(&error.to_string()));
+    remark(format_args!("Warning: {}; still trying", printable(&error.to_string())));
 }

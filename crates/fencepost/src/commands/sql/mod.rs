@@ -13,7 +13,7 @@ use fencepost_sql::hrana::{StmtResult, Value};
 use serde_json::json;
 
 use super::connect::{Connect, OUTPUT_LOST, Refusal};
-use super::output::{Output, printable, table};
+use super::output::{Output, printable, remark, table};
 use control::Control;
 use stream::{Nodes, Stream};
 use text::Splitter;
@@ -79,7 +79,7 @@ impl Shell {
         let (mut input, mut line, mut bytes) =
             (BufReader::with_capacity(PIECE_BYTES, input), String::new(), 0);
         if self.is_interactive {
-            eprintln!("{HELP}");
+            remark(HELP);
         }
         loop {
             self.prompt();
@@ -94,7 +94,7 @@ impl Shell {
                 Some("quit" | "exit") => break,
                 Some("tables") => self.whole.push(TABLES.into()),
                 Some("schema") => self.whole.push(SCHEMA.into()),
-                Some(_) if self.is_interactive => eprintln!("{HELP}"),
+                Some(_) if self.is_interactive => remark(HELP),
                 Some(_) => bail!("there is no command {command}. {HELP}"),
             }
             bytes += line.len();
@@ -161,7 +161,7 @@ impl Shell {
             if !self.is_interactive {
                 return Err(error);
             }
-            eprintln!("Error: {}", printable(&format!("{error:#}")));
+            remark(format_args!("Error: {}", printable(&format!("{error:#}"))));
             Ok(())
         })
     }

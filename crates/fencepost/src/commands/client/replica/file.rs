@@ -8,14 +8,16 @@ use std::{rc::Rc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use fencepost::{Cursor, PAGE_BYTES, PageNo, VolumeName};
 use fencepost_dbfile::Schema;
-use fencepost_dbfile::header::{self, CHANGE_COUNTER, HEADER_BYTES, SCHEMA_COOKIE, number};
+use fencepost_dbfile::header::{
+    self, CHANGE_COUNTER, HEADER_BYTES, SCHEMA_COOKIE, SCHEMA_FORMAT, number,
+};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Transaction, TransactionBehavior};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::position::{Position, PositionFile};
 use super::staged::{Staged, offset};
 use super::{RETRY_AFTER, beside, wal::Wal};
-use crate::commands::client::sqlite_file;
+use crate::commands::{client::sqlite_file, output::remark};
 
 const LOCK_PATIENCE: Duration = Duration::from_millis(250);
 /// A longer log is worth a wait for the readers that still use it.
@@ -27,6 +29,9 @@ const LOCK_PAGE: PageNo = (1 << 30) / PAGE_BYTES as PageNo;
 /// The header's two bytes that name the journal mode, and what they are in WAL mode.
 const MODE: std::ops::Range<usize> = 18..20;
 const WAL_MODE: u8 = 2;
+/// SQLite opens no file with other payload fractions than these, or with a later schema format.
+const FRACTIONS: (std::ops::Range<usize>, [u8; 3]) = (21..24, [64, 32, 32]);
+const SCHEMA_FORMAT_MAX: u32 = 4;
 
 pub struct Replica {
     path: PathBuf,
@@ -45,6 +50,8 @@ pub enum Applied {
     /// Another program has committed, and left the content as it was. What is staged may rest on
     /// pages that it had changed meanwhile.
     Stale,
+    /// Readers could not open the staged state, so they keep theirs.
+    NoDatabase,
 }
 
 impl Replica {
@@ -75,12 +82,12 @@ impl Replica {
         if found.is_none() && !(wal.page_count() == 1 && (is_new || positions.is_empty())) {
             let copy = keep_copy(&path, &wal, sum).context("cannot save its local changes")?;
             folder.sync_all()?;
-            eprintln!(
+            remark(format_args!(
                 "Warning: {} is not as this command left it, so another program may have written \
                  to it. The volume's content will replace it; what it holds now is kept in {}",
                 path.display(),
                 copy.display()
-            );
+            ));
         }
         drop(lock);
         let position = found.unwrap_or_else(|| Position::unknown(sum));
@@ -124,7 +131,11 @@ impl Replica {
             );
             return Ok(Applied::Stale);
         }
-        let (page_count, first) = (staged.head().page_count, first_page(wal, staged)?);
+        let page_count = staged.head().page_count;
+        if !is_database(&staged.read(0)?, page_count) {
+            return Ok(Applied::NoDatabase);
+        }
+        let first = first_page(wal, staged)?;
         let content = |page| if page == 0 { Ok(first.clone()) } else { staged.read(page) };
         let (changed, sum) = changes(wal, self.position.sum, staged, content)?;
         let position = Position::new(sum, staged.head(), &staged.read(0)?[..HEADER_BYTES]);
@@ -144,8 +155,12 @@ impl Replica {
     fn checkpoint(&self) -> Result<bool> {
         let is_long = self.wal.log_bytes()? > LOG_BYTES_LONG;
         self.sqlite.busy_timeout(if is_long { LOCK_PATIENCE } else { Duration::ZERO })?;
-        let is_busy =
-            self.sqlite.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
+        // A read sets a mark at the log's end. Readers that may not write cannot, and would all stay
+        // on an old one, which no checkpoint passes.
+        unless_busy(self.sqlite.execute_batch("PRAGMA schema_version"))?;
+        let is_busy = self.wal.checkpoint(|| {
+            self.sqlite.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))
+        })?;
         Ok(unless_busy(is_busy)? == Some(false))
     }
 }
@@ -159,6 +174,13 @@ fn enter_wal_mode(sqlite: &Connection) -> rusqlite::Result<bool> {
     sqlite.execute_batch("PRAGMA writable_schema = ON")?;
     if sqlite.pragma_query_value(None, "page_count", |row| row.get::<_, i64>(0))? == 0 {
         sqlite.execute_batch(&format!("PRAGMA page_size={PAGE_BYTES}; PRAGMA schema_version=1"))?;
+    }
+    // Another program has rebuilt it. A log cannot change the size of a database's pages.
+    if sqlite.pragma_query_value(None, "page_size", |row| row.get::<_, i64>(0))?
+        != PAGE_BYTES as i64
+    {
+        sqlite.pragma_update(None, "journal_mode", "DELETE")?;
+        sqlite.execute_batch(&format!("PRAGMA page_size={PAGE_BYTES}; VACUUM"))?;
     }
     let mode: String = sqlite.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
     sqlite.pragma_update(None, "journal_mode", "WAL")?;
@@ -182,7 +204,7 @@ fn patiently<T>(mut step: impl FnMut() -> rusqlite::Result<T>) -> rusqlite::Resu
         if let Some(done) = unless_busy(step())? {
             return Ok(done);
         }
-        eprintln!("Warning: another program's transaction keeps the file locked; still trying");
+        remark("Warning: another program's transaction keeps the file locked; still trying");
         std::thread::sleep(RETRY_AFTER);
     }
 }
@@ -240,17 +262,20 @@ fn keep_copy(path: &Path, wal: &Wal, sum: u64) -> Result<PathBuf> {
     Ok(name)
 }
 
+/// Whether SQLite opens a file of so many pages that starts like this.
+fn is_database(first: &[u8], page_count: u32) -> bool {
+    header::is_sqlite(first)
+        && header::usable_bytes(first).is_some()
+        && first[FRACTIONS.0] == FRACTIONS.1
+        && number(first, SCHEMA_FORMAT) <= SCHEMA_FORMAT_MAX
+        && sqlite_file::whole_size(first, offset(page_count)) == offset(page_count)
+}
+
 /// The volume's first page, with counters that make readers drop what they have cached. The
 /// volume's own would not do: an import or a restore can bring the same ones with other content.
 fn first_page(wal: &Wal, staged: &Staged) -> Result<Vec<u8>> {
     let (mut first, old_first) = (staged.read(0)?, wal.read(0)?);
-    let (lsn, page_count) = (staged.head().lsn, staged.head().page_count);
-    ensure!(
-        header::is_sqlite(&first)
-            && header::usable_bytes(&first).is_some()
-            && sqlite_file::whole_size(&first, offset(page_count)) == offset(page_count),
-        "at LSN {lsn} the volume is not an SQLite database with pages of {PAGE_BYTES} bytes"
-    );
+    let page_count = staged.head().page_count;
     let old = Schema::read(|page| {
         (page < wal.page_count()).then(|| wal.read(page).map(Into::into)).transpose()
     })?;

@@ -14,14 +14,14 @@ use std::{ops::ControlFlow, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::FalseyValueParser;
-use fencepost::{At, Client, Detail, ErrorKind, Follow, Lsn, VolumeName};
+use fencepost::{At, Client, Detail, ErrorKind, Follow, Lsn, PAGE_BYTES, VolumeName};
 use futures::{TryStreamExt, future::OptionFuture};
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::file::{Applied, Replica};
 use super::{Run, follow::warn};
-use crate::commands::output::{Output, printable};
+use crate::commands::output::{Output, printable, remark};
 
 /// After a write, commits gather for at least this long, and for three times as long as it took.
 const REST_MIN: Duration = Duration::from_millis(50);
@@ -63,10 +63,8 @@ impl Run for Args {
                     | ErrorKind::NoSuchLsn { .. }
                     | ErrorKind::Expired { .. },
                 )) => {
-                    eprintln!(
-                        "Warning: {}; copying the volume anew",
-                        printable(&error.to_string())
-                    );
+                    let cause = printable(&error.to_string());
+                    remark(format_args!("Warning: {cause}; copying the volume anew"));
                     replica.forget();
                 }
                 Some((error, kind)) if kind.is_transient() && !self.once => warn(error),
@@ -108,12 +106,12 @@ impl Args {
             client.follow(Follow::new().resume(volume, cursor).detail(Detail::Changes)).await?;
         let (mut writable_at, mut is_inside_commit) = (Instant::now(), false);
         let (mut has_ended, mut has_reported) = (false, false);
+        let mut write_from = Lsn::EMPTY;
         loop {
             let lsn = replica.cursor().map_or(Lsn::EMPTY, |cursor| cursor.lsn);
             if !has_reported && lsn >= start.lsn() {
                 let text = format_args!("{} has {volume} at LSN {lsn}.", self.file.display());
-                out.result(|| json!({"volume": volume, "lsn": lsn}), text)?;
-                out.flush()?;
+                out.receipt(json!({"volume": volume, "lsn": lsn}), text);
                 has_reported = true;
             }
             if self.once && has_reported {
@@ -129,10 +127,22 @@ impl Args {
                         due = None;
                     }
                     Applied::Blocked(why) => {
-                        eprintln!("Warning: {why}, which keeps the file behind; still trying");
+                        remark(format_args!(
+                            "Warning: {why}, which keeps the file behind; still trying"
+                        ));
                         due = Some(Instant::now() + RETRY_AFTER);
                     }
                     Applied::Stale => return Ok(ControlFlow::Continue(())),
+                    // A later commit may have mended it.
+                    Applied::NoDatabase => {
+                        let broken = staged.head().lsn;
+                        (write_from, due) = (client.head(volume).await?.lsn, None);
+                        ensure!(
+                            write_from > broken,
+                            "at LSN {broken} the volume is not an SQLite database with pages of \
+                             {PAGE_BYTES} bytes"
+                        );
+                    }
                 }
                 continue;
             }
@@ -151,7 +161,8 @@ impl Args {
             }
             is_inside_commit = event.more;
             // A volume without pages is of no use to readers, who keep its last state.
-            due = (event.head.page_count > 0).then(|| due.unwrap_or(writable_at));
+            let is_of_use = event.head.page_count > 0 && event.head.lsn >= write_from;
+            due = is_of_use.then(|| due.unwrap_or(writable_at));
         }
     }
 }

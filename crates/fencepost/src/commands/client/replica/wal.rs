@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::{cell::RefCell, fs::File, path::Path};
+use std::{cell::Cell, cell::RefCell, fs::File, path::Path};
 
 use fencepost::{PAGE_BYTES, PageNo};
 
@@ -46,7 +46,12 @@ pub struct Wal {
     log: File,
     index: File,
     seen: RefCell<Seen>,
+    /// The database file as of the last look or checkpoint. `cp` changes it, and leaves the index.
+    stamp: Cell<Stamp>,
 }
+
+/// A file's length, and the seconds and nanoseconds of its last change.
+type Stamp = (u64, i64, i64);
 
 /// The log as of the last look under the write lock.
 #[derive(Default)]
@@ -63,7 +68,8 @@ impl Wal {
     pub fn open(path: &Path) -> io::Result<Self> {
         let [database, log, index] = SUFFIXES
             .map(|suffix| File::options().read(true).write(true).open(beside(path, suffix)));
-        Ok(Self { database: database?, log: log?, index: index?, seen: RefCell::default() })
+        let (seen, stamp) = Default::default();
+        Ok(Self { database: database?, log: log?, index: index?, seen, stamp })
     }
 
     /// Whether the files still have their names.
@@ -74,12 +80,14 @@ impl Wal {
         })
     }
 
-    /// Catches up with checkpoints and other writers, and says whether any may have committed since
+    /// Catches up with checkpoints and other writers, and says whether any may have written since
     /// the last call. It needs the write lock.
     pub fn look(&self) -> io::Result<bool> {
         let (seen, mut header) = (&mut *self.seen.borrow_mut(), vec![0; INDEX_HEADER_BYTES]);
         self.index.read_exact_at(&mut header, 0)?;
-        if header == seen.header {
+        let stamp = self.stamp_now()?;
+        let is_touched = self.stamp.replace(stamp) != stamp;
+        if header == seen.header && !is_touched {
             return Ok(false);
         }
         let frames = word(&header, FRAMES) as usize;
@@ -97,7 +105,21 @@ impl Wal {
             // SQLite counts pages from 1.
             seen.add(u32::from_be_bytes(number).wrapping_sub(1));
         }
-        Ok(!is_only_emptied)
+        Ok(is_touched || !is_only_emptied)
+    }
+
+    /// Runs a checkpoint, so that the next look does not take its writes for another program's.
+    pub fn checkpoint<T>(&self, run: impl FnOnce() -> T) -> io::Result<T> {
+        let is_untouched = self.stamp.get() == self.stamp_now()?;
+        let outcome = run();
+        if is_untouched {
+            self.stamp.set(self.stamp_now()?);
+        }
+        Ok(outcome)
+    }
+
+    fn stamp_now(&self) -> io::Result<Stamp> {
+        self.database.metadata().map(|it| (it.len(), it.ctime(), it.ctime_nsec()))
     }
 
     pub fn page_count(&self) -> u32 {
