@@ -225,7 +225,7 @@ def test_time_is_an_instant_in_any_zone(sink, db):
     assert start - 1 < in_duckdb < time.time() + 1
 
 
-def test_no_value_changes_the_type_of_a_column_and_none_is_lost(sink, db):
+def test_only_a_fraction_changes_the_type_of_a_column_and_no_value_is_lost(sink, db):
     types = "pence INT, price DECIMAL(10, 2), paid DATETIME, ms DATETIME, photo BLOB, amount, spare"
     db.executescript(f"CREATE TABLE t({types})")
     rows = [
@@ -238,19 +238,21 @@ def test_no_value_changes_the_type_of_a_column_and_none_is_lost(sink, db):
         with db:
             db.execute("INSERT INTO t VALUES (?, ?, ?, ?, ?, ?, ?)", row)
         assert sink.once().returncode == 0
-    assert len({ds.dataset(file).schema for file in sink.files()}) == 1
-    expected = [*rows[:2], (None, 2.0**53, "7", None, "é".encode(), None, "0.1"), (None,) * 7]
+    *earlier, newest = [ds.dataset(file).schema for file in sink.files()]
+    assert len(set(earlier)) == 1
+    old, new = (list(schema.field("after").type) for schema in (earlier[0], newest))
+    assert (old[0].type, new[0].type) == ("int64", "double") and old[1:] == new[1:]
+    expected = [*rows[:2], (None, 2.0**53, "7", None, "é".encode(), None, "0.1"), rows[3]]
     assert sink.query("t", "after.*", "ORDER BY lsn") == expected
-    events = ds.dataset(sink.folder / "t").to_table().sort_by("lsn").to_pylist()
+    events = ds.dataset(sink.folder / "t", schema=newest).to_table().sort_by("lsn").to_pylist()
     assert [tuple(event["after"].values()) for event in events] == expected
     rescued = [event["after"] | json.loads(event["rescued_after"] or "{}") for event in events]
     rescued[2]["amount"] = {"AQ==": b"\1"}[rescued[2]["amount"]["base64"]]
     assert [tuple(row.values()) for row in rescued] == rows
-    [with_fractions] = re.findall(r"`(coalesce\(after.pence, try.*?)`", MANUAL)
-    assert sink.query("t", f"sum(after.pence), sum({with_fractions})") == [(3, 5.5)]
-    db.executescript("DELETE FROM t WHERE pence = 2.5")
+    assert sink.query("t", "sum(after.pence)") == [(5.5,)]
+    db.executescript("DELETE FROM t WHERE pence = ''")
     assert sink.once().returncode == 0
-    assert sink.query("t", "rescued_before", "WHERE op = 'delete'") == [('{"pence":2.5}',)]
+    assert sink.query("t", "rescued_before ->> 'pence'", "WHERE op = 'delete'") == [("",)]
 
 
 def test_the_manuals_queries_agree_with_sqlite_after_every_step(sink, db, volume):

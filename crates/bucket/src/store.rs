@@ -78,23 +78,20 @@ struct Call {
     kind: RequestKind,
     urgency: Urgency,
     size_bytes: usize,
+    /// What each copy may put on a slow link, even if it is abandoned.
+    body_bytes: usize,
     pace: Pace,
 }
 
 impl Call {
     /// Whether a copy would cost a full link more than it might gain.
     fn is_bulky(self) -> bool {
-        self.body_bytes() > SMALL_PUT_BYTES || self.pace != Pace::default()
+        self.body_bytes > SMALL_PUT_BYTES || self.pace != Pace::default()
     }
 
     /// The part of the time that it `took` which is not due to its pace.
     fn unpaced(self, took: Duration) -> Duration {
         took.saturating_sub(self.pace.delay(self.size_bytes))
-    }
-
-    /// What each copy sends to the end, even if it is abandoned.
-    fn body_bytes(self) -> usize {
-        if self.kind == RequestKind::Put { self.size_bytes } else { 0 }
     }
 }
 
@@ -247,6 +244,12 @@ impl Store {
         self.insist(call, || self.bucket.get(key, None)).await
     }
 
+    /// The same for an object of about this size, which gets as much time as its put had.
+    pub async fn get_large(&self, key: &str, size_bytes: usize) -> Result<Option<Object>> {
+        let call = self.call(RequestKind::Get, Urgency::Data, size_bytes);
+        self.insist(Call { body_bytes: size_bytes, ..call }, || self.bucket.get(key, None)).await
+    }
+
     /// Reads part of an object.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let size = range.end.saturating_sub(range.start) as usize;
@@ -384,7 +387,9 @@ impl Store {
 
     /// A request that moves `size_bytes`, at this handle's urgency if that is the lower.
     fn call(&self, kind: RequestKind, urgency: Urgency, size_bytes: usize) -> Call {
-        Call { kind, urgency: urgency.max(self.urgency_max), size_bytes, pace: Pace::default() }
+        let body_bytes = if kind == RequestKind::Put { size_bytes } else { 0 };
+        let urgency = urgency.max(self.urgency_max);
+        Call { kind, urgency, size_bytes, body_bytes, pace: Pace::default() }
     }
 
     /// Sends a request again when it fails or is late, as the budget allows, and takes the first answer.
@@ -400,7 +405,7 @@ impl Store {
         let _permit = self.connection(call.urgency).await?;
         let late_after =
             lateness.lock().late_after(call.size_bytes) + call.pace.delay(call.size_bytes);
-        let mut schedule = Schedule::new(late_after, call.body_bytes());
+        let mut schedule = Schedule::new(late_after, call.body_bytes);
         let attempt = |permit, is_repeat: bool| {
             self.attempt(call, permit, send()).map(move |answer| (answer, is_repeat))
         };
@@ -444,7 +449,7 @@ impl Store {
                 None => return Err(unavailable(&cause)),
             }
             // An overdue copy has had the time for its bytes, even on a full link.
-            let at_risk = if schedule.is_early() { call.body_bytes() } else { 0 };
+            let at_risk = if schedule.is_early() { call.body_bytes } else { 0 };
             let spare = connections.try_acquire(call.urgency);
             if own.is_terminated() {
                 own.set(attempt(None, true).fuse());

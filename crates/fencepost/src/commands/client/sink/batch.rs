@@ -105,15 +105,18 @@ impl Lot {
 
     /// Moves the rows to files, and gives the memory that this frees.
     async fn stage(&mut self, target: &mut Target) -> Result<usize> {
-        for (table, changes) in std::mem::take(&mut self.tables) {
-            let mut shapes = self.files.iter().rev().filter_map(|file| file.shape.as_ref());
-            let before = match shapes.find(|shape| shape.table == *table) {
+        // Backwards, so that of a new table's spellings that in small letters names the folder.
+        for (name, changes) in std::mem::take(&mut self.tables).into_iter().rev() {
+            let shapes = || self.files.iter().rev().filter_map(|file| file.shape.as_ref());
+            let staged = shapes().map(|it| &*it.table).find(|it| it.eq_ignore_ascii_case(&name));
+            let table = target.checkpoint().spelling(&name).or(staged).unwrap_or(&name).to_owned();
+            let before = match shapes().find(|shape| shape.table == table) {
                 Some(last) => last.after.clone(),
                 None => target.checkpoint().columns(&table),
             };
             let mut after = before.clone();
             let path = target.stage(table::encode(&changes, &mut after)?).await?;
-            let shape = Some(Shape { table: table.to_string(), before, after });
+            let shape = Some(Shape { table, before, after });
             self.files.push(Staged { path, shape });
         }
         Ok(std::mem::take(&mut self.held_bytes))

@@ -3,7 +3,7 @@
 //! A bucket has no rename, so a file is copied and then deleted. A committed file has one name and
 //! one content, so any run may repeat that at any time.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -80,8 +80,13 @@ impl Bucket {
     }
 
     pub async fn pending(&self) -> Result<Vec<String>> {
+        Ok(self.pending_sizes().await?.into_keys().collect())
+    }
+
+    async fn pending_sizes(&self) -> Result<BTreeMap<String, usize>> {
         let folder = format!("{PENDING}/");
-        Ok(self.retry(|| self.store.list(&folder)).await?.into_iter().map(|it| it.key).collect())
+        let listed = self.retry(|| self.store.list(&folder)).await?;
+        Ok(listed.into_iter().map(|it| (it.key, it.size_bytes as usize)).collect())
     }
 
     pub async fn delete(&self, paths: &[String]) -> Result<()> {
@@ -98,8 +103,13 @@ impl Bucket {
 
     /// Moves committed files into place. One that is no longer pending has been moved.
     pub async fn publish(&self, moves: Vec<Move>) -> Result<()> {
+        if moves.is_empty() {
+            return Ok(());
+        }
+        let sizes = self.pending_sizes().await?;
         let copy = async |Move { from, to }| {
-            if let Some(file) = self.retry(|| self.store.get(&from)).await? {
+            let size_bytes = sizes.get(&from).copied().unwrap_or_default();
+            if let Some(file) = self.retry(|| self.store.get_large(&from, size_bytes)).await? {
                 self.create(&to, file.bytes).await?;
             }
             anyhow::Ok(from)

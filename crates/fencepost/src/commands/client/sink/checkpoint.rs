@@ -125,13 +125,26 @@ impl Checkpoint {
         texts.map(|(volume, text)| Ok((volume.clone(), text.parse()?))).collect()
     }
 
-    pub fn lsn(&self, volume: &VolumeName) -> Result<Lsn> {
+    pub fn cursor(&self, volume: &VolumeName) -> Result<Cursor> {
         let text = self.cursors.as_ref().and_then(|cursors| cursors.get(volume));
-        Ok(text.map(|text| text.parse::<Cursor>()).transpose()?.unwrap_or_default().lsn)
+        Ok(text.map(|text| text.parse()).transpose()?.unwrap_or_default())
+    }
+
+    pub fn lsn(&self, volume: &VolumeName) -> Result<Lsn> {
+        Ok(self.cursor(volume)?.lsn)
     }
 
     pub fn columns(&self, table: &str) -> Columns {
         self.columns.get(table).cloned().unwrap_or_default()
+    }
+
+    /// The name under which it has this table. To SQLite, the case of letters makes no difference.
+    pub fn spelling(&self, table: &str) -> Option<&str> {
+        let names = || self.columns.keys().map(String::as_str);
+        // An earlier release may have begun a folder for each spelling.
+        names()
+            .find(|it| *it == table)
+            .or_else(|| names().find(|it| it.eq_ignore_ascii_case(table)))
     }
 
     /// Adds a run, and gives its epoch.
@@ -191,6 +204,9 @@ impl Checkpoint {
 
     /// A table's newest file must have all its columns, with the types that they have been given.
     fn adopt(&mut self, Shape { table, before, after }: &Shape) -> bool {
+        if self.spelling(table).is_some_and(|name| name != table) {
+            return false;
+        }
         let known = self.columns.entry(table.clone()).or_default();
         if known == before {
             *known = after.clone();
@@ -236,7 +252,10 @@ mod tests {
     const NOW: Timestamp = Timestamp(0);
 
     fn step(epoch: u64, volume: &str, (from, to): (u64, u64), kind: Kind) -> Step {
-        let after = Columns { key: Vec::new(), row: vec![Typed { name: "x".into(), kind }] };
+        let after = Columns {
+            key: Vec::new(),
+            row: vec![Typed { name: "x".into(), kind, has_long: false }],
+        };
         let shape = Some(Shape { table: "t".into(), before: Columns::default(), after });
         Step {
             cursors: vec![(volume.parse().unwrap(), Lsn(from), Lsn(to).into())],
@@ -254,6 +273,9 @@ mod tests {
         assert!(!fits(step(b, "shop", (0, 7), Kind::Text)));
         assert!(!fits(step(b, "shop", (6, 7), Kind::Text)));
         assert!(!fits(step(b, "other", (0, 7), Kind::Real)));
+        let mut respelt = step(b, "other", (0, 7), Kind::Text);
+        respelt.files[0].shape.as_mut().unwrap().table = "T".into();
+        assert!(!fits(respelt));
         assert!(fits(step(b, "shop", (5, 7), Kind::Text)));
         assert!(fits(step(b, "other", (0, 7), Kind::Text)));
     }

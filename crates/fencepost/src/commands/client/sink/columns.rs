@@ -1,7 +1,8 @@
 //! The Parquet type of each column of a table.
 //!
 //! SQLite lets any column hold any type, and readers of Parquet want one type in all files. So the
-//! checkpoint remembers each column's type, and no value changes it. Only a new declaration does.
+//! checkpoint remembers each column's type, which only widens: by a new declaration, or by a
+//! fraction among integers, which a sum must not miss.
 
 use std::borrow::Cow;
 
@@ -20,6 +21,9 @@ pub struct Columns {
 pub struct Typed {
     pub name: String,
     pub kind: Kind,
+    /// Whether it has had an integer that readers would round if a later file had it as `Real`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_long: bool,
 }
 
 /// From the narrowest to the widest.
@@ -32,7 +36,7 @@ pub enum Kind {
     Blob,
 }
 
-/// Adds the columns of these records that are new, and widens those that are declared wider.
+/// Adds the columns of these records that are new, and widens those that need it.
 pub fn learn<'a>(known: &mut Vec<Typed>, records: impl Iterator<Item = &'a Record> + Clone) {
     let mut declarations = Vec::<&[Column]>::new();
     for record in records.clone() {
@@ -44,19 +48,47 @@ pub fn learn<'a>(known: &mut Vec<Typed>, records: impl Iterator<Item = &'a Recor
     }
     for column in declarations.into_iter().flatten() {
         let kinds = Kind::candidates(&column.declared_type);
-        match (known.iter_mut().find(|it| it.name.eq_ignore_ascii_case(&column.name)), kinds) {
-            // Readers cannot merge a column of blobs with one of numbers or of text.
-            (Some(typed), [declared]) if *declared != Kind::Blob => {
-                typed.kind = typed.kind.max(*declared)
-            }
-            (Some(_), _) => {}
-            (None, _) => {
-                let values = records.clone().filter_map(|record| record.get(&column.name));
-                let fitting = kinds.iter().find(|kind| values.clone().all(|it| kind.holds(it)));
-                known
-                    .push(Typed { name: column.name.clone(), kind: *fitting.unwrap_or(&kinds[0]) });
+        let values = records.clone().filter_map(|record| record.get(&column.name));
+        let place = known.iter().position(|it| it.name.eq_ignore_ascii_case(&column.name));
+        let place = place.unwrap_or_else(|| {
+            let fitting = kinds.iter().find(|kind| values.clone().all(|it| kind.holds(it)));
+            let kind = *fitting.unwrap_or(&kinds[0]);
+            known.push(Typed { name: column.name.clone(), kind, has_long: false });
+            known.len() - 1
+        });
+        known[place].widen(kinds, values);
+    }
+}
+
+impl Typed {
+    fn widen<'a>(&mut self, declared: &[Kind], values: impl Iterator<Item = &'a Value>) {
+        let mut has_real = false;
+        if self.kind == Kind::Integer {
+            for number in values.filter_map(number) {
+                self.has_long |= !Kind::Real.holds(&number);
+                has_real |= matches!(number, Value::Real(_));
             }
         }
+        let needed = match (declared, has_real, self.has_long) {
+            // Only text has both long integers and fractions exactly.
+            ([Kind::Text], ..) | (_, true, true) => Kind::Text,
+            ([Kind::Real], _, false) | (_, true, false) => Kind::Real,
+            // Never `Blob`, which readers cannot merge with numbers or with text.
+            _ => Kind::Integer,
+        };
+        self.kind = self.kind.max(needed);
+    }
+}
+
+/// A number, or the one that a text spells. SQLite's sums count both.
+fn number(value: &Value) -> Option<Value> {
+    match value {
+        Value::Integer(_) | Value::Real(_) => Some(value.clone()),
+        Value::Text(text) => {
+            let real = || text.trim().parse().ok().filter(|it: &f64| it.is_finite());
+            text.trim().parse().ok().map(Value::Integer).or_else(|| real().map(Value::Real))
+        }
+        _ => None,
     }
 }
 
@@ -100,6 +132,9 @@ impl Kind {
             (Self::Real, Value::Integer(integer)) => Value::Real(*integer as f64),
             (Self::Text | Self::Blob, Value::Integer(integer)) => Value::Text(integer.to_string()),
             (Self::Text | Self::Blob, Value::Real(real)) => Value::Text(format!("{real:?}")),
+            (Self::Integer | Self::Real, Value::Text(_)) => {
+                number(value).map_or(Value::Null, |number| self.cast(&number).into_owned())
+            }
             (Self::Blob, _) => return Cow::Borrowed(value),
             _ if self.holds(value) => return Cow::Borrowed(value),
             _ => Value::Null,

@@ -98,8 +98,11 @@ impl Folder {
     }
 
     pub fn delete(&self, paths: &[String]) -> Result<()> {
-        let delete = |path| if_there(fs::remove_file(self.path.join(path))).map(drop);
-        Ok(paths.iter().try_for_each(delete)?)
+        for path in paths.iter().map(|path| self.path.join(path)) {
+            // A target that comes from a bucket may have the folder of a trial.
+            if_there(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) })?;
+        }
+        Ok(())
     }
 
     /// Tells whether the file was there.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{pin::pin, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use fencepost::{Client, Cursor, ErrorKind, Feed, Follow, Lease, Lsn, Trouble, VolumeName};
 use futures::future::{Either, OptionFuture};
 use serde_json::json;
@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Args, RETRY_AFTER, batch::Batch, checkpoint::Step, follow_heads, target::Target};
 use crate::commands::client::follow::warn;
-use crate::commands::output::{Output, printable};
+use crate::commands::output::{Output, printable, remark};
 
 /// While a volume waits, the sink looks this often whether an operator has moved its cursor.
 const LOOK_GAP: Duration = Duration::from_secs(2);
@@ -79,12 +79,15 @@ impl Sink<'_> {
                 break;
             }
         }
-        match (self.notes.stuck.len(), self.notes.stuck.values().next()) {
-            (count, Some(first)) => {
-                bail!("not every commit was written ({count} waiting): {first}")
-            }
-            (_, None) => Ok(()),
+        let Notes { awaited, stuck, .. } = &self.notes;
+        if let Some(first) = stuck.values().next() {
+            bail!("not every commit was written ({} waiting): {first}", stuck.len());
         }
+        ensure!(
+            !self.args.once || awaited.is_empty(),
+            "it was stopped before every commit was written; the next start goes on from there"
+        );
+        Ok(())
     }
 
     /// `None` if it should be tried again.
@@ -201,7 +204,7 @@ impl Sink<'_> {
             return pass.step_within(GATHER_FOR);
         }
         let hint = "the other volumes go on, and `fencepost skip` moves past it";
-        eprintln!("Warning: {}; {hint}", printable(&trouble.to_string()));
+        remark(format_args!("Warning: {}; {hint}", printable(&trouble.to_string())));
         if self.args.once && self.notes.awaited.contains_key(&trouble.volume) {
             self.notes.stuck.insert(trouble.volume.clone(), trouble.clone());
         }
@@ -246,8 +249,7 @@ impl Sink<'_> {
             return Ok(false);
         };
         if rows > 0 {
-            self.out.result(|| json!({"rows": rows}), format_args!("Rows written: {rows}."))?;
-            self.out.flush()?;
+            self.out.receipt(json!({"rows": rows}), format_args!("Rows written: {rows}."));
         }
         self.ack(moved.iter().map(|(volume, _, to)| (volume, *to)));
         pass.committed.extend(moved.into_iter().map(|(volume, _, to)| (volume, to.lsn)));
@@ -317,9 +319,9 @@ impl Notes {
         let helps = *after == Lsn::EMPTY && matches!(cause, ErrorKind::Expired { .. });
         let chooses = helps && self.expired.insert(volume.clone());
         if chooses {
-            eprintln!(
+            remark(format_args!(
                 "The first commits of {volume} have expired, so it starts with its current rows."
-            );
+            ));
         }
         chooses
     }

@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, path::Path, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use fencepost::{Client, Gap, Lsn, VolumeName};
+use fencepost::{At, Client, Cursor, ErrorKind, Gap, Lsn, VolumeName};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
@@ -71,11 +71,28 @@ impl Args {
         let at_once = CancellationToken::new();
         at_once.cancel();
         let mut target = Target::open(target, Role::Guest, self.role_credentials, at_once).await?;
-        let from = target.checkpoint().lsn(&gap.volume)?;
-        gap.check_follows(from)?;
+        let from = target.checkpoint().cursor(&gap.volume)?;
+        gap.check_follows(from.lsn)?;
+        // A skip must neither hide that the bucket was put back, nor keep a later start from seeing it.
+        checked(client, &gap.volume, from).await?;
+        let to = checked(client, &gap.volume, last.into()).await?;
         let files = vec![Staged { path: target.stage(encode_gap(&gap)?).await?, shape: None }];
-        let step = Step { cursors: vec![(gap.volume, from, last.into())], files, is_first: false };
+        let step = Step { cursors: vec![(gap.volume, from.lsn, to)], files, is_first: false };
         ensure!(target.commit(step).await?, "its cursor has just moved; see fencepost.gaps there");
         Ok(())
+    }
+}
+
+/// Compares a cursor with the volume's history, and gives it with its checksum if that can be read.
+async fn checked(client: &Client, volume: &VolumeName, cursor: Cursor) -> Result<Cursor> {
+    if cursor.lsn == Lsn::EMPTY {
+        return Ok(cursor);
+    }
+    match client.snapshot(volume.as_str(), At::Lsn(cursor.lsn)).await {
+        Ok(state) => Ok(cursor.check(volume, state.head()).map(|()| (*state.head()).into())?),
+        Err(error) => match error.kind() {
+            ErrorKind::Expired { .. } | ErrorKind::Damaged { .. } => Ok(cursor),
+            _ => Err(error.into()),
+        },
     }
 }

@@ -43,6 +43,8 @@ const FIELDS: [Field; 10] = [
 ];
 /// Where the groups stand among those, for queries that take columns by position.
 const GROUPS_AT: usize = 6;
+/// DuckDB cannot read the members of a group if one has an empty name.
+const NO_NAME: &str = "(no name)";
 
 /// A column of the file.
 struct Leaf<'a> {
@@ -125,9 +127,9 @@ fn group<'a>(
     records: &[Option<&'a Record>],
 ) -> Result<(Arc<Type>, Vec<Leaf<'a>>)> {
     let (mut members, mut leaves) = (Vec::new(), Vec::new());
-    for Typed { name, kind } in columns {
+    for Typed { name, kind, .. } in columns {
         let cell = |record: &'a Record| kind.cast(record.get(name).unwrap_or(&Value::Null));
-        members.push(field(name, *kind, meaning(*kind))?);
+        members.push(field(if name.is_empty() { NO_NAME } else { name }, *kind, meaning(*kind))?);
         leaves.push(Leaf::new(*kind, records.iter().map(|record| record.map(cell)), 1));
     }
     let group = Type::group_type_builder(name).with_repetition(Repetition::OPTIONAL);
@@ -136,9 +138,10 @@ fn group<'a>(
 
 /// The values that their columns do not hold, as the feed's JSON. Null if there is none.
 fn rescued(record: Option<&Record>, columns: &Columns) -> Value {
-    let misfits = BTreeMap::from_iter(columns.row.iter().filter_map(|Typed { name, kind }| {
-        Some((name, record?.get(name).filter(|value| !kind.holds(value))?))
-    }));
+    let misfits =
+        BTreeMap::from_iter(columns.row.iter().filter_map(|Typed { name, kind, .. }| {
+            Some((name, record?.get(name).filter(|value| !kind.holds(value))?))
+        }));
     if misfits.is_empty() { Value::Null } else { json(&misfits) }
 }
 

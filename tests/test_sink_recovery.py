@@ -1,0 +1,125 @@
+"""`fencepost sink` when it is stopped, moved, slow or silenced, and after retention and skips."""
+
+import socket
+import subprocess
+import threading
+import time
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from test_sink import BucketSink, Sink, sell, sold
+from test_sink_workers import skip, until
+
+
+@pytest.fixture
+def sink(cluster, binary, volume, tmp_path):
+    return Sink(cluster, binary, volume, tmp_path)
+
+
+@pytest.fixture
+def lone(start_cluster, binary, tmp_path):
+    """Its node and its store are its own."""
+    return Sink(start_cluster(nodes=1), binary, "shop", tmp_path)
+
+
+@contextmanager
+def slow_replies(url, bytes_per_s):
+    """Gives a URL that passes bytes on to `url`, and its replies at this rate."""
+
+    def carry(source, drain, is_reply):
+        with suppress(OSError):
+            while piece := source.recv(1 << 16):
+                time.sleep(is_reply * len(piece) / bytes_per_s)
+                drain.sendall(piece)
+        with suppress(OSError):
+            drain.shutdown(socket.SHUT_RDWR)
+
+    def serve():
+        with ExitStack() as sockets, suppress(OSError):
+            while near := sockets.enter_context(server.accept()[0]):
+                far = socket.create_connection((urlsplit(url).hostname, urlsplit(url).port))
+                sockets.enter_context(far)
+                for way in (near, far, False), (far, near, True):
+                    threading.Thread(target=carry, args=way, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        threading.Thread(target=serve, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.getsockname()[1]}"
+        finally:
+            server.shutdown(socket.SHUT_RDWR)
+
+
+def test_once_fails_if_it_is_stopped_early(lone):
+    sell(lone, "shop", 1)
+    lone.cluster.nodes[0].pause()
+    with lone.start("--once", stderr=subprocess.PIPE) as process:
+        # By then it handles signals.
+        until((lone.folder / "checkpoint.json").exists, process)
+        process.terminate()
+        time.sleep(0.5)
+        lone.cluster.nodes[0].resume()
+        assert (process.wait() == 0) == bool(lone.files())
+    assert lone.once().returncode == 0 and sold(lone) == [1]
+
+
+def test_it_goes_on_when_it_cannot_print(lone):
+    sell(lone, "shop", 1)
+    lone.cluster.nodes[0].kill()
+    command = [*lone.command, "--every", "0", "--timeout", "1"]
+    with Path("/dev/full").open("w") as full:
+        process = subprocess.Popen(command, env=lone.cluster.env, stdout=full, stderr=full)
+    with process, ExitStack() as stack:
+        stack.callback(process.kill)
+        time.sleep(1.5)
+        lone.cluster.nodes[0].start()
+        until(lone.files, process)
+        sell(lone, "shop", 2)
+        until(lambda: sold(lone) == [1, 2], process)
+
+
+def test_a_folder_may_hold_a_trial_from_its_time_in_a_bucket(sink, volume):
+    sell(sink, volume, 1)
+    assert sink.once().returncode == 0
+    (trial := sink.folder / ".pending/1-trial").mkdir()
+    (trial / "left").touch()
+    sell(sink, volume, 2)
+    assert sink.once().returncode == 0
+    assert sold(sink) == [1, 2] and not trial.exists()
+
+
+def test_a_large_file_gets_the_time_to_come_back_from_the_bucket(lone, binary, tmp_path):
+    bucket = BucketSink(lone.cluster, binary, "shop", tmp_path)
+    scans = "SELECT randomblob(3000000) AS image FROM (VALUES (1), (2), (3))"
+    bucket.cluster.run("sql", "shop", f"CREATE TABLE scans AS {scans}")
+    # A small object has 6.4 s.
+    with slow_replies(bucket.cluster.store.url, 1.3e6) as url:
+        env = bucket.cluster.env | {"AWS_ENDPOINT_URL": url}
+        subprocess.run([*bucket.command, "--once"], env=env, check=True)
+    assert bucket.query("scans", "sum(octet_length(after.image))") == [(9_000_000,)]
+
+
+@pytest.mark.parametrize("is_put_back_first", [False, True])
+def test_a_skip_does_not_hide_that_the_bucket_was_put_back(lone, is_put_back_first):
+    def put_back():
+        for process in (*lone.cluster.nodes, lone.cluster.store):
+            process.kill()
+        for process in (lone.cluster.store, *lone.cluster.nodes):
+            process.start()
+        lone.cluster.run("sql", "shop", "CREATE TABLE sales AS SELECT 7 AS id")
+        for id in 8, 9:
+            sell(lone, "shop", id)
+
+    lone.cluster.run("sql", "shop", "CREATE TABLE sales AS SELECT 1 AS id")
+    assert lone.once().returncode == 0
+    sell(lone, "shop", 2)
+    if is_put_back_first:
+        put_back()
+    skipped = skip(lone, "shop", "2", "--sink", lone.folder)
+    assert (skipped.returncode != 0) == is_put_back_first
+    if not is_put_back_first:
+        put_back()
+    assert '"diverged"' in lone.once("--json").stderr
+    assert sold(lone) == [1]
