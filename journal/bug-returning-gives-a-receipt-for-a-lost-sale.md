@@ -13,6 +13,7 @@
 - SQLite calls no VFS between the last change and the first row.
 - Its trace hook is called there, but cannot fail the step, and the changed pages that cursors still hold cannot be flushed. The progress hook could fail it, but better-sqlite3 is built without that.
 - When the statement starts, `.get()` and `.all()` look the same. Refusing both would refuse Django's `create()`.
+- Refusing a statement once it has been seen to end by a reset would also stop drivers that do check the reset, and would miss the first sale.
 - Running the statement again at the reset may give another id than the one already returned.
 
 **Cost.** A pragma after each transaction in the recipe, with no round trip.

@@ -180,3 +180,23 @@ def test_a_read_outside_any_check_loses_no_update(
         sell_elsewhere()
         with refused():
             db.execute("UPDATE stock SET count = ?", [count - 1])
+
+
+def test_a_function_may_query_while_its_own_cursor_is_fetching(connect, sell_elsewhere):
+    db = connect()
+    db.create_function("oil", 1, lambda _: oil(db))
+    rows = db.execute("SELECT oil(item) FROM stock")
+    sell_elsewhere()
+    assert rows.fetchall() == [(10,)] * 3
+
+
+def test_threads_that_share_a_connection_get_all_their_rows(connect, sell_elsewhere):
+    db = connect(check_same_thread=False, isolation_level=None)
+    counter = "n(i) AS (SELECT 0 UNION SELECT i + 1 FROM n LIMIT 20000)"
+    db.execute(f"CREATE TABLE t AS WITH {counter} SELECT i FROM n")
+    rows = db.execute("SELECT i FROM t")
+    sell_elsewhere()
+    with ThreadPoolExecutor(1) as pool:
+        numbers = pool.submit(lambda: [number for (number,) in rows])
+        assert oil(db) == 9
+        assert numbers.result() == list(range(20000))

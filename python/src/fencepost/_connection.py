@@ -1,6 +1,7 @@
 """An `sqlite3` connection that loses no update and hides no failure."""
 
 import sqlite3
+import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, Literal, cast
@@ -31,6 +32,8 @@ class Connection(sqlite3.Connection):
         self._blocks: list[bool] = []
         # Cursors with rows left, which keep the whole connection at their snapshot.
         self._unfinished: WeakSet[Rows] = WeakSet()
+        # One thread may set aside the rows that another is fetching.
+        self._lock = threading.RLock()
         self._is_in_the_past = False
 
     def __enter__(self) -> "Connection":
@@ -216,8 +219,9 @@ class Connection(sqlite3.Connection):
         with suppress(sqlite3.OperationalError):
             if self._run("SELECT fencepost_head() = fencepost_lsn()") == [(1,)]:
                 return
-        for cursor in list(self._unfinished):
-            cursor._set_aside()
+        with self._lock:
+            for cursor in list(self._unfinished):
+                cursor._set_aside()
 
     @contextmanager
     def _certain(self) -> Iterator[None]:

@@ -4,7 +4,7 @@ import functools
 import itertools
 import sqlite3
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, cast
 
 from ._statements import kind
@@ -23,25 +23,24 @@ class Rows(sqlite3.Cursor):
     _aside: deque[Any] | None = None
     # What ended the query after the rows that are set aside.
     _failure: Exception | None = None
+    # The query may call a function of the user's that runs another.
+    _is_stepping = False
 
     @property
     def _db(self) -> "Connection":
         return cast("Connection", self.connection)
 
     def __next__(self) -> Any:
-        if self._aside is None:
-            try:
-                row = super().__next__()
-            except StopIteration:
-                self._db._unfinished.discard(self)
-                raise
-        elif self._aside:
-            row = self._aside.popleft()
-        else:
-            failure, self._failure = self._failure, None
-            raise failure or StopIteration
-        self._db._note_read(self._version)
-        return row
+        with self._db._lock:
+            if self._aside is None:
+                row = self._step(super().__next__)
+            elif self._aside:
+                row = self._aside.popleft()
+            else:
+                failure, self._failure = self._failure, None
+                raise failure or StopIteration
+            self._db._note_read(self._version)
+            return row
 
     def fetchone(self) -> Any:
         return next(self._rest(), None)
@@ -51,26 +50,41 @@ class Rows(sqlite3.Cursor):
         return list(itertools.islice(self._rest(), size if size > 0 else None))
 
     def fetchall(self) -> list[Any]:
-        if self._aside is not None:
-            return list(self._rest())
-        if rows := super().fetchall():
-            self._db._note_read(self._version)
-        self._db._unfinished.discard(self)
-        return rows
+        with self._db._lock:
+            if self._aside is not None:
+                return list(self._rest())
+            rows: list[Any] = self._step(super().fetchall)
+            self._db._unfinished.discard(self)
+            if rows:
+                self._db._note_read(self._version)
+            return rows
 
     def close(self) -> None:
         super().close()
         self._forget()
 
+    def _step(self, fetch: Callable[[], Any]) -> Any:
+        self._is_stepping = True
+        try:
+            return fetch()
+        except StopIteration:
+            self._db._unfinished.discard(self)
+            raise
+        finally:
+            self._is_stepping = False
+
     def _rest(self) -> Iterator[Any]:
         return iter(functools.partial(Rows.__next__, self), object())
 
     def _forget(self) -> None:
-        self._db._unfinished.discard(self)
-        self._version = self._aside = self._failure = None
+        with self._db._lock:
+            self._db._unfinished.discard(self)
+            self._version = self._aside = self._failure = None
 
     def _set_aside(self) -> None:
         """Runs the query to its end, unless the user's class may fetch past this one."""
+        if self._is_stepping:
+            return
         self._db._unfinished.discard(self)
         if any(getattr(type(self), name) is not getattr(Rows, name) for name in _FETCHES):
             return
@@ -86,19 +100,19 @@ class Statements(sqlite3.Cursor):
 
     def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
         rows = self._start()
-        version = rows._db._guard(sql, more[0] if more and more[0] is not None else ())
-        with rows._db._certain():
+        with rows._db._lock, rows._db._certain():
+            version = rows._db._guard(sql, more[0] if more and more[0] is not None else ())
             result = super().execute(sql, *more, **named)
-        if self.description is not None:
-            rows._version = version
-            rows._db._unfinished.add(rows)
-            if not rows._db.in_transaction and kind(sql) == "write":
-                # It commits after its last row, and `close` would drop that error.
-                rows._set_aside()
-                if rows._failure:
-                    rows._aside = deque()
-                    next(rows)
-        return result
+            if self.description is not None:
+                rows._version = version
+                rows._db._unfinished.add(rows)
+                if not rows._db.in_transaction and kind(sql) == "write":
+                    # It commits after its last row, and `close` would drop that error.
+                    rows._set_aside()
+                    if rows._failure:
+                        rows._aside = deque()
+                        next(rows)
+            return result
 
     def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
@@ -118,9 +132,10 @@ class Statements(sqlite3.Cursor):
     def _start(self) -> Rows:
         """Ends the cursor's last query, whose snapshot the checks would otherwise see."""
         rows = cast(Rows, self)
-        if rows in rows._db._unfinished:
-            sqlite3.Cursor.execute(self, "")
+        was_unfinished = rows in rows._db._unfinished
         rows._forget()
+        if was_unfinished:
+            sqlite3.Cursor.execute(self, "")
         return rows
 
 
