@@ -80,8 +80,10 @@ impl Front {
         if path.starts_with(peer::ROUTES) {
             return peer::answer(&self.parts, self.sql.clone(), request).await;
         }
-        let caller = Caller::new(self.node.clone(), gate.admit(keys, &request)?, client.clone());
-        request.extensions_mut().insert(caller);
+        let (mut head, body) = request.into_parts();
+        let caller = Caller::new(self.node.clone(), gate.admit(keys, &head).await?, client.clone());
+        head.extensions.insert(caller);
+        let request = Request::from_parts(head, body);
         if is_grpc {
             return Ok(self.grpc.answer(request, client).await);
         }

@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, sync::Arc};
 
-use axum::http::{HeaderMap, HeaderName, Request, header, uri::Authority};
+use axum::http::{HeaderMap, HeaderName, header, request::Parts, uri::Authority};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Result};
@@ -38,15 +38,24 @@ impl Gate {
         self.policy.issued.clone().cancelled_owned()
     }
 
-    pub(crate) fn admit<B>(&self, keys: &Keys, request: &Request<B>) -> Result<Pass> {
-        let headers = request.headers();
-        let host = request.uri().authority().map(Authority::as_str).or(text(headers, header::HOST));
+    pub(crate) async fn admit(&self, keys: &Keys, request: &Parts) -> Result<Pass> {
+        let grant = self.grant(keys, request)?;
+        if grant.is_tokenless() && !request.method.is_safe() {
+            self.policy.renew().await;
+        }
+        self.policy.check(&grant)?;
+        Ok(Pass { grant: Arc::new(grant), policy: self.policy.clone() })
+    }
+
+    fn grant(&self, keys: &Keys, request: &Parts) -> Result<Grant> {
+        let headers = &request.headers;
+        let host = request.uri.authority().map(Authority::as_str).or(text(headers, header::HOST));
         if is_foreign_page(request, host) {
             return Err(Error::Forbidden(
                 "a web page from another origin cannot use a node".into(),
             ));
         }
-        let grant = match token(headers).and_then(|token| keys.check(&token)) {
+        Ok(match token(headers).and_then(|token| keys.check(&token)) {
             Ok(grant) => {
                 self.note_token();
                 grant
@@ -63,9 +72,7 @@ impl Gate {
                 ));
             }
             Err(_) => Grant::everything(),
-        };
-        self.policy.check(&grant)?;
-        Ok(Pass { grant: Arc::new(grant), policy: self.policy.clone() })
+        })
     }
 }
 
@@ -74,14 +81,14 @@ fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
     headers.get(name).map(|value| value.to_str().unwrap_or_default())
 }
 
-fn is_foreign_page<B>(request: &Request<B>, host: Option<&str>) -> bool {
-    let value = |name| text(request.headers(), HeaderName::from_static(name));
+fn is_foreign_page(request: &Parts, host: Option<&str>) -> bool {
+    let value = |name| text(&request.headers, HeaderName::from_static(name));
     let is_own = |origin: &str| {
         let pair = origin.split_once("://").zip(host);
         pair.is_some_and(|((_, origin), host)| origin.eq_ignore_ascii_case(host))
     };
     // Images, scripts and frames come without an Origin. A link to the status page is harmless.
-    let is_link = request.uri().path() == "/" && value("sec-fetch-dest") == Some("document");
+    let is_link = request.uri.path() == "/" && value("sec-fetch-dest") == Some("document");
     let is_embedded =
         matches!(value("sec-fetch-site"), Some("cross-site" | "same-site")) && !is_link;
     is_embedded || !value("origin").is_none_or(is_own)

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Result};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{sync::watch, time::sleep, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::marker::{self, OPEN_LEASE, Tokens};
@@ -14,6 +14,8 @@ use super::{Grant, revoked::Revoked};
 /// Between two reads of the same object, until the store has issued a token and after that.
 const OPEN_LOOK_GAP: Duration = Duration::from_secs(2);
 const LOOK_GAP: Duration = Duration::from_secs(5);
+/// How long a request waits for a read that may renew the lease.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Policy {
     store: Store,
@@ -21,6 +23,8 @@ pub(super) struct Policy {
     pub issued: CancellationToken,
     /// The uptime at which the last read began that found no sign of a token.
     open_at: Mutex<Duration>,
+    /// Held by the one request that is renewing the lease.
+    renewing: tokio::sync::Mutex<()>,
     revoked: watch::Sender<Revoked>,
 }
 
@@ -31,7 +35,7 @@ impl Policy {
             issued.cancel();
         }
         let (open_at, revoked) = (tokens.read_at.into(), watch::Sender::new(tokens.revoked));
-        Self { store, issued, open_at, revoked }
+        Self { store, issued, open_at, renewing: Default::default(), revoked }
     }
 
     /// Never ends. While the list cannot be read, the last one stays in force.
@@ -61,6 +65,27 @@ impl Policy {
             true => sleep(LOOK_GAP).await,
             false => drop(self.issued.run_until_cancelled(sleep(OPEN_LOOK_GAP)).await),
         }
+        self.note(finds_token).await;
+    }
+
+    /// Looks at once if the lease is out, so that changes go on as soon as the store is back.
+    pub async fn renew(&self) {
+        if self.has_lapsed() {
+            let renew = async {
+                let _alone = self.renewing.lock().await;
+                if self.has_lapsed() {
+                    self.note(marker::is_marked(&self.store)).await;
+                }
+            };
+            drop(timeout(RENEWAL_PATIENCE, renew).await);
+        }
+    }
+
+    fn has_lapsed(&self) -> bool {
+        self.store.host().uptime() > *self.open_at.lock() + OPEN_LEASE
+    }
+
+    async fn note(&self, finds_token: impl Future<Output = Result<bool>>) {
         let began = self.store.host().uptime();
         match finds_token.await {
             Ok(true) if !self.issued.is_cancelled() => {
@@ -95,7 +120,7 @@ impl Policy {
     /// has been issued.
     pub fn check_change(&self, grant: &Grant) -> Result<()> {
         self.check(grant)?;
-        if grant.is_tokenless() && self.store.host().uptime() > *self.open_at.lock() + OPEN_LEASE {
+        if grant.is_tokenless() && self.has_lapsed() {
             let why = "this node cannot read its object store; try again, or use another node";
             return Err(Error::Unavailable(why.into()));
         }
