@@ -45,7 +45,7 @@ impl Engine {
     /// Starts a node on a store whose conditional puts have been proved.
     pub fn start(config: Config, store: Store, network: Arc<dyn Network>) -> Arc<Self> {
         let routes = Arc::new(Routes::new());
-        let detector = Arc::new(Detector::new(network.clone(), store.host().clone()));
+        let detector = Arc::new(Detector::new(network.clone(), store.clone()));
         let relay =
             Arc::new(Readers::new(config.address.clone(), routes.clone(), detector.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;

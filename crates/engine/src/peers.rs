@@ -50,7 +50,8 @@ impl Peer for Engine {
 
     async fn answer(&self, question: Bytes) -> Bytes {
         match take(&question).map(|(call, _)| call) {
-            None | Some(Call::Ping) => Bytes::new(),
+            None => Bytes::new(),
+            Some(Call::Ping) => self.env.detector.pong(),
             Some(Call::Testify(lane)) => {
                 let link = self.routes.link_of(lane).filter(|link| link.hears_directly());
                 encode(&match link.map(|link| link.report()) {
@@ -86,7 +87,7 @@ const READERS_PER_SHARD: usize = 3;
 /// Sends reads of a shard's young segments to one node, so that a cluster fetches them once.
 ///
 /// The shards are dealt out among the nodes that may carry lanes, which pools their memory. The
-/// node with the next lot stands in for one that is silent.
+/// node with the next lot stands in for one that is silent, or has lost the store.
 pub struct Readers {
     address: String,
     routes: Arc<Routes>,
@@ -98,7 +99,7 @@ impl Readers {
         Self { address, routes, detector }
     }
 
-    /// The nodes that may read for a shard and are not silent, in order.
+    /// The nodes that may read for a shard and are fit to, in order.
     fn readers(&self, shard: Shard) -> impl Iterator<Item = String> {
         // While the sequencer is silent, it is its successor that reads, and all writers wait for that.
         let link = self.routes.link_now(shard).filter(|link| link.is_trusted());
@@ -108,7 +109,7 @@ impl Readers {
             Some(Path::Direct | Path::Relay) => self.dealt(shard),
             Some(Path::Inbox) | None => Vec::new(),
         };
-        readers.into_iter().filter(|node| !self.detector.is_silent(node))
+        readers.into_iter().filter(|node| !self.detector.is_unfit(node))
     }
 
     /// Each node draws a lot for each shard, so few shards change hands when the members do.

@@ -52,11 +52,17 @@ pub trait Homes: Send + Sync {
     /// Notes that a home has declined a request, as its permit was too old.
     fn note_declined(&self, volume: &VolumeName, permit: Permit);
 
-    /// Notes that a home gave no answer. It is passed over until it answers a ping.
+    /// Notes that a home gave no answer. It is passed over until it answers a ping, and has the store.
     fn note_failed(&self, volume: &VolumeName, address: &str);
+
+    /// Notes that a home lacks the memory for a request. It is passed over for some seconds.
+    fn note_no_room(&self, volume: &VolumeName, address: &str);
 
     /// Ends when the node's failure detector suspects a peer that owes an answer.
     async fn suspect(&self, address: &str);
+
+    /// The same, or that peer has lost the store while this node has it.
+    async fn give_up(&self, address: &str);
 
     /// Notes that such a peer has answered.
     fn note_heard(&self, address: &str);

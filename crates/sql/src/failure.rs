@@ -98,7 +98,18 @@ impl Failure {
         Self::new("SQLITE_NOMEM", Error::Overloaded, message)
     }
 
-    pub(crate) fn late() -> Self {
+    /// Whether other requests have the node's memory.
+    pub fn is_node_full(&self) -> bool {
+        self.is_out_of_memory() && matches!(self.error, Error::Overloaded(_))
+    }
+
+    /// Whether the request is past a limit on size, some of which depend on the node's memory.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self.error, Error::TooLarge(_)) && !self.is_too_slow()
+    }
+
+    /// The request has used up its time.
+    pub fn late() -> Self {
         let message =
             "the request did not get its turn and finish in time; nothing was saved, so try again";
         Error::Unavailable(message.into()).into()

@@ -12,7 +12,7 @@ use fencepost_core::{Base, Commit, Error, Have, Head, Page, PageNo, PageSet, Pro
 use fencepost_service::{At, CommitsSince, Outcome, Permit, Transaction};
 
 use crate::source::{Remote, Source, Turn};
-use crate::words::{cannot_commit, only_roll_back};
+use crate::words::{cannot_commit, only_roll_back, only_select};
 use crate::{Baton, Failure, Request};
 
 /// The turns in which a request may commit.
@@ -23,6 +23,8 @@ pub enum Terms {
     Any,
     /// Those that the permit covers. In another it is [declined](Failure::is_declined).
     Within(Permit),
+    /// None, so that it needs no recall. If it asks for one, it is declined.
+    Reading,
     /// None, as it has made this commit already. See [`Request::replay`].
     Replay(Arc<Commit>),
 }
@@ -39,6 +41,11 @@ impl Request {
         only_roll_back(&self.requests)
     }
 
+    /// Whether it will very likely need no turn.
+    pub fn only_selects(&self) -> bool {
+        !self.will_write && only_select(&self.requests)
+    }
+
     /// Has it only make the results of its `commit` again.
     pub fn replay(&mut self, commit: Arc<Commit>) {
         (self.id, self.will_write) = (commit.id.clone(), true);
@@ -50,6 +57,7 @@ impl Terms {
     pub(crate) async fn turn(&self, remote: &Remote) -> Result<Source, Failure> {
         let transaction = match self {
             Self::Replay(commit) => Box::new(Replay::of(commit, remote).await?),
+            Self::Reading => return Err(Failure::declined()),
             Self::Any | Self::Within(_) => remote.begin().await?,
         };
         let source = Source::in_turn(transaction).await?;
@@ -59,7 +67,11 @@ impl Terms {
 
     /// Must come before each commit is sent.
     pub(crate) fn check(&self, turn: &Turn) -> Result<(), Failure> {
-        let Self::Within(permit) = self else { return Ok(()) };
+        let permit = match self {
+            Self::Any | Self::Replay(_) => return Ok(()),
+            Self::Reading => return Err(Failure::declined()),
+            Self::Within(permit) => permit,
+        };
         let is_covered = turn.transaction.base().tip.is_some_and(|tip| tip.tenure == permit.tenure)
             && turn.state.lsn < permit.until();
         if is_covered { Ok(()) } else { Err(Failure::declined()) }

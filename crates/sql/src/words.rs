@@ -81,6 +81,11 @@ pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
     statements(requests).is_some_and(|all| all.len() <= 1 && all.iter().all(stays_inside))
 }
 
+/// Whether each statement is a SELECT. Few of those write.
+pub fn only_select(requests: &[StreamRequest]) -> bool {
+    statements(requests).is_some_and(|all| all.iter().all(|sql| starts(sql, &["SELECT"])))
+}
+
 /// Whether the requests only frame a transaction or describe statements, and so read no rows.
 pub fn run_no_query(requests: &[StreamRequest]) -> bool {
     let frames = |sql: &&str| {

@@ -19,7 +19,7 @@ use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::{Instant, sleep};
 
 use super::{Edge, in_time, unexpected};
-use crate::transport::{Call, Path};
+use crate::transport::Path;
 
 /// A node that uses a volume asks for its homes this often, which also renews its own place.
 const ASK_GAP: Duration = Duration::from_secs(10);
@@ -50,8 +50,8 @@ struct Entry {
 #[derive(Default)]
 struct Known {
     homes: Vec<String>,
-    /// Those of them that have failed this node, and answered no ping since.
-    failed: Vec<String>,
+    /// Those of them that have failed this node, and not recovered, each with when it may.
+    failed: BTreeMap<String, Instant>,
     permit: Permit,
     /// Whether one miss would fetch all of the volume.
     is_small: bool,
@@ -78,7 +78,7 @@ impl Known {
 
     fn choose(&self, me: &str) -> Option<Home> {
         let is_busy = self.pace.is_busy(Instant::now());
-        let mut homes = self.homes.iter().filter(|home| !self.failed.contains(home));
+        let mut homes = self.homes.iter().filter(|home| !self.failed.contains_key(*home));
         let home = homes.next().filter(|home| *home != me && (is_busy || !self.is_small))?;
         let has_standby_here = is_busy && homes.next().is_some_and(|standby| standby == me);
         Some(Home { address: home.clone(), permit: self.permit, has_standby_here })
@@ -128,8 +128,10 @@ impl Directory {
         if !homes.is_empty() {
             *listed = homes;
         }
-        failed.retain(|home| listed.contains(home));
-        failed.iter().for_each(|home| self.try_again(entry.clone(), home.clone()));
+        failed.retain(|home, _| listed.contains(home));
+        for (home, _) in failed.iter().filter(|(_, until)| Instant::now() >= **until) {
+            self.try_again(entry.clone(), home.clone());
+        }
         (*permit, *is_small) = (Permit { tenure, after: head.lsn }, self.edge.is_small(head));
         (*asked_at, *asked_for) = (Some(Instant::now()), seats);
         Ok(())
@@ -139,10 +141,20 @@ impl Directory {
     fn try_again(&self, entry: Arc<Entry>, home: String) {
         let detector = self.edge.env.detector.clone();
         self.edge.env.host.detach(async move {
-            if detector.ask(&home, &Call::Ping).await.is_some() {
-                entry.known.lock().failed.retain(|failed| *failed != home);
+            if detector.has_recovered(&home).await {
+                entry.known.lock().failed.remove(&home);
             }
         });
+    }
+
+    fn pass_over(&self, volume: &VolumeName, address: &str, at_least: Duration) {
+        let entry = self.entry(volume);
+        let known = &mut *entry.known.lock();
+        if known.homes.iter().any(|home| home == address) && !known.failed.contains_key(address) {
+            tracing::debug!(%volume, home = address, "passing over a home");
+            known.failed.insert(address.into(), Instant::now() + at_least);
+            known.asked_at = None;
+        }
     }
 
     async fn search(
@@ -195,7 +207,7 @@ impl Homes for Directory {
         let home = loop {
             in_time(self.refresh(volume, &entry)).await.ok()?;
             let home = entry.known.lock().choose(me)?;
-            if !self.edge.env.detector.is_silent(&home.address) {
+            if !self.edge.env.detector.is_unfit(&home.address) {
                 break home;
             }
             self.note_failed(volume, &home.address);
@@ -236,18 +248,19 @@ impl Homes for Directory {
     }
 
     fn note_failed(&self, volume: &VolumeName, address: &str) {
-        let entry = self.entry(volume);
-        let known = &mut *entry.known.lock();
-        let is_it = |home: &String| home == address;
-        if known.homes.iter().any(is_it) && !known.failed.iter().any(is_it) {
-            tracing::debug!(%volume, home = address, "passing over a home");
-            known.failed.push(address.into());
-            known.asked_at = None;
-        }
+        self.pass_over(volume, address, Duration::ZERO);
+    }
+
+    fn note_no_room(&self, volume: &VolumeName, address: &str) {
+        self.pass_over(volume, address, ASK_GAP);
     }
 
     async fn suspect(&self, address: &str) {
         self.edge.env.detector.suspect(address).await;
+    }
+
+    async fn give_up(&self, address: &str) {
+        self.edge.env.detector.give_up(address).await;
     }
 
     fn note_heard(&self, address: &str) {

@@ -11,14 +11,15 @@
 //!    brings the changes to its own pages. A turn waits for a relay only while that is late.
 
 use std::sync::{Arc, Weak};
-use std::{mem, time::Duration};
+use std::{mem, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use fencepost_bucket::Task;
 use fencepost_core::{Commit, Lsn, Result, VolumeName};
 use fencepost_sequencer::{Answer, Locate, Question, Request};
 use fencepost_service::Connection;
-use futures::{SinkExt, Stream, StreamExt, future::ready, stream};
+use futures::future::{Fuse, FusedFuture, ready};
+use futures::{FutureExt, SinkExt, Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
@@ -137,7 +138,7 @@ impl Replicas {
         }));
     }
 
-    /// Returns when the relay hangs up or is late. It does not keep an idle replica alive.
+    /// Returns when the relay hangs up, is late or is silent. It does not keep an idle replica alive.
     async fn receive(&self, replica: &Weak<Replica>, relay: &str) -> Option<()> {
         let opening = |replica: Arc<Replica>| {
             Some(Opening::Commits(replica.volume.clone(), replica.head()?.lsn))
@@ -148,6 +149,7 @@ impl Replicas {
         // Whether the link to the sequencer has been slow since the relay was last on time.
         let mut was_slow = false;
         let mut has_sent = false;
+        let (detector, mut suspected) = (&self.env.detector, pin!(Fuse::terminated()));
         let mut looks = interval(self.env.config.tuning.relay_patience);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -157,7 +159,9 @@ impl Replicas {
                     let (Frame { commits, has_more }, replica) = (frame?, replica.upgrade()?);
                     commits.into_iter().for_each(|commit| self.push_to(&replica, commit));
                     (relay_has_more, has_sent) = (has_more, true);
+                    suspected.set(Fuse::terminated());
                 }
+                () = &mut suspected => return None,
                 _ = looks.tick() => {
                     let replica = replica.upgrade()?;
                     let is_late = replica.head()?.lsn < due;
@@ -166,14 +170,22 @@ impl Replicas {
                     late_looks = if is_late { late_looks + 1 } else { 0 };
                     let is_rationed = link.as_ref().is_some_and(|link| link.is_rationed());
                     let excused = if is_rationed { RATIONED_LOOKS } else { 0 };
-                    let is_slow = link.is_none_or(|link| link.is_slow());
+                    let is_slow = link.as_ref().is_none_or(|link| link.is_slow());
                     was_slow = is_late && (was_slow || is_slow);
                     let is_catching_up = mem::take(&mut has_sent) && relay_has_more;
                     let looks_max = excused + CATCH_UP_LOOKS * u32::from(is_catching_up);
                     // A backlog comes with rests, in which a thin link looks quick.
                     let has_slow_link = if relay_has_more { was_slow } else { is_slow };
-                    if late_looks > looks_max && !has_slow_link {
+                    if late_looks <= looks_max {
+                        suspected.set(Fuse::terminated());
+                    } else if !has_slow_link {
                         return None;
+                    } else if let Some(round_trip) = link.and_then(|link| link.round_trip()) {
+                        // That excuses only a relay that answers pings, however slowly.
+                        detector.health(relay).took(round_trip);
+                        if suspected.is_terminated() {
+                            suspected.set(detector.suspect(relay).fuse());
+                        }
                     }
                     // An excused relay stays late, so transactions must not wait for it.
                     let source = &mut *replica.source.lock();

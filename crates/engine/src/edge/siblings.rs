@@ -128,7 +128,7 @@ impl Edge {
         let detector = &self.env.detector;
         let deadline = Instant::now() + PATIENCE + detector.health(address).slack();
         let _turn = timeout_at(deadline, self.copying.acquire()).await.ok()?;
-        if detector.is_silent(address) {
+        if detector.is_unfit(address) {
             return None;
         }
         let asked = [pages, &self.pages_along(replica, pages)].concat();

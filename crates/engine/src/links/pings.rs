@@ -8,6 +8,8 @@ use crate::transport::Health;
 
 /// A link is given up when its pong is this late, whatever else arrives.
 const HOPELESS: Duration = Duration::from_secs(16);
+/// The quickest ping counts for this long, or up to twice that, as a route may grow longer.
+const QUICKEST_SPAN: Duration = Duration::from_secs(30);
 
 pub struct Pings {
     health: Arc<Health>,
@@ -20,6 +22,8 @@ pub struct Pings {
     is_answered: bool,
     answered_at: Duration,
     quickest: Option<Duration>,
+    /// When the current span began, and the quickest since then.
+    span: (Duration, Duration),
     /// The time that the last took.
     latest: Duration,
 }
@@ -34,6 +38,7 @@ pub struct Gaps {
 impl Pings {
     pub fn new(health: Arc<Health>) -> Self {
         Self {
+            span: (health.now(), Duration::MAX),
             health,
             sent_at: None,
             is_out: false,
@@ -77,6 +82,11 @@ impl Pings {
     pub fn answered(&mut self) {
         let took = self.out_for();
         self.health.took(took);
+        let (now, (began, of_span)) = (self.health.now(), self.span);
+        self.span.1 = of_span.min(took);
+        if now >= began + QUICKEST_SPAN {
+            (self.quickest, self.span) = (Some(of_span), (now, took));
+        }
         let quickest = self.quickest.map_or(took, |quickest| quickest.min(took));
         (self.quickest, self.latest, self.is_out) = (Some(quickest), took, false);
     }
@@ -138,6 +148,23 @@ mod tests {
         assert_eq!(ms_until(Pings::is_silent, false), Some(400));
         assert_eq!(ms_until(Pings::is_silent, true), Some(800));
         assert_eq!(ms_until(Pings::is_hopeless, true), Some(16_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_round_trip_that_has_grown_for_good_is_no_queue() {
+        let health = Health::new();
+        let mut pings = Pings::new(health.clone());
+        let mut wait_ms_after = |count, took_ms| {
+            for _ in 0..count {
+                pings.sent();
+                health.pass(took_ms);
+                pings.answered();
+            }
+            pings.wait().as_millis()
+        };
+        assert_eq!(wait_ms_after(1, 10), 0);
+        assert_eq!(wait_ms_after(100, 200), 190);
+        assert_eq!(wait_ms_after(250, 200), 0);
     }
 
     #[tokio::test(start_paused = true)]

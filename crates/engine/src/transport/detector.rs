@@ -3,11 +3,14 @@
 //! A peer that has lately been slow to answer is more likely full than dead, so it gets longer. All
 //! links and calls to one peer share what is known of it. While this node is late itself, all peers
 //! get longer. So does a lane's sequencer when replacing it is unlikely to help.
+//!
+//! A peer that has lost the store answers pings, and says so in them. A node that has the store
+//! passes it over like a silent one.
 
 use std::{collections::BTreeMap, mem, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use fencepost_bucket::Host;
+use fencepost_bucket::{Host, Store};
 use fencepost_core::Lane;
 use fencepost_log::Epoch;
 use fencepost_service::Network;
@@ -15,7 +18,7 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Call, encode};
+use super::{Call, decode, encode, reach::Reach};
 
 /// A peer may be silent for this many times its longest recent delay, within these bounds.
 const PATIENCE_DELAYS: u32 = 4;
@@ -25,7 +28,7 @@ const PATIENCE_MAX: Duration = Duration::from_secs(4);
 const DELAY_LATENESSES: u32 = 3;
 /// A delay counts half as much after this time.
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(4);
-/// A silent peer is tried again after this time.
+/// A peer that is silent, or has lost the store, is tried again after this time.
 const SILENCE_FORGOTTEN: Duration = Duration::from_secs(5);
 /// A peer that owes the answer to a call is looked at this often, and pinged.
 const CALL_LOOK_GAP: Duration = Duration::from_millis(200);
@@ -92,12 +95,18 @@ struct State {
     owes_since: Option<Duration>,
     delay: Delay,
     is_pinged: bool,
+    /// When it last said that it had lost the store, while this node had it.
+    storeless_at: Option<Duration>,
 }
 
 impl State {
     fn silence(&self, now: Duration) -> Option<Duration> {
         let silence = self.owes_since.map(|since| now.saturating_sub(since));
         silence.filter(|silence| *silence < SILENCE_FORGOTTEN)
+    }
+
+    fn is_storeless(&self, now: Duration) -> bool {
+        self.storeless_at.is_some_and(|at| now < at + SILENCE_FORGOTTEN)
     }
 }
 
@@ -137,6 +146,10 @@ impl Health {
         silence.is_some_and(|silence| silence >= self.patience())
     }
 
+    fn is_unfit(&self) -> bool {
+        self.is_silent() || self.state.lock().is_storeless(self.now())
+    }
+
     /// Whether it has lately needed twice a quick peer's patience.
     pub fn was_slow(&self) -> bool {
         self.slack() >= self.patience_min
@@ -153,14 +166,23 @@ pub struct Detector {
     network: Arc<dyn Network>,
     host: Arc<dyn Host>,
     own: Arc<Own>,
+    reach: Arc<Reach>,
     peers: Mutex<BTreeMap<String, Arc<Health>>>,
     /// The last epoch of each lane, and when this node learned of its recent takeovers.
     lanes: Mutex<BTreeMap<Lane, (Epoch, Vec<Instant>)>>,
 }
 
 impl Detector {
-    pub fn new(network: Arc<dyn Network>, host: Arc<dyn Host>) -> Self {
-        Self { network, host, own: Own::new(), peers: Mutex::default(), lanes: Mutex::default() }
+    pub fn new(network: Arc<dyn Network>, store: Store) -> Self {
+        let (host, reach) = (store.host().clone(), Reach::new(store));
+        Self {
+            network,
+            host,
+            own: Own::new(),
+            reach,
+            peers: Mutex::default(),
+            lanes: Mutex::default(),
+        }
     }
 
     pub fn health(&self, address: &str) -> Arc<Health> {
@@ -172,7 +194,8 @@ impl Detector {
         peers.retain(|_, health| {
             let state = health.state.lock();
             let was_slow = state.delay.at(now) * PATIENCE_DELAYS > PATIENCE_MIN;
-            state.silence(now).is_some() || was_slow || Arc::strong_count(health) > 1
+            let has_failed = state.silence(now).is_some() || state.is_storeless(now);
+            has_failed || was_slow || Arc::strong_count(health) > 1
         });
         peers.entry(address.into()).or_insert(self.of_detour(PATIENCE_MIN)).clone()
     }
@@ -182,8 +205,20 @@ impl Detector {
         Arc::new(Health { own: self.own.clone(), patience_min, state: Mutex::default() })
     }
 
-    pub fn is_silent(&self, address: &str) -> bool {
-        self.peers.lock().get(address).is_some_and(|health| health.is_silent())
+    /// Whether a peer should be given no work: it is silent, or has lost the store.
+    pub fn is_unfit(&self, address: &str) -> bool {
+        self.peers.lock().get(address).is_some_and(|health| health.is_unfit())
+    }
+
+    /// Answers [`Call::Ping`].
+    pub fn pong(&self) -> Bytes {
+        encode(&!self.reach.is_lost())
+    }
+
+    /// Whether a peer answers a ping, and has the store.
+    pub async fn has_recovered(&self, address: &str) -> bool {
+        let has_store = self.ask(address, &Call::Ping).await.and_then(|pong| decode(&pong));
+        has_store.unwrap_or(false)
     }
 
     /// Notes how late this node's timers keep firing.
@@ -220,23 +255,33 @@ impl Detector {
         HESITATION * ((1 << recent) - 1) + HESITATION_IF_MOST_ARE_SLOW * most_are_slow.into()
     }
 
-    /// Makes a call, and gives it up if the peer is silent.
+    /// Makes a call, and gives it up if the peer is unfit.
     pub async fn ask(&self, address: &str, call: &Call) -> Option<Bytes> {
         let (health, answer) = (self.health(address), self.network.call(address, encode(call)));
         health.asked();
-        match select(answer, pin!(self.suspect(address))).await {
+        match select(answer, pin!(self.give_up(address))).await {
             Either::Left((answer, _)) => answer.ok().inspect(|_| health.heard()),
             Either::Right(_) => None,
         }
     }
 
-    /// Ends when a peer that owes an answer is silent. That may need long work, so it is pinged to tell.
+    /// Ends when a peer that owes an answer is silent.
     pub async fn suspect(&self, address: &str) {
+        self.watch(address, Health::is_silent).await;
+    }
+
+    /// Ends when such a peer is unfit, for work that another can do in its place.
+    pub async fn give_up(&self, address: &str) {
+        self.watch(address, Health::is_unfit).await;
+    }
+
+    /// The answer may need long work, so the peer is pinged to tell.
+    async fn watch(&self, address: &str, has_failed: fn(&Health) -> bool) {
         let health = self.health(address);
         loop {
             health.asked();
             sleep(CALL_LOOK_GAP).await;
-            if health.is_silent() {
+            if has_failed(&health) {
                 return;
             }
             self.ping(address, &health);
@@ -249,11 +294,14 @@ impl Detector {
             return;
         }
         let (network, address, health) = (self.network.clone(), address.to_owned(), health.clone());
+        let reach = self.reach.clone();
         self.host.detach(async move {
             let (sent_at, ping) = (health.now(), network.call(&address, encode(&Call::Ping)));
-            if let Ok(Ok(_)) = timeout(PING_PATIENCE, ping).await {
+            if let Ok(Ok(pong)) = timeout(PING_PATIENCE, ping).await {
                 health.took(health.now() - sent_at);
                 health.heard();
+                let is_storeless = decode(&pong) == Some(false) && reach.is_sound();
+                health.state.lock().storeless_at = is_storeless.then(|| health.now());
             }
             health.state.lock().is_pinged = false;
         });

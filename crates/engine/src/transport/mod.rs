@@ -5,6 +5,7 @@ mod calls;
 mod detector;
 pub mod mailbox;
 mod pipe;
+mod reach;
 mod wire;
 
 pub use bounds::{Bounded, take};

@@ -11,7 +11,7 @@ use fencepost_core::{Error, Result};
 use fencepost_service::{PEER_PROTOCOL, Peer};
 
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, MESSAGE_BYTES_MAX, PROOF_HEADER, UPGRADE};
-use super::{INTRODUCTION, SQL_ROUTE, VERSION_HEADER, frames, membership::Card};
+use super::{INTRODUCTION, SQL_ROUTE, VERSION_HEADER, beats, frames, membership::Card};
 use crate::{Parts, access::Keys, http::Sql};
 
 /// Serves a request under [`ROUTES`](super::ROUTES).
@@ -38,8 +38,11 @@ async fn serve(peer: Arc<dyn Peer>, sql: Arc<Sql>, request: Request) -> Result<R
             let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
             Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
         }
-        CALL_ROUTE => Ok(peer.answer(question(request).await?).await.into_response()),
-        SQL_ROUTE => Ok(sql.answer_peer(question(request).await?).await.into_response()),
+        CALL_ROUTE => {
+            let question = question(request).await?;
+            Ok(beats::respond(async move { peer.answer(question).await }).await)
+        }
+        SQL_ROUTE => Ok(beats::respond(sql.answer_peer(question(request).await?)).await),
         _ => Err(Error::Invalid("there is no such route for peers".into())),
     }
 }

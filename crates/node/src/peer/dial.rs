@@ -3,7 +3,7 @@
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::http::{Request, Response, StatusCode, header, request::Builder};
 use bytes::Bytes;
 use fencepost_service::{Connection, Network, PEER_PROTOCOL};
@@ -11,10 +11,11 @@ use hyper::{body::Incoming, client::conn::http1::SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::{net::TcpStream, time::Instant};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout};
 
-use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, MESSAGE_BYTES_MAX, PROOF_HEADER, UPGRADE};
-use super::{INTRODUCTION, Membership, VERSION_HEADER, frames, membership::Card};
+use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
+use super::{INTRODUCTION, Membership, VERSION_HEADER, beats, frames, membership::Card};
 use crate::access::{Keys, Tls};
 
 /// Idle connections kept to each peer.
@@ -51,30 +52,52 @@ pub struct PeerNetwork {
     warned: Mutex<Option<Instant>>,
 }
 
+/// What has killed the connection of a call that ends unanswered has probably killed the idle ones
+/// too. So those go that have not worked since it began.
+struct Doubt<'a> {
+    network: &'a PeerNetwork,
+    address: &'a str,
+    since: Option<Instant>,
+}
+
+impl Drop for Doubt<'_> {
+    fn drop(&mut self) {
+        if let Some(since) = self.since
+            && let Some(senders) = self.network.idle.lock().get_mut(self.address)
+        {
+            senders.retain(|(worked_at, _)| *worked_at > since);
+        }
+    }
+}
+
 impl PeerNetwork {
     /// The network of the node that advertises `address`.
     pub fn new(address: String, keys: Keys, tls: Tls, membership: Arc<Membership>) -> Self {
         Self { address, keys, tls, membership, idle: Mutex::default(), warned: Mutex::default() }
     }
 
-    /// Asks one question on a route of peers. It may hang.
+    /// Asks one question on a route of peers. It fails once its connection is silent for `patience`.
     pub(crate) async fn post(
         &self,
         route: &str,
         address: &str,
         question: Bytes,
+        patience: Duration,
     ) -> Result<Bytes, Unanswered> {
         let request = || (self.request(route, address), question.clone().into());
-        let (sender, response) = self.exchange(address, self.reuse(address), request).await?;
+        let mut doubt = Doubt { network: self, address, since: Some(Instant::now()) };
+        let exchange = timeout(patience, self.exchange(address, self.reuse(address), request));
+        let (sender, response) = exchange.await.map_err(|late| Unanswered::Sent(late.into()))??;
         let status = response.status();
-        if status != StatusCode::OK {
+        if ![StatusCode::OK, StatusCode::ACCEPTED].contains(&status) {
             // A proxy may answer in the place of a node that has acted. It gives 408 and 499 too
             // when a connection times out or ends.
             let is_unread = status.is_client_error() && ![408, 499].contains(&status.as_u16());
             let why = self.refusal(address, response).await;
             return Err(if is_unread { Unanswered::NotSent(why) } else { Unanswered::Sent(why) });
         }
-        let answer = read(response).await.map_err(Unanswered::Sent)?;
+        let answer = beats::read(response, patience).await.map_err(Unanswered::Sent)?;
+        doubt.since = None;
         self.keep(address, sender);
         Ok(answer)
     }
@@ -152,7 +175,7 @@ impl PeerNetwork {
 
     async fn refusal(&self, address: &str, response: Response<Incoming>) -> io::Error {
         let status = response.status();
-        let body = read(response).await.unwrap_or_default();
+        let body = beats::read(response, beats::patience(&[])).await.unwrap_or_default();
         let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
         let why = format!("{address} refused this node ({status}): {}", body["message"]);
         self.failure(why, status.is_client_error())
@@ -183,7 +206,8 @@ impl Network for PeerNetwork {
     }
 
     async fn call(&self, address: &str, question: Bytes) -> io::Result<Bytes> {
-        Ok(self.post(CALL_ROUTE, address, question).await?)
+        let patience = beats::patience(&question);
+        Ok(self.post(CALL_ROUTE, address, question, patience).await?)
     }
 }
 
@@ -204,8 +228,4 @@ async fn send(
     let request = request.body(body).map_err(io::Error::other)?;
     sender.ready().await.map_err(io::Error::other)?;
     sender.send_request(request).await.map_err(io::Error::other)
-}
-
-async fn read(response: Response<Incoming>) -> io::Result<Bytes> {
-    to_bytes(Body::new(response.into_body()), MESSAGE_BYTES_MAX).await.map_err(io::Error::other)
 }

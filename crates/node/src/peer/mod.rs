@@ -3,11 +3,13 @@
 //! A connection is an HTTP/1.1 upgrade to frames with a 4-byte length. A call is a POST.
 
 mod answer;
+mod beats;
 mod dial;
 mod frames;
 mod membership;
 
 pub use answer::answer;
+pub use beats::patience;
 pub use dial::{PeerNetwork, Unanswered};
 pub use membership::Membership;
 

@@ -56,6 +56,11 @@ impl Wires {
         let _former = self.state.lock().listeners.insert(address, (process.clone(), peer));
     }
 
+    /// Changes how long a frame takes from now on.
+    pub fn set_latency(&self, latency_ms: Range<u64>) {
+        self.state.lock().latency_ms = latency_ms;
+    }
+
     /// Holds back what `from` sends to `to`, until it is mended as often as it was cut.
     pub fn cut(&self, from: usize, to: usize) {
         *self.state.lock().cuts.entry((from, to)).or_default() += 1;

@@ -24,6 +24,7 @@ mod removals;
 mod resends;
 mod retention;
 mod seeds;
+mod sick_nodes;
 mod stage;
 mod takeovers;
 mod throttling;

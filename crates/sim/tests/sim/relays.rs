@@ -115,6 +115,22 @@ fn a_frozen_relay_is_left_once_a_proof_shows_that_it_is_late() {
 }
 
 #[test]
+fn a_frozen_relay_is_left_also_after_the_round_trip_has_grown() {
+    script(quick_to_relay, async |clients| {
+        let Roles { sequencer, relay, follower } = relayed(&clients).await;
+        let mut subscriber = subscribe(&clients, follower).await;
+        clients.cluster.wires.set_latency(80..81);
+        sleep(ms(3000)).await;
+        clients.cluster.process(relay).pause();
+        sell(&clients, sequencer).await;
+        let ((), took) = timed(catch_up(&clients, &mut subscriber)).await;
+        assert!(took < ms(3000), "the subscriber waited {took:?}");
+        subscriber.record(&clients, true);
+        clients.cluster.process(relay).resume();
+    });
+}
+
+#[test]
 fn a_relay_that_cannot_be_dialled_is_left() {
     script(quick_to_relay, async |clients| {
         let (sequencer, others) = open_shop(&clients).await;

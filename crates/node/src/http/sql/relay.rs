@@ -6,13 +6,14 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use fencepost_core::{Commit, CommitId, Error, Lsn};
 use fencepost_service::{Homes, Permit};
-use fencepost_sql::{Baton, Failure, Terms, limits::ANSWER_TIME_MAX};
+use fencepost_sql::limits::{ANSWER_TIME_MAX, connection_bytes_max};
+use fencepost_sql::{Baton, Failure, Terms};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Answered, Call, Decoded, Searched, Sql, baton};
 use crate::api::DEADLINE;
-use crate::peer::{SQL_ROUTE, Unanswered};
+use crate::peer::{SQL_ROUTE, Unanswered, patience};
 
 /// A home declines a call that took longer to reach it, as its sender has probably recalled it.
 /// Clocks that disagree cost only speed.
@@ -23,11 +24,18 @@ const PASSES_MAX: usize = 4;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a refusal waits for each way of ending its stream.
 const END_TIME_MAX: Duration = Duration::from_secs(1);
+/// A call that has had no answer by its deadline still gets this long for its recall.
+const LAST_RECALL_TIME: Duration = Duration::from_millis(500);
+/// A home whose limits fall short of the sender's by this share runs none of its calls, as a
+/// transaction cannot move once it has begun.
+const SHORTFALL_SHARE: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Question {
     call: Call,
     purpose: Purpose,
+    /// The part of the call's time that has passed.
+    spent: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,17 +45,39 @@ enum Purpose {
     /// To end such a stream. The call has no body.
     End(Baton),
     /// To run at the volume's home.
-    Run { from: String, permit: Permit, sent_at: SystemTime },
+    Run(Run),
     /// To make the results of its commit at this LSN again.
     Replay(Lsn),
 }
 
+#[derive(Serialize, Deserialize)]
+struct Run {
+    from: String,
+    permit: Permit,
+    may_commit: bool,
+    sent_at: SystemTime,
+    /// The sender's limit for one connection. Its other limits are in proportion.
+    connection_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
 enum Relayed {
     Answered(Result<Answered, Failure>),
-    /// It has saved nothing and never will, as its permit was too old.
+    /// It has saved nothing and never will, as its terms did not allow that.
     Declined,
+    /// The same, as the receiver lacks memory that the sender may have.
+    NoRoom,
     NotSent,
     Silent,
+}
+
+impl From<Result<Answered, Failure>> for Relayed {
+    fn from(answer: Result<Answered, Failure>) -> Self {
+        match answer {
+            Err(failure) if failure.is_declined() => Self::Declined,
+            answer => Self::Answered(answer),
+        }
+    }
 }
 
 impl Sql {
@@ -66,7 +96,7 @@ impl Sql {
         if request.may_commit() && matches!(request.baton, Baton::Held { is_open: false, .. }) {
             permit = timeout_at(deadline, homes.permit(&call.volume)).await.ok()?.ok();
         }
-        match self.relay(homes, holder, call, Purpose::Resume(permit), deadline).await {
+        match self.relay(homes, holder, call, Purpose::Resume(permit), began, deadline).await {
             Relayed::Answered(answer) => return Some(answer),
             Relayed::Silent if request.may_commit() && permit.is_none() => {
                 return Some(Err(Failure::unknown(request.id.clone())));
@@ -86,14 +116,15 @@ impl Sql {
         let Some(homes) = self.service.homes().filter(|_| holder != self.address) else {
             return self.runner.end(&call.volume, baton);
         };
-        let (call, deadline) = (Call { body: Bytes::new(), ..call }, Instant::now() + END_TIME_MAX);
-        let relayed = self.relay(homes, &holder, &call, Purpose::End(baton), deadline).await;
+        let (call, now) = (Call { body: Bytes::new(), ..call }, Instant::now());
+        let (purpose, deadline) = (Purpose::End(baton), now + END_TIME_MAX);
+        let relayed = self.relay(homes, &holder, &call, purpose, now, deadline).await;
         if !matches!(relayed, Relayed::Answered(_)) {
             forbid_commit(homes, &call, baton).await;
         }
     }
 
-    /// Runs a call at its volume's home, which may be this node. If a home falls silent, the call is
+    /// Runs a call at its volume's home, which may be this node. If a home fails, the call is
     /// recalled, and goes to the next under a new id.
     pub(super) async fn run_at_home(
         &self,
@@ -103,25 +134,34 @@ impl Sql {
         began: Instant,
     ) -> Result<Answered, Failure> {
         let (volume, deadline) = (call.volume.clone(), began + ANSWER_TIME_MAX);
+        let mut may_commit = call.may_write.is_ok() && !decoded.request.only_selects();
         for _ in 0..PASSES_MAX {
             let Ok(Some(home)) = timeout_at(deadline, homes.find(&volume)).await else { break };
             if home.has_standby_here {
                 self.runner.stand_by(&volume, home.permit.after);
             }
             let (from, permit, sent_at) = (self.address.clone(), home.permit, SystemTime::now());
-            let purpose = Purpose::Run { from, permit, sent_at };
-            match self.relay(homes, &home.address, &call, purpose, began + DEADLINE).await {
+            let connection_bytes = connection_bytes_max();
+            let purpose = Purpose::Run(Run { from, permit, may_commit, sent_at, connection_bytes });
+            match self.relay(homes, &home.address, &call, purpose, began, began + DEADLINE).await {
                 Relayed::Answered(answer) => return answer,
-                Relayed::Declined => homes.note_declined(&volume, permit),
+                Relayed::Declined => {
+                    homes.note_declined(&volume, permit);
+                    may_commit = call.may_write.is_ok();
+                }
+                Relayed::NoRoom => homes.note_no_room(&volume, &home.address),
                 Relayed::NotSent => homes.note_failed(&volume, &home.address),
                 Relayed::Silent => {
                     homes.note_failed(&volume, &home.address);
-                    if let Some(commit) = recall(homes, &call, permit, began + DEADLINE).await? {
+                    if may_commit && let Some(commit) = recall(homes, &call, permit, began).await? {
                         return self.replay(homes, &call, decoded, commit, began).await;
                     }
                 }
             }
             call.id = CommitId::from_random(rand::random());
+            if Instant::now() >= deadline {
+                return Err(Failure::late());
+            }
         }
         decoded.request.id = call.id;
         self.run(call.endpoint, decoded, began).await
@@ -140,7 +180,7 @@ impl Sql {
         if let Ok(Some(home)) = timeout_at(deadline, homes.find(&call.volume)).await
             && let purpose = Purpose::Replay(commit.lsn())
             && let Relayed::Answered(answer) =
-                self.relay(homes, &home.address, call, purpose, deadline).await
+                self.relay(homes, &home.address, call, purpose, began, deadline).await
         {
             return answer.map_err(|_| Failure::results_lost(&commit));
         }
@@ -154,19 +194,24 @@ impl Sql {
         place: &str,
         call: &Call,
         purpose: Purpose,
+        began: Instant,
         deadline: Instant,
     ) -> Relayed {
-        let patience = matches!(purpose, Purpose::Resume(_)).then_some(HOLDER_PATIENCE);
+        let is_holder = matches!(purpose, Purpose::Resume(_));
         let suspected = async {
-            homes.suspect(place).await;
-            if let Some(patience) = patience {
-                sleep(patience).await;
-                homes.suspect(place).await;
+            if !is_holder {
+                return homes.give_up(place).await;
             }
+            homes.suspect(place).await;
+            sleep(HOLDER_PATIENCE).await;
+            homes.suspect(place).await;
         };
-        let question = Question { call: call.clone(), purpose };
+        let is_beyond_recall = matches!(purpose, Purpose::Resume(None));
+        let question = Question { call: call.clone(), purpose, spent: began.elapsed() };
         let question = postcard::to_stdvec(&question).expect("a call is plain data");
-        let post = timeout_at(deadline, self.network.post(SQL_ROUTE, place, question.into()));
+        let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
+        let post = self.network.post(SQL_ROUTE, place, question.into(), patience);
+        let post = timeout_at(deadline, post);
         let posted = tokio::select! {
             biased;
             posted = post => posted,
@@ -175,11 +220,7 @@ impl Sql {
         match posted {
             Ok(Ok(answer)) => {
                 homes.note_heard(place);
-                match postcard::from_bytes::<Result<_, Failure>>(&answer) {
-                    Ok(Err(failure)) if failure.is_declined() => Relayed::Declined,
-                    Ok(answer) => Relayed::Answered(answer),
-                    Err(_) => Relayed::Silent,
-                }
+                postcard::from_bytes(&answer).unwrap_or(Relayed::Silent)
             }
             Ok(Err(Unanswered::NotSent(_))) => Relayed::NotSent,
             Ok(Err(Unanswered::Sent(_))) | Err(_) => Relayed::Silent,
@@ -188,39 +229,60 @@ impl Sql {
 
     /// Runs a call that another node has relayed. It goes no further.
     pub async fn answer_peer(self: Arc<Self>, question: Bytes) -> Bytes {
-        let began = Instant::now();
-        let answer = async {
-            let Question { call, purpose } =
-                postcard::from_bytes(&question).map_err(|why| Error::Invalid(why.to_string()))?;
-            if let Purpose::End(baton) = purpose {
-                self.runner.end(&call.volume, baton);
-                return Err(Failure::expired());
-            }
-            let mut decoded = match self.decode(&call).await {
-                Ok(decoded) => decoded,
-                Err(failure) => {
-                    self.end_stream(call.clone(), Searched::new(call.body.into())).await;
-                    return Err(failure);
-                }
-            };
-            match purpose {
-                Purpose::Resume(None) | Purpose::End(_) => {}
-                Purpose::Resume(Some(permit)) => decoded.request.terms = Terms::Within(permit),
-                Purpose::Run { from, permit, sent_at } => {
-                    let is_late = sent_at.elapsed().is_ok_and(|transit| transit > TRANSIT_MAX);
-                    let homes = self.service.homes().filter(|_| !is_late);
-                    homes.ok_or_else(Failure::declined)?.host(&call.volume, &from, permit).await;
-                    decoded.request.terms = Terms::Within(permit);
-                }
-                Purpose::Replay(lsn) => {
-                    let commits = self.service.commits(&call.volume, lsn.previous(), 1).await?;
-                    let commit = commits.into_iter().find(|commit| commit.id == call.id);
-                    decoded.request.replay(commit.ok_or_else(Failure::declined)?);
-                }
-            }
-            self.run(call.endpoint, decoded, began).await
+        let relayed = match postcard::from_bytes(&question) {
+            Ok(question) => self.answer_question(question).await,
+            Err(why) => Relayed::Answered(Err(Error::Invalid(why.to_string()).into())),
         };
-        postcard::to_stdvec(&answer.await).expect("an answer is plain data").into()
+        postcard::to_stdvec(&relayed).expect("an answer is plain data").into()
+    }
+
+    async fn answer_question(self: &Arc<Self>, question: Question) -> Relayed {
+        let Purpose::Run(Run { connection_bytes, .. }) = question.purpose else {
+            return self.run_for_peer(question).await.into();
+        };
+        let shortfall = connection_bytes.saturating_sub(connection_bytes_max());
+        if shortfall > connection_bytes / SHORTFALL_SHARE {
+            return Relayed::NoRoom;
+        }
+        match self.run_for_peer(question).await {
+            Err(failure) if failure.is_node_full() => Relayed::NoRoom,
+            Err(failure) if failure.is_too_large() && shortfall > 0 => Relayed::NoRoom,
+            answer => answer.into(),
+        }
+    }
+
+    async fn run_for_peer(self: &Arc<Self>, question: Question) -> Result<Answered, Failure> {
+        let Question { call, purpose, spent } = question;
+        let began = Instant::now().checked_sub(spent).unwrap_or_else(Instant::now);
+        if let Purpose::End(baton) = purpose {
+            self.runner.end(&call.volume, baton);
+            return Err(Failure::expired());
+        }
+        let mut decoded = match self.decode(&call).await {
+            Ok(decoded) => decoded,
+            Err(failure) => {
+                self.end_stream(call.clone(), Searched::new(call.body.into())).await;
+                return Err(failure);
+            }
+        };
+        match purpose {
+            Purpose::Resume(None) | Purpose::End(_) => {}
+            Purpose::Resume(Some(permit)) => decoded.request.terms = Terms::Within(permit),
+            Purpose::Run(Run { from, permit, may_commit, sent_at, .. }) => {
+                let is_late = sent_at.elapsed().is_ok_and(|transit| transit > TRANSIT_MAX);
+                let homes = self.service.homes().filter(|_| !is_late);
+                homes.ok_or_else(Failure::declined)?.host(&call.volume, &from, permit).await;
+                let is_reading = !may_commit && call.may_write.is_ok();
+                decoded.request.terms =
+                    if is_reading { Terms::Reading } else { Terms::Within(permit) };
+            }
+            Purpose::Replay(lsn) => {
+                let commits = self.service.commits(&call.volume, lsn.previous(), 1).await?;
+                let commit = commits.into_iter().find(|commit| commit.id == call.id);
+                decoded.request.replay(commit.ok_or_else(Failure::declined)?);
+            }
+        }
+        self.run(call.endpoint, decoded, began).await
     }
 }
 
@@ -240,11 +302,9 @@ async fn recall(
     homes: &dyn Homes,
     call: &Call,
     permit: Permit,
-    deadline: Instant,
+    began: Instant,
 ) -> Result<Option<Arc<Commit>>, Failure> {
-    if call.may_write.is_err() {
-        return Ok(None);
-    }
+    let deadline = began + DEADLINE + LAST_RECALL_TIME;
     let recalled = timeout_at(deadline, homes.recall(&call.volume, &call.id, permit)).await;
     recalled.ok().and_then(Result::ok).ok_or_else(|| Failure::unknown(call.id.clone()))
 }

@@ -1,0 +1,59 @@
+//! A node that others rely on still runs, and cannot do their work.
+
+use fencepost_core::{Lsn, VolumeName};
+use fencepost_service::{Homes, Service};
+use fencepost_sim::world::{Fate, ms};
+use fencepost_sim::{Cluster, sale, script};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use crate::stage::*;
+
+fn cut_from_the_store(cluster: &Cluster, nodes: Vec<usize>, fate: fn() -> Fate) -> Trap {
+    Trap::new(cluster, move |request| nodes.contains(&request.node), move |_, _| Some(fate()))
+}
+
+#[test]
+fn a_reader_without_its_store_holds_up_no_read_of_another_node() {
+    for fate in [|| Fate::Refused, || Fate::Lost] {
+        script(three_nodes, async move |clients| {
+            let (cluster, (hub, others)) = (&clients.cluster, open_shop(&clients).await);
+            let names = (0..40).map(|number| format!("till-{number}").parse().unwrap());
+            let (volumes, hub) = (Vec::<VolumeName>::from_iter(names), cluster.node(hub));
+            for volume in &volumes {
+                hub.wait(hub.engine.commit(sale(volume, Lsn::EMPTY))).await.unwrap().unwrap();
+            }
+            sleep(ms(20_000)).await;
+
+            let trap = cut_from_the_store(cluster, vec![others[0]], fate);
+            let node = cluster.node(others[1]);
+            let reads = volumes.iter().map(|volume| node.engine.commits(volume, Lsn::EMPTY, 1));
+            let (logs, took) = timed(node.wait(join_all(reads))).await;
+            assert!(logs.unwrap().into_iter().all(|log| log.unwrap().len() == 1));
+            assert!(took < ms(2500), "the reads took {took:?}");
+            trap.release().await;
+        });
+    }
+}
+
+/// Otherwise each node would fetch every shop after an outage of the store.
+#[test]
+fn a_home_without_its_store_is_given_up_only_by_a_node_that_has_it() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+        let (home, node) = (format!("n{}", others[0]), cluster.node(others[1]));
+        let homes: &dyn Homes = node.engine.homes().unwrap();
+        let gives_up = async |within| node.wait(timeout(within, homes.give_up(&home))).await;
+
+        let outage = cut_from_the_store(cluster, others.clone(), || Fate::Refused);
+        let ending = async {
+            sleep(ms(4000)).await;
+            outage.release().await;
+        };
+        assert!(futures::join!(gives_up(ms(9000)), ending).0.unwrap().is_err());
+
+        let trap = cut_from_the_store(cluster, vec![others[0]], || Fate::Refused);
+        assert!(gives_up(ms(3000)).await.unwrap().is_ok());
+        trap.release().await;
+    });
+}
