@@ -1,7 +1,7 @@
 //! Writes a small bucket with every kind of object, and what a reader must find in it.
 //!
 //! ```text
-//! cargo run -p fencepost-sim --example fixture -- crates/fencepost/tests/fixtures/format-3
+//! cargo run -p fencepost-sim --example fixture -- crates/fencepost/tests/fixtures/format-4
 //! ```
 //!
 //! Run it once for each new format. Page contents are expected from a plain model of the writes.

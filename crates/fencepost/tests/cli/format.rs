@@ -118,6 +118,11 @@ async fn a_bucket_of_format_3_opens_whole_and_takes_commits() {
     opens_whole_and_takes_commits(3).await;
 }
 
+#[tokio::test]
+async fn a_bucket_of_format_4_opens_whole_and_takes_commits() {
+    opens_whole_and_takes_commits(4).await;
+}
+
 /// The binary of 0.2 wrote this bucket, and printed these events. It has sales, an import, a restore
 /// and an import with a note of its own, once in a segment and once in slots.
 #[tokio::test]
