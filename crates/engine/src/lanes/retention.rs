@@ -6,9 +6,14 @@ use fencepost_bucket::Pacer;
 use fencepost_consumers::{Consumers, expire, horizon};
 use fencepost_core::{Result, Shard, Tenure, Timestamp};
 use fencepost_history::{Edit, Horizon, ShardHistory};
-use tokio::{sync::Mutex, time::Instant};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::config::Env;
+
+/// A segment is stored after its commits, and the bucket's clock has whole seconds. So a merge that
+/// is due by the node's clock waits up to this long for the bucket's, and not for the next round.
+const CLOCK_WAIT: Duration = Duration::from_secs(3);
 
 /// The horizon by this node's clock, and the time by the bucket's.
 type Look = (Arc<Horizon>, Timestamp);
@@ -61,18 +66,29 @@ impl Retention {
     /// What the next merge of `history` may drop. Nothing goes by an earlier look, since a cursor
     /// may have been saved, or the setting taken back.
     async fn horizon(&self, history: &ShardHistory) -> Result<Arc<Horizon>> {
-        let horizon = self.confirmed(history, self.env.config.tuning.retention_gap).await?;
-        match self.env.history.would_trim(history, &horizon) {
-            // Where thousands of consumers move, a look is dear. This merge then keeps everything.
-            true if !self.consumers.is_rested() => Ok(Arc::default()),
-            true => self.confirmed(history, Duration::ZERO).await,
-            false => Ok(horizon),
+        let would_trim = |horizon: &Horizon| self.env.history.would_trim(history, horizon);
+        let (began, (horizon, store_time)) = self.look(self.env.config.tuning.retention_gap).await;
+        let soon = store_time.0.saturating_add((began.elapsed() + CLOCK_WAIT).as_micros() as u64);
+        let expected = self.confirmed(history, (horizon, Timestamp(soon))).await?;
+        if !would_trim(&expected) {
+            return Ok(expected);
         }
+        // Where thousands of consumers move, a look is dear. This merge then keeps everything.
+        if !self.consumers.is_rested() {
+            return Ok(Arc::default());
+        }
+        let (_, look) = self.look(Duration::ZERO).await;
+        let horizon = self.confirmed(history, look.clone()).await?;
+        if would_trim(&horizon) || !would_trim(&look.0) {
+            return Ok(horizon);
+        }
+        sleep(CLOCK_WAIT).await;
+        self.confirmed(history, self.look(Duration::ZERO).await.1).await
     }
 
     /// The horizon of a look, as far as the bucket's clock agrees with it.
-    async fn confirmed(&self, history: &ShardHistory, age: Duration) -> Result<Arc<Horizon>> {
-        let (mut horizon, store_time) = self.look(age).await;
+    async fn confirmed(&self, history: &ShardHistory, look: Look) -> Result<Arc<Horizon>> {
+        let (mut horizon, store_time) = look;
         if self.env.history.would_trim(history, &horizon) {
             let before = self.env.history.confirm(history, &horizon, store_time).await?;
             if before != horizon.before {
@@ -82,13 +98,13 @@ impl Retention {
         Ok(horizon)
     }
 
-    /// A look that began less than `age` before this call. While the setting cannot be read,
+    /// A look that began less than `age` before this call, and when. While the setting cannot be read,
     /// everything is kept.
-    async fn look(&self, age: Duration) -> Look {
+    async fn look(&self, age: Duration) -> (Instant, Look) {
         let asked = Instant::now();
         // All shards ask at once, and each must get the answer.
         let mut known = self.known.lock().await;
-        if let Some((_, look)) = known.as_ref().filter(|(began, _)| *began + age > asked) {
+        if let Some(look) = known.as_ref().filter(|(began, _)| *began + age > asked) {
             return look.clone();
         }
         let began = Instant::now();
@@ -101,6 +117,6 @@ impl Retention {
                 .filter(|it| it.before.is_some())?;
             Some((Arc::new(horizon), self.env.store.time().await.ok()?))
         };
-        known.insert((began, look.await.unwrap_or_default())).1.clone()
+        known.insert((began, look.await.unwrap_or_default())).clone()
     }
 }
