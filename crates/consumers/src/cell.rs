@@ -7,10 +7,10 @@ use fencepost_core::{Error, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
+use crate::turn::Turn;
+
 /// Some stores refuse faster changes to one key.
 const WRITE_GAP: Duration = Duration::from_secs(1);
-/// Spreads out the nodes that lost a race, so that they do not all collide again.
-const LOSER_SPREAD: Duration = Duration::from_millis(200);
 
 /// A value with what makes its bytes unique.
 #[derive(Serialize, Deserialize)]
@@ -47,7 +47,9 @@ pub struct Cell<T> {
     key: String,
     value: T,
     condition: Condition,
-    writable_at: Instant,
+    seen_at: Instant,
+    /// How long before that it was written.
+    age: Duration,
 }
 
 impl<T: Value> Cell<T> {
@@ -58,7 +60,8 @@ impl<T: Value> Cell<T> {
             key,
             value: T::default(),
             condition: Condition::Absent,
-            writable_at: Instant::now(),
+            seen_at: Instant::now(),
+            age: Duration::MAX,
         };
         if let Some(found) = found {
             cell.adopt(T::open_stamped(&cell.key, &found.bytes)?, found.version);
@@ -92,10 +95,21 @@ impl<T: Value> Cell<T> {
     ///
     /// A write whose answer was lost looks like a lost race, so a second application must change
     /// nothing. `change` runs after any wait, so that it can take in all that has come by then.
-    pub async fn update<R>(&mut self, mut change: impl FnMut(&mut T) -> R) -> Result<R> {
+    pub async fn update<R>(&mut self, change: impl FnMut(&mut T) -> R) -> Result<R> {
+        self.update_in_turn(&mut Turn::default(), change).await
+    }
+
+    /// The same, for an object that several nodes write all the time. Each keeps one `turn` for it.
+    pub async fn update_in_turn<R>(
+        &mut self,
+        turn: &mut Turn,
+        mut change: impl FnMut(&mut T) -> R,
+    ) -> Result<R> {
         loop {
-            if self.writable_at > Instant::now() {
-                sleep_until(self.writable_at).await;
+            let hold = turn.hold(&self.condition, self.time_at_age(WRITE_GAP));
+            let writable_at = self.time_at_age(WRITE_GAP + hold);
+            if writable_at > Instant::now() {
+                sleep_until(writable_at).await;
                 // Another node may have written meanwhile, which starts a new gap.
                 let waited_for = self.condition.clone();
                 *self = Self::read(&self.store, self.key.clone()).await?;
@@ -113,20 +127,24 @@ impl<T: Value> Cell<T> {
             match self.store.put(&self.key, stamped.seal(), self.condition.clone()).await? {
                 Race::Won(version) => {
                     self.adopt(stamped, version);
+                    turn.note_write(self.condition.clone());
                     return Ok(result);
                 }
                 Race::Lost(found) => {
                     self.adopt(T::open_stamped(&self.key, &found.bytes)?, found.version);
-                    self.writable_at += host.jitter(LOSER_SPREAD);
                 }
             }
         }
     }
 
+    fn time_at_age(&self, age: Duration) -> Instant {
+        self.seen_at + age.saturating_sub(self.age)
+    }
+
     fn adopt(&mut self, stamped: Stamped<T>, version: Version) {
-        let age =
+        self.age =
             Duration::from_micros(self.store.host().now().0.saturating_sub(stamped.written.0));
-        self.writable_at = Instant::now() + WRITE_GAP.saturating_sub(age);
+        self.seen_at = Instant::now();
         self.value = stamped.value;
         self.condition = Condition::Is(version);
     }

@@ -13,7 +13,7 @@ use tokio::{sync::oneshot, time::timeout};
 use crate::census::{Census, FOLDER, Roll};
 use crate::expiry::{self, Oldest};
 use crate::record::{CheckedCursors, Cursors, Occasion, Record};
-use crate::{Heartbeat, cell::Cell};
+use crate::{Heartbeat, cell::Cell, turn::Turn};
 
 struct Save {
     cursors: CheckedCursors,
@@ -36,13 +36,16 @@ pub struct Consumers {
     waiting: Arc<Mutex<BTreeMap<String, Vec<Save>>>>,
     /// By key. It spares later saves a read for each shard.
     defended: Arc<Mutex<BTreeMap<String, Defended>>>,
+    /// By key, while no task writes for it.
+    turns: Arc<Mutex<BTreeMap<String, Turn>>>,
     census: Arc<Census>,
 }
 
 impl Consumers {
     /// Sends no request.
     pub fn new(store: Store) -> Self {
-        Self { store, waiting: Arc::default(), defended: Arc::default(), census: Arc::default() }
+        let (waiting, defended, turns, census) = Default::default();
+        Self { store, waiting, defended, turns, census }
     }
 
     pub(crate) fn store(&self) -> &Store {
@@ -157,9 +160,10 @@ impl Consumers {
     }
 
     async fn write_batches(self, key: String) {
+        let mut turn = self.turns.lock().remove(&key).unwrap_or_default();
         loop {
             let mut batch = self.take_waiting(&key);
-            let verdicts = in_time(self.write_batch(&key, &mut batch)).await;
+            let verdicts = in_time(self.write_batch(&key, &mut turn, &mut batch)).await;
             for (index, save) in batch.into_iter().enumerate() {
                 let verdict =
                     verdicts.as_ref().map_err(Error::clone).and_then(|v| v[index].clone());
@@ -168,20 +172,26 @@ impl Consumers {
             let mut waiting = self.waiting.lock();
             if waiting[&key].is_empty() {
                 waiting.remove(&key);
+                self.turns.lock().insert(key, turn);
                 return;
             }
         }
     }
 
     /// Saves that arrive before the write starts join the batch.
-    async fn write_batch(&self, key: &str, batch: &mut Vec<Save>) -> Result<Vec<Result<Share>>> {
+    async fn write_batch(
+        &self,
+        key: &str,
+        turn: &mut Turn,
+        batch: &mut Vec<Save>,
+    ) -> Result<Vec<Result<Share>>> {
         let merge = |record: &mut Record| {
             batch.extend(self.take_waiting(key));
             let now = self.store.host().now();
             Vec::from_iter(batch.iter().map(|save| record.save(&save.cursors, &save.occasion, now)))
         };
         let mut cell = Cell::read(&self.store, key.into()).await?;
-        let merged = cell.update(merge).await?;
+        let merged = cell.update_in_turn(turn, merge).await?;
         let lost = self.defend(key, cell.value(), batch).await?;
         let verdict = |(merged, save): (Result<Share>, &Save)| {
             // A worker's feed tells of that volume, and the worker needs its share for the others.

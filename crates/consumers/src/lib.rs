@@ -13,6 +13,7 @@ mod expiry;
 mod lanes;
 mod record;
 mod retention;
+mod turn;
 mod workers;
 
 pub use backlog::Backlog;
