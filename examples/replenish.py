@@ -23,10 +23,14 @@ def is_low(item: dict[str, fencepost.Value] | None) -> bool:
 
 
 def order(shop: str, lsn: int, item: fencepost.Value) -> bool:
-    """Returns whether the order is new."""
+    """Returns whether the order is new. A shop that has been deleted since gets none."""
     while True:
         try:
             with closing(fencepost.connect(shop)) as db, db:
+                # A write would bring it back.
+                if not db.execute("PRAGMA table_info(items)").fetchall():
+                    db.rollback()
+                    return False
                 db.execute(ORDERS)
                 insert = "INSERT OR IGNORE INTO orders VALUES (?, ?)"
                 return db.execute(insert, [lsn, item]).rowcount == 1
@@ -41,12 +45,20 @@ def main() -> None:
         fencepost.Client() as client,
         client.follow(prefix="shop-", tables=["items"], consumer="replenish", worker=True) as feed,
     ):
+        # For each commit, whether each item was low before it, and after it. A REPLACE or a
+        # restore can delete a row and insert it again, even in different parts of the commit.
+        commits: dict[tuple[str, int], dict[fencepost.Value, tuple[bool, bool]]] = {}
         for event in feed:
+            lows = commits.setdefault((event.volume, event.lsn), {})
             for row in event.rows:
-                item = row.key["name"]
-                has_run_low = is_low(row.after) and not is_low(row.before)
-                if has_run_low and order(event.volume, event.lsn, item):
+                was, now = lows.get(row.key["name"], (False, False))
+                lows[row.key["name"]] = (was or is_low(row.before), now or is_low(row.after))
+            if event.more:
+                continue
+            for item, (was, now) in lows.items():
+                if now and not was and order(event.volume, event.lsn, item):
                     print(f"{event.volume} ran low on {item!s} at LSN {event.lsn}", flush=True)
+            del commits[event.volume, event.lsn]
             feed.ack(event)
 
 

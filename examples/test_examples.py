@@ -113,3 +113,22 @@ def test_each_shortage_is_ordered_once_across_crashes(examples):
     for shop, orders in shortages.items():
         with examples.connect(shop) as db:
             assert not orders or db.execute("SELECT * FROM orders").fetchall() == orders
+
+
+def test_a_replaced_row_and_a_deleted_shop_get_no_order(examples):
+    items = "CREATE TABLE items(name TEXT PRIMARY KEY, stock); INSERT INTO items VALUES ('tea', 1);"
+    examples.cluster.run("sql", "shop-closed", items)
+    examples.cluster.run("sql", "shop-open", items)
+    examples.cluster.run("sql", "shop-open", "REPLACE INTO items VALUES ('tea', 0)")
+    with fencepost.Client(examples.cluster.urls) as client:
+        client.delete("shop-closed")
+        with examples.start("replenish.py") as consumer:
+            saved = {}
+            while len(saved) < 2 or any(position.lag for position in saved.values()):
+                assert consumer.poll() is None
+                time.sleep(0.1)
+                saved = client.consumers().get("replenish", {})
+        with pytest.raises(fencepost.NoSuchVolume):
+            client.head("shop-closed")
+    with examples.connect("shop-open") as db:
+        assert db.execute("SELECT item FROM orders").fetchall() == [("tea",)]
