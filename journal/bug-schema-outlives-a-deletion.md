@@ -9,7 +9,7 @@ its tables in another order. The connection then read and wrote the wrong table.
 SQLite does that only when a statement checks the cookie. The new database then reached the old cookie.
 
 **Fix.** The shift is dropped only once that commit is saved, and the next lock raises the cookie past all that were shown before.
-Also, a blank first page alone is no longer committed, so a transaction that changes nothing does not bring a deleted volume back.
+Also, a blank first page alone is no longer committed, so VACUUM or a transaction that changes nothing does not bring a deleted volume back.
 
 **Cost.** One more load of the schema after such a commit. `BEGIN IMMEDIATE; COMMIT` no longer makes a volume.
 

@@ -57,9 +57,12 @@ def test_no_schema_outlives_a_deletion(connect, cluster, volume, between):
     assert one(connect(2), "PRAGMA schema_version") == 3
 
 
-def test_a_transaction_that_changes_nothing_leaves_a_volume_deleted(connect, cluster, volume, shop):
+@pytest.mark.parametrize("idle", ["BEGIN IMMEDIATE; COMMIT", "VACUUM"])
+def test_a_transaction_that_changes_nothing_leaves_a_volume_deleted(
+    connect, cluster, volume, shop, idle
+):
     cluster.run("delete", volume)
-    shop.executescript("BEGIN IMMEDIATE; COMMIT; BEGIN IMMEDIATE; COMMIT")
+    shop.executescript(f"{idle}; {idle}")
     with fails("SQLITE_CANTOPEN"):
         connect(1, mode="rw")
     shop.executescript("CREATE TABLE stock(item, count); INSERT INTO stock VALUES('tea', 5)")

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, time::Duration};
 use fencepost_client::{At, Lsn, PageNo};
 use fencepost_dbfile::{
     Draft, Schema,
-    header::{self, Format},
+    header::{self, Format, SCHEMA_COOKIE, number},
 };
 use libsqlite3_sys as sys;
 
@@ -325,7 +325,7 @@ impl Database {
         };
         let (shown, is_new) = (shown.clone(), self.shown.first.is_none());
         self.sqlite_has_pages = true;
-        if is_new && header::is_blank(&shown) && Format::of(&shown) == Format::default() {
+        if is_new && self.makes_nothing(&shown) {
             // SQLite makes a first page at any write lock, and that alone is to make no volume.
             self.sqlite_is_stale = true;
             return Ok(());
@@ -354,6 +354,16 @@ impl Database {
         self.lens.accept(&self.shown, schema);
         (self.note, self.committed) = (Note::default(), Some(self.shown.head.lsn));
         Ok(())
+    }
+
+    /// Whether this first page of a new database is all of it, with nothing made or set.
+    fn makes_nothing(&self, first: &[u8]) -> bool {
+        // VACUUM raises the cookie whatever it finds.
+        let raised = u32::from(self.connection.is_running(Kind::Vacuum));
+        number(first, SCHEMA_COOKIE) == raised
+            && header::page_count(first) == 1
+            && header::is_blank(&header::translate(first, raised.wrapping_neg()))
+            && Format::of(first) == Format::default()
     }
 
     /// SQLite is about to report a COMMIT as done, which may have written nothing.
