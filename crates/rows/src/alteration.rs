@@ -62,6 +62,18 @@ fn is_renamed(old: &Table, new: &Table, pages: &Pages<'_>) -> bool {
         && alter(old, new, &SchemaChange::default()).is_some()
 }
 
+/// Whether a table that was not wanted has been given a wanted name.
+///
+/// A new table may have the root of one that was dropped, but is then written there. SQLite always
+/// quotes the name when it renames a table.
+pub fn brings_a_table(old: &Schema, new: &Schema, pages: &Pages<'_>) -> bool {
+    let mut added = new.tables.values().filter(|table| !old.tables.contains_key(&table.name));
+    added.any(|table| {
+        (!pages.written.contains(table.root) || table.sql.starts_with("CREATE TABLE \""))
+            && old.other_roots.contains(&table.root)
+    })
+}
+
 fn only_adds_nulls(change: &SchemaChange) -> bool {
     change.renamed_columns.is_empty()
         && change.dropped_columns.is_empty()

@@ -8,11 +8,12 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_account::{Allowance, Refusal, unmetered, within};
 use fencepost_core::rows::{Column, Record, Value};
-use rusqlite::{Connection, Result, types::ValueRef};
+use rusqlite::{Connection, Result, functions::FunctionFlags, types::ValueRef};
 use tokio::time::Instant;
 
 use crate::pages::Format;
 use crate::record::{Collation, Field, Fields, Sorting};
+use crate::spelling::{as_latin_1, with_stand_ins, without_stand_ins};
 
 /// Two trees, each with a row of one field. Read as another table's, that row shows the value which
 /// SQLite gives each column that was added after a row was written.
@@ -77,7 +78,7 @@ enum Place {
 
 impl Layout {
     /// It takes what a client's connection may, and so needs the stack of a thread that runs SQL.
-    pub fn parse(name: &str, sql: &str, format: Format) -> Result<Self, Unparsed> {
+    pub fn parse(name: &[u8], sql: &[u8], format: Format) -> Result<Self, Unparsed> {
         let db = Connection::open_in_memory().map_err(Unparsed::Unreadable)?;
         let deadline = Some(Instant::now() + PARSE_TIME_MAX);
         let allowance = Allowance { deadline, ..Allowance::of_connection() };
@@ -87,10 +88,13 @@ impl Layout {
         }
     }
 
-    fn ask(db: Connection, name: &str, sql: &str, format: Format) -> Result<Self> {
+    fn ask(db: Connection, name: &[u8], sql: &[u8], format: Format) -> Result<Self> {
+        let has_stand_ins = str::from_utf8(sql).is_err();
+        let (name, sql) = (&*with_stand_ins(name), &*with_stand_ins(sql));
         // A default may cast between text and bytes.
         db.pragma_update(None, "encoding", format.encoding.name())?;
         db.execute_batch(SCAFFOLD)?;
+        hide_functions(&db, sql)?;
         let plant = |root: u32| {
             db.execute_batch("PRAGMA writable_schema = ON")?;
             let update =
@@ -111,7 +115,7 @@ impl Layout {
             let rank: u16 = row.get("pk")?;
             Ok((row.get::<_, u8>("hidden")? != VIRTUAL).then_some((column, rank)))
         })?;
-        let (columns, ranks): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
+        let (mut columns, ranks): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
         let mut key = Vec::from_iter((0..columns.len()).filter(|column| ranks[*column] > 0));
         key.sort_by_key(|column| ranks[*column]);
         let key_index: Vec<String> = pragma(&db, "index_list", Some(name), |row| {
@@ -122,7 +126,10 @@ impl Layout {
             true => (columns.iter().map(|column| column.name.clone()).collect(), Order::Rowid),
             false => fields_and_order(&db, name, format)?,
         };
-        let defaults = defaults(&db, name, &columns, key_index.first().filter(|_| !has_rowids))?;
+        let mut defaults = defaults(&db, name, &columns, key_index.first().filter(|_| !has_rowids))?;
+        if has_stand_ins {
+            defaults.iter_mut().for_each(restore_bytes);
+        }
         let place = |(number, (column, default)): (usize, (&Column, Value))| {
             if key_index.is_empty() && key == [number] {
                 return Ok(Place::Rowid);
@@ -132,6 +139,9 @@ impl Layout {
             Ok(Place::Field { index, default, is_real: has_real_affinity(&column.declared_type) })
         };
         let places = columns.iter().zip(defaults).enumerate().map(place).collect::<Result<_>>()?;
+        if has_stand_ins {
+            restore_names(&mut columns);
+        }
         let key_columns: Arc<[_]> = key.iter().map(|column| columns[*column].clone()).collect();
         let key_columns_and_rowid =
             key_columns.iter().cloned().chain([rowid_column(&columns)]).collect();
@@ -241,6 +251,36 @@ impl Order {
     /// Whether it has a collation that a writer may have replaced with its own of the same name.
     pub fn is_doubtful(&self) -> bool {
         matches!(self, Self::Key(key) if key.iter().any(|by| by.collation != Collation::Binary))
+    }
+}
+
+/// The writer's own functions may have the names of SQLite's, with other arguments or of another kind.
+fn hide_functions(db: &Connection, sql: &str) -> Result<()> {
+    let sql = sql.to_ascii_lowercase();
+    let named = pragma(db, "function_list", None, |row| {
+        Ok(Some(row.get::<_, String>("name")?).filter(|name| sql.contains(name)))
+    })?;
+    let flags = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
+    named.iter().try_for_each(|name| db.create_scalar_function(&**name, -1, flags, |_| Ok(0)))
+}
+
+fn restore_bytes(default: &mut Value) {
+    *default = match &*default {
+        Value::Text(text) => Field::Text(&without_stand_ins(text.as_bytes())).value(Default::default()),
+        Value::Blob(blob) => Value::Blob(without_stand_ins(blob)),
+        _ => return,
+    };
+}
+
+/// A byte that is no UTF-8 becomes U+FFFD, unless that would give two columns one name.
+fn restore_names(columns: &mut [Column]) {
+    for at in 0..columns.len() {
+        let Column { name, declared_type } = &columns[at];
+        let [bytes, declared] = [name, declared_type].map(|it| without_stand_ins(it.as_bytes()));
+        let lossy = String::from_utf8_lossy(&bytes);
+        let is_taken = columns[..at].iter().any(|column| column.name == lossy);
+        let name = if is_taken { as_latin_1(&bytes) } else { lossy.into() };
+        columns[at] = Column { name, declared_type: String::from_utf8_lossy(&declared).into() };
     }
 }
 

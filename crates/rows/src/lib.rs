@@ -23,6 +23,7 @@ mod pages;
 mod reader;
 mod record;
 mod schema;
+mod spelling;
 mod survey;
 mod walk;
 

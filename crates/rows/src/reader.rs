@@ -161,7 +161,9 @@ impl Reader {
             let same = new.tables.values().filter(|_| altered.is_empty()).map(|table| [Some(table); 2]);
             let pairs = altered.iter().map(|pair| pair.each_ref().map(Option::as_ref)).chain(same);
             // The schema itself shows this, whoever the writer was. A new table rewrites no row.
-            let migrates = !commit.head.deleted && schema.iter().any(|table| table.before.is_some());
+            let migrates = !commit.head.deleted
+                && (schema.iter().any(|table| table.before.is_some())
+                    || (!schema.is_empty() && alteration::brings_a_table(&old, &new, &pages)));
             let origin = origin(&mut pages, commit).await?.or(migrates.then_some(Origin::Migration));
             let (mut part, mut bytes) = (Rows { origin, schema, rows: Vec::new() }, 0);
             let marks = Marks::find(&mut pages, &old, &mut self.hints).await?;

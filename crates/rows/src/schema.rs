@@ -13,6 +13,7 @@ use crate::layout::{Layout, Unparsed};
 use crate::pages::{Format, Pages, Side};
 use crate::reader::Tables;
 use crate::record::{Encoding, Fields};
+use crate::spelling::as_latin_1;
 use crate::walk::Walk;
 
 #[derive(Clone)]
@@ -23,8 +24,12 @@ pub struct Table {
     pub layout: Arc<Layout>,
 }
 
-/// A table's name, root and statement.
-type Entry = (Arc<str>, PageNo, Arc<str>);
+/// A wanted table's row in the schema. Its texts need not be UTF-8.
+struct Entry {
+    name: Vec<u8>,
+    root: PageNo,
+    sql: Vec<u8>,
+}
 
 /// The default is that of an empty volume.
 #[derive(Default)]
@@ -103,11 +108,13 @@ impl Schema {
             }
             let record = pages.long_record(side, cell, |page| _ = self.pages.insert(page)).await?;
             let table = self.sort(&record, wanted).map_err(|why| pages.malformed(side, why))?;
-            if let Some((name, root, sql)) = table {
+            if let Some(entry) = table {
+                let (name, root) = (Arc::<str>::from(as_latin_1(&entry.name)), entry.root);
+                let sql = Arc::<str>::from(String::from_utf8_lossy(&entry.sql));
                 let is_same = |table: &&Table| table.sql == sql && old.format == self.format;
                 let layout = match old.tables.get(&name).filter(is_same) {
                     Some(table) => table.layout.clone(),
-                    None => parse(pages, side, name.clone(), sql.clone()).await?.into(),
+                    None => parse(pages, side, &name, entry).await?.into(),
                 };
                 let table = Table { name: name.clone(), sql, root, layout };
                 if self.tables.insert(name.clone(), table).is_some() {
@@ -136,28 +143,34 @@ impl Schema {
             }
             // A virtual table keeps its rows, if it has any, in ordinary tables.
             Some([_, _, _, Value::Integer(0) | Value::Null, _]) => return Ok(None),
-            Some([_, Value::Text(name), _, Value::Integer(root @ 2..=0xFFFF_FFFF), sql]) => {
-                (name, *root, sql)
+            Some([_, name, _, Value::Integer(root @ 2..=0xFFFF_FFFF), sql])
+                if let Some(name) = text(name) =>
+            {
+                (name, (root - 1) as PageNo, sql)
             }
             _ => return Err("a row of its schema is garbled".into()),
         };
-        if !wanted.contains(name) {
-            self.other_roots.push((root - 1) as PageNo);
+        let shown = as_latin_1(name);
+        if !wanted.contains(&shown) {
+            self.other_roots.push(root);
             return Ok(None);
         }
-        let sql = match sql {
-            Value::Text(sql) => sql.into(),
-            // Such as a comment in Latin-1.
-            Value::InvalidText(sql) => String::from_utf8_lossy(sql),
-            _ => return Err(format!("table {name:?} has no statement")),
-        };
-        Ok(Some((name.as_str().into(), (root - 1) as PageNo, sql.into())))
+        let sql = text(sql).ok_or_else(|| format!("table {shown:?} has no statement"))?;
+        Ok(Some(Entry { name: name.into(), root, sql: sql.into() }))
     }
 }
 
-async fn parse(pages: &Pages<'_>, side: Side, name: Arc<str>, sql: Arc<str>) -> Result<Layout> {
-    let (table, format) = (name.clone(), pages.format(side));
-    let parsed = pages.apart(move || Layout::parse(&table, &sql, format)).await?;
+fn text(value: &Value) -> Option<&[u8]> {
+    match value {
+        Value::Text(text) => Some(text.as_bytes()),
+        Value::InvalidText(bytes) => Some(bytes),
+        _ => None,
+    }
+}
+
+async fn parse(pages: &Pages<'_>, side: Side, name: &str, entry: Entry) -> Result<Layout> {
+    let format = pages.format(side);
+    let parsed = pages.apart(move || Layout::parse(&entry.name, &entry.sql, format)).await?;
     parsed.map_err(|unparsed| match unparsed {
         Unparsed::Unreadable(error) => pages.malformed(
             side,

@@ -8,3 +8,4 @@ mod orders;
 mod random;
 mod rig;
 mod stale_pages;
+mod writers;

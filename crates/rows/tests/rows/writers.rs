@@ -1,0 +1,61 @@
+//! Sound schemas that the node's own SQLite would not have written.
+
+use fencepost_core::rows::{Origin, Rows, Value};
+use fencepost_rows::{Reader, Tables};
+
+use crate::rig::{Rig, Volume};
+
+/// The rows of a database whose file has `to` wherever it had `from`.
+fn respelled(sql: &str, changes: &[(&str, &[u8])]) -> Rows {
+    let mut rig = Rig::new("");
+    rig.commit(sql);
+    let mut file = rig.bytes();
+    for (from, to) in changes {
+        while let Some(at) = file.windows(from.len()).position(|part| part == from.as_bytes()) {
+            file[at..][..from.len()].copy_from_slice(to);
+        }
+    }
+    let mut volume = Volume::new();
+    let commit = volume.commit(&file, false);
+    volume.parts(&mut Reader::new(Tables::default()), &commit).unwrap().remove(0)
+}
+
+#[test]
+fn a_writers_function_may_have_the_name_of_one_of_sqlites() {
+    // Too few arguments, an aggregate, and one whose result varies.
+    for own in ["substr(x)", "sum(x)   ", "random() "] {
+        let sql = "CREATE TABLE t(x CHECK (length(x)), y AS (length(x)) STORED);
+                   INSERT INTO t VALUES (1)";
+        assert_eq!(respelled(sql, &[("length(x)", own.as_bytes())]).rows.len(), 1, "{own}");
+    }
+}
+
+#[test]
+fn names_and_defaults_may_be_in_latin_1() {
+    let sql = "CREATE TABLE grXe(caf1, caf2); INSERT INTO grXe VALUES (1, 2);
+               ALTER TABLE grXe ADD COLUMN drink DEFAULT 'caf1'";
+    let changes = [("grXe", &b"gr\xF6e"[..]), ("caf1", b"caf\xE9"), ("caf2", b"caf\xE8")];
+    let row = respelled(sql, &changes).rows.remove(0);
+    assert_eq!(&*row.table, "gröe");
+    let expected = [
+        ("caf\u{FFFD}", &Value::Integer(1)),
+        ("cafè", &Value::Integer(2)),
+        ("drink", &Value::InvalidText(b"caf\xE9".into())),
+    ];
+    assert_eq!(Vec::from_iter(row.after.as_ref().unwrap().iter()), expected);
+}
+
+#[test]
+fn a_table_that_is_renamed_into_the_wanted_ones_is_a_migration() {
+    for (sql, migrates) in [
+        ("ALTER TABLE staged RENAME TO sales", true),
+        ("INSERT INTO staged VALUES (2); ALTER TABLE staged RENAME TO sales", true),
+        ("DROP TABLE staged; CREATE TABLE sales(x); INSERT INTO sales VALUES (2)", false),
+    ] {
+        let mut rig = Rig::new("");
+        rig.commit("CREATE TABLE staged(x); INSERT INTO staged VALUES (1)");
+        let (commit, mut reader) = (rig.commit(sql), Reader::new(Tables::named(&["sales".into()])));
+        let origin = rig.volume.parts(&mut reader, &commit).unwrap()[0].origin;
+        assert_eq!(origin, migrates.then_some(Origin::Migration), "{sql}");
+    }
+}
