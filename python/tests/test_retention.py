@@ -63,6 +63,12 @@ def test_an_expired_and_a_malformed_volume_wait_while_another_delivers(start_clu
         cluster.run("sql", name, "CREATE TABLE t(x)")
     client.commit("shop-bad", 1, [fencepost.Write(1, b"\x07" * fencepost.PAGE_BYTES)])
 
+    # Without rows the feed ends, and must say for which volume.
+    with pytest.raises(fencepost.Expired, match="shop-old"), client.follow(prefix="shop-") as feed:
+        list(feed)
+    with pytest.raises(AssertionError, match="shop-old: that is older"):
+        cluster.run("follow", "--prefix", "shop-", "--after", "0")
+
     with client.follow(prefix="shop-", rows=True, on_trouble=lambda _: None) as feed:
         while len(feed.troubles) < 2:
             cluster.run("sql", "shop-good", "INSERT INTO t VALUES (1)")

@@ -13,6 +13,8 @@ pub struct Error {
     kind: ErrorKind,
     doubt: Option<Box<Doubt>>,
     trouble: Option<Box<Trouble>>,
+    /// The one of a feed's volumes that it is about, if `kind` does not say.
+    volume: Option<Box<VolumeName>>,
 }
 
 /// A volume of a feed of rows that waits, because the rows of its next commit cannot be read.
@@ -36,7 +38,8 @@ impl fmt::Display for Trouble {
 
 impl From<Trouble> for Error {
     fn from(trouble: Trouble) -> Self {
-        Self { kind: trouble.cause.clone(), doubt: None, trouble: Some(Box::new(trouble)) }
+        let cause = trouble.cause.clone();
+        Self { trouble: Some(Box::new(trouble)), ..cause.into() }
     }
 }
 
@@ -77,7 +80,7 @@ impl Error {
 
     pub(crate) fn unknown(id: CommitId, last_failure: ErrorKind, commit: Option<Commit>) -> Self {
         let doubt = Some(Box::new(Doubt { last_failure, commit }));
-        Self { kind: ErrorKind::OutcomeUnknown { id }, doubt, trouble: None }
+        Self { doubt, ..ErrorKind::OutcomeUnknown { id }.into() }
     }
 
     /// For a change that is no commit, and so has no id of its own.
@@ -101,7 +104,13 @@ impl Error {
 
 impl From<ErrorKind> for Error {
     fn from(kind: ErrorKind) -> Self {
-        Self { kind, doubt: None, trouble: None }
+        let (kind, volume) = match kind {
+            ErrorKind::ExpiredIn { volume, oldest } => {
+                (ErrorKind::Expired { oldest }, Some(volume.into()))
+            }
+            kind => (kind, None),
+        };
+        Self { kind, doubt: None, trouble: None, volume }
     }
 }
 
@@ -123,9 +132,10 @@ impl fmt::Display for Error {
                     last => last.fmt(f),
                 }
             }
-            (kind, _) => match &self.trouble {
-                Some(trouble) => trouble.fmt(f),
-                None => kind.fmt(f),
+            (kind, _) => match (&self.trouble, &self.volume) {
+                (Some(trouble), _) => trouble.fmt(f),
+                (None, Some(volume)) => write!(f, "{volume}: {kind}"),
+                (None, None) => kind.fmt(f),
             },
         }
     }

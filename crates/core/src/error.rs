@@ -49,6 +49,10 @@ pub enum Error {
     Diverged { volume: VolumeName, lsn: Lsn },
     #[error("that is older than the retention; the oldest LSN kept is {oldest}")]
     Expired { oldest: Lsn },
+    /// What ends a feed of several volumes in that case. The Rust client gives it as `Expired`.
+    #[doc(hidden)]
+    #[error("{volume}: its cursor is older than the retention; the oldest LSN kept is {oldest}")]
+    ExpiredIn { volume: VolumeName, oldest: Lsn },
     /// This request committed nothing and never will. Wait, then try again.
     #[error("{0}")]
     Overloaded(String),
@@ -94,7 +98,7 @@ impl Error {
             Self::NoSuchLsn { .. } => "no_such_lsn",
             Self::Conflict { .. } | Self::Identical { .. } => "conflict",
             Self::Diverged { .. } => "diverged",
-            Self::Expired { .. } => "expired",
+            Self::Expired { .. } | Self::ExpiredIn { .. } => "expired",
             Self::Overloaded(_) => "overloaded",
             Self::Unavailable(_) => "unavailable",
             Self::OutcomeUnknown { .. } => "outcome_unknown",

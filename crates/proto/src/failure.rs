@@ -24,7 +24,7 @@ pub fn status_of(error: Error) -> Status {
         Error::Diverged { .. } | Error::NotADatabase(_) | Error::MalformedDatabase(_) => {
             Code::FailedPrecondition
         }
-        Error::Expired { .. } => Code::OutOfRange,
+        Error::Expired { .. } | Error::ExpiredIn { .. } => Code::OutOfRange,
         Error::Overloaded(_) => Code::ResourceExhausted,
         Error::Unavailable(_) => Code::Unavailable,
         Error::OutcomeUnknown { .. } => Code::DeadlineExceeded,
@@ -63,6 +63,9 @@ impl From<Error> for Failure {
                 Self { volume: volume.to_string(), lsn: lsn.0, ..plain }
             }
             Error::Expired { oldest } => Self { oldest: oldest.0, ..plain },
+            Error::ExpiredIn { volume, oldest } => {
+                Self { volume: volume.to_string(), oldest: oldest.0, ..plain }
+            }
             Error::OutcomeUnknown { id } => Self { id: id.to_string(), ..plain },
             Error::Damaged { object, reason } => Self { object, reason, ..plain },
             _ => plain,
@@ -84,6 +87,7 @@ impl From<Failure> for Error {
             ("conflict", ..) if failure.identical == 0 => Self::Conflict { head },
             ("conflict", ..) => Self::Identical { head, lsn: Lsn(failure.identical) },
             ("diverged", Ok(volume), _) => Self::Diverged { volume, lsn: Lsn(failure.lsn) },
+            ("expired", Ok(volume), _) => Self::ExpiredIn { volume, oldest: Lsn(failure.oldest) },
             ("expired", ..) => Self::Expired { oldest: Lsn(failure.oldest) },
             ("overloaded", ..) => Self::Overloaded(message),
             ("unavailable", ..) => Self::Unavailable(message),
@@ -115,6 +119,7 @@ mod tests {
             Error::Identical { head: Lsn(3), lsn: Lsn(2) },
             Error::Diverged { volume: "v".parse().unwrap(), lsn: Lsn(3) },
             Error::Expired { oldest: Lsn(2) },
+            Error::ExpiredIn { volume: "v".parse().unwrap(), oldest: Lsn(2) },
             Error::Overloaded(text()),
             Error::Unavailable(text()),
             Error::OutcomeUnknown { id: "till-7".parse().unwrap() },

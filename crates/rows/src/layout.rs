@@ -126,7 +126,8 @@ impl Layout {
             true => (columns.iter().map(|column| column.name.clone()).collect(), Order::Rowid),
             false => fields_and_order(&db, name, format)?,
         };
-        let mut defaults = defaults(&db, name, &columns, key_index.first().filter(|_| !has_rowids))?;
+        let mut defaults =
+            defaults(&db, name, &columns, key_index.first().filter(|_| !has_rowids))?;
         if has_stand_ins {
             defaults.iter_mut().for_each(restore_bytes);
         }
@@ -266,7 +267,9 @@ fn hide_functions(db: &Connection, sql: &str) -> Result<()> {
 
 fn restore_bytes(default: &mut Value) {
     *default = match &*default {
-        Value::Text(text) => Field::Text(&without_stand_ins(text.as_bytes())).value(Default::default()),
+        Value::Text(text) => {
+            Field::Text(&without_stand_ins(text.as_bytes())).value(Default::default())
+        }
         Value::Blob(blob) => Value::Blob(without_stand_ins(blob)),
         _ => return,
     };

@@ -288,7 +288,15 @@ impl Cursors {
         fetched_bytes: usize,
     ) -> Result<FeedItem> {
         let volume = self.volumes[number].replica.volume.clone();
-        let Some(lent) = &self.lent else { return Ok(FeedItem::Commits(volume, commits?)) };
+        let is_one = self.volumes.len() == 1 && self.discovery.is_none() && self.share.is_none();
+        let Some(lent) = &self.lent else {
+            return match commits {
+                Err(Error::Expired { oldest }) if !is_one => {
+                    Err(Error::ExpiredIn { volume, oldest })
+                }
+                commits => Ok(FeedItem::Commits(volume, commits?)),
+            };
+        };
         let charge = (fetched_bytes > 0).then(|| lent.charge(fetched_bytes));
         let brake = Brake::new(&self.alerts, number, charge);
         self.volumes[number].brake = Arc::downgrade(&brake);

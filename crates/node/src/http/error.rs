@@ -29,6 +29,7 @@ pub fn body(error: &Error) -> Value {
         Error::Diverged { volume, lsn } => json!({"volume": volume, "lsn": lsn}),
         Error::NoSuchPage { page_count, .. } => json!({"page_count": page_count}),
         Error::Expired { oldest } => json!({"oldest": oldest}),
+        Error::ExpiredIn { volume, oldest } => json!({"volume": volume, "oldest": oldest}),
         Error::OutcomeUnknown { id } => json!({"id": id}),
         Error::Damaged { object, .. } => json!({"object": object}),
         _ => json!({}),
@@ -53,7 +54,7 @@ impl IntoResponse for Refusal {
             Error::Conflict { .. } | Error::Identical { .. } | Error::Diverged { .. } => {
                 StatusCode::CONFLICT
             }
-            Error::Expired { .. } => StatusCode::GONE,
+            Error::Expired { .. } | Error::ExpiredIn { .. } => StatusCode::GONE,
             Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
             Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,

@@ -156,7 +156,7 @@ impl Follower {
                 clients.with(volume, |volume| volume.record.head(span, None, Err(error.clone())));
             }
             // It does what a real subscriber must: starts again from the present.
-            Error::Expired { .. } if clients.retains.get() => {
+            Error::Expired { .. } | Error::ExpiredIn { .. } if clients.retains.get() => {
                 self.record(clients, false);
                 self.prefix_from_head = true;
                 if self.prefix.is_some() {
