@@ -6,7 +6,7 @@
 
 **Cause.** SQLite keeps its read lock while any statement has rows left, and the old cursor lived until the next had begun.
 
-**Fix.** Before a statement outside a transaction, `fencepost.connect` asks whether the head has moved. If so it fetches the rest of each unfinished cursor into memory. A cursor class that overrides fetching is left as it is, since it might not see those rows.
+**Fix.** Before a statement outside a transaction, `fencepost.connect` asks whether the head has moved. If so it fetches the rest of each unfinished cursor into memory. A cursor class that overrides fetching is left as it is, since it might not see those rows. That case stays open, and is expected to fail.
 
 **Cost.** A round trip for each such statement, and the memory for those rows.
 

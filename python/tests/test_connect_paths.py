@@ -200,3 +200,27 @@ def test_threads_that_share_a_connection_get_all_their_rows(connect, sell_elsewh
         numbers = pool.submit(lambda: [number for (number,) in rows])
         assert oil(db) == 9
         assert numbers.result() == list(range(20000))
+
+
+def test_an_unfinished_cursor_keeps_no_attached_volume_in_the_past(
+    connect, sell_elsewhere, cluster, volume
+):
+    with closing(fencepost.connect(f"{volume}-till", cluster.urls)) as db:
+        db.execute("ATTACH ? AS shop", [fencepost.sqlite_uri(volume, cluster.urls, mode="ro")])
+        unfinished = db.execute("SELECT count FROM stock")
+        sell_elsewhere()
+        assert (oil(db), unfinished.fetchone()) == (9, (10,))
+
+
+@pytest.mark.xfail(strict=True, reason="such a class might not see rows that are set aside")
+def test_a_cursor_that_fetches_in_its_own_way_keeps_only_itself_in_the_past(
+    connect, sell_elsewhere
+):
+    class Lists(sqlite3.Cursor):
+        def fetchone(self):
+            return list(sqlite3.Cursor.fetchone(self))
+
+    db = connect()
+    unfinished = db.cursor(Lists).execute("SELECT count FROM stock")
+    sell_elsewhere()
+    assert (oil(db), unfinished.fetchone()) == (9, [10])

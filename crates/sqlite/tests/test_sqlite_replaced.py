@@ -117,3 +117,16 @@ def test_pragmas_report_what_they_do_on_a_local_file(connect, tmp_path):
     files = [sqlite3.connect(tmp_path / "local.db", isolation_level=None) for _ in range(2)]
     with closing(files[0]), closing(files[1]):
         assert list(reports(connect(0), connect(1))) == list(reports(*files))
+
+
+def test_an_import_brings_its_own_full_text_settings(connect, cluster, volume, tmp_path):
+    db = connect()
+    for weights, best in ("9, 1", "title"), ("1, 9", "body"):
+        with closing(sqlite3.connect(tmp_path / f"{best}.db")) as file:
+            file.executescript(
+                "CREATE VIRTUAL TABLE t USING fts5(title, body, place UNINDEXED);"
+                f"INSERT INTO t(t, rank) VALUES ('rank', 'bm25({weights})');"
+                "INSERT INTO t VALUES ('tea', 'x', 'title'), ('x', 'tea', 'body')"
+            )
+        cluster.run("import", volume, tmp_path / f"{best}.db")
+        assert one(db, "SELECT place FROM t('tea') ORDER BY rank LIMIT 1") == best

@@ -212,16 +212,24 @@ class Connection(sqlite3.Connection):
             self._note_version()
 
     def _catch_up(self) -> None:
-        """Ends the snapshot of unfinished cursors, if the volume has moved on from it."""
-        if self.in_transaction or self._is_in_the_past or not self._unfinished:
-            return
-        # Should no node answer, the statement itself will say so.
-        with suppress(sqlite3.OperationalError):
-            if self._run("SELECT fencepost_head() = fencepost_lsn()") == [(1,)]:
-                return
+        """Ends the snapshot of unfinished cursors, if a volume has moved on from it."""
         with self._lock:
-            for cursor in list(self._unfinished):
-                cursor._set_aside()
+            if not self.in_transaction and self._unfinished and self._is_behind():
+                for cursor in list(self._unfinished):
+                    cursor._set_aside()
+
+    def _is_behind(self) -> bool:
+        try:
+            for _, name, path in self._run_in_bytes("PRAGMA database_list"):
+                is_live = (
+                    path and b"/" not in path and not (name == b"main" and self._is_in_the_past)
+                )
+                query = "SELECT fencepost_head(?) = fencepost_lsn(?)"
+                if is_live and self._run(query, [name.decode()] * 2) != [(1,)]:
+                    return True
+        except sqlite3.OperationalError:
+            return True  # Should no node answer, the statement itself will say so.
+        return False
 
     @contextmanager
     def _certain(self) -> Iterator[None]:
@@ -250,15 +258,12 @@ class Connection(sqlite3.Connection):
 
         `_version` reads the volume's head, which would change the answer to such a query.
         """
-        own_texts, self.text_factory = self.text_factory, bytes
         try:
-            program = self._run(f"EXPLAIN {sql}", parameters)
+            program = self._run_in_bytes(f"EXPLAIN {sql}", parameters)
         except sqlite3.Error as error:
             if str(error) == "disk I/O error":
                 raise
             return True
-        finally:
-            self.text_factory = own_texts
         return any(opcode in (b"Transaction", b"VOpen") for _, opcode, *_ in program)
 
     def _version(self) -> int:
@@ -267,3 +272,10 @@ class Connection(sqlite3.Connection):
 
     def _run(self, sql: str, parameters: Any = ()) -> list[Any]:
         return sqlite3.Cursor(self).execute(sql, parameters).fetchall()
+
+    def _run_in_bytes(self, sql: str, parameters: Any = ()) -> list[Any]:
+        own_texts, self.text_factory = self.text_factory, bytes
+        try:
+            return self._run(sql, parameters)
+        finally:
+            self.text_factory = own_texts
