@@ -14,6 +14,10 @@ SHOP = """CREATE TABLE kinds(id INTEGER PRIMARY KEY); INSERT INTO kinds VALUES (
     CREATE TABLE prices(cents, kind REFERENCES kinds); INSERT INTO prices VALUES (100, 1)"""
 ORPHAN = f"PRAGMA defer_foreign_keys = ON; {RAISE} DELETE FROM kinds;"
 UNDEFER = "PRAGMA defer_foreign_keys = OFF;"
+REBUILD = """PRAGMA defer_foreign_keys = ON; CREATE TABLE new(id INTEGER PRIMARY KEY);
+    INSERT INTO new SELECT * FROM kinds WHERE {};
+    DROP TABLE kinds; ALTER TABLE new RENAME TO kinds;"""
+THIRD = "ALTER TABLE prices ADD COLUMN third AS (round(cents / 3.0, 2));"
 
 
 @pytest.fixture
@@ -37,6 +41,10 @@ def shop(commands):
         (f"{ORPHAN} {UNDEFER}", "FOREIGN KEY"),
         (f"-- +goose Up\n{RAISE}-- +goose Down\nDROP TABLE prices;", "take the migration back"),
         (f"-- migrate:up\r\n{RAISE}-- migrate:down\r\nDROP TABLE prices", "the migration back"),
+        (f"-- Up\n{RAISE}-- Down\nDROP TABLE prices;", "the migration back"),
+        (f"-- Up Migration\n{RAISE}-- Down Migration\nDROP TABLE prices;", "the migration back"),
+        (f"{RAISE}{REBUILD.format('false')}{UNDEFER}", "refer to nothing"),
+        (f"{RAISE}{THIRD}CREATE INDEX i ON prices(third);", "round()"),
         (f"{RAISE}/* and again\n{RAISE}", "inside a comment"),
         (f"{RAISE}-- and again\r{RAISE}".replace("\n", "\r"), "CR alone"),
         (f"{RAISE}CREATE INDEX i ON prices(cents); CREATE INDEX I ON prices(kind);", "i twice"),
@@ -58,6 +66,9 @@ def test_a_script_that_cannot_run_as_written_saves_nothing(shop, script, cause):
         f"-- +goose Up\n{RAISE}-- +goose Down\n",
         f"{RAISE}\ufeffCREATE TRIGGER t AFTER DELETE ON kinds BEGIN SELECT 1; END;",
         f"PRAGMA defer_foreign_keys = ON; BEGIN; {ORPHAN} INSERT INTO kinds VALUES (1); COMMIT;",
+        f"{RAISE}{REBUILD.format('true')}{UNDEFER}",
+        f"-- down\n-- migrate down the list\n{RAISE}",
+        f"{RAISE}{THIRD}CREATE INDEX i ON prices(round(cents, 0));",
         f"{RAISE}CREATE INDEX i ON prices(cents) WHERE kind = x'9f8cff';",
         f"{RAISE}CREATE INDEX i ON prices(round(max(cents, 1)), printf('%05d', kind));",
     ],
@@ -88,6 +99,35 @@ def test_a_folder_with_a_file_that_undoes_a_migration_is_refused(shop, name):
 def test_every_number_in_a_name_counts_by_its_value(shop, name):
     shop.migrate({name.format(n): f"UPDATE prices SET cents = {n}" for n in (1, 2, 10)})
     assert shop.values(CENTS) == [10]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "2024_03_01_a 2024_03_15_b 2024_03_15b_c",
+        "v1.1_x v1.2a_x v1.10_x",
+        "001_1_x 001_1a_x 001_add",
+    ],
+)
+def test_a_letter_after_a_number_keeps_a_script_in_its_place(shop, names):
+    append = "UPDATE prices SET cents = cents * 10 + {}"
+    shop.migrate({f"{name}.sql": append.format(n) for n, name in enumerate(names.split(), 1)})
+    assert shop.values(CENTS) == [100123]
+
+
+@pytest.mark.parametrize(("up", "down"), [("1-x-up", "1-x-down"), ("1_x", "1_x_down")])
+def test_a_name_with_down_is_refused_only_beside_its_twin(shop, up, down):
+    code, printed = shop.migrate({f"{up}.sql": RAISE, f"{down}.sql": "DELETE FROM prices"})
+    assert (code, shop.values(CENTS)) == (1, [100]), printed
+    assert shop.migrate({f"{down}.sql": RAISE})[0] == 0
+
+
+def test_an_index_is_refused_if_a_shops_virtual_columns_round_for_it(shop):
+    shop.values("""CREATE TABLE t(a, b DECIMAL(9, 2) AS (round(a, 2)), c AS (b + 1) VIRTUAL,
+        d AS (round(a, 2)) STORED)""")
+    code, printed = shop.migrate({"1.sql": "CREATE INDEX i ON T(a, C)"})
+    assert code == 1 and "round()" in printed, printed
+    assert shop.migrate({"1.sql": "CREATE INDEX i ON t(a, d)"})[0] == 0
 
 
 def test_a_file_without_statements_does_not_stop_its_folder(shop):

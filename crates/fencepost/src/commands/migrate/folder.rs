@@ -1,5 +1,6 @@
 //! Which files of a folder are scripts, their order, and the names that they are known by.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -14,9 +15,10 @@ pub fn files(folder: &Path) -> Result<Vec<PathBuf>> {
     files.retain(|file| !name_of(file).starts_with("._"));
     ensure!(!files.is_empty(), "the folder has no .sql file");
     files.sort_by_cached_key(|file| (rank(&name_of(file)), name_of(file)));
+    let names = HashSet::from_iter(files.iter().map(|file| name_of(file)));
     for file in &files {
         ensure!(
-            !undoes(&name_of(file)),
+            !undoes(&name_of(file), &names),
             "by its name, {} takes a migration back; name the other files instead of the folder",
             file.display()
         );
@@ -33,44 +35,52 @@ pub fn folded(name: &str) -> String {
     ComposingNormalizerBorrowed::new_nfc().normalize(&name.to_lowercase()).into()
 }
 
-/// As golang-migrate, sqlx, Diesel, Postgrator, yoyo and Flyway name such a file.
-fn undoes(name: &str) -> bool {
-    let is_of_flyway = name.strip_prefix('u').is_some_and(|rest| {
-        let (numbers, rest) = version(rest);
-        !numbers.is_empty() && rest.starts_with("__")
+/// As golang-migrate, sqlx, Diesel, Postgrator, yoyo and Flyway name such a file. After another sign
+/// than a dot, as with db-migrate, the word counts only beside the file that it undoes.
+fn undoes(name: &str, names: &HashSet<String>) -> bool {
+    let is_of_flyway = name.split_once("__").is_some_and(|(version, _)| {
+        let is_version = |c: char| c.is_ascii_digit() || c == '.' || c == '_';
+        version.len() > 1 && version.trim_end_matches(is_version) == "u"
     });
-    is_of_flyway || name.split('.').any(|part| ["down", "undo", "rollback"].contains(&part))
+    let has_twin = |(at, word): (usize, &str)| {
+        let (before, after) = (&name[..at], &name[at + word.len()..]);
+        let Some(stem) = before.strip_suffix(['-', '_', ' ']) else { return false };
+        names.contains(&format!("{before}up{after}")) || names.contains(&format!("{stem}{after}"))
+    };
+    let is_marked =
+        |word| name.split('.').any(|part| part == word) || name.match_indices(word).any(has_twin);
+    is_of_flyway || ["down", "undo", "rollback"].into_iter().any(is_marked)
 }
 
-/// Numbers count by their value, so 2-stock comes before 10-prices, and V1 before V1.1 and V10.
+/// A piece of a name, in the order of sorting.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Piece {
+    /// Flyway's `__`, so that V1__a comes before V1_1__a.
+    VersionEnds,
+    /// A character, or for a number `0` and its value.
+    Plain(char, u128),
+    /// A dot before a number, so that 1_a comes before 1.1_a.
+    VersionGoesOn,
+}
+
+/// The order of the characters, but that numbers count by their value: 2-stock before 10-prices.
 /// Names that start with one come first, and Flyway's repeatable scripts last.
-fn rank(name: &str) -> (bool, bool, Vec<(String, Vec<u128>)>) {
-    let (mut parts, mut rest) = (Vec::new(), name);
-    while !rest.is_empty() {
-        let (text, numbers);
-        (text, rest) = rest.split_at(rest.find(|c: char| c.is_ascii_digit()).unwrap_or(rest.len()));
-        (numbers, rest) = version(rest);
-        parts.push((text.into(), numbers));
+fn rank(name: &str) -> (bool, bool, Vec<Piece>) {
+    let is_digit = |c: char| c.is_ascii_digit();
+    let (mut pieces, mut rest) = (Vec::new(), name);
+    while let Some(first) = rest.chars().next() {
+        let digits = rest.len() - rest.trim_start_matches(is_digit).len();
+        let follows_number = matches!(pieces.last(), Some(Piece::Plain('0', _)));
+        let (piece, length) = match first {
+            '0'..='9' => (Piece::Plain('0', rest[..digits].parse().unwrap_or(u128::MAX)), digits),
+            '_' if follows_number && rest.starts_with("__") => (Piece::VersionEnds, 2),
+            '.' if follows_number && rest[1..].starts_with(is_digit) => (Piece::VersionGoesOn, 1),
+            _ => (Piece::Plain(first, 0), first.len_utf8()),
+        };
+        pieces.push(piece);
+        rest = &rest[length..];
     }
-    (!name.starts_with(|c: char| c.is_ascii_digit()), name.starts_with("r__"), parts)
-}
-
-/// The numbers that the text starts with, such as 1.10 or 1_10, and the rest.
-fn version(text: &str) -> (Vec<u128>, &str) {
-    fn number(text: &str) -> Option<(u128, &str)> {
-        let rest = text.trim_start_matches(|c: char| c.is_ascii_digit());
-        let digits = &text[..text.len() - rest.len()];
-        (!digits.is_empty()).then(|| (digits.parse().unwrap_or(u128::MAX), rest))
-    }
-    let (mut numbers, mut rest, mut next) = (Vec::new(), text, number(text));
-    while let Some((value, after)) = next {
-        numbers.push(value);
-        rest = after;
-        // The 2 of 1_2fa is part of a word.
-        let is_apart = |(_, after): &(_, &str)| !after.starts_with(char::is_alphabetic);
-        next = rest.strip_prefix(['.', '_']).and_then(number).filter(is_apart);
-    }
-    (numbers, rest)
+    (!name.starts_with(is_digit), name.starts_with("r__"), pieces)
 }
 
 #[cfg(test)]

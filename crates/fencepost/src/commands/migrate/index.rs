@@ -1,5 +1,7 @@
 //! What the text of a `CREATE INDEX` tells.
 
+use std::collections::HashMap;
+
 use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 
 pub fn is_index(sql: &str) -> bool {
@@ -17,32 +19,78 @@ pub fn may_exist(sql: &str) -> bool {
     tokens(sql).take(6).any(|token| token.eq_ignore_ascii_case("EXISTS"))
 }
 
-/// A function of the index that rounds to decimal places. SQLite's versions do that differently, and
-/// a till whose SQLite disagrees with an index misses rows in it, and calls the shop malformed.
-pub fn rounding(sql: &str) -> Option<String> {
-    if !is_index(sql) {
-        return None;
+/// The table that an index is on, or that a `CREATE TABLE` or `ALTER TABLE` is about. In lower case.
+pub fn table(sql: &str) -> Option<String> {
+    let is = |token: &str, words: &[&str]| words.iter().any(|it| it.eq_ignore_ascii_case(token));
+    let words = tokens(sql).take_while(|token| *token != "(" && !is(token, &["ADD", "AS"]));
+    let is_of_table = ["CREATE", "ALTER"].iter().any(|verb| starts_with(sql, &[verb, "TABLE"]));
+    let name = (is_of_table || is_index(sql)).then(|| words.last()).flatten();
+    name.map(|name| unquoted(name).to_ascii_lowercase())
+}
+
+/// A function that rounds to decimal places, of the index or of a virtual column that it uses.
+/// SQLite's versions do that differently, and a till whose SQLite disagrees with an index misses rows
+/// in it, and calls the shop malformed. `before` has the statements that have made the schema.
+pub fn rounding(sql: &str, before: &[&str]) -> Option<String> {
+    let own = table(sql);
+    let declarations = before.iter().filter(|sql| table(sql) == own);
+    let mut unused: HashMap<_, _> = declarations.flat_map(|sql| columns(sql)).collect();
+    let mut unread = vec![Vec::from_iter(tokens(sql).skip_while(|token| *token != "("))];
+    while let Some(words) = unread.pop() {
+        if let Some(function) = rounding_call(&words) {
+            return Some(function);
+        }
+        let names = words.iter().map(|word| unquoted(word).to_ascii_lowercase());
+        unread.extend(names.filter_map(|name| unused.remove(&name)));
     }
-    let words = Vec::from_iter(tokens(sql).skip_while(|token| *token != "("));
-    let rounds = |name: &str, arguments: &[&str]| match name {
-        "round" => has_several(arguments),
-        "printf" | "format" => arguments.first().is_some_and(|format| prints_real(format)),
+    None
+}
+
+/// The columns that a statement declares, each with its expression if it is virtual.
+fn columns(sql: &str) -> Vec<(String, Vec<&str>)> {
+    let words = Vec::from_iter(tokens(sql));
+    let is = |word: &str, other| word.eq_ignore_ascii_case(other);
+    let start = words.iter().position(|word| *word == "(" || is(word, "ADD"));
+    let rest = &words[start.map_or(words.len(), |start| start + 1)..];
+    let rest = &rest[usize::from(rest.first().is_some_and(|word| is(word, "COLUMN")))..];
+    let columns = list(rest).into_iter().filter_map(|own| {
+        let at = own.windows(2).position(|pair| is(pair[0], "AS") && pair[1] == "(");
+        let after = at.map_or(&[][..], |at| &own[at + 2..]);
+        let expression = list(after)[0];
+        let is_stored = after.get(expression.len() + 1).is_some_and(|word| is(word, "STORED"));
+        let expression = if is_stored { Vec::new() } else { expression.to_vec() };
+        Some((unquoted(own.first()?).to_ascii_lowercase(), expression))
+    });
+    columns.collect()
+}
+
+fn rounding_call(words: &[&str]) -> Option<String> {
+    let rounds = |name: &str, rest: &[&str]| match name {
+        "round" => list(rest).get(1).is_some_and(|places| *places != ["0"]),
+        "printf" | "format" => rest.first().is_some_and(|format| prints_real(format)),
         _ => false,
     };
     let calls = (1..words.len()).filter(|at| words[*at] == "(");
     let mut calls =
         calls.map(|at| (unquoted(words[at - 1]).to_ascii_lowercase(), &words[at + 1..]));
-    calls.find(|(name, arguments)| rounds(name, arguments)).map(|(name, _)| name)
+    calls.find(|(name, rest)| rounds(name, rest)).map(|(name, _)| name)
 }
 
-/// Whether a comma comes before the parenthesis that ends these arguments.
-fn has_several(arguments: &[&str]) -> bool {
-    let mut depth = 0;
-    let end = arguments.iter().find(|word| {
-        depth += i32::from(**word == "(") - i32::from(**word == ")");
-        depth < 0 || (depth == 0 && **word == ",")
-    });
-    end == Some(&",")
+/// What the commas divide, up to the parenthesis that ends the list. There is at least one item.
+fn list<'a, 'b>(words: &'a [&'b str]) -> Vec<&'a [&'b str]> {
+    let (mut items, mut depth, mut start) = (Vec::new(), 0, 0);
+    for (at, word) in words.iter().chain([&")"]).enumerate() {
+        depth += i32::from(*word == "(") - i32::from(*word == ")");
+        let is_last = depth < 0 || at == words.len();
+        if is_last || (depth == 0 && *word == ",") {
+            items.push(&words[start..at]);
+            start = at + 1;
+        }
+        if is_last {
+            break;
+        }
+    }
+    items
 }
 
 fn prints_real(format: &str) -> bool {

@@ -77,7 +77,9 @@ impl Script {
             );
             if let Some(setting) = set_by(&sql, "foreign_keys") {
                 foreign_keys = setting.context("foreign_keys is ON or OFF")?;
-            } else if let Some(sql) = transactions.join(sql)? {
+                continue;
+            }
+            for sql in transactions.join(sql)? {
                 settings.extend(changes_rows(&sql).then_some(foreign_keys));
                 runs_without_keys |= !foreign_keys && starts_with(&sql, &["ALTER"]);
                 statements.push(sql);
@@ -98,16 +100,26 @@ impl Script {
     }
 }
 
-/// goose, dbmate and sql-migrate keep what takes a migration back in its file, below a comment.
+/// Many tools keep what takes a migration back in its file, below a comment. One that does not name
+/// its tool counts only after its twin.
 fn check_only_goes_up(text: &str) -> Result<()> {
-    let markers = [&["+goose", "down"][..], &["+migrate", "down"], &["migrate:down"]];
-    let mut rest = text;
+    let (mut rest, mut has_gone_up) = (text, false);
     while let Some((line, below)) = rest.split_once('\n') {
         if let Some(comment) = line.trim().strip_prefix("--").map(str::to_ascii_lowercase) {
-            let words = Vec::from_iter(comment.split_whitespace());
+            let words = comment.split(|c: char| !c.is_alphanumeric());
+            let words = Vec::from_iter(words.filter(|word| !["", "migration"].contains(word)));
+            has_gone_up |= matches!(words[..], ["up" | "ups"]);
+            let goes_down = match words[..] {
+                ["goose" | "migrate", "down", ..] => {
+                    comment.trim_start().starts_with('+') || comment.contains(":down")
+                }
+                ["create", "above", "drop", "below"] => true,
+                ["undo"] if comment.contains('@') => true,
+                ["down" | "downs" | "undo" | "rollback"] => has_gone_up,
+                _ => false,
+            };
             ensure!(
-                !markers.iter().any(|marker| words.starts_with(marker))
-                    || tokens(below).all(|token| token == ";"),
+                !goes_down || tokens(below).all(|token| token == ";"),
                 "the statements below `{}` would take the migration back; remove them",
                 line.trim()
             );

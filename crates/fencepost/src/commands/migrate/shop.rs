@@ -152,15 +152,8 @@ impl Shop<'_> {
     async fn apply(&mut self, due: &Due) -> Result<bool> {
         let step = &self.steps[due.at];
         // Only before any of the script is saved, as it could not be mended later.
-        let own = step.statements.iter().filter(|_| step.number == 1).map(String::as_str);
-        for sql in own.chain(step.to_compile()) {
-            if let Some(function) = index::rounding(sql) {
-                bail!(
-                    "SQLite's versions differ in how {function}() rounds, so tills would miss rows; \
-                     index a stored value, or a whole number, in: {}",
-                    excerpt(sql)
-                );
-            }
+        if step.number == 1 {
+            self.check_indexes(&step.script.statements).await?;
         }
         match step.index() {
             Some(sql) if self.is_long_build(step, sql).await? => {
@@ -168,6 +161,33 @@ impl Shop<'_> {
             }
             _ => self.transact(due).await,
         }
+    }
+
+    /// Refuses an index that tills would read wrongly.
+    async fn check_indexes(&mut self, statements: &[String]) -> Result<()> {
+        if !statements.iter().any(|sql| index::is_index(sql)) {
+            return Ok(());
+        }
+        let tables = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%AS%(%'";
+        let (results, error) = self.read([Stmt::new(tables, true)]).await?;
+        error.map_or(Ok(()), |error| Err(failure(&error, None)))?;
+        let values = results.iter().flat_map(|result| &result.rows).flat_map(|row| &row.values);
+        let mut before = Vec::from_iter(values.filter_map(|value| match value {
+            Value::Text { value } => Some(&**value),
+            _ => None,
+        }));
+        for sql in statements.iter().filter(|sql| index::table(sql).is_some()) {
+            if !index::is_index(sql) {
+                before.push(sql);
+            } else if let Some(function) = index::rounding(sql, &before) {
+                bail!(
+                    "SQLite's versions differ in how {function}() rounds, so tills would miss rows; \
+                     index a stored value, or a whole number, in: {}",
+                    excerpt(sql)
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Not if the statement does nothing by its `IF NOT EXISTS`. Fails if the script has a mistake.

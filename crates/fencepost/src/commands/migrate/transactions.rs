@@ -1,7 +1,7 @@
 //! Joins a script's own transactions into one, which saves nothing that they would not have saved.
 
 use anyhow::{Context, Result, bail, ensure};
-use fencepost_dbfile::words::{tokens, unquoted};
+use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 
 use super::script::set_by;
 
@@ -12,6 +12,9 @@ pub struct Transactions {
     has_deferred_keys: bool,
     /// Whether one of the script's commits would have checked deferred keys by now.
     owes_check: bool,
+    /// Whether it has dropped a table while keys were deferred. SQLite counts the rows that referred
+    /// to that as violations, even once another table has its name.
+    has_dropped: bool,
 }
 
 impl Transactions {
@@ -19,14 +22,19 @@ impl Transactions {
         self.has_begun || !self.savepoints.is_empty()
     }
 
-    /// What stands for the script's next statement in the one transaction, if anything does.
-    pub fn join(&mut self, sql: String) -> Result<Option<String>> {
+    /// What stands for the script's next statement in the one transaction.
+    pub fn join(&mut self, sql: String) -> Result<Vec<String>> {
         self.owes_check |= self.has_deferred_keys && !self.is_open();
+        self.has_dropped |= self.has_deferred_keys && starts_with(&sql, &["DROP", "TABLE"]);
         match set_by(&sql, "defer_foreign_keys") {
             Some(Some(true)) => self.has_deferred_keys = true,
+            Some(_) if self.owes_check && self.has_dropped => {
+                (self.has_deferred_keys, self.owes_check, self.has_dropped) = Default::default();
+                return Ok(vec!["PRAGMA foreign_key_check".into(), sql]);
+            }
             // SQLite would forget the violations that it has counted. The statement keeps its
             // place, on which the numbers of the script's steps depend.
-            Some(_) if self.owes_check => return Ok(Some("PRAGMA defer_foreign_keys".into())),
+            Some(_) if self.owes_check => return Ok(vec!["PRAGMA defer_foreign_keys".into()]),
             _ => {}
         }
         let words = tokens(&sql).filter(|token| *token != ";").take(7);
@@ -35,12 +43,12 @@ impl Transactions {
             ["begin", "deferred" | "immediate" | "exclusive", rest @ ..] | ["begin", rest @ ..] => {
                 check_ends("BEGIN", rest)?;
                 self.has_begun = true;
-                return Ok(None);
+                return Ok(Vec::new());
             }
             ["commit" | "end", rest @ ..] => {
                 check_ends("COMMIT", rest)?;
                 (self.has_begun, self.savepoints) = (false, Vec::new());
-                return Ok(None);
+                return Ok(Vec::new());
             }
             ["savepoint", name] => self.savepoints.push(unquoted(name)),
             ["release", "savepoint", name] | ["release", name] => {
@@ -52,7 +60,7 @@ impl Transactions {
             ["rollback", ..] => bail!("a script cannot have a ROLLBACK, but to a savepoint"),
             _ => {}
         }
-        Ok(Some(sql))
+        Ok(vec![sql])
     }
 
     /// How many savepoints are around this one.
