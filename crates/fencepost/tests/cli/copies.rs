@@ -53,7 +53,9 @@ impl Shell {
     /// `verify` and a node both name `cause`, and the node leaves the lanes and shards as they are.
     async fn is_refused(&mut self, cause: &str) {
         let data = |objects: Objects| {
-            let is_data = |key: &String| key.starts_with("lanes/") || key.starts_with("shards/");
+            // A node may first ring the sequencer that the manifest names.
+            let is_slot = |key: &String| key.starts_with("lanes/") && key.split('/').count() <= 4;
+            let is_data = |key: &String| is_slot(key) || key.starts_with("shards/");
             Objects::from_iter(objects.into_iter().filter(|(key, _)| is_data(key)))
         };
         let before = data(self.objects().await);

@@ -53,3 +53,21 @@ fn a_lane_leaves_a_node_that_cannot_write_segments_before_it_must_refuse_commits
         sell(&clients, sick).await;
     });
 }
+
+/// A node that has not seen the lane running must list every shard before it trusts the manifest.
+#[test]
+#[should_panic(expected = "the whole lane is away")]
+fn a_shard_that_hangs_keeps_only_its_own_volumes_away_after_a_start_of_all_nodes() {
+    script(three_nodes, async |clients| {
+        let cluster = &clients.cluster;
+        open_shop(&clients).await;
+        let folder = format!("{SEGMENTS}{}/", shop().shard());
+        let trap = Trap::hold(cluster, move |request| request.key.starts_with(&folder));
+        cluster.restart_cold().await;
+        sleep(ms(30_000)).await;
+        let (node, ledger) = (cluster.node(0), "ledger".parse::<VolumeName>().unwrap());
+        let sold = node.wait(node.engine.commit(sale(&ledger, Lsn(0)))).await.unwrap();
+        assert!(sold.is_ok(), "the whole lane is away");
+        trap.release().await;
+    });
+}
