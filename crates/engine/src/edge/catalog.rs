@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 
 use super::{Edge, in_time};
 
-/// The prefixes that feeds of this node follow.
+/// The prefixes that feeds of this node follow, for each share. No other shard is listed.
 #[derive(Default)]
-pub struct Catalogs(Mutex<BTreeMap<String, Weak<Catalog>>>);
+pub struct Catalogs(Mutex<BTreeMap<(String, u64), Weak<Catalog>>>);
 
 struct Catalog {
     prefix: String,
+    share: Share,
     state: Mutex<State>,
 }
 
@@ -41,14 +42,14 @@ pub struct Discovery {
 
 impl Catalogs {
     /// The feed must list the prefix itself after this, for the volumes that exist already.
-    pub fn join(&self, edge: &Edge, prefix: &str) -> Discovery {
-        let mut catalogs = self.0.lock();
-        let catalog = catalogs.get(prefix).and_then(Weak::upgrade).unwrap_or_else(|| {
+    pub fn join(&self, edge: &Edge, prefix: &str, share: Share) -> Discovery {
+        let (mut catalogs, key) = (self.0.lock(), (prefix.to_owned(), share.0));
+        let catalog = catalogs.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let version = edge.routes.new_volumes.lock().version();
             let state = Mutex::new(State { version, ..State::default() });
-            let catalog = Arc::new(Catalog { prefix: prefix.into(), state });
+            let catalog = Arc::new(Catalog { prefix: prefix.into(), share, state });
             catalogs.retain(|_, catalog| catalog.strong_count() > 0);
-            catalogs.insert(prefix.into(), Arc::downgrade(&catalog));
+            catalogs.insert(key, Arc::downgrade(&catalog));
             catalog
         });
         let seen = catalog.state.lock().names.len();
@@ -93,12 +94,12 @@ impl State {
 }
 
 fn list(edge: Arc<Edge>, catalog: &Arc<Catalog>) -> impl Future<Output = Result<()>> + use<> {
-    let (prefix, catalog) = (catalog.prefix.clone(), Arc::downgrade(catalog));
+    let (prefix, share, catalog) = (catalog.prefix.clone(), catalog.share, Arc::downgrade(catalog));
     async move {
         let version = edge.routes.new_volumes.lock().version();
         // Deleted volumes count: their commits are history too.
         let host = edge.env.host.clone();
-        let list = async move { edge.list(Share::ALL, &prefix, "", usize::MAX, true).await };
+        let list = async move { edge.list(share, &prefix, "", usize::MAX, true).await };
         // On a task of its own, or a pause of the feeds would use up its time.
         let listed = host.run(in_time(list)).await;
         let Some(catalog) = catalog.upgrade() else { return Ok(()) };

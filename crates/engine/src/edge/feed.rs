@@ -171,8 +171,8 @@ impl Cursors {
 
     /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
     async fn add_prefix(&mut self, prefix: &str, from_head: bool) -> Result<()> {
-        self.discovery = Some(self.edge.catalogs.join(&self.edge, prefix));
         let share = self.share.unwrap_or(Share::ALL);
+        self.discovery = Some(self.edge.catalogs.join(&self.edge, prefix, share));
         let listed = self.edge.list(share, prefix, "", usize::MAX, true).await?;
         let start = |(volume, head): (_, Head)| {
             (volume, Some(if from_head { head.into() } else { Cursor::default() }))

@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
 use fencepost_bucket::envelope::Stored;
-use fencepost_core::{Changes, Commit, Error, Lane, Proposal, VolumeName};
+use fencepost_core::{Changes, Commit, Error, Lane, Proposal, Share, VolumeName};
 use fencepost_log::{Content, Slot};
 use fencepost_service::{At, Follow, Service};
 use fencepost_sim::world::{Kind, Request, ms};
@@ -219,6 +219,28 @@ fn a_feed_from_a_copy_that_outlived_its_shard_ends_with_the_damage() {
             let feed = node.wait(node.engine.follow(Follow { cursors, ..Follow::default() })).await;
             let item = node.wait(feed.unwrap().unwrap().skip(1).next()).await.unwrap();
             assert!(matches!(item, Some(Err(Error::Damaged { .. }))), "{item:?}");
+            put_back(cluster, segments);
+            cluster.restart_cold().await;
+        },
+    );
+}
+
+#[test]
+fn a_damaged_shard_does_not_end_the_feed_of_a_share_without_it() {
+    script(
+        || Setup::nodes(2),
+        async |clients| {
+            let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+            let node = cluster.node(others[0]);
+            sleep(ms(10_000)).await;
+            let share = Some(Share(1 << neighbour().shard().index()));
+            let request = Follow { prefix: Some(String::new()), share, ..Follow::default() };
+            let feed = node.wait(node.engine.follow(request)).await.unwrap().unwrap();
+            cluster.kill(sequencer);
+            let segments = remove(cluster, ".young");
+            sleep(ms(10_000)).await;
+            let item = node.wait(feed.skip(1).next()).await.unwrap();
+            assert!(matches!(item, Some(Ok(_))), "{item:?}");
             put_back(cluster, segments);
             cluster.restart_cold().await;
         },
