@@ -53,7 +53,7 @@ class Extension:
             results = [[list(row) for row in self._db.execute(*bound(s))] for s in statements]
             if statements[-1] == "ROLLBACK":
                 self._confirm(self._db)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, MemoryError) as error:
             raise self._roll_back(error) from error
         if not is_last:
             return results, None
@@ -63,15 +63,17 @@ class Extension:
         """No rollback can fail. The next statement tells whether what was read has been lost."""
         db.execute("SELECT max(number) FROM sales").fetchall()
 
-    def _roll_back(self, error: sqlite3.Error) -> Failure:
-        failure = Failure(error.sqlite_errorname, str(error))
+    def _roll_back(self, error: sqlite3.Error | MemoryError) -> Failure:
+        """Only a lost read excuses SQLITE_NOMEM, and then the next statement tells of that too."""
+        code = error.sqlite_errorname if isinstance(error, sqlite3.Error) else "SQLITE_NOMEM"
+        failure = Failure(code, str(error))
         if self._db:
             with suppress(sqlite3.Error):
                 cause = self._db.execute("SELECT fencepost_error()").fetchone()[0]
                 failure = Failure(failure.code, f"{error}: {cause}")
             try:
                 self._db.rollback()
-                if failure.code.startswith("SQLITE_CONSTRAINT"):
+                if failure.code.startswith(("SQLITE_CONSTRAINT", "SQLITE_NOMEM")):
                     self._confirm(self._db)
             except sqlite3.Error as later:
                 return Failure(later.sqlite_errorname, f"{later}, after {failure}")

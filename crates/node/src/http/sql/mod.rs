@@ -143,7 +143,9 @@ impl Sql {
             let (body, hold) =
                 request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
             let arrived_at = Instant::now();
-            call.body = body.into();
+            // Its token may have ended meanwhile.
+            caller.grant().may_read(&volume)?;
+            (call.may_write, call.body) = (caller.grant().may_write(&volume), body.into());
             Ok::<_, Failure>((self.decode(&call).await?, hold, arrived_at))
         };
         let (decoded, _hold, arrived_at) = match read.await {
