@@ -100,7 +100,7 @@ impl Edge {
         replica: &Replica,
         after: Lsn,
     ) -> Option<Result<Vec<Arc<Commit>>>> {
-        let upto = || match replica.after(after, 0, 0) {
+        let upto = || match replica.after_for_feed(after, 0, 0) {
             After::Gap(inside) => Some(inside.min(Lsn(after.0 + MISSED_COMMITS_MAX))),
             After::Commits(..) => None,
         };

@@ -250,6 +250,20 @@ impl Replica {
         After::Commits(commits, reaches_head)
     }
 
+    /// The same for a feed. A window outlasts retention, and its uploads do not. So a first commit
+    /// that an upload follows comes from the archive, which refuses it if it has expired. The reader
+    /// then still has nothing of the volume, and can take a snapshot.
+    pub fn after_for_feed(&self, cursor: Lsn, limit: usize, limit_bytes: usize) -> After {
+        let has_later_upload = |window: &Stretch| {
+            let mut later = window.between(window.start(), window.end().lsn).skip(1);
+            window.start() == Lsn::EMPTY && later.any(|commit| commit.changes.bulk().is_some())
+        };
+        if cursor == Lsn::EMPTY && self.state.lock().window.as_ref().is_some_and(has_later_upload) {
+            return After::Gap(cursor.next());
+        }
+        self.after(cursor, limit, limit_bytes)
+    }
+
     /// The commits after `after` and up to `upto`, if the window has them all.
     pub fn between(&self, after: Lsn, upto: Lsn) -> Option<Vec<Arc<Commit>>> {
         let state = self.state.lock();
