@@ -344,7 +344,10 @@ impl Cursors {
             let fetch = async move {
                 let _charge = charge;
                 let host = edge.env.host.clone();
-                let read = async move { edge.missed_commits(&replica, after).await };
+                let read = async move {
+                    edge.windows.give_way().await;
+                    edge.missed_commits(&replica, after).await
+                };
                 // On a task of its own, or a subscriber's pause would use up its time.
                 let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
                 (number, fetched.unwrap_or_else(|_| Some(Err(super::out_of_time()))))

@@ -110,6 +110,7 @@ impl Edge {
     ) -> Result<Miss> {
         let state = replica.state_at(at).filter(|_| is_near(&replica, at));
         let is_scan = miss.pages.len() >= SCAN_PAGES;
+        let mut _lone = None;
         if let Some(state) = state {
             let recovery = self.recover(&replica);
             self.look_locally(&replica, state, &mut miss, is_scan).await;
@@ -124,7 +125,7 @@ impl Edge {
                 self.look_locally(&replica, state, &mut miss, is_scan).await;
             }
             if let Some(lacking) = miss.lacking() {
-                self.await_chunks(&replica, &lacking, is_scan).await;
+                _lone = self.await_chunks(&replica, &lacking, is_scan).await?;
                 self.look_locally(&replica, state, &mut miss, is_scan).await;
             }
         }

@@ -14,9 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{ops::Range, pin::pin, time::Duration};
 
-use fencepost_core::{Head, PAGE_BYTES, PageNo, Result};
+use fencepost_core::{Error, Head, PAGE_BYTES, PageNo, Result};
 use fencepost_history::Priority;
-use futures::future::{Shared, join_all};
+use futures::future::{Shared, try_join_all};
 use futures::{FutureExt, StreamExt, channel::oneshot, stream::FuturesUnordered};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
@@ -41,6 +41,12 @@ const WINDOW_SHARE: usize = 8;
 const SLOW: Duration = Duration::from_secs(1);
 /// Small volumes that misses can be fetching at once. A chunk of a larger one counts as several.
 const URGENT_MAX: usize = 48;
+/// While those are taken, so many misses of a volume may read alone. Further ones would cost more
+/// than its chunks, and wait for a window of this many.
+const LONE_MAX: usize = 16;
+const CROWDED_MAX: usize = 8;
+/// A miss that has waited this long for either window is refused, if the window moves meanwhile.
+const QUEUED_MAX: Duration = Duration::from_secs(5);
 /// A pass ends when no client has used its volume for this many seconds.
 const IDLE_SECONDS_MAX: u32 = 10;
 /// After a pass that failed or ran out of room, the next waits this long.
@@ -61,7 +67,12 @@ pub struct Warmth {
     /// The pass goes on with the chunks nearest to this one.
     focus: u32,
     flights: BTreeMap<u32, Flight>,
+    lone: Lone,
 }
+
+/// Counts, by its clones, a volume's misses that read alone for want of room in the window.
+#[derive(Clone, Default)]
+pub struct Lone(Arc<()>);
 
 impl Warmth {
     pub fn has_pass(&self) -> bool {
@@ -76,6 +87,9 @@ pub struct Windows {
     withheld: AtomicUsize,
     withheld_max: usize,
     urgent: Arc<Semaphore>,
+    crowded: Arc<Semaphore>,
+    /// The chunks that have arrived so far.
+    fetched: AtomicUsize,
 }
 
 impl Windows {
@@ -83,8 +97,31 @@ impl Windows {
         let chunk_bytes = config.tuning.chunk_pages as usize * PAGE_BYTES;
         let size =
             (config.cache_bytes / WINDOW_SHARE / chunk_bytes).clamp(WINDOW.start, WINDOW.end);
-        let [background, urgent] = [size, URGENT_MAX].map(|size| Arc::new(Semaphore::new(size)));
-        Self { background, withheld: 0.into(), withheld_max: size - WINDOW.start, urgent }
+        let [background, urgent, crowded] =
+            [size, URGENT_MAX, CROWDED_MAX].map(|size| Arc::new(Semaphore::new(size)));
+        let (withheld, withheld_max, fetched) = (0.into(), size - WINDOW.start, 0.into());
+        Self { background, withheld, withheld_max, urgent, crowded, fetched }
+    }
+
+    /// `unavailable` would send the client to another node, which would have to fetch the same.
+    async fn queue_for(&self, window: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
+        let mut permit = pin!(window.clone().acquire_owned());
+        loop {
+            let fetched = self.fetched.load(Relaxed);
+            if let Ok(permit) = timeout(QUEUED_MAX, &mut permit).await {
+                return Ok(permit.expect("the semaphore is never closed"));
+            }
+            if self.fetched.load(Relaxed) > fetched + URGENT_MAX {
+                let why = "this node has too many volumes to fetch; wait, then try again";
+                return Err(Error::Overloaded(why.into()));
+            }
+        }
+    }
+
+    /// Waits behind the misses that are queued now.
+    pub async fn give_way(&self) {
+        drop(self.urgent.acquire().await);
+        drop(self.crowded.acquire().await);
     }
 
     async fn background(&self) -> OwnedSemaphorePermit {
@@ -233,40 +270,52 @@ impl Edge {
         flights.fold(is_done, async |is_done, outcome| is_done && outcome == Ok(true)).await
     }
 
-    /// Waits for the chunks that have these pages, if the volume is to be warmed.
+    /// Waits for the chunks that have these pages, if the volume is to be warmed. What it gives is
+    /// to be kept while the miss reads alone.
     pub(super) async fn await_chunks(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         pages: &[PageNo],
         is_scan: bool,
-    ) {
-        let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return };
+    ) -> Result<Option<Lone>> {
+        let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return Ok(None) };
         let wait = async |chunk| {
             let (joined, is_wanted) = {
                 let warmth = replica.warmth.lock();
                 (warmth.flights.get(&chunk).cloned(), warmth.is_wanted)
             };
-            let urgent = self.windows.urgent.clone();
+            let Windows { urgent, crowded, .. } = &self.windows;
             let flight = match joined {
                 Some(flight) => flight,
-                None if !is_wanted || !self.has_room_to_warm() => return None,
+                None if !is_wanted || !self.has_room_to_warm() => return Ok(None),
                 None if is_scan => {
                     self.fly(replica, chunk, Priority::CatchUp, self.windows.background().await)
                 }
                 None if self.is_small(head) => {
-                    self.fly(replica, chunk, Priority::Live, urgent.acquire_owned().await.ok()?)
+                    self.fly(replica, chunk, Priority::Live, self.windows.queue_for(urgent).await?)
                 }
-                // Rather than queue, a miss fetches only its own pages.
                 None => {
                     let tuning = &self.env.config.tuning;
                     let weight = tuning.chunk_pages.div_ceil(tuning.small_pages.max(1));
-                    let permit = urgent.try_acquire_many_owned(weight).ok()?;
+                    let lone = replica.warmth.lock().lone.clone();
+                    let permit = match urgent.clone().try_acquire_many_owned(weight) {
+                        Ok(permit) => permit,
+                        // Rather than queue, a miss fetches only its own pages.
+                        Err(_) if Arc::strong_count(&lone.0) <= 1 + LONE_MAX => {
+                            return Ok(Some(lone));
+                        }
+                        Err(_) => {
+                            drop(lone);
+                            self.windows.queue_for(crowded).await?
+                        }
+                    };
                     self.fly(replica, chunk, Priority::Live, permit)
                 }
             };
-            flight.await.ok()
+            _ = flight.await;
+            Result::Ok(None)
         };
-        join_all(chunks.into_iter().map(wait)).await;
+        Ok(try_join_all(chunks.into_iter().map(wait)).await?.into_iter().flatten().next())
     }
 
     /// The head, and the chunks of those of `pages` that no local cache has, if there are any.
@@ -298,6 +347,7 @@ impl Edge {
             self.env.host.detach(async move {
                 let fetched = in_time(edge.fetch_chunk(&replica, chunk, priority)).await;
                 replica.warmth.lock().flights.remove(&chunk);
+                edge.windows.fetched.fetch_add(fetched.is_ok().into(), Relaxed);
                 _ = done.send(fetched.is_ok());
                 if priority == Priority::CatchUp {
                     let link = edge.routes.link_now(replica.volume.shard());

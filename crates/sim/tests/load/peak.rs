@@ -78,6 +78,12 @@ fn power_loss() {
 }
 
 #[test]
+#[should_panic(expected = "the longest sale on a healthy node")]
+fn partition_with_nearly_full_hubs() {
+    holds("partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4");
+}
+
+#[test]
 fn frozen_store() {
     holds("frozen-store --warmup 9");
 }

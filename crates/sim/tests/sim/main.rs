@@ -4,6 +4,7 @@ mod addresses;
 mod ailing;
 mod bounds;
 mod clocks;
+mod cold_start;
 mod compaction;
 mod crowds;
 mod damage;

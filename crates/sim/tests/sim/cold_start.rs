@@ -1,0 +1,99 @@
+//! A node starts with nothing, and its clients want everything at once.
+
+use fencepost_core::{Error, Lsn, Proposal, VolumeName};
+use fencepost_service::{At, FeedItem, Follow, Service};
+use fencepost_sim::world::{Fate, Kind, ms, trace};
+use fencepost_sim::{Clients, Setup, trial};
+use futures::{StreamExt, future::join_all, join};
+use tokio::time::sleep;
+
+use crate::stage::*;
+use crate::warming::{LARGE, crowd};
+
+/// Each commit is uploaded, so that each volume needs a read of its own.
+fn setup() -> Setup {
+    Setup::nodes(1).configured(|_, config| {
+        (config.tuning.chunk_pages, config.tuning.small_pages) = (4, 2);
+        (config.tuning.inline_bytes_max, config.cache_bytes) = (1000, 1 << 30);
+    })
+}
+
+/// Makes the large shop and so many small volumes, and starts the node again with empty caches.
+/// Each read of a segment or an upload then takes `read_ms` longer.
+async fn start_cold(clients: &Clients, small: usize, read_ms: u64) -> (Vec<VolumeName>, Trap) {
+    let cluster = &clients.cluster;
+    cluster.start_all().await;
+    let names = (0..small).map(|number| format!("till-{number}").parse().unwrap());
+    let (volumes, node) = (Vec::<VolumeName>::from_iter(names), cluster.node(0));
+    let page = whole_pages(clients, 0..1);
+    clients.commit(&node, &whole_pages(clients, LARGE)).await.unwrap().unwrap();
+    let first = |name: &VolumeName| Proposal { volume: name.clone(), ..page.clone() };
+    for some in volumes.chunks(50) {
+        let made =
+            node.wait(join_all(some.iter().map(|name| node.engine.commit(first(name))))).await;
+        assert!(made.unwrap().iter().all(Result::is_ok));
+    }
+    sleep(ms(12_000)).await;
+    cluster.restart_cold().await;
+    clients.head(&cluster.node(0), &shop(), At::Head).await.unwrap().unwrap();
+    let fate = move |_: &_, _| Some(Fate::Late(ms(read_ms)));
+    (volumes, Trap::new(cluster, |request| touches_a_segment(Kind::Get, request), fate))
+}
+
+/// Reads a page of each volume, all at once.
+async fn rush(clients: &Clients, volumes: &[VolumeName]) -> Vec<Result<(), Error>> {
+    let node = clients.cluster.node(0);
+    let read = async |volume| node.engine.read(volume, At::Head, &[0]).await.map(drop);
+    node.wait(join_all(volumes.iter().map(read))).await.unwrap()
+}
+
+#[test]
+fn a_busy_volume_is_not_read_page_by_page_while_small_ones_fill_the_window() {
+    trial(0, setup(), async |clients| {
+        let ((volumes, slow), node) =
+            (start_cold(&clients, 200, 300).await, clients.cluster.node(0));
+        let tills = async {
+            sleep(ms(100)).await;
+            crowd(&clients).await;
+            let read = async |page| clients.read(&node, &shop(), At::Head, &[page]).await;
+            join_all(LARGE.map(read)).await.into_iter().all(|read| read.unwrap().is_ok())
+        };
+        assert!(join!(rush(&clients, &volumes), tills).1);
+        let alone = trace::counted("read pages from the bucket alone");
+        assert!(alone < LARGE.len() as u64 / 10, "{alone} misses read alone");
+        slow.release().await;
+    });
+}
+
+#[test]
+fn misses_that_queue_too_long_are_refused_as_an_overload() {
+    trial(0, setup(), async |clients| {
+        let (volumes, slow) = start_cold(&clients, 600, 1000).await;
+        let errors =
+            Vec::from_iter(rush(&clients, &volumes).await.into_iter().filter_map(Result::err));
+        assert!(!errors.is_empty() && errors.len() < volumes.len());
+        assert_eq!(errors.iter().find(|error| !matches!(error, Error::Overloaded(_))), None);
+        slow.release().await;
+    });
+}
+
+#[test]
+fn a_feed_that_is_behind_gives_way_to_misses_that_queue() {
+    trial(0, setup(), async |clients| {
+        let ((volumes, slow), node) =
+            (start_cold(&clients, 200, 300).await, clients.cluster.node(0));
+        let feed = async {
+            sleep(ms(100)).await;
+            let cursors =
+                Vec::from_iter(volumes[..2].iter().map(|v| (v.clone(), Some(Lsn::EMPTY.into()))));
+            let mut feed =
+                node.engine.follow(Follow { cursors, ..Follow::default() }).await.unwrap();
+            while !matches!(feed.next().await.unwrap().unwrap(), FeedItem::Commits(..)) {}
+            trace::counted("fetched a chunk")
+        };
+        let (reads, fetched) = join!(rush(&clients, &volumes), node.wait(feed));
+        assert!(reads.iter().all(Result::is_ok));
+        assert!(fetched.unwrap() > 150, "the feed came after {fetched:?} volumes");
+        slow.release().await;
+    });
+}
