@@ -3,6 +3,8 @@
 Each entry has one decision: the problem, the options with their numbers, and what failed. Entries
 describe the code when they were written. The [manual](../README.md#manual) describes it now.
 
+Each file named `bug-NAME.md` has one bug: who found it, how it showed, its cause, its fix and its test.
+
 ## The log and its commits
 
 - [The design family](design-family.md)

@@ -43,13 +43,15 @@ pub(super) async fn mark(store: &Store) -> Result<()> {
     try_join(store.create(KEY, TEXT.into()), Revoked::begin(store)).await.map(drop)
 }
 
-/// Has every node of the store demand a token. The first call writes, and then waits until no node
-/// can still take a change without one.
+/// Has every node of the store demand a token, and waits until none can still take a change without
+/// one. Only the first call writes.
 pub async fn guard(store: &Store) -> Result<()> {
-    if !is_marked(store).await? {
-        mark(store).await?;
-        // Clocks differ in rate by under a tenth.
-        tokio::time::sleep(OPEN_LEASE.mul_f64(1.1)).await;
-    }
+    let age = match store.modified(KEY).await? {
+        // The store rounds its times down to seconds.
+        Some(marked) => store.host().now().0.saturating_sub(marked.0 + 1_000_000),
+        None => mark(store).await.map(|()| 0)?,
+    };
+    // Clocks differ in rate by under a tenth.
+    tokio::time::sleep(OPEN_LEASE.mul_f64(1.1).saturating_sub(Duration::from_micros(age))).await;
     Ok(())
 }

@@ -90,6 +90,16 @@ def test_nothing_commits_without_a_token_once_one_is_issued(start_cluster, unrea
     assert post(cluster.nodes[0], COMMITS, COMMIT) == (401 if len(unread) == 1 else 503)
 
 
+def test_a_token_that_follows_the_first_at_once_waits_as_well(start_cluster):
+    cluster = start_cluster(nodes=1)
+    keys = ("guarded", "revoked")
+    cluster.set_store_faults(*({"kind": "outage", "client": "test", "path": key} for key in keys))
+    cluster.s3("PUT", "guarded", b"Another command has just written this.")
+    cluster.env["AWS_ACCESS_KEY_ID"] = "operator"
+    cluster.run("token", "--all")
+    assert post(cluster.nodes[0], COMMITS, COMMIT) == 503
+
+
 def test_a_node_remembers_the_first_token_when_an_older_copy_is_put_back(start_cluster, eventually):
     cluster = start_cluster(nodes=1)
     [node] = cluster.nodes
@@ -108,3 +118,15 @@ def test_a_switch_that_is_off_issues_no_token_for_everything(start_cluster, bina
     command = [binary, "token", "--store", cluster.store_url, "--write"]
     done = subprocess.run(command, env={**cluster.env, variable: "false"}, capture_output=True)
     assert (done.returncode, done.stdout) == (1, b"")
+
+
+@pytest.mark.xfail(strict=True, reason="only changes need the node to have reached the bucket")
+def test_a_node_without_the_bucket_serves_no_read_without_a_token(start_cluster):
+    cluster = start_cluster(nodes=1)
+    assert post(cluster.nodes[0], COMMITS, COMMIT) == 200
+    keys = ("guarded", "revoked")
+    cluster.set_store_faults(*({"kind": "outage", "client": "test", "path": key} for key in keys))
+    cluster.env["AWS_ACCESS_KEY_ID"] = "operator"
+    cluster.run("token", "--all")
+    with fencepost.Client(cluster.urls, timeout=1) as client, pytest.raises(fencepost.Error):
+        client.head("shop")

@@ -5,7 +5,7 @@ pub mod stream;
 pub mod text;
 
 use std::collections::HashSet;
-use std::io::{self, BufRead, BufReader, IsTerminal, Read};
+use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use fencepost::VolumeName;
@@ -109,7 +109,7 @@ impl Shell {
 
     fn prompt(&self) {
         if self.is_interactive {
-            eprint!("{}> ", if self.partial.is_idle() { "sql" } else { "..." });
+            _ = write!(io::stderr(), "{}> ", if self.partial.is_idle() { "sql" } else { "..." });
         }
     }
 
