@@ -183,7 +183,7 @@ impl Cursors {
     /// Lets a single volume's feed fail before it starts, when it can still have a status code.
     async fn refuse_if_lost(&mut self) -> Result<()> {
         let [Followed { replica, cursor, .. }] = &self.volumes[..] else { return Ok(()) };
-        let After::Gap(_) = replica.after(cursor.lsn, 0, 0) else { return Ok(()) };
+        let After::Gap(_) = replica.after_for_feed(cursor.lsn, 0, 0) else { return Ok(()) };
         let first = self.edge.archived_log(&replica.volume, cursor.lsn, cursor.lsn.next());
         match timeout(FIRST_COMMIT_PATIENCE, first).await {
             Ok(Err(expired @ Error::Expired { .. })) => Err(expired),
@@ -253,7 +253,7 @@ impl Cursors {
         if volume.is_behind || volume.brake.strong_count() > 0 {
             return Ok(None);
         }
-        match volume.replica.after(volume.cursor.lsn, ITEM_COMMITS_MAX, ITEM_BYTES_MAX) {
+        match volume.replica.after_for_feed(volume.cursor.lsn, ITEM_COMMITS_MAX, ITEM_BYTES_MAX) {
             After::Commits(commits, _) if commits.is_empty() => Ok(None),
             After::Commits(commits, reaches_head) => {
                 self.advance(number, &commits, reaches_head)?;

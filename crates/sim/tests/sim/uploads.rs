@@ -1,7 +1,7 @@
 //! Large commits, whose writes lie apart from the log.
 
 use fencepost_core::{Error, Lsn, Proposal};
-use fencepost_service::{At, Service};
+use fencepost_service::{At, Follow, Service};
 use fencepost_sim::world::{Kind, ms};
 use fencepost_sim::{Setup, compact_briskly, script};
 use futures::future::join_all;
@@ -53,6 +53,39 @@ fn an_upload_that_has_expired_is_not_damage() {
         let read = node.engine.bulk_writes(&volume, before.next(), bulk, &bulk.pages);
         let read = node.wait(read).await.unwrap().map(|writes| writes.len());
         assert!(matches!(read, Err(Error::Expired { .. })), "{read:?}");
+    });
+}
+
+#[test]
+fn a_feed_gets_no_first_commit_from_a_window_whose_upload_has_expired() {
+    let setup = || {
+        Setup::nodes(1).configured(|_, config| {
+            compact_briskly(config);
+            config.tuning.retention_gap = ms(500);
+        })
+    };
+    script(setup, async |clients| {
+        let (cluster, volume) = (&clients.cluster, shop());
+        cluster.start_all().await;
+        let node = cluster.node(0);
+        let from_0 = Follow {
+            cursors: vec![(volume.clone(), Some(Lsn::EMPTY.into()))],
+            ..Follow::default()
+        };
+        let _keeps_the_window = node.wait(node.engine.follow(from_0.clone())).await.unwrap();
+        sell(&clients, 0).await;
+        for _ in 0..2 {
+            clients.commit(&node, &whole_pages(&clients, 0..260)).await.unwrap().unwrap();
+        }
+        let start = async || node.wait(node.engine.follow(from_0.clone())).await.unwrap().err();
+        assert_eq!(start().await, None);
+
+        clients.retains.set(true);
+        assert!(clients.consume(Some(&node), &[shop()]).await);
+        fencepost_consumers::set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
+        sleep(ms(10_000)).await;
+        let refusal = start().await;
+        assert!(matches!(refusal, Some(Error::Expired { .. })), "{refusal:?}");
     });
 }
 
