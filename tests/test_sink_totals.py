@@ -1,7 +1,10 @@
 """The manual's queries over the sink's files, where shops disagree or values stray from types."""
 
+import json
+import re
+
 import pytest
-from test_sink import CURRENT_ROWS, TOTALS, Sink
+from test_sink import CURRENT_ROWS, MANUAL, TOTALS, Sink
 
 LONG = 2**60 + 1
 
@@ -60,3 +63,29 @@ def test_a_column_may_have_no_name(sink, volume):
     write(sink, volume, "INSERT INTO items VALUES ('tea', 5)")
     assert sink.run(CURRENT_ROWS) == [(volume, "tea", 5)]
     assert sink.read_items() == [{"(no name)": "tea", "pence": 5}]
+
+
+def begin_as_an_earlier_release(sink, volume):
+    write(sink, volume, "CREATE TABLE sales(pence INT); INSERT INTO sales VALUES (5)")
+    path = sink.folder / "checkpoint.json"
+    checkpoint = json.loads(path.read_text())
+    checkpoint["columns"]["sales"]["row"] = [{"name": "pence", "kind": "integer"}]
+    path.write_text(json.dumps(checkpoint))
+
+
+@pytest.mark.xfail(strict=True, reason="files never change, and old ones may have null for these")
+def test_a_total_in_a_target_of_an_earlier_release_has_its_fractions(sink, volume):
+    begin_as_an_earlier_release(sink, volume)
+    write(sink, volume, "INSERT INTO sales VALUES (2.5)")
+    assert sink.run(TOTALS) == [(volume, 7.5)]
+
+
+def test_a_column_that_an_earlier_release_began_leaves_out_what_it_left_out(sink, volume):
+    begin_as_an_earlier_release(sink, volume)
+    write(sink, volume, "INSERT INTO sales VALUES (2.5)")
+    write(sink, f"{volume}-2", "CREATE TABLE sales(pence); INSERT INTO sales VALUES ('7')")
+    # Its files may have such values as null, or integers that a DOUBLE would round.
+    assert sink.query("sales", "DISTINCT typeof(after.pence)") == [("BIGINT",)]
+    assert sink.query("sales", "sum(after.pence)") == [(5,)]
+    [rescuing] = re.findall(r"`(coalesce\(after.pence, try.*?)`", MANUAL)
+    assert sink.query("sales", f"sum({rescuing})") == [(14.5,)]

@@ -252,10 +252,7 @@ mod tests {
     const NOW: Timestamp = Timestamp(0);
 
     fn step(epoch: u64, volume: &str, (from, to): (u64, u64), kind: Kind) -> Step {
-        let after = Columns {
-            key: Vec::new(),
-            row: vec![Typed { name: "x".into(), kind, has_long: false }],
-        };
+        let after = Columns { key: Vec::new(), row: vec![Typed::new("x", kind)] };
         let shape = Some(Shape { table: "t".into(), before: Columns::default(), after });
         Step {
             cursors: vec![(volume.parse().unwrap(), Lsn(from), Lsn(to).into())],

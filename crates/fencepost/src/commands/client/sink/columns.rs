@@ -24,6 +24,10 @@ pub struct Typed {
     /// Whether it has had an integer that readers would round if a later file had it as `Real`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_long: bool,
+    /// False if an earlier release began it. Its files then have null for some numbers, which a later
+    /// event must not subtract, and may have long integers that nobody has noted.
+    #[serde(default)]
+    pub has_all_numbers: bool,
 }
 
 /// From the narrowest to the widest.
@@ -53,7 +57,7 @@ pub fn learn<'a>(known: &mut Vec<Typed>, records: impl Iterator<Item = &'a Recor
         let place = place.unwrap_or_else(|| {
             let fitting = kinds.iter().find(|kind| values.clone().all(|it| kind.holds(it)));
             let kind = *fitting.unwrap_or(&kinds[0]);
-            known.push(Typed { name: column.name.clone(), kind, has_long: false });
+            known.push(Typed::new(&column.name, kind));
             known.len() - 1
         });
         known[place].widen(kinds, values);
@@ -61,6 +65,19 @@ pub fn learn<'a>(known: &mut Vec<Typed>, records: impl Iterator<Item = &'a Recor
 }
 
 impl Typed {
+    pub fn new(name: &str, kind: Kind) -> Self {
+        Self { name: name.into(), kind, has_long: false, has_all_numbers: true }
+    }
+
+    /// What this column has for a value.
+    pub fn cast<'a>(&self, value: &'a Value) -> Cow<'a, Value> {
+        let takes_number = self.has_all_numbers && self.kind <= Kind::Real;
+        match takes_number.then(|| number(value)).flatten() {
+            Some(number) => Cow::Owned(self.kind.cast(&number).into_owned()),
+            None => self.kind.cast(value),
+        }
+    }
+
     fn widen<'a>(&mut self, declared: &[Kind], values: impl Iterator<Item = &'a Value>) {
         let mut has_real = false;
         if self.kind == Kind::Integer {
@@ -69,6 +86,7 @@ impl Typed {
                 has_real |= matches!(number, Value::Real(_));
             }
         }
+        has_real &= self.has_all_numbers || declared == [Kind::Real];
         let needed = match (declared, has_real, self.has_long) {
             // Only text has both long integers and fractions exactly.
             ([Kind::Text], ..) | (_, true, true) => Kind::Text,
@@ -127,14 +145,11 @@ impl Kind {
     }
 
     /// What a column of this kind has for a value: the same in its own type, or else null.
-    pub fn cast(self, value: &Value) -> Cow<'_, Value> {
+    fn cast(self, value: &Value) -> Cow<'_, Value> {
         Cow::Owned(match (self, value) {
             (Self::Real, Value::Integer(integer)) => Value::Real(*integer as f64),
             (Self::Text | Self::Blob, Value::Integer(integer)) => Value::Text(integer.to_string()),
             (Self::Text | Self::Blob, Value::Real(real)) => Value::Text(format!("{real:?}")),
-            (Self::Integer | Self::Real, Value::Text(_)) => {
-                number(value).map_or(Value::Null, |number| self.cast(&number).into_owned())
-            }
             (Self::Blob, _) => return Cow::Borrowed(value),
             _ if self.holds(value) => return Cow::Borrowed(value),
             _ => Value::Null,

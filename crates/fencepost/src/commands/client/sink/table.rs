@@ -127,8 +127,8 @@ fn group<'a>(
     records: &[Option<&'a Record>],
 ) -> Result<(Arc<Type>, Vec<Leaf<'a>>)> {
     let (mut members, mut leaves) = (Vec::new(), Vec::new());
-    for Typed { name, kind, .. } in columns {
-        let cell = |record: &'a Record| kind.cast(record.get(name).unwrap_or(&Value::Null));
+    for column @ Typed { name, kind, .. } in columns {
+        let cell = |record: &'a Record| column.cast(record.get(name).unwrap_or(&Value::Null));
         members.push(field(if name.is_empty() { NO_NAME } else { name }, *kind, meaning(*kind))?);
         leaves.push(Leaf::new(*kind, records.iter().map(|record| record.map(cell)), 1));
     }
