@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Run, events, interruption};
+use super::{Run, events, interruption, repeats::Repeats};
 use crate::commands::output::{Output, printable, remark};
 
 /// How soon printed commits are saved under the consumer's name.
@@ -167,6 +167,7 @@ async fn print(feed: &mut Feed, args: &Args, out: &mut Output) -> Result<()> {
     let (mut left, saves) = (args.limit.unwrap_or(u64::MAX), args.consumer.is_some());
     let mut save_at: Option<Instant> = None;
     let mut saving: Option<AbortOnDropHandle<()>> = None;
+    let mut repeats = Repeats::default();
     while left > 0 {
         if save_at.take_if(|at| *at <= Instant::now()).is_some() {
             // A cursor is saved only once its commit has left this process.
@@ -190,39 +191,44 @@ async fn print(feed: &mut Feed, args: &Args, out: &mut Output) -> Result<()> {
             }
         };
         match next {
-            Ok(Some(event)) => {
-                args.print(&event, out)?;
+            Ok(Some(mut event)) => {
+                if repeats.trim(&mut event) {
+                    args.print(&event, out)?;
+                }
                 left -= u64::from(!event.more);
                 save_at = save_at.or_else(|| saves.then(|| Instant::now() + SAVE_AFTER));
             }
             Ok(None) => break,
-            Err(error) => bear(error)?,
+            Err(error) => bear(error, &mut repeats)?,
         }
     }
     Ok(())
 }
 
 async fn work(worker: &mut Worker, args: &Args, out: &mut Output) -> Result<()> {
-    let mut left = args.limit.unwrap_or(u64::MAX);
+    let (mut left, mut repeats) = (args.limit.unwrap_or(u64::MAX), Repeats::default());
     while left > 0 {
         tokio::task::consume_budget().await;
         match worker.next().await {
-            Ok(event) => {
-                args.print(&event, out)?;
+            Ok(mut event) => {
+                if repeats.trim(&mut event) {
+                    args.print(&event, out)?;
+                }
                 out.flush()?;
                 worker.ack(&event);
                 left -= u64::from(!event.more);
             }
-            Err(error) => bear(error)?,
+            Err(error) => bear(error, &mut repeats)?,
         }
     }
     Ok(())
 }
 
 /// Fails unless the feed can go on after this error.
-fn bear(error: fencepost::Error) -> Result<()> {
+fn bear(error: fencepost::Error, repeats: &mut Repeats) -> Result<()> {
     match error.trouble() {
         Some(trouble) => {
+            repeats.note_trouble(&trouble.volume);
             remark(format_args!(
                 "Warning: {}; the other volumes go on",
                 printable(&trouble.to_string())

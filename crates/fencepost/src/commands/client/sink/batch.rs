@@ -47,6 +47,13 @@ impl Batch {
         }
     }
 
+    /// Forgets the volume's unfinished commit, and gives its files.
+    pub fn abandon(&mut self, volume: &VolumeName) -> Vec<Staged> {
+        let lot = self.unfinished.remove(volume).unwrap_or_default();
+        self.held_bytes -= lot.held_bytes;
+        lot.files
+    }
+
     /// Whether a checkpoint should not wait. Two lots with files are never joined, as neither's
     /// files would have the columns that the other's have added.
     pub fn is_full(&self) -> bool {

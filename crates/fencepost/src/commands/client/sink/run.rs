@@ -187,7 +187,12 @@ impl Sink<'_> {
                 }
                 Ok(None) => has_ended = true,
                 Err(error) => match error.trouble() {
-                    Some(trouble) => self.note_trouble(trouble, pass),
+                    Some(trouble) => {
+                        // If the volume goes on, its commit comes from the start.
+                        let discarded = self.target.discard(pass.batch.abandon(&trouble.volume));
+                        discarded.await.with_context(|| self.args.cannot_write())?;
+                        self.note_trouble(trouble, pass);
+                    }
                     None if error.kind().is_transient() && !self.args.once => warn(&error),
                     None => {
                         self.step(pass).await?;
