@@ -8,6 +8,6 @@
 
 **Fix.** Before it opens another share, a worker waits until its marks in volumes that it no longer follows are saved.
 
-**Test.** `test_a_worker_saves_its_marks_before_it_regains_their_volume` in `python/tests/test_feed_resumption.py`. The same change in the Rust worker has no test of its own.
+**Test.** `test_a_worker_saves_its_marks_before_it_regains_their_volume` in `python/tests/test_feed_resumption.py`. `a_worker_saves_its_marks_before_it_regains_their_volume` in `crates/fencepost/tests/client/feeds.rs` does the same for Rust.
 
 **Cost.** Such a change of share waits for up to two heartbeats.

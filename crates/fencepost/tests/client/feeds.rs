@@ -241,3 +241,35 @@ async fn a_hung_worker_gives_up_its_share_and_a_dropped_one_too() {
     bump(&client, "shop", 1).await;
     assert_eq!(next(&mut hung).await.head.lsn, Lsn(3));
 }
+
+#[tokio::test]
+async fn a_worker_saves_its_marks_before_it_regains_their_volume() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let (direct, wire) = (client(&cluster, 0), Wire::to(cluster.node(0)).await);
+    bump(&direct, "shop", 1).await;
+    bump(&direct, "shop", 1).await;
+    let follow = Follow::new().volume("shop", None).consumer("orders");
+    let mut worker = Client::new(&wire.url).unwrap().work(follow).await.unwrap();
+    let first = patiently(worker.next()).await.unwrap();
+
+    // It counts as hung, and another holds every volume until that one leaves.
+    let worker = worker.hung_after(Duration::ZERO);
+    let other = direct.join("orders", crate::PATIENCE).await.unwrap();
+    while other.take_up().unwrap() != fencepost::Share::ALL {
+        patiently(other.changed()).await;
+    }
+    let mut worker = worker.hung_after(crate::PATIENCE);
+    until(async || {
+        tokio::time::timeout(Duration::from_millis(500), worker.next()).await.unwrap_err();
+        worker.volumes().next().is_none()
+    })
+    .await;
+
+    // The heartbeat that brings the volume back leaves before the mark is made.
+    wire.set(crate::wire::State::Frozen);
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    other.leave().await.unwrap();
+    worker.ack(&first);
+    wire.set(crate::wire::State::Open);
+    assert_eq!(patiently(worker.next()).await.unwrap().head.lsn, Lsn(2));
+}
