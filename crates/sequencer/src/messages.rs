@@ -269,6 +269,8 @@ pub enum Reply {
     /// In place of [`Reply::Following`]: the node has an LSN that the volume has not reached, and no
     /// successor can have made it. So the bucket was put back from a copy.
     Diverged(VolumeName),
+    /// The volume's shard has been found damaged, so the node cannot count on its commits.
+    Condemned(VolumeName),
 }
 
 impl Reply {

@@ -64,6 +64,10 @@ impl Followers {
         &self.direct
     }
 
+    pub fn all(&self) -> impl Iterator<Item = LinkId> {
+        self.direct.iter().copied().chain(self.relayed.iter().map(|(follower, _)| *follower))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.direct.is_empty() && self.relayed.is_empty()
     }

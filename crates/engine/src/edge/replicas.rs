@@ -197,6 +197,10 @@ impl Followers for Replicas {
         }
     }
 
+    fn doubt(&self, volume: &VolumeName) {
+        self.get(volume).inspect(|replica| self.follow_directly(replica));
+    }
+
     fn push(&self, volume: &VolumeName, commit: Arc<Commit>) {
         if let Some(replica) = self.get(volume) {
             self.push_to(&replica, commit);

@@ -38,6 +38,9 @@ pub trait Followers: Send + Sync {
     /// What this node has of the volume is not of the bucket's history.
     fn start_afresh(&self, volume: &VolumeName);
 
+    /// The volume's copy does not count as current until following starts again.
+    fn doubt(&self, volume: &VolumeName);
+
     /// The next durable commit, or a repeat.
     fn push(&self, volume: &VolumeName, commit: Arc<Commit>);
 

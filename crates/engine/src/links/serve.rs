@@ -153,12 +153,14 @@ impl Linker {
                 FromLane::Reply(
                     Reply::Following(volume, ..)
                     | Reply::Relay(volume, _)
-                    | Reply::Diverged(volume),
+                    | Reply::Diverged(volume)
+                    | Reply::Condemned(volume),
                 ) if !self.routes.serves(link, volume.shard()) => {}
                 FromLane::Reply(Reply::Following(volume, from, commits)) => {
                     self.followers.resume(&volume, from, commits);
                 }
                 FromLane::Reply(Reply::Diverged(volume)) => self.followers.start_afresh(&volume),
+                FromLane::Reply(Reply::Condemned(volume)) => self.followers.doubt(&volume),
                 // It names a commit that was never sent, so the two ends disagree.
                 FromLane::Reply(Reply::Durable(_)) => return Some(Ending::Closed),
                 FromLane::Reply(Reply::Relay(volume, relay)) => {

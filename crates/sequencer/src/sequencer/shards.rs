@@ -8,7 +8,7 @@ use fencepost_core::{
 use fencepost_history::ShardHistory;
 
 use super::{Carried, Sequencer};
-use crate::{Answer, load::ShardCounts, volume::Volume};
+use crate::{Answer, Reply, load::ShardCounts, volume::Volume};
 
 /// The durable commits that are not in segments yet.
 pub struct Cut {
@@ -64,8 +64,11 @@ impl Sequencer {
 
     /// Answers everything about a shard with `damage` from now on, unless it is damaged already.
     pub fn condemn(&mut self, shard: Shard, damage: Error) {
-        if let Some(shard) = self.shards.get_mut(&shard) {
-            shard.damage.get_or_insert(damage);
+        let Some(shard) = self.shards.get_mut(&shard) else { return };
+        shard.damage.get_or_insert(damage);
+        for (name, volume) in &shard.volumes {
+            let tell = |link| (link, Reply::Condemned(name.clone()));
+            self.replies.extend(volume.followers.all().map(tell));
         }
     }
 

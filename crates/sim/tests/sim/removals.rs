@@ -4,9 +4,10 @@ use std::rc::Rc;
 
 use fencepost_core::{Error, Lane, Lsn, Result, VolumeName};
 use fencepost_log::Manifest;
-use fencepost_service::{At, Service};
+use fencepost_service::{At, Follow, Service};
 use fencepost_sim::world::ms;
 use fencepost_sim::{Clients, sale, script};
+use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -44,6 +45,22 @@ fn a_node_that_saw_the_removed_commits_has_their_shard_refused() {
         sleep(ms(5000)).await;
         let answer = head(&clients, witness).await;
         assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+    });
+}
+
+#[test]
+fn a_feed_ends_when_its_shard_is_refused_under_it() {
+    script(three_nodes, async |clients| {
+        let (cluster, witness) = (&clients.cluster, lose_the_newest_slots(&clients).await);
+        cluster.process(witness).pause();
+        sleep(ms(10_000)).await;
+        let mut others = cluster.numbers().filter(|node| *node != witness);
+        let node = others.find_map(|node| cluster.serving(node)).unwrap();
+        let request = Follow { cursors: vec![(ledger(), None)], ..Follow::default() };
+        let feed = node.wait(node.engine.follow(request)).await.unwrap().unwrap();
+        cluster.process(witness).resume();
+        let items = node.wait(feed.take(5).try_collect::<Vec<_>>()).await.unwrap();
+        assert!(matches!(items, Err(Error::Damaged { .. })), "{items:?}");
     });
 }
 
