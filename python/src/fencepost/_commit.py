@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import _sqlite_file
+from . import _files, _sqlite_file
 from ._errors import (
     Conflict,
     Error,
@@ -86,14 +86,14 @@ def plain(request: pb.CommitRequest) -> Outgoing:
 def from_file(request: pb.CommitRequest, path: Path) -> Outgoing:
     """A commit that writes the file as it is now. Once the file has changed, it is sent no more."""
     path, changed = path.resolve(), f"{path} changed while it was imported; import a copy"
-    with path.open("rb", buffering=0) as file:
+    with _files.reading(path) as file:
         version = _sqlite_file.version(file)
     _sqlite_file.check(path)
     if path.stat().st_size != request.page_count * PAGE_BYTES:
         raise Invalid(changed)
 
     def batches() -> Iterator[list[pb.Write]]:
-        with path.open("rb", buffering=0) as file:
+        with _files.reading(path) as file:
             for first in range(0, request.page_count, MESSAGE_PAGES_MAX):
                 pages = range(first, min(first + MESSAGE_PAGES_MAX, request.page_count))
                 file.seek(first * PAGE_BYTES)

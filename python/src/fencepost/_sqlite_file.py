@@ -6,6 +6,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import BinaryIO
 
+from . import _files
 from ._errors import Invalid
 from ._values import PAGE_BYTES
 
@@ -26,7 +27,7 @@ def version(file: BinaryIO) -> tuple[object, ...]:
 
 def check(path: Path) -> None:
     """Refuses a database that is not whole, or that would not work as a volume."""
-    with path.open("rb") as file:
+    with _files.reading(path) as file:
         header = file.read(_HEADER_BYTES)
     if not header.startswith(_MAGIC):
         return

@@ -1,0 +1,13 @@
+# Python's `import_file` dropped its own process's locks
+
+**Found by** a developer, a model, by reading.
+
+**How it showed.** A program with an open transaction on a file imported it, or was refused. Another program could then write to the file in the middle of that transaction.
+
+**Cause.** Closing any descriptor of a file drops the process's POSIX locks on it.
+
+**Fix.** `_files.reading` keeps its descriptor while the process has another of that file, uses it again, and closes it at a later import.
+
+**Test.** `tests/commands/test_import_locks.py`.
+
+**Cost.** One descriptor may stay open for each such file. A thread that opens and locks the file just between the look and the close still loses its lock.
