@@ -15,8 +15,6 @@ from .sql import UNKNOWN
 Row = list[Any] | None
 Place = tuple[str, int]
 KEYS = {"stock": "item", "sales": "number"}
-SHORTENED = ("extension", "vacuum", "SQLITE_BUSY")
-LOST = "nothing was saved, so run the transaction again"
 EXCUSED = {
     "extension": ("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR", "SQLITE_IOERR_UNLOCK", "SQLITE_CANTOPEN"),
     "http": (
@@ -221,17 +219,11 @@ def no_sale_without_the_store(model: Model) -> Findings:
                 yield "sent and saved while the store was down", sale
 
 
-def is_lost_vacuum(sale: Entry) -> bool:
-    """Inside `VACUUM`, SQLite shortens `SQLITE_BUSY_SNAPSHOT`. The cause still tells them apart."""
-    is_shortened = (sale["way"], sale["mode"], sale["code"]) == SHORTENED
-    return is_shortened and sale["message"].endswith(LOST)
-
-
 def sql_errors_are_the_documented_ones(model: Model) -> Findings:
     for _, sale in sales(model, "refused", "unknown"):
         if sale["code"] and not is_duplicate(sale):
             is_excused = sale["code"] in (*EXCUSED[sale["way"]], *UNKNOWN)
-            if not is_excused and not is_lost_vacuum(sale):
+            if not is_excused:
                 yield f"{sale['code']}, which no fault excuses", sale
     for entry in model.of("rows", "copy", "shop head", "shop restore"):
         error = entry.get("ended", {}).get("error", "unavailable")

@@ -142,17 +142,18 @@ def a_sale_is_saved_in_an_outage(model):
 
 
 @caught_by(shop_checks.sql_errors_are_the_documented_ones)
-def a_vacuum_gets_no_turn(model):
+def a_lost_vacuum_has_the_code_for_no_turn(model):
     last(model, "read", way="extension").update(
-        outcome="refused", mode="vacuum", code="SQLITE_BUSY", message="no turn came"
+        outcome="refused",
+        mode="vacuum",
+        code="SQLITE_BUSY",
+        message="nothing was saved, so run the transaction again",
     )
 
 
 @caught_by(shop_checks.sql_errors_are_the_documented_ones)
 def a_lost_transaction_has_the_code_for_no_turn(model):
-    last(model, "read", way="extension").update(
-        outcome="refused", code="SQLITE_BUSY", message=shop_checks.LOST
-    )
+    last(model, "read", way="extension").update(outcome="refused", code="SQLITE_BUSY")
 
 
 @caught_by(shop_checks.sql_errors_are_the_documented_ones)

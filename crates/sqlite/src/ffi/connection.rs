@@ -25,6 +25,8 @@ pub struct Connection {
     pub is_shared: bool,
     /// Whether the application has run `PRAGMA busy_timeout = ...`.
     pub(super) chose_timeout: bool,
+    /// Whether extended result codes are on only until the lock is released.
+    has_lent_codes: bool,
 }
 
 /// How far a statement had been stepped.
@@ -105,6 +107,30 @@ impl Connection {
         let Ok(temporary) = temporary else { return true };
         let mut texts = self.running().filter_map(sql).chain(temporary.map(Into::into));
         texts.any(|sql| statement::may_call_changes(sql.bytes()))
+    }
+
+    /// VACUUM runs statements of its own, and passes on their errors only as far as `sqlite3_step`
+    /// shows them. So a failing one needs extended codes, until [`Self::restore_codes`].
+    pub fn keep_code_through_vacuum(&mut self) {
+        if !self.is_running(Kind::Vacuum) {
+            return;
+        }
+        // No call tells whether they are on, but this error has an extended code.
+        match self.prepare(c"SELECT '' = '' COLLATE \"no such collation\"") {
+            Ok(statement) => _ = unsafe { (api().sqlite3_finalize)(statement) },
+            Err(sys::SQLITE_ERROR) => {
+                unsafe { (api().sqlite3_extended_result_codes)(self.db(), 1) };
+                self.has_lent_codes = true;
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// A VACUUM that fails releases its lock before it returns to the application.
+    pub fn restore_codes(&mut self) {
+        if std::mem::take(&mut self.has_lent_codes) {
+            unsafe { (api().sqlite3_extended_result_codes)(self.db(), 0) };
+        }
     }
 
     pub fn last_rowid(&self) -> i64 {

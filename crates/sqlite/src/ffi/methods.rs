@@ -26,6 +26,9 @@ impl Reporting for Database {
         } else {
             report(self.name(), &fault)
         };
+        if code == sys::SQLITE_BUSY_SNAPSHOT {
+            self.connection.keep_code_through_vacuum();
+        }
         self.last_error = Some(fault.message);
         code
     }
@@ -62,6 +65,7 @@ unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_i
     if level == sys::SQLITE_LOCK_SHARED {
         database.unlock_writing()
     } else {
+        database.connection.restore_codes();
         database.unlock()
     }
     sys::SQLITE_OK
