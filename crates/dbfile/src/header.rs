@@ -60,6 +60,13 @@ pub fn is_blank(first: &[u8]) -> bool {
     [SCHEMA_COOKIE, USER_VERSION, APPLICATION_ID].iter().all(|at| number(first, *at) == 0)
 }
 
+/// Whether the database with this first page has no schema, and neither of the application's numbers.
+pub fn holds_nothing(first: &[u8]) -> bool {
+    // The schema's root follows the header, and counts its cells in its fourth and fifth byte.
+    first[HEADER_BYTES + 3..][..2] == [0, 0]
+        && [USER_VERSION, APPLICATION_ID].iter().all(|at| number(first, *at) == 0)
+}
+
 /// Whether the page starts as every SQLite database does.
 pub fn is_sqlite(first: &[u8]) -> bool {
     first.starts_with(MAGIC)

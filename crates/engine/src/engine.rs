@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use fencepost_bucket::{Store, Urgency};
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
-    Bulk, Changes, Commit, Have, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal, Result, Share,
-    VolumeName, Write,
+    Attributes, Bulk, Changes, Commit, Have, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal,
+    Result, Share, VolumeName, Write,
 };
 use fencepost_history::History;
 use fencepost_service::{
@@ -153,6 +153,15 @@ impl Service for Engine {
         limit: usize,
     ) -> Result<Vec<Arc<Commit>>> {
         in_time(self.edge.commits(volume, after, limit)).await
+    }
+
+    async fn attributes(
+        &self,
+        volume: &VolumeName,
+        after: Lsn,
+        upto: Lsn,
+    ) -> Result<Vec<(Head, Attributes)>> {
+        in_time(self.edge.attributes(volume, after, upto)).await
     }
 
     async fn bulk_writes(

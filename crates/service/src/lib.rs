@@ -14,8 +14,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use fencepost_core::{
-    Base, Bulk, Changes, Commit, Cursor, Have, Head, Lsn, Page, PageNo, PageSet, Proposal, Result,
-    Timestamp, VolumeName, Write,
+    Attributes, Base, Bulk, Changes, Commit, Cursor, Have, Head, Lsn, Page, PageNo, PageSet,
+    Proposal, Result, Timestamp, VolumeName, Write,
 };
 use futures::stream::BoxStream;
 
@@ -67,6 +67,17 @@ pub trait Service: Send + Sync {
         after: Lsn,
         limit: usize,
     ) -> Result<Vec<Arc<Commit>>>;
+
+    /// The first commits from after `after` up to the later `upto`, without their writes.
+    async fn attributes(
+        &self,
+        volume: &VolumeName,
+        after: Lsn,
+        upto: Lsn,
+    ) -> Result<Vec<(Head, Attributes)>> {
+        let commits = self.commits(volume, after, upto.since(after) as usize).await?;
+        Ok(commits.iter().map(|commit| (commit.head, commit.attributes.clone())).collect())
+    }
 
     /// The uploaded writes of a large commit that fall on `pages`, ascending. `lsn` is its LSN.
     async fn bulk_writes(

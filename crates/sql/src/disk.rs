@@ -145,14 +145,17 @@ impl Disk {
         self.schema = None;
     }
 
-    /// Drops the draft if it holds only what SQLite writes to any empty file that it has locked.
-    /// Says whether there is no draft now. SQLite must then look afresh, and may hold no lock.
-    pub fn drop_blank_draft(&mut self) -> bool {
-        let is_blank = self.draft.get(0).is_some_and(|first| header::is_blank(first));
-        if is_blank && self.draft.page_count(0) == 1 {
-            (self.draft, self.is_stale) = (Draft::default(), true);
-        }
-        self.draft.is_empty()
+    /// Whether the draft holds no more than SQLite writes to any empty file that it locks or vacuums.
+    pub fn is_draft_blank(&self) -> bool {
+        let is_blank = self.draft.get(0).is_some_and(|first| header::holds_nothing(first));
+        self.draft.is_empty() || (is_blank && self.draft.page_count(0) == 1)
+    }
+
+    /// Says whether there was one. SQLite must then look afresh, and may hold no lock.
+    pub fn drop_draft(&mut self) -> bool {
+        let had_one = !std::mem::take(&mut self.draft).is_empty();
+        self.is_stale |= had_one;
+        had_one
     }
 
     /// Takes the draft. The caller must then say what state it [`made`](Self::made).

@@ -41,6 +41,16 @@ impl Failure {
         Self { error: Error::Identical { head: lsn, lsn }, code: "ALREADY_SAVED".into(), message }
     }
 
+    /// An earlier sending of the transaction with this id may be among commits that are out of reach.
+    pub(crate) fn forgotten(id: CommitId) -> Self {
+        let message = format!(
+            "the ids from the time of this transaction's first sending are forgotten, so it may have \
+             been saved then; this sending was not. Look for its rows, or for the transaction {id} \
+             in `fencepost log`. If it is new, send it with fencepost_id(ID, 0)"
+        );
+        Self { message, ..Self::unknown(id) }
+    }
+
     /// The request made this commit, but its results cannot be had. To a client that gave no id,
     /// every code but `OUTCOME_UNKNOWN` means that nothing was saved.
     pub fn results_lost(commit: &Commit) -> Self {

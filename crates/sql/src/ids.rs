@@ -10,17 +10,18 @@ use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fencepost_core::{Commit, CommitId, Error, Have, Head, Lsn, Result, VolumeName};
+use fencepost_core::{Commit, CommitId, Error, Have, Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_service::Transaction;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
-use crate::limits::{ID_COMMITS_KEPT, ID_TIME_KEPT, node_bytes_max};
+use crate::limits::{ANSWER_TIME_MAX, ID_COMMITS_KEPT, ID_TIME_KEPT, node_bytes_max};
 use crate::source::Remote;
 use crate::sqlite::memory::Charge;
-use window::{MICROS_KEPT, Seen};
+use window::{MICROS_KEPT, Seen, Window};
 
 /// A standby looks at a volume's last commits each time that it has taken this many.
 const STANDBY_COMMITS: u64 = 256;
@@ -35,11 +36,27 @@ pub struct Ids {
     bytes: Arc<AtomicUsize>,
 }
 
+/// What a transaction has passed to `fencepost_id`.
+pub struct Sending {
+    pub id: CommitId,
+    /// How long ago it was first sent, if it says.
+    pub age: Option<Duration>,
+}
+
+impl Sending {
+    /// For a transaction that has been looked for already, so that only new commits matter.
+    pub fn checked(id: CommitId) -> Self {
+        Self { id, age: Some(Duration::ZERO) }
+    }
+}
+
 /// The commit that has an id.
 pub enum Found {
     Durable(Lsn),
     /// It is on its way to the store, and may yet be lost.
     Provisional(Lsn),
+    /// It may be one whose id is forgotten.
+    Unknown,
 }
 
 /// Stands for an id, in less memory.
@@ -48,6 +65,7 @@ type Key = [u64; 2];
 struct Entry {
     key: Key,
     lsn: Lsn,
+    time: Timestamp,
     /// The index's `clock` at its commit.
     clock: u64,
 }
@@ -58,6 +76,10 @@ struct Index {
     through: Head,
     /// The sum of the [gaps](window::gap) between the commits that it has taken.
     clock: u64,
+    /// It has the ids of all commits that were made after this.
+    forgotten: Option<Timestamp>,
+    /// The last commit that retention deleted before the index could take it.
+    expired: Option<Head>,
     /// The head at a standby's last look.
     looked_at: Lsn,
     /// Oldest first.
@@ -113,23 +135,33 @@ impl Ids {
         });
     }
 
+    /// Whether a look at `head` would first have to read much of the history.
+    pub fn is_cold(&self, volume: &VolumeName, head: Lsn) -> bool {
+        let index = self.index(volume);
+        let through = index.try_lock().map(|index| index.through.lsn);
+        through.is_ok_and(|through| through == Lsn::EMPTY && head.0 > STANDBY_COMMITS)
+    }
+
     /// Looks among the commits that `turn` sees.
     pub async fn find(
         &self,
         remote: &Remote,
         turn: &dyn Transaction,
-        id: &CommitId,
+        Sending { id, age }: &Sending,
     ) -> Result<Option<Found>> {
         let mut index = self.index(&remote.volume).lock_owned().await;
         let since = turn.commits_since(Have { state: index.through, behind_max: u64::MAX }).await?;
         index = cover(index, remote, since.from).await?;
         let count = since.commits.partition_point(|commit| commit.lsn() <= since.durable);
         let (durable, provisional) = since.commits.split_at(count);
-        index.extend(durable.iter().map(|commit| Seen::of(commit)));
+        index.extend(durable.iter().map(|commit| Seen::of(commit.head, &commit.attributes)));
         let saved = index.lsns.get(&key(id.as_str())).filter(|lsn| **lsn <= since.durable);
         let has_it = |commit: &&Arc<Commit>| commit.attributes.transaction() == Some(id.as_str());
         let coming = || provisional.iter().find(has_it).map(|commit| commit.lsn());
-        Ok(saved.copied().map(Found::Durable).or_else(|| coming().map(Found::Provisional)))
+        let found = saved.copied().map(Found::Durable).or_else(|| coming().map(Found::Provisional));
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now = Timestamp(now.as_micros() as u64);
+        Ok(found.or_else(|| (!index.reaches(*age, now)).then_some(Found::Unknown)))
     }
 
     /// Looks among the commits up to a durable state, and perhaps later ones.
@@ -173,10 +205,31 @@ impl Index {
         // A bucket that is put back from a copy has another history.
         if self.through.lsn != Lsn::EMPTY && !remote.has_saved(self.through).await? {
             (self.through, self.entries, self.lsns) = Default::default();
+            (self.forgotten, self.expired) = (None, None);
         }
-        let seen = window::read(remote, self.through.lsn, state).await?;
+        let Window { seen, expired } = window::read(remote, self.through.lsn, state).await?;
+        if let Some(last) = expired {
+            (self.through, self.expired) = (last, expired);
+            self.forgotten = Some(last.time);
+        }
         self.extend(seen);
         Ok(())
+    }
+
+    /// Whether it would have the id of a transaction that was first sent `age` before `now`. One that
+    /// gives no age may be as old as ids are promised to last.
+    fn reaches(&self, age: Option<Duration>, now: Timestamp) -> bool {
+        let now = now.max(self.through.time);
+        let since = |time: Timestamp| Duration::from_micros(now.0.saturating_sub(time.0));
+        match age {
+            Some(Duration::ZERO) => true,
+            // The request has been on its way since its client worked the age out.
+            Some(age) => self.forgotten.is_none_or(|time| since(time) > age + ANSWER_TIME_MAX),
+            None => self.expired.is_none_or(|last| {
+                since(last.time) >= ID_TIME_KEPT
+                    || self.through.lsn.since(last.lsn) >= ID_COMMITS_KEPT
+            }),
+        }
     }
 
     /// Adds the ids of later commits, and drops those that are then too old.
@@ -184,12 +237,16 @@ impl Index {
         // A turn's durable state may be behind what another look has brought.
         let known = self.through.lsn;
         for Seen { head, key } in commits.into_iter().filter(|seen| seen.head.lsn > known) {
+            if head.lsn > self.through.lsn.next() {
+                self.forgotten = Some(head.time);
+            }
             self.clock += window::gap(&self.through, &head);
             self.through = head;
             let is_old = |old: &mut Entry| {
                 head.lsn.since(old.lsn) >= ID_COMMITS_KEPT || self.clock - old.clock >= MICROS_KEPT
             };
             while let Some(old) = self.entries.pop_front_if(is_old) {
+                self.forgotten = self.forgotten.max(Some(old.time));
                 // A node that had forgotten the id may have saved it a second time.
                 if self.lsns.get(&old.key) == Some(&old.lsn) {
                     self.lsns.remove(&old.key);
@@ -197,7 +254,12 @@ impl Index {
             }
             if let Some(key) = key {
                 self.lsns.insert(key, head.lsn);
-                self.entries.push_back(Entry { key, lsn: head.lsn, clock: self.clock });
+                self.entries.push_back(Entry {
+                    key,
+                    lsn: head.lsn,
+                    time: head.time,
+                    clock: self.clock,
+                });
             }
         }
         let bytes = self.entries.capacity() * size_of::<Entry>()
@@ -224,8 +286,6 @@ fn key(id: &str) -> Key {
 #[cfg(test)]
 mod tests {
     use std::ops::RangeInclusive;
-
-    use fencepost_core::Timestamp;
 
     use super::*;
 
@@ -255,6 +315,36 @@ mod tests {
         let index = &mut Index::default();
         save(index, "a", 1..=1, 100);
         assert!(save(index, "b", 2..=36_000, 100).is_some(), "a resend would apply again");
+    }
+
+    #[test]
+    fn a_resend_that_gives_its_age_is_never_taken_for_new() {
+        let reaches =
+            |index: &Index, age| index.reaches(Some(Duration::from_secs(age)), index.through.time);
+        let index = &mut Index::default();
+        save(index, "a", 1..=1, 100);
+        save(index, "b", 2..=6000, 100);
+        assert!(reaches(index, 1 << 40));
+        assert_eq!(save(index, "b", 6001..=6001, 100), None);
+        assert!(!reaches(index, 600) && reaches(index, 590));
+
+        // As on a node that has read only the last commits.
+        let index = &mut Index::default();
+        save(index, "b", 5000..=6000, 100);
+        assert!(!reaches(index, 101) && reaches(index, 90));
+    }
+
+    #[test]
+    fn what_retention_has_deleted_is_in_doubt_for_as_long_as_ids_last() {
+        let index = &mut Index::default();
+        save(index, "a", 1..=1, 0);
+        index.expired = Some(index.through);
+        assert!(!index.reaches(None, Timestamp(MICROS_KEPT - 1)));
+        assert!(index.reaches(None, Timestamp(MICROS_KEPT)));
+        save(index, "b", 2..=100_000, 0);
+        assert!(!index.reaches(None, Timestamp(0)));
+        save(index, "b", 100_001..=100_001, 0);
+        assert!(index.reaches(None, Timestamp(0)));
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub const STORED_BYTES_MAX: usize = 1 << 20;
 pub const BODY_BYTES_MAX: usize = 16 << 20;
 /// One statement, text, blob or row.
 pub const VALUE_BYTES_MAX: usize = 8 << 20;
+/// A query's instructions times its longest value, as one row's work cannot be interrupted.
+pub const ROW_WORK_MAX: usize = 1 << 33;
 /// A pattern of LIKE or GLOB. A match cannot be interrupted, and costs this times the text's length.
 pub const PATTERN_BYTES_MAX: usize = 500;
 /// The pages that one request may change: 64 MiB.

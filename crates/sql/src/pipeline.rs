@@ -10,6 +10,7 @@ use fencepost_core::Error;
 
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
+use crate::ids::Sending;
 use crate::limits::{STORED_BYTES_MAX, answer_bytes_max};
 use crate::session::Session;
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
@@ -36,6 +37,7 @@ impl Pipeline<'_> {
         let connection = &mut self.session.connection;
         connection.foreign_keys(Some(self.stream.settings.foreign_keys));
         connection.set_last_insert_rowid(self.stream.settings.last_insert_rowid);
+        connection.set_total_changes(self.stream.settings.total_changes);
         if self.stream.expired.is_some() {
             connection.begin()?;
         }
@@ -55,6 +57,7 @@ impl Pipeline<'_> {
         let had_expired = self.stream.expired.take().is_some();
         self.stream.settings.foreign_keys = self.session.connection.foreign_keys(None);
         self.stream.settings.last_insert_rowid = self.session.connection.last_insert_rowid();
+        self.stream.settings.total_changes = self.session.connection.total_changes();
         self.stream.settings.defers_keys =
             self.session.connection.is_autocommit() && self.session.connection.tidy()?;
         self.stream.durable = self.session.durable;
@@ -227,15 +230,17 @@ impl Pipeline<'_> {
 
     /// The first statement of the text, unless there is none, and the text after it.
     fn prepare<'s>(&mut self, sql: &'s str) -> Result<(Option<Statement>, &'s str), Stop> {
-        let Some(rest) = after_read_only_begin(sql) else {
+        let text = sql.strip_suffix('\0').unwrap_or(sql);
+        let Some(rest) = after_read_only_begin(text) else {
             return self.session.connection.prepare(sql);
         };
         let (mut begin, _) = self.session.connection.prepare("BEGIN")?;
         begin.iter_mut().for_each(|begin| begin.begins_read_only = true);
-        Ok((begin, rest))
+        Ok((begin, &sql[text.len() - rest.len()..]))
     }
 
     fn prepare_one(&mut self, sql: &str) -> Result<Statement, Stop> {
+        check_text(sql)?;
         let (statement, rest) = self.prepare(sql)?;
         let Some(statement) = statement else {
             return Err(Stop::statement("SQL_NO_STATEMENT", "the SQL has no statement"));
@@ -250,7 +255,10 @@ impl Pipeline<'_> {
         }
     }
 
-    fn sequence(&mut self, mut sql: &str) -> Result<(), Stop> {
+    fn sequence(&mut self, sql: &str) -> Result<(), Stop> {
+        check_text(sql)?;
+        let ended = format!("{sql}\0");
+        let mut sql = ended.as_str();
         loop {
             let before = self.before_statement()?;
             let outcome = self.run_first(sql);
@@ -333,7 +341,7 @@ impl Pipeline<'_> {
         if let Some(id) =
             self.session.connection.naming().undone_id().filter(|_| statement.writes())
         {
-            self.session.take_id(id)?;
+            self.session.take_id(Sending::checked(id))?;
         }
         if statement.traits.checks_integrity {
             self.session.connection.refresh_full_text()?;
@@ -383,6 +391,12 @@ impl Pipeline<'_> {
         };
         self.count(ITEM_BYTES + bytes).map(|()| value)
     }
+}
+
+/// SQLite would take a NUL for the end.
+fn check_text(sql: &str) -> Result<(), Stop> {
+    let refusal = || Stop::statement("SQL_PARSE_ERROR", "the SQL has a NUL character");
+    if sql.contains('\0') { Err(refusal()) } else { Ok(()) }
 }
 
 /// Whether a request has run statements, and its client is to be told of no error.

@@ -25,7 +25,7 @@ use crate::source::{Remote, Source};
 use crate::sqlite::memory::{self, AnswerCharge, Overdraft};
 use crate::sqlite::out_of_memory;
 use crate::streams::{Baton, Share, Stream, Streams};
-use crate::volumes::{Volume, Volumes};
+use crate::volumes::{ByRights, Volume, Volumes};
 use crate::words::{run_no_query, run_statements, will_write_with};
 use rehearsal::REHEARSALS_MAX;
 pub use rehearsal::Stage;
@@ -84,12 +84,16 @@ impl Reply {
 pub struct Runner {
     service: Arc<dyn Service>,
     writer_threads: Threads,
-    reader_threads: Threads,
+    readers: ByRights<Readers>,
     rehearsal_threads: Threads,
-    readers: Semaphore,
     volumes: Volumes,
     ids: Ids,
     streams: Streams,
+}
+
+struct Readers {
+    places: Semaphore,
+    threads: Threads,
 }
 
 /// A runtime of which only the pool of blocking threads is used.
@@ -141,9 +145,11 @@ impl Runner {
         Self {
             service,
             writer_threads: Threads::new("sql-writer", || {}),
-            reader_threads: Threads::new("sql-reader", give_way),
+            readers: ByRights::new(|| Readers {
+                places: Semaphore::new(READERS_MAX),
+                threads: Threads::new("sql-reader", give_way),
+            }),
             rehearsal_threads: Threads::new("sql-rehearsal", give_way),
-            readers: Semaphore::new(READERS_MAX),
             volumes: Volumes::start(),
             ids: Ids::start(),
             streams: Streams::default(),
@@ -268,15 +274,17 @@ impl Runner {
         let (mut permit, mut _until_answered) = (None, None);
         let is_in_turn = attempt.open.as_mut().and_then(Session::turn_ends_at).is_some();
         let Request { may_write, requests, .. } = &*attempt.request;
+        let readers = self.readers.of(may_write.is_ok());
         if !is_in_turn && may_write.is_ok() && run_no_query(requests) {
             permit = Some(attempt.volume.framers.clone().acquire_owned().await);
         } else if !is_in_turn {
-            permit = Some(attempt.volume.readers.clone().acquire_owned().await);
-            _until_answered = Some(self.readers.acquire().await);
+            permit =
+                Some(attempt.volume.readers.of(may_write.is_ok()).clone().acquire_owned().await);
+            _until_answered = Some(readers.places.acquire().await);
         }
         let snapshot = if has_source { None } else { Some(attempt.remote.snapshot().await?) };
         let writes = is_in_turn || attempt.request.will_write;
-        let threads = if writes { &self.writer_threads } else { &self.reader_threads };
+        let threads = if writes { &self.writer_threads } else { &readers.threads };
         let run = threads.handle().spawn_blocking(move || (attempt.run(snapshot), permit).0);
         run.await.map_err(|why| Error::Unavailable(why.to_string()))?
     }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::disk::{Changed, Disk, Holds};
 use crate::failure::{Failure, Stop};
-use crate::ids::Found;
+use crate::ids::{Found, Sending};
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::source::{Remote, Source, Turn};
@@ -221,7 +221,7 @@ impl Session {
         self.show(turn)?;
         // States with one checksum have the same pages, but their commits may have other ids.
         let id = self.connection.naming().id.borrow().clone();
-        id.map_or(Ok(()), |id| self.refuse_if_saved(&id))
+        id.map_or(Ok(()), |id| self.refuse_if_saved(&Sending::checked(id)))
     }
 
     pub fn lost(&mut self) -> Failure {
@@ -271,7 +271,7 @@ impl Session {
         match self.note.take() {
             Some(Note::Loose(text) | Note::Committed(text)) if commits => return Ok(text),
             Some(Note::Loose(text)) if !self.connection.is_autocommit() => {
-                self.connection.naming().note.borrow_mut().get_or_insert(text.into());
+                self.connection.naming().inherit_note(&text.into());
             }
             // libSQL's clients close streams unasked, so it cannot wait for a later request.
             Some(Note::Loose(_)) if self.turn_ends_at().is_none() => {
@@ -284,41 +284,49 @@ impl Session {
 
     /// Must come after each statement has run, also if it failed. Gives the id that the
     /// statement passed to `fencepost_id`.
-    pub fn asked_id(&mut self) -> Result<Option<CommitId>, Failure> {
+    pub fn asked_id(&mut self) -> Result<Option<Sending>, Failure> {
         let is_autocommit = self.connection.is_autocommit();
         if is_autocommit && let Some(id) = self.connection.naming().id.take() {
             self.committed_id = Some(id);
         }
-        let Some(id) = self.connection.naming().asked.take().transpose()? else { return Ok(None) };
+        let Some(sent) = self.connection.naming().asked.take().transpose()? else {
+            return Ok(None);
+        };
         if is_autocommit || self.is_read_only {
             return Err(Failure::misnamed(
                 "needs a transaction that may write, so BEGIN one first",
             ));
         }
         let open_id = self.connection.naming().id.borrow().clone();
-        if self.committed_id.is_some() || open_id.is_some_and(|open_id| open_id != id) {
+        if self.committed_id.is_some() || open_id.is_some_and(|open_id| open_id != sent.id) {
             return Err(Failure::named_twice());
         }
-        Ok(Some(id))
+        Ok(Some(sent))
     }
 
     /// Gives the open transaction an id, unless one with that id has been saved. It needs a turn.
-    pub fn take_id(&mut self, id: CommitId) -> Result<(), Failure> {
-        self.refuse_if_saved(&id)?;
+    pub fn take_id(&mut self, sending: Sending) -> Result<(), Failure> {
+        self.refuse_if_saved(&sending)?;
         // From now on the transaction counts as writing, and so stays on the state just searched.
-        self.connection.naming().id.replace(Some(id));
+        self.connection.naming().id.replace(Some(sending.id));
         Ok(())
     }
 
-    fn refuse_if_saved(&mut self, id: &CommitId) -> Result<(), Failure> {
+    fn refuse_if_saved(&mut self, sending: &Sending) -> Result<(), Failure> {
         let disk = self.connection.disk();
+        if disk.gives_way && self.remote.ids.is_cold(&self.remote.volume, self.durable) {
+            return Err(Failure::cold());
+        }
         let turn = disk.source.as_mut().and_then(|source| source.turn.take());
         let turn = turn.expect("an id is looked for in a turn");
-        match disk.wait(async |remote| remote.ids.find(remote, &*turn.transaction, id).await)? {
+        match disk
+            .wait(async |remote| remote.ids.find(remote, &*turn.transaction, sending).await)?
+        {
             None => {
                 disk.source.as_mut().expect("it had the turn").turn = Some(turn);
                 Ok(())
             }
+            Some(Found::Unknown) => Err(Failure::forgotten(sending.id.clone())),
             Some(Found::Durable(lsn)) => Err(Failure::already_saved(lsn)),
             Some(Found::Provisional(lsn)) => {
                 disk.wait(async |_| turn.transaction.confirm(PageSet::all(), None).await)?;
@@ -327,16 +335,23 @@ impl Session {
         }
     }
 
-    /// Only a change makes a volume, or brings a deleted one back. A lock or an id does not.
-    fn leave_missing_if_unwritten(&mut self) -> Result<(), Failure> {
-        let is_open = !self.connection.is_autocommit();
+    /// Only a change makes a volume, or brings a deleted one back. A lock or an id does not. Says
+    /// whether the request is to commit its draft.
+    fn leave_missing_if_unwritten(&mut self) -> Result<bool, Failure> {
         let disk = self.connection.disk();
         let is_missing = |source: &Source| source.turn.is_some() && !source.head.exists();
-        if !is_open && disk.source.as_ref().is_some_and(is_missing) && disk.drop_blank_draft() {
-            self.committed_id = None;
+        if !disk.source.as_ref().is_some_and(is_missing) || !disk.is_draft_blank() {
+            return Ok(true);
+        }
+        self.committed_id = None;
+        // An open transaction rests on the draft. One that writes keeps its turn, and so can keep that.
+        if self.connection.is_locked() {
+            return Ok(!self.connection.is_writing());
+        }
+        if self.connection.disk().drop_draft() {
             self.connection.look_afresh()?;
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Ends a request. All that it has committed becomes one proposal.
@@ -346,9 +361,10 @@ impl Session {
             (self.transcript, self.gave_way) = (None, None);
         }
         self.give_way_if_only_begun()?;
-        self.leave_missing_if_unwritten()?;
+        let commits_draft = self.leave_missing_if_unwritten()?;
         let (is_locked, is_writing) = (self.connection.is_locked(), self.connection.is_writing());
-        let (changed, name) = (self.connection.disk().take_changes()?, self.committed_id.take());
+        let changed = if commits_draft { self.connection.disk().take_changes()? } else { None };
+        let name = self.committed_id.take();
         let note = self.take_note(changed.is_some() || name.is_some())?;
         let disk = self.connection.disk();
         let Some(Source { mut head, turn }) = disk.source.take() else {

@@ -52,6 +52,12 @@ impl Default for Baton {
 }
 
 impl Baton {
+    /// The rows that its stream has changed. A sealed baton has this last, as older ones lack it.
+    pub fn total_changes(&mut self) -> &mut i64 {
+        let (Self::Free(settings) | Self::Held { settings, .. }) = self;
+        &mut settings.total_changes
+    }
+
     /// The id under which any request with this baton commits, if its stream is held.
     pub fn commit_id(&self) -> Option<CommitId> {
         let Self::Held { number, .. } = self else { return None };
@@ -85,20 +91,28 @@ pub struct Settings {
     /// Whether `defer_foreign_keys` is on for a transaction that has yet to begin.
     pub(crate) defers_keys: bool,
     pub(crate) last_insert_rowid: i64,
+    /// It is not serialized with the rest. See [`Baton::total_changes`].
+    pub(crate) total_changes: i64,
 }
 
 impl Settings {
-    const AT_FIRST: Self = Self { foreign_keys: true, defers_keys: false, last_insert_rowid: 0 };
+    const AT_FIRST: Self =
+        Self { foreign_keys: true, defers_keys: false, last_insert_rowid: 0, total_changes: 0 };
 }
 
 impl From<(u8, i64)> for Settings {
     fn from((flags, last_insert_rowid): (u8, i64)) -> Self {
-        Self { foreign_keys: flags & 1 != 0, defers_keys: flags & 2 != 0, last_insert_rowid }
+        Self {
+            foreign_keys: flags & 1 != 0,
+            defers_keys: flags & 2 != 0,
+            last_insert_rowid,
+            total_changes: 0,
+        }
     }
 }
 
 impl From<Settings> for (u8, i64) {
-    fn from(Settings { foreign_keys, defers_keys, last_insert_rowid }: Settings) -> Self {
+    fn from(Settings { foreign_keys, defers_keys, last_insert_rowid, .. }: Settings) -> Self {
         (u8::from(foreign_keys) | u8::from(defers_keys) << 1, last_insert_rowid)
     }
 }
@@ -202,7 +216,10 @@ impl Streams {
             None if !request.may_commit() || self.unused.lock().contains(&number) => {
                 return Err(Failure::expired());
             }
-            None => return Err(self.runs.verdict(number, remote, deadline).await),
+            None => {
+                let is_open = matches!(request.baton, Baton::Held { is_open: true, .. });
+                return Err(self.runs.verdict(number, is_open, remote, deadline).await);
+            }
         };
         let has_saved = |state| timeout_at(deadline, remote.has_saved(state));
         let expired = match provisional {

@@ -22,8 +22,21 @@ const SWEEP_GAP: Duration = Duration::from_secs(15);
 
 pub struct Volumes(Arc<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>);
 
+/// One for tokens that only read and one for the others, so that the first keep no till waiting.
+pub struct ByRights<T>([T; 2]);
+
+impl<T> ByRights<T> {
+    pub fn new(make: impl Fn() -> T) -> Self {
+        Self([make(), make()])
+    }
+
+    pub fn of(&self, may_write: bool) -> &T {
+        &self.0[usize::from(may_write)]
+    }
+}
+
 pub struct Volume {
-    pub readers: Arc<Semaphore>,
+    pub readers: ByRights<Arc<Semaphore>>,
     /// For writers' requests that [read no rows](crate::words::run_no_query), which reports must not
     /// keep waiting.
     pub framers: Arc<Semaphore>,
@@ -49,7 +62,7 @@ impl Volumes {
 
     pub fn get(&self, name: &VolumeName) -> Arc<Volume> {
         let new = || Volume {
-            readers: Semaphore::new(READERS_MAX).into(),
+            readers: ByRights::new(|| Semaphore::new(READERS_MAX).into()),
             framers: Semaphore::new(READERS_MAX).into(),
             desk: Desk::default(),
             stage: Stage::default(),

@@ -1,7 +1,7 @@
 """A guard holds however a statement is written or sent, and only what runs has an effect."""
 
 import pytest
-from hrana import SELL, TEA, SqlError, Stream
+from hrana import SELL, SHOP, TEA, SqlError, Stream
 
 ORPHAN = "INSERT INTO sales VALUES ('jam')"
 DEFER = "PRAGMA defer_foreign_keys = ON"
@@ -70,6 +70,42 @@ def test_a_transaction_that_changes_nothing_leaves_a_shop_deleted(cluster, volum
         assert till.lsn == 2
     till.run("PRAGMA user_version = 3")
     assert (till.lsn, till.one("PRAGMA integrity_check")) == (3, "ok")
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        ["VACUUM", "VACUUM; VACUUM"],
+        ["BEGIN IMMEDIATE; COMMIT; BEGIN", "SELECT * FROM sqlite_schema", "COMMIT"],
+        ["BEGIN IMMEDIATE; COMMIT; BEGIN IMMEDIATE", "CREATE TABLE t(a)", "ROLLBACK"],
+    ],
+)
+def test_other_work_that_changes_nothing_leaves_a_shop_deleted(cluster, volume, till, requests):
+    cluster.run("delete", volume)
+    for sql in requests:
+        till.script(sql)
+    assert till.lsn == 2
+    for sql in "BEGIN IMMEDIATE; COMMIT; BEGIN IMMEDIATE", SHOP, "COMMIT":
+        till.script(sql)
+    assert (till.lsn, till.one("PRAGMA integrity_check"), till.one(TEA)) == (3, "ok", 10)
+
+
+def test_total_changes_counts_a_streams_own_on_any_node(cluster, till, stream):
+    other, total = stream(), "SELECT total_changes()"
+    assert other.run(SELL, SELL, total)[2] == [(2,)]
+    till.node = cluster.urls[1]
+    till.run("BEGIN", SELL)
+    assert till.run("COMMIT", total)[1] == [(2,)]
+    assert (till.one(total), stream().one(total)) == (2, 0)
+
+
+def test_a_long_script_takes_time_in_proportion(till):
+    till.script(f"SELECT 1; /* {'x' * 500} */" * 15_000 + f"{SELL}; BEGIN READONLY")
+    with pytest.raises(SqlError, match="SQLITE_READONLY"):
+        till.run(SELL)
+    with pytest.raises(SqlError, match="NUL"):
+        till.script(f"COMMIT; {SELL}\0")
+    assert till.one(TEA) == 9
 
 
 def test_a_baton_sent_to_another_volume_leaves_its_transaction_open(cluster, volume, till):

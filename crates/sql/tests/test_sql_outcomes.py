@@ -87,6 +87,12 @@ def test_a_rollback_to_a_savepoint_brings_back_the_note_before_it(cluster, volum
     assert "tea" in log and "rice" not in log
 
 
+def test_a_note_from_before_begin_outlasts_a_rollback_to_a_savepoint(cluster, volume, till):
+    till.run("SELECT fencepost_note('tea')", "BEGIN", "SAVEPOINT s", RICE)
+    till.run("ROLLBACK TO s", SELL, "COMMIT")
+    assert "tea" in cluster.run("log", volume)
+
+
 @pytest.mark.parametrize("node", [0, 1])
 def test_a_commit_that_is_sent_twice_is_not_called_unsaved(cluster, till, node):
     till.run("BEGIN", SELL)

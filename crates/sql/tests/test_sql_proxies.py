@@ -2,10 +2,11 @@
 
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 
 import pytest
-from hrana import SELL, SHOP, TEA, Stream
+from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream, sequencer
 
 
 class Sidecar(ExitStack):
@@ -57,3 +58,44 @@ def test_a_proxys_error_does_not_make_a_passed_sale_run_again(start_cluster, str
         assert sidecar.replaced
         sidecar.status = None
         assert till.one(TEA) == 9
+
+
+@pytest.fixture
+def cut_off(start_cluster, stream):
+    """Runs statements on the last node, which the others then cannot dial. Gives the cluster,
+    that stream, and one with its baton on the node that is neither holder nor sequencer."""
+
+    def start(*statements):
+        cluster = start_cluster(nodes=2)
+        Stream(cluster.urls[0], "elsewhere").script(SHOP)
+        other = 1 - cluster.nodes.index(sequencer(cluster))
+        with Sidecar(cluster) as sidecar:
+            cluster.add_node("--advertise", sidecar.address)
+            till, twin = stream(2, cluster).script(SHOP), stream(other, cluster)
+            till.run(*statements)
+        twin.baton = till.baton
+        return cluster, till, twin
+
+    return start
+
+
+def test_a_commit_is_not_called_unsaved_while_it_runs_out_of_reach(cut_off):
+    _, till, twin = cut_off(TEA, "BEGIN", SELL)
+    last = f"{COUNT_TO.format(10**15)} SELECT count(*) FROM n", "COMMIT"
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(till.run, *last)
+        second = pool.submit(twin.run, *last)
+        # The first keeps its turn for 5 s, and a refusal would hold only until the next sequencer.
+        assert not wait([second], timeout=1).done
+    assert second.exception().code == "STREAM_EXPIRED"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal ends with its sequencer")
+def test_a_commit_that_was_called_unsaved_is_not_saved_under_the_next_sequencer(cut_off):
+    cluster, late, twin = cut_off("BEGIN", TEA)
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        twin.run(SELL, "COMMIT")
+    sequencer(cluster).stop()
+    with suppress(SqlError):
+        late.run(SELL, "COMMIT")
+    assert twin.one(TEA) == 10

@@ -108,11 +108,31 @@ def test_large_answers_wait_for_clients_that_are_late_to_read(small):
             assert len(result["response"]["result"]["rows"]) == 70
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="SQLite cannot end a row of comparisons"
-)
+def test_a_row_of_many_operations_takes_only_short_values(till):
+    row = ", ".join(f"{n}" + " + (x = x COLLATE NOCASE)" * 20 for n in range(500))
+    query = "WITH v(x) AS MATERIALIZED (SELECT printf('%.{}c', 'a')) SELECT {} FROM v"
+    with pytest.raises(SqlError, match=r"SQLITE_TOOBIG.* so many operations"):
+        till.run(f"WITH v(x) AS MATERIALIZED (SELECT hex(zeroblob(2000000))) SELECT {row} FROM v")
+    assert till.run(query.format(100, row)) == [[tuple(range(20, 520))]]
+    listed = ", ".join(map(str, range(50_000)))
+    assert till.one(query.format(8_000_000, f"length(x) IN ({listed}, 8000000)")) == 1
+
+
+def test_reports_of_a_token_that_only_reads_leave_a_till_its_reads(connect):
+    till = connect("shop", True).script(SHOP)
+    endless = f"{COUNT_TO.format(10**15)} SELECT count(*) FROM n"
+    pool = ThreadPoolExecutor(12)
+    reports = [pool.submit(connect("shop", False).run, endless) for _ in range(12)]
+    wait(reports, timeout=0.5)
+    for statement in "BEGIN", TEA, SELL, "COMMIT":
+        till.run(statement)
+    assert not any(report.done() for report in reports)
+    pool.shutdown(wait=False)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="SQLite cannot end one long match")
 def test_a_volume_can_be_read_once_its_runaway_readers_are_answered(start_cluster):
-    # On one core, these comparisons go on for many minutes, whatever the machine.
+    # On one core, these matches go on for about a minute, whatever the machine.
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {max(cores)})
     try:
@@ -120,11 +140,8 @@ def test_a_volume_can_be_read_once_its_runaway_readers_are_answered(start_cluste
     finally:
         os.sched_setaffinity(0, cores)
     Stream(url, "shop").script(SHOP)
-    texts = "WITH v(x) AS MATERIALIZED (SELECT printf('%.4000000c', 'a'))"
-    row = ", ".join(f"{n}" + " + (x = x COLLATE NOCASE)" * 20 for n in range(500))
+    match = f"SELECT printf('%.8000000c', 'a') LIKE '%{'a' * 490}b'"
     with ThreadPoolExecutor(8) as pool:
-        wait(
-            [pool.submit(Stream(url, "shop").run, f"{texts} SELECT {row} FROM v") for _ in range(8)]
-        )
+        wait([pool.submit(Stream(url, "shop").run, match) for _ in range(8)])
     body = json.dumps({"requests": [{"type": "execute", "stmt": {"sql": TEA}}]})
     HTTP.open(f"{url}/v1/volumes/shop/v3/pipeline", body.encode(), timeout=2).close()

@@ -5,8 +5,8 @@
 use std::{ops::Range, sync::Arc};
 
 use fencepost_core::{
-    Bulk, Commit, Error, Head, Lsn, Page, PageNo, PageSet, Result, Timestamp, VolumeName, Write,
-    zero_page,
+    Attributes, Bulk, Commit, Error, Head, Lsn, Page, PageNo, PageSet, Result, Timestamp,
+    VolumeName, Write, zero_page,
 };
 use fencepost_history::{History, Priority, ShardHistory};
 use fencepost_sequencer::{Answer, Locate, Located, Question};
@@ -124,6 +124,27 @@ impl Edge {
         };
         let (older, newer) = self.locate(between(volume, after, upto), read).await?;
         Ok(older.unwrap_or(newer.commits))
+    }
+
+    /// As [`Self::archived_log`], without the writes.
+    pub async fn attributes(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        after: Lsn,
+        upto: Lsn,
+    ) -> Result<Vec<(Head, Attributes)>> {
+        let bare = |commits: Vec<Arc<Commit>>| {
+            Vec::from_iter(commits.iter().map(|it| (it.head, it.attributes.clone())))
+        };
+        if let Some(own) = self.replicas.get(volume).and_then(|it| it.between(after, upto)) {
+            return Ok(bare(own));
+        }
+        self.head_reaching(volume, upto).await?;
+        let read = |Segments { history, listed, volume, compacted }| async move {
+            history.attributes(&listed, &volume, after, upto.min(compacted)).await
+        };
+        let (older, newer) = self.locate(between(volume, after, upto), read).await?;
+        Ok(older.unwrap_or_else(|| bare(newer.commits)))
     }
 
     /// Some writes of the commit at `lsn`, which were uploaded.

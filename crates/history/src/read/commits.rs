@@ -2,7 +2,9 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use fencepost_core::{Changes, Commit, Error, Head, Lsn, Result, Timestamp, VolumeName, Write};
+use fencepost_core::{
+    Attributes, Changes, Commit, Error, Head, Lsn, Result, Timestamp, VolumeName, Write,
+};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -45,6 +47,20 @@ impl History {
         let commits = reader.unless_expired(shard, after, read).await?;
         self.read_log_ahead(shard, volume, &commits);
         Ok(commits)
+    }
+
+    /// The same commits' heads and attributes. It reads no pages that lie outside the log.
+    pub async fn attributes(
+        &self,
+        shard: &ShardHistory,
+        volume: &VolumeName,
+        after: Lsn,
+        upto: Lsn,
+    ) -> Result<Vec<(Head, Attributes)>> {
+        let reader = self.reader(volume, Priority::CatchUp);
+        let read = reader.logged(shard, after.next()..=upto);
+        let logged = reader.unless_expired(shard, after, read).await?;
+        Ok(logged.iter().map(|(_, it)| (it.commit.head, it.commit.attributes.clone())).collect())
     }
 
     /// The volume as of `at`.
@@ -112,11 +128,12 @@ impl History {
 }
 
 impl Reader<'_> {
-    async fn commits(
+    /// The first records of the log that meet `lsns`.
+    async fn logged(
         self,
         shard: &ShardHistory,
         lsns: RangeInclusive<Lsn>,
-    ) -> Result<Vec<Arc<Commit>>> {
+    ) -> Result<Vec<(&Segment, Logged)>> {
         let found = self.log_entries(shard, lsns.clone(), ANSWER_BYTES).await?;
         let (segments, entries): (Vec<_>, Vec<_>) = found.into_iter().unzip();
         let blocks = self.blocks::<LogBlock>(&entries).await?;
@@ -124,25 +141,34 @@ impl Reader<'_> {
             let wanted = block.0.iter().filter(|logged| lsns.contains(&logged.commit.lsn()));
             wanted.map(move |logged| (*segment, logged))
         });
-        let logged: Vec<_> = logged.collect();
-        let (mut reads, mut weight_bytes) = (Vec::with_capacity(logged.len()), 0);
+        let mut records = Vec::new();
         for (expected, (segment, logged)) in (lsns.start().0..=u64::MAX).zip(logged) {
             if logged.commit.lsn() != Lsn(expected) {
                 return Err(segment.id().damaged(format!("{} has no LSN {expected}", self.volume)));
             }
-            reads.push((segment, logged));
-            weight_bytes += logged.full_weight_bytes();
-            if weight_bytes >= ANSWER_BYTES {
-                break;
-            }
+            records.push((segment, logged.clone()));
         }
+        Ok(records)
+    }
+
+    async fn commits(
+        self,
+        shard: &ShardHistory,
+        lsns: RangeInclusive<Lsn>,
+    ) -> Result<Vec<Arc<Commit>>> {
+        let (mut reads, mut weight_bytes) = (self.logged(shard, lsns).await?, 0);
+        reads.retain(|(_, logged)| {
+            let fits = weight_bytes < ANSWER_BYTES;
+            weight_bytes += logged.full_weight_bytes();
+            fits
+        });
         // Whole pages lie outside the log, and each commit that has some may cost a round trip.
         let paged = reads.iter().filter(|(_, logged)| logged.paged.is_some());
         let paged: Vec<_> =
             paged.map(|(segment, logged)| self.with_writes(segment, logged)).collect();
         let mut paged = stream::iter(paged).buffered(PAGED_AT_ONCE);
         let mut commits = Vec::with_capacity(reads.len());
-        for (_, logged) in reads {
+        for (_, logged) in &reads {
             match logged.paged {
                 Some(_) => match paged.try_next().await {
                     // The newest segments are read last and merged away first, so a long read that

@@ -4,7 +4,7 @@
 //! age is the sum of the gaps between the later ones, and no gap counts for more than a little.
 
 use async_trait::async_trait;
-use fencepost_core::{Commit, Error, Head, Lsn, Result, Timestamp};
+use fencepost_core::{Attributes, Error, Head, Lsn, Result, Timestamp};
 use fencepost_service::At;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -16,7 +16,7 @@ pub const MICROS_KEPT: u64 = ID_TIME_KEPT.as_micros() as u64;
 const GAP_MICROS_MAX: u64 = ID_GAP_MAX.as_micros() as u64;
 /// This many runs of commits are read at once, each this long.
 const RUNS_AT_ONCE: usize = 8;
-const RUN_COMMITS: u64 = 2048;
+const RUN_COMMITS: u64 = 512;
 /// Each step back takes this many commits more than seem needed, which mostly saves another.
 const SPARE_COMMITS: u64 = 64;
 
@@ -28,8 +28,8 @@ pub struct Seen {
 }
 
 impl Seen {
-    pub fn of(commit: &Commit) -> Self {
-        Self { head: commit.head, key: commit.attributes.transaction().map(key) }
+    pub fn of(head: Head, attributes: &Attributes) -> Self {
+        Self { head, key: attributes.transaction().map(key) }
     }
 }
 
@@ -44,6 +44,8 @@ pub trait History: Sync {
     /// The last at or before a time.
     async fn at(&self, time: Timestamp) -> Result<Lsn>;
 
+    async fn head(&self, lsn: Lsn) -> Result<Head>;
+
     /// The first from after `after` up to `upto`, and at least one.
     async fn some(&self, after: Lsn, upto: Lsn) -> Result<Vec<Seen>>;
 }
@@ -54,21 +56,36 @@ impl History for Remote {
         Ok(self.service.head(&self.volume, At::Time(time)).await?.lsn)
     }
 
+    async fn head(&self, lsn: Lsn) -> Result<Head> {
+        self.service.head(&self.volume, At::Lsn(lsn)).await
+    }
+
     async fn some(&self, after: Lsn, upto: Lsn) -> Result<Vec<Seen>> {
-        Ok(self.commits(after, upto).await?.iter().map(|commit| Seen::of(commit)).collect())
+        let commits = self.service.attributes(&self.volume, after, upto).await?;
+        if commits.is_empty() {
+            return Err(Error::Diverged { volume: self.volume.clone(), lsn: upto });
+        }
+        Ok(commits.iter().map(|(head, attributes)| Seen::of(*head, attributes)).collect())
     }
 }
 
-/// The commits after `known` whose ids count in `state`, and perhaps a few more, oldest first.
-pub async fn read(history: &dyn History, known: Lsn, state: Head) -> Result<Vec<Seen>> {
+pub struct Window {
+    /// Oldest first.
+    pub seen: Vec<Seen>,
+    /// The last of its commits that retention has deleted.
+    pub expired: Option<Head>,
+}
+
+/// The commits after `known` whose ids count in `state`, and perhaps a few more.
+pub async fn read(history: &dyn History, known: Lsn, state: Head) -> Result<Window> {
     let mut floor = known.max(Lsn(state.lsn.0.saturating_sub(ID_COMMITS_KEPT)));
-    let mut seen = Vec::<Seen>::new();
+    let (mut seen, mut expired) = (Vec::<Seen>::new(), None);
     loop {
         let first = seen.first().map(|first| first.head);
         let (upto, time) = first.map_or((state.lsn, state.time), |it| (it.lsn.previous(), it.time));
         let age: u64 = seen.windows(2).map(|pair| gap(&pair[0].head, &pair[1].head)).sum();
         if upto <= floor || age >= MICROS_KEPT {
-            return Ok(seen);
+            return Ok(Window { seen, expired });
         }
         let lack = MICROS_KEPT - age;
         let earlier = async {
@@ -81,7 +98,10 @@ pub async fn read(history: &dyn History, known: Lsn, state: Head) -> Result<Vec<
             read_all(history, floor.max(Lsn(after.saturating_sub(SPARE_COMMITS))), upto).await
         };
         match earlier.await {
-            Err(Error::Expired { oldest }) if oldest > floor => floor = oldest,
+            Err(Error::Expired { oldest }) if oldest > floor => match history.head(oldest).await {
+                Err(Error::Expired { oldest: later }) if later > oldest => {}
+                head => (floor, expired) = (oldest, Some(head?)),
+            },
             earlier => drop(seen.splice(..0, earlier?)),
         }
     }
@@ -109,7 +129,7 @@ mod tests {
     struct Times(Vec<u64>, Lsn);
 
     impl Times {
-        fn head(&self, lsn: u64) -> Head {
+        fn state(&self, lsn: u64) -> Head {
             let time = Timestamp(self.0[lsn as usize - 1] * 1000);
             Head { lsn: Lsn(lsn), time, ..Head::default() }
         }
@@ -121,7 +141,7 @@ mod tests {
         /// The first LSN that is read.
         async fn start(&self) -> u64 {
             let last = self.0.len() as u64;
-            let seen = read(self, Lsn::EMPTY, self.head(last)).await.unwrap();
+            let seen = read(self, Lsn::EMPTY, self.state(last)).await.unwrap().seen;
             let first = seen[0].head.lsn.0;
             assert!(seen.iter().map(|seen| seen.head.lsn.0).eq(first..=last));
             first
@@ -134,9 +154,13 @@ mod tests {
             self.check(Lsn(self.0.partition_point(|at| at * 1000 <= time.0) as u64))
         }
 
+        async fn head(&self, lsn: Lsn) -> Result<Head> {
+            Ok(self.state(self.check(lsn)?.0))
+        }
+
         async fn some(&self, after: Lsn, upto: Lsn) -> Result<Vec<Seen>> {
             let lsns = (self.check(after)?.0 + 1..=upto.0).take(500);
-            Ok(lsns.map(|lsn| Seen { head: self.head(lsn), key: None }).collect())
+            Ok(lsns.map(|lsn| Seen { head: self.state(lsn), key: None }).collect())
         }
     }
 
@@ -153,6 +177,10 @@ mod tests {
     async fn a_quiet_volume_is_read_back_by_its_commits_as_far_as_they_are_kept() {
         let hourly = Vec::from_iter((1..=5000).map(|lsn| lsn * 3_600_000));
         assert!((2500..=2600).contains(&Times(hourly.clone(), Lsn::EMPTY).start().await));
-        assert_eq!(Times(hourly, Lsn(4000)).start().await, 4001);
+        let times = Times(hourly, Lsn(4000));
+        assert_eq!(times.start().await, 4001);
+        let expired = async |known| read(&times, Lsn(known), times.state(5000)).await.unwrap();
+        assert_eq!(expired(3999).await.expired, Some(times.state(4000)));
+        assert_eq!(expired(4000).await.expired, None);
     }
 }

@@ -62,9 +62,9 @@ impl Pipeline<'_> {
     /// Acts on the statement's calls of `fencepost_note` and `fencepost_id`.
     fn track_functions(&mut self) -> Result<(), Failure> {
         self.session.track_note()?;
-        let Some(id) = self.session.asked_id()? else { return Ok(()) };
+        let Some(sending) = self.session.asked_id()? else { return Ok(()) };
         self.enter_turn()?;
-        self.session.take_id(id)
+        self.session.take_id(sending)
     }
 
     pub(super) fn enter_turn(&mut self) -> Result<(), Failure> {
@@ -76,6 +76,7 @@ impl Pipeline<'_> {
     /// Runs the open transaction again, if it was rolled back in order to move to a later state.
     pub(super) fn replay_if_owed(&mut self) -> Result<(), Failure> {
         let Some(transcript) = self.session.owed.take() else { return Ok(()) };
+        let total_changes = self.session.connection.total_changes();
         self.session.connection.set_last_insert_rowid(transcript.last_insert_rowid);
         if transcript.defers_keys {
             self.session.connection.defer_keys()?;
@@ -96,6 +97,7 @@ impl Pipeline<'_> {
             }
             self.track_functions()?;
         }
+        self.session.connection.set_total_changes(total_changes);
         METERS.count_replay("same");
         self.session.transcript = Some(transcript);
         Ok(())

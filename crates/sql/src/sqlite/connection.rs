@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::guard::{self, Guard};
 use super::naming::{self, Naming};
-use super::{Statement, codes, memory, searches, text, vfs, watchdog::Watchdog};
+use super::{Statement, codes, lengths, memory, searches, text, totals, vfs, watchdog::Watchdog};
 use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
@@ -60,14 +60,14 @@ impl Connection {
                 this.run_own(sql).map_err(|_| out_of_memory())?;
             }
             this.configure(sys::SQLITE_DBCONFIG_DEFENSIVE, 1);
-            sys::sqlite3_limit(db, sys::SQLITE_LIMIT_LENGTH, VALUE_BYTES_MAX as c_int);
+            this.limit_values(VALUE_BYTES_MAX);
             sys::sqlite3_limit(db, sys::SQLITE_LIMIT_SQL_LENGTH, VALUE_BYTES_MAX as c_int);
             let guard = Rc::as_ptr(&this.guard).cast_mut().cast();
             sys::sqlite3_set_authorizer(db, Some(guard::authorize), guard);
             sys::sqlite3_progress_handler(db, INSTRUCTIONS_PER_LOOK, Some(guard::is_late), guard);
             let naming = naming::install(db, &this.guard.naming);
             if searches::install(db, guard.cast())
-                .chain([naming])
+                .chain([naming, totals::install(db, &this.guard.changes_shift)])
                 .any(|code| code != sys::SQLITE_OK)
             {
                 return Err(out_of_memory());
@@ -119,6 +119,15 @@ impl Connection {
         unsafe {
             (sys::sqlite3_changes64(self.db) as u64, sys::sqlite3_total_changes64(self.db) as u64)
         }
+    }
+
+    /// What `total_changes()` gives.
+    pub fn total_changes(&self) -> i64 {
+        (self.changes().1 as i64).wrapping_add(self.guard.changes_shift.get())
+    }
+
+    pub fn set_total_changes(&mut self, total: i64) {
+        self.guard.changes_shift.set(total.wrapping_sub(self.changes().1 as i64));
     }
 
     /// Roughly how many it has run.
@@ -234,11 +243,9 @@ impl Connection {
         self.check(code)
     }
 
-    /// The first statement of the text, unless there is none, and the text after it.
+    /// The first statement of the text, unless there is none, and the text after it. SQLite first
+    /// copies all of a text that does not end with a NUL.
     pub fn prepare<'a>(&mut self, sql: &'a str) -> Result<(Option<Statement>, &'a str), Stop> {
-        if sql.contains('\0') {
-            return Err(Stop::statement("SQL_PARSE_ERROR", "the SQL has a NUL character"));
-        }
         let (mut raw, mut tail, start) = (null_mut(), null(), sql.as_ptr().cast());
         let saw_pragma = self.guard.saw_pragma.take();
         self.guard.drops.take();
@@ -251,14 +258,18 @@ impl Connection {
         let is_reusable = !is_pragma && !self.guard.drops.has_table();
         let cascades_from = self.guard.drops.take();
         let (traits, begins_read_only) = (self.guard.traits.take(), false);
-        let statement = (!raw.is_null()).then(|| Statement {
+        let mut statement = (!raw.is_null()).then(|| Statement {
             raw,
             is_reusable,
             cascades_from,
             traits,
             begins_read_only,
+            value_bytes_max: VALUE_BYTES_MAX,
         });
         self.check(code)?;
+        if let Some(statement) = &mut statement {
+            self.check(unsafe { lengths::fit(statement) })?;
+        }
         Ok((statement, sql.get(tail.addr().wrapping_sub(start.addr())..).unwrap_or_default()))
     }
 
@@ -288,7 +299,9 @@ impl Connection {
             return self.exec(sql).map(|()| false);
         }
         self.guard.is_stepping.set(true);
+        self.limit_values(statement.value_bytes_max);
         let code = unsafe { sys::sqlite3_step(statement.raw) };
+        self.limit_values(VALUE_BYTES_MAX);
         self.guard.is_stepping.set(false);
         // The first step compiles it again if the schema has changed.
         statement.cascades_from = self.guard.drops.take().or(statement.cascades_from.take());
@@ -296,6 +309,7 @@ impl Connection {
             return self.check(sys::SQLITE_OK).map(|()| true);
         }
         let ended = self.check(if code == sys::SQLITE_DONE { sys::SQLITE_OK } else { code });
+        let ended = ended.map_err(|stop| lengths::explain(stop, statement));
         unsafe { sys::sqlite3_reset(statement.raw) };
         if self.is_autocommit() {
             self.guard.naming.drop_savepoints();
@@ -306,6 +320,10 @@ impl Connection {
             change.apply(&self.guard.naming);
         }
         ended.map(|()| false)
+    }
+
+    fn limit_values(&mut self, bytes: usize) {
+        unsafe { sys::sqlite3_limit(self.db, sys::SQLITE_LIMIT_LENGTH, bytes as c_int) };
     }
 
     fn check(&mut self, code: c_int) -> Result<(), Stop> {

@@ -8,11 +8,13 @@ mod connection;
 mod drops;
 mod guard;
 mod intent;
+mod lengths;
 mod naming;
 mod noting;
 mod savepoints;
 mod searches;
 mod statement;
+mod totals;
 mod vfs;
 mod watchdog;
 

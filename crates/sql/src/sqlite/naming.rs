@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_int, c_void};
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use fencepost_core::{CommitId, limits::ID_CHARS_MAX};
 use libsqlite3_sys as sys;
@@ -11,13 +11,13 @@ use super::{
     noting,
     savepoints::{Savepoint, Undone},
 };
-use crate::Failure;
+use crate::{Failure, ids::Sending};
 
 /// Shared with SQLite's callbacks, which run on the thread that has the connection.
 #[derive(Default)]
 pub struct Naming {
     /// What the running statement has passed to the function.
-    pub asked: RefCell<Option<Result<CommitId, Failure>>>,
+    pub asked: RefCell<Option<Result<Sending, Failure>>>,
     /// The id of the open transaction, or of one that has just committed. A rollback clears it.
     pub id: RefCell<Option<CommitId>>,
     /// The same two for `fencepost_note`.
@@ -81,21 +81,33 @@ unsafe extern "C" fn call(
 ) {
     unsafe {
         let naming = &*sys::sqlite3_user_data(context).cast::<Naming>();
-        let id = (count == 1).then(|| id_of(*arguments)).flatten().ok_or_else(|| {
+        let id = matches!(count, 1 | 2).then(|| id_of(*arguments)).flatten().ok_or_else(|| {
             Failure::misnamed(&format!(
-                "takes one integer, or text of 1 to {ID_CHARS_MAX} characters"
+                "takes an integer or text of 1 to {ID_CHARS_MAX} characters, and perhaps its age"
             ))
+        });
+        let id = id.and_then(|id| {
+            Ok(Sending { id, age: (count == 2).then(|| age_of(*arguments.add(1))).transpose()? })
         });
         if id.is_ok() {
             sys::sqlite3_result_value(context, *arguments);
         }
         let asked = match (naming.asked.take(), id) {
-            (Some(Ok(first)), Ok(id)) if first != id => Err(Failure::named_twice()),
+            (Some(Ok(first)), Ok(id)) if first.id != id.id => Err(Failure::named_twice()),
             (Some(Err(failure)), _) => Err(failure),
             (_, id) => id,
         };
         naming.asked.replace(Some(asked));
     }
+}
+
+unsafe fn age_of(value: *mut sys::sqlite3_value) -> Result<Duration, Failure> {
+    let (kind, seconds) =
+        unsafe { (sys::sqlite3_value_type(value), sys::sqlite3_value_double(value)) };
+    let is_age = matches!(kind, sys::SQLITE_INTEGER | sys::SQLITE_FLOAT) && seconds >= 0.0;
+    is_age.then(|| Duration::from_secs_f64(seconds.min(u32::MAX.into()))).ok_or_else(|| {
+        Failure::misnamed("takes the seconds since the first sending as a number from 0 up")
+    })
 }
 
 unsafe fn id_of(value: *mut sys::sqlite3_value) -> Option<CommitId> {

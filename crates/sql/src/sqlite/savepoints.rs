@@ -27,6 +27,16 @@ pub struct Undone {
     at: usize,
 }
 
+impl Naming {
+    /// Gives the open transaction a note from before its start, so before all of its savepoints.
+    pub fn inherit_note(&self, note: &Rc<str>) {
+        self.note.borrow_mut().get_or_insert_with(|| note.clone());
+        for savepoint in self.savepoints.borrow_mut().iter_mut() {
+            savepoint.note.get_or_insert_with(|| note.clone());
+        }
+    }
+}
+
 impl Change {
     /// Its statement has succeeded.
     pub fn apply(&self, naming: &Naming) {

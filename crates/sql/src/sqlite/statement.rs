@@ -18,6 +18,8 @@ pub struct Statement {
     pub traits: Traits,
     /// Whether it stands in for libSQL's `BEGIN READONLY`.
     pub begins_read_only: bool,
+    /// See [`lengths`](super::lengths).
+    pub(super) value_bytes_max: usize,
 }
 
 impl Statement {

@@ -30,11 +30,21 @@ impl Runs {
     }
 
     /// Says `STREAM_EXPIRED`, which has clients run the transaction again, only if it was not saved.
-    pub async fn verdict(&self, number: Number, remote: &Remote, deadline: Instant) -> Failure {
+    pub async fn verdict(
+        &self,
+        number: Number,
+        is_open: bool,
+        remote: &Remote,
+        deadline: Instant,
+    ) -> Failure {
         let (id, run) = (number.commit_id(), self.0.lock().get(&number).cloned());
         let settled = async {
             if let Some(run) = run {
                 run.cancelled().await;
+            } else if is_open {
+                // An earlier sending may be running on a node that this one cannot reach, and could
+                // outlast a refusal. If it has a turn, this comes after its commit.
+                remote.begin().await?;
             }
             recall(number, &id, remote).await
         };

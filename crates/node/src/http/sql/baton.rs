@@ -7,14 +7,22 @@ use fencepost_sql::Baton;
 use crate::access::Keys;
 
 /// `holder` is the address of the node that holds the stream, if one does.
-pub fn seal(keys: &Keys, baton: Baton, holder: Option<&str>) -> String {
-    let content = postcard::to_stdvec(&(baton, holder)).expect("a baton is plain data");
+pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
+    let total_changes = *baton.total_changes();
+    let content =
+        postcard::to_stdvec(&(baton, holder, total_changes)).expect("a baton is plain data");
     BASE64_URL_SAFE_NO_PAD.encode(keys.seal(content))
 }
 
 pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
     let sealed = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
-    keys.unseal(&sealed).and_then(|content| postcard::from_bytes(content).ok()).ok_or_else(|| {
+    let decode = |content| {
+        let ((mut baton, holder), rest): ((Baton, _), _) =
+            postcard::take_from_bytes(content).ok()?;
+        *baton.total_changes() = postcard::from_bytes(rest).unwrap_or_default();
+        Some((baton, holder))
+    };
+    keys.unseal(&sealed).and_then(decode).ok_or_else(|| {
         Error::Invalid("the baton is not from this store; start a new stream without one".into())
     })
 }

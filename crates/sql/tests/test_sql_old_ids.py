@@ -1,0 +1,64 @@
+"""An id that a node cannot look for is not taken for a new one."""
+
+import shutil
+import time
+
+import pytest
+from hrana import SELL, SHOP, TEA, SqlError, Stream
+from test_sql_cold import segment_reads
+
+import fencepost
+
+
+def sale(arguments):
+    return "BEGIN IMMEDIATE", f"SELECT fencepost_id({arguments})", SELL, "COMMIT"
+
+
+def restart(node):
+    node.stop()
+    node.start()
+
+
+def test_a_sale_whose_commit_has_expired_does_not_apply_again(start_cluster):
+    cluster = start_cluster(nodes=1, latency="0")
+    [node] = cluster.nodes
+    till = Stream(node.url, "shop").script(f"{SHOP}; CREATE TABLE t(id INTEGER PRIMARY KEY, x)")
+    till.run(*sale("'a'"))
+    till.run("INSERT INTO t VALUES (1, 1)")
+    cluster.run("retention", "1s", "--short")
+    restart(node)
+    with fencepost.Client(cluster.urls) as client, pytest.raises(fencepost.Expired):
+        while True:
+            till.run("REPLACE INTO t VALUES (1, randomblob(1000))")
+            time.sleep(0.3)
+            client.snapshot("shop", 2)
+    restart(node)
+    for arguments in "'a'", "'a', 3600":
+        with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):
+            till.run(*sale(arguments))
+    till.run(*sale("'b', 0"))
+    with pytest.raises(SqlError, match="ALREADY_SAVED"):
+        till.run(*sale("'b', 3600"))
+    assert till.one(TEA) == 8
+
+
+def test_an_old_sale_that_was_never_saved_applies_if_no_id_is_forgotten(till):
+    till.run(*sale("'a', 86400.5"))
+    assert till.one(TEA) == 9
+
+
+def test_a_cold_node_finds_an_id_without_the_pages_of_later_commits(start_cluster):
+    cluster = start_cluster(nodes=1, latency="0")
+    [node] = cluster.nodes
+    till = Stream(node.url, "shop").script(f"{SHOP}; CREATE TABLE t(id INTEGER PRIMARY KEY, x)")
+    till.run(*sale("'a'"))
+    for _ in range(400):
+        till.run("REPLACE INTO t VALUES (1, randomblob(200000))")
+    node.stop()
+    shutil.rmtree(cluster.folder / "node-0")
+    node.start()
+    till.one(TEA)
+    before = segment_reads(cluster)
+    with pytest.raises(SqlError, match="ALREADY_SAVED"):
+        till.run(*sale("'a'"))
+    assert segment_reads(cluster) - before < 10

@@ -1,0 +1,16 @@
+# A resent `COMMIT` was called unsaved while the first still ran (open, in part)
+
+**Found by** reading, and shown by a tester of the fixes, a model.
+
+**How it showed.** The second sending went to a node that could not dial the holder, and got `STREAM_EXPIRED`. The sequencer's node was then stopped, and the first sending was saved.
+
+**Cause.** The verdict rests on a refusal that lives in one sequencer's memory. An open transaction may commit under the next.
+
+**Fix.** The verdict first waits for a turn. A first sending that is running in one ends before.
+
+**Open.** A first sending that has no turn yet, or that loses it to one change of sequencer and then meets another, can still be saved.
+An id makes that safe. Binding each commit to one sequencer would fail sound transactions whenever a shard moves, and `OUTCOME_UNKNOWN` for every holder that is out of reach would leave tills in doubt at each crash. Neither was tried.
+
+**Test.** `test_a_commit_is_not_called_unsaved_while_it_runs_out_of_reach`. The one after it is expected to fail.
+
+**Cost.** A `COMMIT` whose stream is gone waits behind the volume's writers for its error.
