@@ -4,11 +4,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_bucket::{Identity, Store};
-use fencepost_core::Error;
+use fencepost_bucket::Store;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+/// There is no such object. It is among the segments, as those are what peers need this node for.
+const PROBE_KEY: &str = "shards/absent";
 /// A read that was answered counts for this long.
 const PROBE_GAP: Duration = Duration::from_secs(1);
 /// The store is lost after this long without an answer.
@@ -64,7 +65,7 @@ impl Reach {
             state.asked_at = Some(now);
         }
         self.store.host().detach(async move {
-            while let Err(Error::Unavailable(_)) = Identity::load(&reach.store).await {
+            while reach.store.get(PROBE_KEY).await.is_err() {
                 sleep(PROBE_GAP).await;
             }
             let mut state = reach.state.lock();

@@ -2,15 +2,17 @@
 
 use fencepost_core::{Lsn, VolumeName};
 use fencepost_service::{Homes, Service};
-use fencepost_sim::world::{Fate, ms};
+use fencepost_sim::world::{Fate, Request, ms};
 use fencepost_sim::{Cluster, sale, script};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::stage::*;
 
+/// It is enough that they lose its segments.
 fn cut_from_the_store(cluster: &Cluster, nodes: Vec<usize>, fate: fn() -> Fate) -> Trap {
-    Trap::new(cluster, move |request| nodes.contains(&request.node), move |_, _| Some(fate()))
+    let fits = move |it: Request<'_>| nodes.contains(&it.node) && it.key.starts_with(SEGMENTS);
+    Trap::new(cluster, fits, move |_, _| Some(fate()))
 }
 
 #[test]

@@ -125,8 +125,9 @@ pub fn puts_a_fence(request: Request<'_>) -> bool {
     matches!(content(request.key, request.body), Some(Content::Fence(_)))
 }
 
+/// Not the key that a node probes, which is in no shard's folder.
 pub fn touches_a_segment(kind: Kind, request: Request<'_>) -> bool {
-    request.kind == kind && request.key.starts_with(SEGMENTS)
+    request.kind == kind && request.key.strip_prefix(SEGMENTS).is_some_and(|key| key.contains('/'))
 }
 
 /// Catches chosen requests, and notes their keys.
