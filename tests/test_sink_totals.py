@@ -89,3 +89,16 @@ def test_a_column_that_an_earlier_release_began_leaves_out_what_it_left_out(sink
     assert sink.query("sales", "sum(after.pence)") == [(5,)]
     [rescuing] = re.findall(r"`(coalesce\(after.pence, try.*?)`", MANUAL)
     assert sink.query("sales", f"sum({rescuing})") == [(14.5,)]
+
+
+def test_a_target_of_an_earlier_release_keeps_each_spellings_rows_together(sink, volume):
+    create = "CREATE TABLE {}(pence INT); INSERT INTO sales VALUES (5)".format
+    write(sink, f"{volume}-1", create("Sales"))
+    # Format 2 did not record which folders it had begun.
+    path = sink.folder / "checkpoint.json"
+    cursors = json.loads(path.read_text())["cursors"]
+    path.write_text(json.dumps({"cursors": cursors, "last_file": 1, "files": {}}))
+    write(sink, f"{volume}-2", create("sales"))
+    write(sink, f"{volume}-1", "UPDATE sales SET pence = 8")
+    assert sink.run(TOTALS) == [(f"{volume}-2", 5)]
+    assert sink.run(TOTALS.replace("lake/sales", "lake/Sales")) == [(f"{volume}-1", 8)]

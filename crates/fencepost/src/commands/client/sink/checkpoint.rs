@@ -41,6 +41,10 @@ pub struct Checkpoint {
     /// By the table's name.
     #[serde(default)]
     columns: BTreeMap<String, Columns>,
+    /// False if an earlier release began it. A volume's rows must stay in the folder that has its
+    /// older ones, and `columns` may not know of that.
+    #[serde(default)]
+    joins_spellings: bool,
     #[serde(default)]
     claim: Option<Claim>,
     /// The runs that may commit files, by epoch.
@@ -139,12 +143,11 @@ impl Checkpoint {
     }
 
     /// The name under which it has this table. To SQLite, the case of letters makes no difference.
-    pub fn spelling(&self, table: &str) -> Option<&str> {
-        let names = || self.columns.keys().map(String::as_str);
-        // An earlier release may have begun a folder for each spelling.
-        names()
-            .find(|it| *it == table)
-            .or_else(|| names().find(|it| it.eq_ignore_ascii_case(table)))
+    pub fn spelling<'a>(&'a self, table: &'a str) -> Option<&'a str> {
+        if !self.joins_spellings && !self.is_new() {
+            return Some(table);
+        }
+        self.columns.keys().map(String::as_str).find(|name| name.eq_ignore_ascii_case(table))
     }
 
     /// Adds a run, and gives its epoch.
@@ -183,6 +186,7 @@ impl Checkpoint {
         }
         let mut next = self.clone();
         next.runs.entry(epoch).and_modify(|run| run.seen = now.0);
+        next.joins_spellings |= self.is_new();
         let cursors = next.cursors.get_or_insert_default();
         for (volume, from, to) in &step.cursors {
             if self.lsn(volume)? != *from {
