@@ -8,5 +8,5 @@
 - **Fix:** Past 16 lone reads, a volume's misses wait for their chunks. A miss that has queued for 5 s while others were served is `overloaded`. A feed that is behind waits behind the queued misses.
 - **Tests:** `cold_start.rs` in the simulator. Of 400 misses, 272 read alone before.
 - **Cost:** A miss that would have been served between 5 and 8 s is refused. Feeds catch up later on a cold node. The effect on the benchmark is not measured:
-  three pairs of runs on a machine at load 80-90, with unoptimised nodes, had 63,000-87,000 refusals before and 69,000-89,000 after. They show no gain, and are too noisy to rule one out.
+  three pairs of runs on a machine at load 80-90, with unoptimised nodes, had 63,000-87,000 refusals before and 69,000-89,000 after. They show no gain, and are too noisy to rule one out. A pair of release builds at load 106 had 230,000 and 219,000.
 - **What is left:** A cluster that starts empty at its peak still refuses what it has no processor for.

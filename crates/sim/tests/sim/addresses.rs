@@ -78,3 +78,25 @@ fn lanes_spread_over_the_nodes_that_can_be_dialled() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "cannot be dialled, and has the lane")]
+fn a_lane_goes_to_a_standby_that_can_be_dialled() {
+    let setup = || {
+        Setup::nodes(6).configured(|node, config| {
+            if node >= 3 {
+                config.address = format!("n{}", 100 + node);
+            }
+        })
+    };
+    script(setup, async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start(0).await.unwrap();
+        sell(&clients, 0).await;
+        open_shop(&clients).await;
+        cluster.kill(0);
+        sell(&clients, 1).await;
+        let heir = sequencer(cluster).await;
+        assert!(heir < 3, "n{heir} cannot be dialled, and has the lane");
+    });
+}
