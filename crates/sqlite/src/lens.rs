@@ -113,7 +113,7 @@ impl Lens {
         self.last.iter().flat_map(|(_, schema)| schema.bytes())
     }
 
-    fn cookie(&self, state: &State) -> u32 {
+    pub fn cookie(&self, state: &State) -> u32 {
         let stored = |first| number(first, SCHEMA_COOKIE).wrapping_add(self.shift);
         state.first.as_deref().map_or(self.shift, stored)
     }

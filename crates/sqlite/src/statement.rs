@@ -44,23 +44,32 @@ pub fn kind(sql: &str) -> Kind {
 
 /// Whether SQL in any encoding has what looks like a call of `changes` or `total_changes`.
 pub fn may_call_changes(text: impl Iterator<Item = u8>) -> bool {
-    const CALL: &[u8] = b"changes(";
-    let counts = |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'(';
-    let letters = Vec::from_iter(text.filter(counts));
-    letters.windows(CALL.len()).any(|word| word.eq_ignore_ascii_case(CALL))
+    let sql = String::from_iter(text.filter(|byte| *byte != 0).map(char::from));
+    sql.to_ascii_lowercase().match_indices("changes").any(|(at, name)| {
+        let rest = sql[at + name.len()..].trim_start_matches(['"', '`', ']']);
+        // The name of a table is followed by columns, and these functions take no argument.
+        let arguments = skip_blanks(rest).strip_prefix('(').map(skip_blanks);
+        arguments.is_some_and(|arguments| arguments.starts_with([')', '*']))
+    })
+}
+
+/// What follows any spaces and comments.
+fn skip_blanks(mut sql: &str) -> &str {
+    loop {
+        sql = sql.trim_start_matches(|c: char| c.is_whitespace() || ";\u{feff}".contains(c));
+        let end = match sql.get(..2) {
+            Some("--") => "\n",
+            Some("/*") => "*/",
+            _ => return sql,
+        };
+        sql = sql[2..].split_once(end).map_or("", |(_, rest)| rest);
+    }
 }
 
 /// The leading words, without comments.
 fn words(mut sql: &str) -> impl Iterator<Item = &str> {
     std::iter::from_fn(move || {
-        loop {
-            sql = sql.trim_start_matches(|c: char| c.is_whitespace() || ";\u{feff}".contains(c));
-            sql = match sql.get(..2) {
-                Some("--") => sql.split_once('\n')?.1,
-                Some("/*") => sql[2..].split_once("*/")?.1,
-                _ => break,
-            };
-        }
+        sql = skip_blanks(sql);
         let end = sql.find(|c: char| !c.is_alphanumeric() && c != '_').unwrap_or(sql.len());
         let word;
         (word, sql) = sql.split_at(end);

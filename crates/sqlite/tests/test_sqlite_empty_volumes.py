@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import suppress
 
 import pytest
-from volumes import assert_sound, fails, one, sell, tea
+from volumes import assert_sound, fails, in_another_thread, one, sell, tea
 
 
 def undo(db, statement, *afterwards):
@@ -68,3 +68,30 @@ def test_a_transaction_that_changes_nothing_leaves_a_volume_deleted(
     shop.executescript("CREATE TABLE stock(item, count); INSERT INTO stock VALUES('tea', 5)")
     sell(shop)
     assert tea(connect(1)) == 4
+
+
+def test_a_rollback_to_a_savepoint_after_a_first_commit_has_failed(connect):
+    db = connect(turn=0.01)
+    db.executescript("BEGIN; CREATE TABLE stock(x)")
+    in_another_thread(connect(1).execute, "CREATE TABLE stock AS SELECT 'tea' item, 10 count")
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        db.execute("COMMIT")
+    undo(db, "PRAGMA user_version = 3")
+    assert tea(connect(1)) == 10
+
+
+@pytest.mark.parametrize("before", ["", "PRAGMA user_version = 1"])
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+def test_a_cached_statement_keeps_no_schema_after_a_deletion(
+    connect, cluster, volume, before, begin
+):
+    db, staging = connect(), "CREATE TABLE staging(item)"
+    db.execute(before)
+    db.execute(staging)
+    db.executescript("DROP TABLE staging; CREATE TABLE sales(item)")
+    cluster.run("delete", volume)
+    for step in begin, staging, "CREATE TABLE IF NOT EXISTS sales(item)":
+        db.execute(step)
+    db.execute("INSERT INTO sales VALUES ('tea')")
+    db.execute("COMMIT")
+    assert one(connect(1), "SELECT item FROM sales") == "tea"

@@ -1,5 +1,7 @@
 """A statement that runs again by itself does what its first run would have done."""
 
+from threading import Timer
+
 import pytest
 from volumes import fails, in_another_thread, one, sell
 
@@ -27,3 +29,24 @@ def test_it_fails_if_it_may_count_the_changes_of_the_statement_before(db, trigge
         statement = "DELETE FROM orders"
     with fails("SQLITE_BUSY_SNAPSHOT"):
         db.execute(statement)
+
+
+def test_a_table_may_be_named_for_changes(db):
+    db.execute("CREATE TABLE changes ( -- of prices\n x)")
+    db.execute("INSERT INTO changes(x) VALUES (overtake())")
+    assert one(db, "SELECT count(*) FROM changes") == 1
+
+
+def test_a_guess_runs_again_whatever_the_schema_calls(connect, shop):
+    shop.execute("CREATE VIEW counted AS SELECT changes()")
+    db, other = connect(1), connect(2)
+    db.execute("PRAGMA busy_timeout = 0")
+    other.execute("BEGIN IMMEDIATE")
+    sell(other)
+    commit = Timer(0.3, other.commit)
+    commit.start()
+    try:
+        in_another_thread(db.execute, "CREATE TABLE IF NOT EXISTS orders(x)")
+    finally:
+        commit.join()
+    assert one(shop, "SELECT count(*) FROM orders") == 0

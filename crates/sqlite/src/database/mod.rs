@@ -61,11 +61,15 @@ pub struct Database {
     sqlite_is_stale: bool,
     /// SQLite has no cache before its first lock, and does not check it then.
     has_locked: bool,
-    /// Whether SQLite found a database when it last looked, or has made one since.
-    sqlite_has_pages: bool,
+    /// Whether SQLite found a database when it last looked, or has made one since. Unknown while
+    /// it makes one, and after that has failed.
+    sqlite_has_pages: Option<bool>,
     /// Whether this lock has changed that. SQLite notes before it locks whether the database is
     /// empty, and if so a `ROLLBACK TO` of the outermost savepoint empties it.
     sqlite_is_mistaken: bool,
+    /// Whether statements may be left that were prepared under cookie 0, before the schema was made.
+    /// An emptied volume has that cookie again, and they would let SQLite keep its schema.
+    has_early_statements: bool,
     /// Whether the last transaction read, and then found that it was too late to write.
     lost_race: bool,
     /// Whether that was a backup, which SQLite has been told to start again.
@@ -104,8 +108,9 @@ impl Database {
             shown: State::default(),
             sqlite_is_stale: false,
             has_locked: false,
-            sqlite_has_pages: false,
+            sqlite_has_pages: Some(false),
             sqlite_is_mistaken: false,
+            has_early_statements: false,
             lost_race: false,
             backup_lost_race: false,
             turn_is_spare: false,
@@ -189,8 +194,7 @@ impl Database {
         self.lens.renew_for_check(|| self.connection.checks_virtual_tables());
         self.sqlite_is_stale |= self.lens.pass_old_cookies(&self.shown);
         let has_pages = self.shown.first.as_deref().is_some_and(header::is_sqlite);
-        self.sqlite_is_mistaken = has_pages != self.sqlite_has_pages;
-        self.sqlite_has_pages = has_pages;
+        self.sqlite_is_mistaken = self.sqlite_has_pages.replace(has_pages) != Some(has_pages);
         Ok(())
     }
 
@@ -288,6 +292,7 @@ impl Database {
             }
         }
         self.claim = Some(claim);
+        self.sqlite_has_pages.take_if(|has_pages| !*has_pages);
         if self.connection.follows_a_file() {
             self.connection.forbid_spilling();
         }
@@ -324,7 +329,6 @@ impl Database {
             return Ok(());
         };
         let (shown, is_new) = (shown.clone(), self.shown.first.is_none());
-        self.sqlite_has_pages = true;
         if is_new && self.makes_nothing(&shown) {
             // SQLite makes a first page at any write lock, and that alone is to make no volume.
             self.sqlite_is_stale = true;
@@ -335,6 +339,7 @@ impl Database {
         // After a spill or BEGIN EXCLUSIVE, `lock_to_commit` is not called again.
         self.check_other_names()?;
         let mut draft = std::mem::take(&mut self.draft);
+        let had_no_cookie = is_new || self.lens.cookie(&self.shown) == 0;
         self.end_turn(|this, turn| {
             if with_others || this.connection.writes_another_file() {
                 return Err(two_databases());
@@ -348,6 +353,8 @@ impl Database {
             draft.write(0, stored);
             turn.commit(&this.remote, draft, this.note.text())
         })?;
+        self.sqlite_has_pages = Some(true);
+        self.has_early_statements |= had_no_cookie;
         if is_new {
             self.lens.start_again();
         }
@@ -399,6 +406,10 @@ impl Database {
         self.unlock_writing();
         self.phase = Phase::Unlocked;
         self.durable.end_read_ahead();
+        // SQLite keeps its lock until no statement reads any database.
+        if std::mem::take(&mut self.has_early_statements) {
+            self.connection.expire_statements();
+        }
         self.note.end_with_transaction(&self.connection);
     }
 

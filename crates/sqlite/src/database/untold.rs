@@ -82,7 +82,7 @@ impl Database {
         if !self.has_locked || !self.connection.is_idle() || self.connection.is_loading_schema() {
             return Err(fault);
         }
-        (self.sqlite_has_pages, self.sqlite_is_mistaken) = (true, false);
+        (self.sqlite_has_pages, self.sqlite_is_mistaken) = (Some(true), false);
         (self.untold.deferred, self.phase) = (Some(fault.clone()), Phase::Failed(fault));
         Ok(())
     }

@@ -141,6 +141,18 @@ impl Connection {
         unsafe { (api().sqlite3_set_last_insert_rowid)(self.db(), rowid) }
     }
 
+    /// Has SQLite prepare each statement again before it next runs, as any change of a flag does.
+    /// One that is reading a database would fail.
+    pub fn expire_statements(&self) {
+        let (configure, flag) = (api().sqlite3_db_config, sys::SQLITE_DBCONFIG_ENABLE_QPSG);
+        let mut setting: c_int = 0;
+        unsafe {
+            configure(self.db(), flag, -1, &raw mut setting);
+            configure(self.db(), flag, 1 - setting, null_mut::<c_int>());
+            configure(self.db(), flag, setting, null_mut::<c_int>());
+        }
+    }
+
     /// Whether `sqlite3_interrupt` has been called. SQLite's tokenizer checks that at any space.
     pub fn is_interrupted(&self) -> bool {
         self.prepare(c" ") == Err(sys::SQLITE_INTERRUPT)

@@ -85,6 +85,7 @@ routines! {
     162 sqlite3_create_function_v2(
         *mut sqlite3, *const c_char, c_int, c_int, *mut c_void, Scalar, Unused, Unused, Unused
     ) -> c_int;
+    163 sqlite3_db_config(*mut sqlite3, c_int, ...) -> c_int;
     167 sqlite3_log(c_int, *const c_char, ...);
     170 sqlite3_stmt_status(*mut sqlite3_stmt, c_int, c_int) -> c_int;
     180 sqlite3_db_filename(*mut sqlite3, *const c_char) -> *const c_char;
