@@ -1,7 +1,8 @@
 """The less trodden paths of `fencepost.connect` lose no update either."""
 
+import asyncio
 import sqlite3
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, suppress
 
 import pytest
@@ -86,7 +87,7 @@ WRITES = {
 READS = {
     "query": oil,
     "query and commit": lambda db: (oil(db), db.commit()),
-    "pragma": lambda db: db.execute("PRAGMA user_version").fetchall(),
+    "pragma": lambda db: db.execute("PRAGMA page_count").fetchall(),
     "own cursor": lambda db: db.cursor(OwnCursor).execute("SELECT * FROM stock").fetchall(),
     "blob": lambda db: db.blobopen("stock", "label", 1, readonly=True).close(),
 }
@@ -224,3 +225,151 @@ def test_a_cursor_that_fetches_in_its_own_way_keeps_only_itself_in_the_past(
     unfinished = db.cursor(Lists).execute("SELECT count FROM stock")
     sell_elsewhere()
     assert (oil(db), unfinished.fetchone()) == (9, [10])
+
+
+STOCK = "SELECT item, count FROM stock"
+
+
+def after_a_write(db):
+    db.execute("UPDATE stock SET label = NULL")
+    return db.execute(STOCK)
+
+
+def from_a_block(db):
+    with db:
+        return db.execute(STOCK)
+
+
+def in_batches(db):
+    cursor = db.execute(STOCK)
+    while batch := cursor.fetchmany(2):
+        yield from batch
+
+
+@pytest.mark.parametrize("looks", [False, True])
+@pytest.mark.parametrize(
+    ("rows", "sold_after", "isolation_level"),
+    [(rows, item, "IMMEDIATE") for rows in (after_a_write, from_a_block) for item in ("jam", "tea")]
+    + [(in_batches, "jam", "IMMEDIATE"), (in_batches, "jam", None)],
+)
+def test_a_loop_writes_no_stale_row(
+    connect, sell_elsewhere, rows, sold_after, isolation_level, looks
+):
+    db, written = connect(isolation_level=isolation_level), []
+    with refused():
+        for item, count in rows(db):
+            db.execute("UPDATE stock SET count = ? WHERE item = ?", [count + 5, item])
+            db.commit()
+            written.append(item)
+            if item == sold_after:
+                sell_elsewhere()
+                assert not looks or oil(db) == 9
+                db.rollback()
+    assert written[-1] == sold_after
+
+
+def test_an_overtaken_cursor_stops_writes_until_it_is_closed(connect, sell_elsewhere):
+    db = connect()
+    cursor = db.execute(STOCK)
+    sell_elsewhere()
+    for _ in range(2):
+        with refused(), db:
+            db.execute("DELETE FROM stock")
+    cursor.close()
+    with db:
+        db.execute("DELETE FROM stock")
+
+
+def test_a_user_version_is_stale_only_once_it_has_changed(connect, sell_elsewhere):
+    db = connect()
+    db.execute("PRAGMA user_version").fetchall()
+    sell_elsewhere()
+    restock(db)
+    db.execute("PRAGMA user_version").fetchall()
+    connect().execute("PRAGMA user_version = 2")
+    with refused():
+        restock(db)
+
+
+@pytest.mark.parametrize("run", ["execute", "executescript"])
+def test_a_connection_may_raise_the_user_version_that_it_read(connect, sell_elsewhere, run):
+    db = connect()
+    db.execute("PRAGMA user_version").fetchall()
+    getattr(db, run)("PRAGMA user_version = 1")
+    sell_elsewhere()
+    restock(db)
+    assert oil(connect()) == 50
+
+
+def restock(db):
+    with db:
+        db.execute("UPDATE stock SET count = 50")
+
+
+def test_a_block_waits_for_that_of_another_thread(connect):
+    db = connect(check_same_thread=False)
+    with ThreadPoolExecutor(1) as pool:
+        with suppress(KeyError), db:
+            other = pool.submit(restock, db)
+            wait([other], timeout=0.3)
+            raise KeyError
+        other.result()
+    assert oil(connect()) == 50
+
+
+def test_a_block_is_refused_during_that_of_another_task(connect):
+    async def other():
+        restock(db)
+
+    async def first():
+        with db, refused():
+            await asyncio.create_task(other())
+        await asyncio.create_task(other())
+
+    db = connect()
+    asyncio.run(first())
+    assert oil(connect()) == 50
+
+
+def test_a_block_may_end_in_another_thread(connect):
+    db = connect(check_same_thread=False)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(db.__enter__).result()
+    db.__exit__(None, None, None)
+    restock(db)
+    assert oil(connect()) == 50
+
+
+def test_rows_are_never_compared(connect):
+    class Row:
+        def __init__(self, cursor, row):
+            self.item = row[0]
+
+        def __eq__(self, other):
+            return self.item == other.item
+
+    db = connect()
+    db.row_factory = Row
+    assert db.execute(STOCK).fetchone().item == "jam"
+
+
+def test_a_function_may_make_a_plain_cursor(connect):
+    cursor = connect().cursor(lambda db: sqlite3.Cursor(db))
+    assert cursor.execute(STOCK).fetchone() == ("jam", 10)
+
+
+def test_a_checked_script_writes_to_an_attached_file(connect, tmp_path):
+    db = connect()
+    oil(db)
+    db.execute("ATTACH ? AS report", [str(tmp_path / "report.db")])
+    db.executescript("CREATE TABLE report.t(x); INSERT INTO t SELECT item FROM stock")
+    with closing(sqlite3.connect(tmp_path / "report.db")) as report:
+        assert report.execute("SELECT count(*) FROM t").fetchall() == [(3,)]
+
+
+def test_a_checked_script_keeps_the_rows_before_a_failure(connect):
+    db = connect()
+    oil(db)
+    with pytest.raises(sqlite3.IntegrityError):
+        db.executescript("INSERT OR FAIL INTO stock(rowid) VALUES (4), (1)")
+    assert connect().execute("SELECT count(*) FROM stock").fetchall() == [(4,)]

@@ -7,8 +7,9 @@ from contextlib import contextmanager, suppress
 from typing import Any, Literal, cast
 from weakref import WeakSet
 
+from ._blocks import Blocks
 from ._cursors import Blob, Cursor, Rows, guarded
-from ._statements import kind, split
+from ._statements import kind, mark, split
 
 _BUSY_SNAPSHOT = 517
 _SAVEPOINT = "fencepost_block"
@@ -27,43 +28,41 @@ class Connection(sqlite3.Connection):
         super().__init__(*arguments, **named)
         # SQLite's `data_version` before the first of those reads.
         self._version_read: int | None = None
+        # Numbers such as `user_version`, which go stale only when they change themselves.
+        self._marks_read: dict[str, list[Any]] = {}
         self._has_read_inside = False
+        self._owner = Blocks()
         # For each open `with` block, whether it is a savepoint in the one around it.
         self._blocks: list[bool] = []
         # Cursors with rows left, which keep the whole connection at their snapshot.
         self._unfinished: WeakSet[Rows] = WeakSet()
+        # Those whose snapshot was ended. SQLite itself would refuse writes while they have rows.
+        self._overtaken: WeakSet[Rows] = WeakSet()
         # One thread may set aside the rows that another is fetching.
         self._lock = threading.RLock()
         self._is_in_the_past = False
 
     def __enter__(self) -> "Connection":
-        is_inner = bool(self._blocks) and self.in_transaction
-        if is_inner:
-            self._run(f"SAVEPOINT {_SAVEPOINT}")
-        elif not self.in_transaction:
-            self._catch_up()
-            self._begin()
-        self._blocks.append(is_inner)
+        self._owner.enter()
+        try:
+            self._begin_block()
+        except BaseException:
+            self._owner.leave()
+            raise
         return self
 
     def __exit__(self, *exception: Any) -> Literal[False]:
-        failure = exception[1]
-        if self._blocks.pop() and self._end_savepoint(undo=failure is not None):
-            return False
-        if self._blocks:
-            self._keep_reads()
-        else:
-            self._version_read = None
-        if self.in_transaction and self._commits_by_itself():
-            # From Python 3.12, `commit` and `rollback` may do nothing in this mode.
-            self._run("COMMIT" if failure is None else "ROLLBACK")
-        super().__exit__(*exception)
-        if isinstance(failure, Exception):
-            self._confirm()
+        try:
+            self._end_block(exception)
+        finally:
+            self._owner.leave()
         return False
 
     def cursor(self, factory: Any = Cursor) -> Any:
         cursor = super().cursor(guarded(factory) if isinstance(factory, type) else factory)
+        if type(cursor) is sqlite3.Cursor:  # A built-in object cannot change its class.
+            plain, cursor = cursor, Cursor(self)
+            cursor.row_factory, cursor.arraysize = plain.row_factory, plain.arraysize
         cursor.__class__ = guarded(cursor.__class__)
         return cursor
 
@@ -98,11 +97,11 @@ class Connection(sqlite3.Connection):
         if self._blocks:
             self._keep_reads()
         elif self.in_transaction:
-            self._version_read = None
+            self._forget_reads()
         super().commit()
 
     def rollback(self) -> None:
-        self._version_read = None
+        self._forget_reads()
         super().rollback()
         self._confirm()
 
@@ -113,6 +112,30 @@ class Connection(sqlite3.Connection):
             self._confirm()
         finally:
             super().close()
+
+    def _begin_block(self) -> None:
+        is_inner = bool(self._blocks) and self.in_transaction
+        if is_inner:
+            self._run(f"SAVEPOINT {_SAVEPOINT}")
+        elif not self.in_transaction:
+            self._catch_up()
+            self._begin()
+        self._blocks.append(is_inner)
+
+    def _end_block(self, exception: tuple[Any, ...]) -> None:
+        failure = exception[1]
+        if self._blocks.pop() and self._end_savepoint(undo=failure is not None):
+            return
+        if self._blocks:
+            self._keep_reads()
+        else:
+            self._forget_reads()
+        if self.in_transaction and self._commits_by_itself():
+            # From Python 3.12, `commit` and `rollback` may do nothing in this mode.
+            self._run("COMMIT" if failure is None else "ROLLBACK")
+        super().__exit__(*exception)
+        if isinstance(failure, Exception):
+            self._confirm()
 
     def _end_savepoint(self, undo: bool) -> bool:
         """Returns whether it was still there: the block may have ended the whole transaction."""
@@ -130,25 +153,38 @@ class Connection(sqlite3.Connection):
         """Runs before each statement. Returns the version that a query's rows may be as old as."""
         if not self.in_transaction:
             self._has_read_inside = False
-        elif self._version_read is None:
+        elif not self._has_reads():
             return None
         what = kind(sql)
         if what == "end":
             if self.in_transaction:
-                self._version_read = None
+                self._forget_reads()
             return None
         # In SQLite's own autocommit mode a read and a write are two transactions, as on a file.
         is_checked = not self._commits_by_itself()
         has_work = self._unfinished or (is_checked and self._version_read is None)
         if what == "query" and has_work and not self._reads(sql, parameters):
             return None
+        if what == "write":
+            if is_checked and not self.in_transaction:
+                self._begin()
+            self._check_reads()
+            return None
         self._catch_up()
-        if is_checked and what == "write":
-            self._begin_write()
+        if is_checked and (name := mark(sql)):
+            self._marks_read.setdefault(name, self._run(f"PRAGMA {name}"))
         elif what == "query":
             self._note_version()
             return self._version_read
+        else:
+            self._allow_own_marks(sql)
         return None
+
+    def _allow_own_marks(self, sql: str) -> None:
+        """The statement may set a number that was read, which makes nothing stale."""
+        for name, value in list(self._marks_read.items()):
+            if name in sql.lower() and self._run(f"PRAGMA {name}") == value:
+                self._marks_read.pop(name, None)
 
     def _prepare_script(self) -> None:
         """`executescript` commits first, but its writes may depend on the transaction's reads."""
@@ -159,39 +195,60 @@ class Connection(sqlite3.Connection):
     def _run_guarded(self, script: str) -> None:
         """Like `executescript`, this commits each statement that is outside a transaction."""
         for statement in split(script):
-            is_write = kind(statement) == "write"
-            is_alone = is_write and not self.in_transaction
-            try:
-                if is_write:
-                    self._begin_write()
+            what = kind(statement)
+            if what == "other":
+                self._allow_own_marks(statement)
+            if what != "write" or not self._has_reads():
                 self._run(statement)
-                if is_alone:
-                    super().commit()
-            except BaseException:
-                if is_alone:
-                    super().rollback()
-                raise
+            elif self.in_transaction:
+                self._check_reads()
+                self._run(statement)
+            else:
+                self._write_alone(statement)
+
+    def _write_alone(self, statement: str) -> None:
+        # It may write to an attached file, which a write lock on the volume would forbid.
+        self._run("BEGIN")
+        try:
+            self._check_reads()
+            self._run(statement)
+        finally:
+            # A statement that fails has undone its own changes, except with OR FAIL.
+            super().__exit__(None, None, None)
 
     def _begin(self) -> None:
         self._has_read_inside = False
         self._run("BEGIN IMMEDIATE")
 
-    def _begin_write(self) -> None:
-        if not self.in_transaction:
-            self._begin()
+    def _check_reads(self) -> None:
         if self._is_stale():
             raise self._refuse()
 
+    def _has_reads(self) -> bool:
+        return self._version_read is not None or bool(self._marks_read) or self._is_overtaken()
+
+    def _forget_reads(self) -> None:
+        self._version_read, self._marks_read = None, {}
+
+    def _is_overtaken(self) -> bool:
+        with self._lock:
+            return any(cursor._aside for cursor in self._overtaken)
+
     def _is_stale(self) -> bool:
-        read, self._version_read = self._version_read, None
-        return read is not None and read != self._version()
+        version, marks = self._version_read, self._marks_read
+        self._forget_reads()
+        return (
+            self._is_overtaken()
+            or (version is not None and version != self._version())
+            or any(self._run(f"PRAGMA {name}") != value for name, value in marks.items())
+        )
 
     def _refuse(self) -> sqlite3.OperationalError:
         self.rollback()
         error = sqlite3.OperationalError(
             "database is locked: the volume has changed since this connection read it, and nothing "
             "was written; put the reads and the writes in one `with connection:` block, or call "
-            "`rollback()` after reads that the writes do not depend on"
+            "`rollback()` after reads that the writes do not depend on, and close their cursors"
         )
         error.sqlite_errorcode, error.sqlite_errorname = _BUSY_SNAPSHOT, "SQLITE_BUSY_SNAPSHOT"
         return error
@@ -217,6 +274,8 @@ class Connection(sqlite3.Connection):
             if not self.in_transaction and self._unfinished and self._is_behind():
                 for cursor in list(self._unfinished):
                     cursor._set_aside()
+                    if cursor._aside and cursor._is_read():
+                        self._overtaken.add(cursor)
 
     def _is_behind(self) -> bool:
         try:

@@ -5,6 +5,7 @@ import itertools
 import sqlite3
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, cast
 
 from ._statements import kind
@@ -15,11 +16,21 @@ if TYPE_CHECKING:
 _FETCHES = ("__iter__", "__next__", "fetchone", "fetchmany", "fetchall")
 
 
+def _until_the_end(fetch: Callable[[], Any]) -> Iterator[Any]:
+    with suppress(StopIteration):
+        while True:
+            yield fetch()
+
+
 class Rows(sqlite3.Cursor):
     """Gives a query's rows, also once they have been set aside to end its snapshot."""
 
     # SQLite's `data_version` before the query, if a later write may depend on its rows.
     _version: int | None = None
+    # The statement and its parameters.
+    _statement: tuple[str, Any] = ("", ())
+    # A query from inside a transaction needs no version unless it outlives that.
+    _lacks_version = False
     _aside: deque[Any] | None = None
     # What ended the query after the rows that are set aside.
     _failure: Exception | None = None
@@ -66,6 +77,7 @@ class Rows(sqlite3.Cursor):
     def _step(self, fetch: Callable[[], Any]) -> Any:
         self._is_stepping = True
         try:
+            self._take_version()
             return fetch()
         except StopIteration:
             self._db._unfinished.discard(self)
@@ -73,13 +85,25 @@ class Rows(sqlite3.Cursor):
         finally:
             self._is_stepping = False
 
+    def _take_version(self) -> None:
+        """A query that is still running has kept the connection at its snapshot."""
+        if self._lacks_version and not self._db.in_transaction:
+            self._lacks_version = False
+            if not self._db._commits_by_itself() and self._is_read():
+                self._version = self._db._version()
+
+    def _is_read(self) -> bool:
+        return kind(self._statement[0]) == "query" and self._db._reads(*self._statement)
+
     def _rest(self) -> Iterator[Any]:
-        return iter(functools.partial(Rows.__next__, self), object())
+        return _until_the_end(functools.partial(Rows.__next__, self))
 
     def _forget(self) -> None:
         with self._db._lock:
             self._db._unfinished.discard(self)
+            self._db._overtaken.discard(self)
             self._version = self._aside = self._failure = None
+            self._lacks_version = False
 
     def _set_aside(self) -> None:
         """Runs the query to its end, unless the user's class may fetch past this one."""
@@ -90,7 +114,8 @@ class Rows(sqlite3.Cursor):
             return
         self._aside = deque()
         try:
-            self._aside.extend(iter(functools.partial(sqlite3.Cursor.__next__, self), object()))
+            self._take_version()
+            self._aside.extend(_until_the_end(functools.partial(sqlite3.Cursor.__next__, self)))
         except Exception as failure:
             self._failure = failure
 
@@ -101,10 +126,12 @@ class Statements(sqlite3.Cursor):
     def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
         rows = self._start()
         with rows._db._lock, rows._db._certain():
-            version = rows._db._guard(sql, more[0] if more and more[0] is not None else ())
+            statement = sql, more[0] if more and more[0] is not None else ()
+            version = rows._db._guard(*statement)
             result = super().execute(sql, *more, **named)
             if self.description is not None:
-                rows._version = version
+                rows._version, rows._statement = version, statement
+                rows._lacks_version = version is None and rows._db.in_transaction
                 rows._db._unfinished.add(rows)
                 if not rows._db.in_transaction and kind(sql) == "write":
                     # It commits after its last row, and `close` would drop that error.
@@ -124,7 +151,7 @@ class Statements(sqlite3.Cursor):
         db = self._start()._db
         db._prepare_script()
         with db._certain():
-            if db._version_read is None:
+            if not db._has_reads():
                 return super().executescript(script)
             db._run_guarded(script)
         return self

@@ -11,6 +11,13 @@ _QUOTED_OR_COMMENT = re.compile(
 _WRITE = re.compile(r"\s*(WITH\b.*\b)?(INSERT|UPDATE|DELETE|REPLACE)\b(?!\s*\()", re.I | re.DOTALL)
 _END = re.compile(r"\s*(COMMIT|END|ROLLBACK)\b(?!.*\bTO\b)", re.I | re.DOTALL)
 _QUERY = re.compile(r"\s*(SELECT\b|VALUES\b|WITH\b|PRAGMA\b(?!.*(=|fencepost_)))", re.I | re.DOTALL)
+_MARK = re.compile(r"\s*PRAGMA\s+(?:main\s*\.\s*)?(user_version|application_id)[\s;]*", re.I)
+
+
+def mark(sql: str) -> str | None:
+    """The name of the application's own number in the header, if the statement reads just that."""
+    match = _MARK.fullmatch(sql)
+    return match[1].lower() if match else None
 
 
 def kind(sql: str) -> Literal["write", "end", "query", "other"]:
