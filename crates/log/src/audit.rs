@@ -23,38 +23,44 @@ pub(crate) struct Audit<'a> {
     lanes: Vec<Listed>,
     /// A lane whose manifest is damaged fails by itself, and is left out.
     manifests: Vec<Manifest>,
-    shards: BTreeMap<Shard, Vec<Listed>>,
 }
 
+/// The folders of the shards that a lane carries or has been given.
+pub(crate) struct Folders(BTreeMap<Shard, Vec<Listed>>);
+
 impl<'a> Audit<'a> {
-    /// Only the segments of `shards` will be checked.
-    pub async fn begin(store: &'a Store, history: &'a History, shards: Vec<Shard>) -> Result<Self> {
-        let lanes = async {
-            let listed = store.list_soon("lanes/").await?;
-            let has_manifest = |lane: &Lane| {
-                listed.binary_search_by(|object| object.key.cmp(&Manifest::key(*lane))).is_ok()
-            };
-            let load = |lane| async move {
-                match Manifest::load(store, lane).await {
-                    Err(Error::Damaged { .. }) => Ok(None),
-                    loaded => loaded.map(Some),
-                }
-            };
-            let manifests = try_join_all(Lane::all().filter(has_manifest).map(load)).await?;
-            Ok((listed, manifests.into_iter().flatten().collect()))
+    /// It waits for every lane's manifest, as any of them may show that another is stale.
+    pub async fn begin(store: &'a Store, history: &'a History) -> Result<Self> {
+        let lanes = store.list_soon("lanes/").await?;
+        let has_manifest = |lane: &Lane| {
+            lanes.binary_search_by(|object| object.key.cmp(&Manifest::key(*lane))).is_ok()
         };
-        let list = |shard| async move { Result::Ok((shard, history.list(shard).await?)) };
-        let ((lanes, manifests), shards) =
-            try_join(lanes, try_join_all(shards.into_iter().map(list))).await?;
-        Ok(Self { store, history, lanes, manifests, shards: shards.into_iter().collect() })
+        let load = |lane| async move {
+            match Manifest::load(store, lane).await {
+                Err(Error::Damaged { .. }) => Ok(None),
+                loaded => loaded.map(Some),
+            }
+        };
+        let manifests = try_join_all(Lane::all().filter(has_manifest).map(load)).await?;
+        Ok(Self { store, history, lanes, manifests: manifests.into_iter().flatten().collect() })
     }
 
-    /// `manifest` was read before the audit began, and `walk` has gone from it to the log's end since.
-    pub async fn check(&self, manifest: &Manifest, walk: &Walk) -> Result<()> {
+    /// Lists what [`Audit::check`] needs. If the claims are wrong, that needs nothing.
+    pub async fn list(&self, manifest: &Manifest) -> Result<Folders> {
+        let shards = self.check_claims(manifest).unwrap_or_default().into_iter();
+        let list = |(shard, _)| async move { Result::Ok((shard, self.history.list(shard).await?)) };
+        Ok(Folders(try_join_all(Vec::from_iter(shards.map(list))).await?.into_iter().collect()))
+    }
+
+    /// `manifest` was read before the audit began, and `walk` has gone from it to the log's end
+    /// since `folders` were listed.
+    pub async fn check(&self, manifest: &Manifest, folders: &Folders, walk: &Walk) -> Result<()> {
         let verdict = async {
             self.check_stored(manifest).await?;
             let shards = self.check_claims(manifest)?;
-            try_join(self.check_log(walk), self.check_segments(shards, walk)).await.map(drop)
+            try_join(self.check_log(walk), self.check_segments(shards, folders, walk))
+                .await
+                .map(drop)
         };
         match verdict.await {
             Err(Error::Damaged { .. })
@@ -84,7 +90,8 @@ impl<'a> Audit<'a> {
         let (lane, mut shards) = (own.lane, Vec::new());
         let damaged =
             |reason| Error::damaged(Manifest::key(lane), format!("{reason}, {MIXED_TIMES}"));
-        for shard in Shard::all() {
+        // A blank first lane has no claims yet. `check_stored` sees that nothing else is there.
+        for shard in Shard::all().filter(|_| own.is_stored() || lane != Lane::FIRST) {
             let all = self.manifests.iter().filter(|other| other.lane != lane).chain([own]);
             let claims = all.filter_map(|of| Some((of.lane, of.shards.get(&shard)?)));
             let for_lane = claims.clone().filter(|(_, claim)| claim.lane == lane);
@@ -127,14 +134,19 @@ impl<'a> Audit<'a> {
         unreadable.map_or(Ok(()), Err)
     }
 
-    async fn check_segments(&self, shards: Vec<(Shard, &ShardHistory)>, walk: &Walk) -> Result<()> {
+    async fn check_segments(
+        &self,
+        shards: Vec<(Shard, &ShardHistory)>,
+        folders: &Folders,
+        walk: &Walk,
+    ) -> Result<()> {
         let mut logged = BTreeMap::<Shard, Vec<VolumeCommit>>::new();
         for (_, commit) in walk.commits() {
             logged.entry(commit.0.shard()).or_default().push(commit.clone());
         }
-        let checks = shards.into_iter().filter_map(|(shard, history)| {
+        let checks = shards.into_iter().map(|(shard, history)| {
             let logged = logged.get(&shard).map_or(&[][..], Vec::as_slice);
-            Some(self.history.check_unlisted(shard, self.shards.get(&shard)?, history, logged))
+            self.history.check_unlisted(shard, &folders.0[&shard], history, logged)
         });
         try_join_all(Vec::from_iter(checks)).await.map(drop)
     }

@@ -53,13 +53,13 @@ impl Takeover {
     /// The same, for a manifest that no running sequencer has vouched for. If the bucket holds
     /// anything later than that leads to, it fails with the damage, and has written nothing.
     pub async fn audited(store: &Store, history: &History, manifest: Manifest) -> Result<Self> {
-        let shards = manifest.held().map(|(shard, ..)| shard).filter(|_| manifest.is_stored());
-        let audit = Audit::begin(store, history, shards.collect()).await?;
+        let audit = Audit::begin(store, history).await?;
+        let folders = audit.list(&manifest).await?;
         let mut this = Self::new(store, manifest.clone());
         if manifest.is_stored() {
             this.read_log().await?;
         }
-        audit.check(&manifest, &this.walk).await?;
+        audit.check(&manifest, &folders, &this.walk).await?;
         this.with_stored_manifest().await
     }
 

@@ -38,19 +38,21 @@ pub async fn verify(store: &Store) -> Result<Report> {
     while let Some(heads) = shards.try_next().await? {
         report.heads.extend(heads);
     }
-    let audit = Audit::begin(store, &history, Shard::all().collect()).await?;
+    let audit = Audit::begin(store, &history).await?;
     for manifest in &manifests {
+        let folders = audit.list(manifest).await?;
         let mut walk = Walk::new(manifest.clone());
         if manifest.is_stored() {
             report.lanes += usize::from(manifest.held().next().is_some());
             walk.advance(store, None).await?;
         }
-        audit.check(manifest, &walk).await?;
+        audit.check(manifest, &folders, &walk).await?;
         verify_log(&history, &walk, &mut report).await?;
     }
     if !manifests[0].is_stored() {
-        let reason = "it is missing, or no node has taken a lane yet";
-        return Err(Error::damaged(Manifest::key(Lane::FIRST), reason));
+        let why = "no node has taken a lane under this prefix, so there is no history to check; if \
+                   it is a copy, it lacks lanes/ and shards/";
+        return Err(Error::Invalid(why.into()));
     }
     Ok(report)
 }

@@ -115,7 +115,7 @@ async fn segments_without_lanes_are_not_taken_for_a_new_cluster() {
     shell.remove("lanes/").await;
     shell.is_refused("lanes/00/manifest is damaged: it is missing, though there is shards/").await;
     shell.remove("shards/").await;
-    shell.fails(VERIFY, "lanes/00/manifest is damaged: it is missing");
+    shell.fails(VERIFY, "no node has taken a lane");
 }
 
 #[tokio::test]
@@ -191,4 +191,28 @@ async fn a_consumer_that_is_put_back_with_the_log_is_told() {
     let resumed = resumed.await;
     drop(shell);
     assert!(resumed.is_err(), "it goes on unawares");
+}
+
+#[tokio::test]
+async fn gifts_are_not_adopted_again_when_their_receivers_folder_is_lost() {
+    let mut shell = Shell::on(Options::new(BINARY, 2)).await;
+    shell.ok("fencepost lanes --store $STORE --min-lanes 2");
+    eventually("a second lane has shards", async || {
+        let lanes = shell.json("fencepost status").remove(0)["lanes"].take();
+        lanes[1]["shards"].as_u64() > Some(0)
+    })
+    .await;
+    let moved = shell.json("fencepost status").remove(0)["lanes"][1]["shard_numbers"].take();
+    let moved: Vec<fencepost_core::Shard> = serde_json::from_value(moved).unwrap();
+    let mut names =
+        (0..).map(|n| format!("shop-{n}").parse::<fencepost_core::VolumeName>().unwrap());
+    let name = names.find(|name| moved.contains(&name.shard())).unwrap();
+    // The first lane has no commits, so it never compacts and keeps what it gave.
+    shell.ok(&format!("printf sold | fencepost write {name} 0 - --offset 0"));
+    shell.cluster.stop_nodes().await;
+
+    shell.remove("lanes/01/").await;
+    shell.fails(VERIFY, "is damaged");
+    shell.restart().await;
+    shell.fails(&format!("fencepost head {name}"), "is damaged");
 }

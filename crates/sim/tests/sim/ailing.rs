@@ -71,3 +71,25 @@ fn a_shard_that_hangs_keeps_only_its_own_volumes_away_after_a_start_of_all_nodes
         trap.release().await;
     });
 }
+
+/// That manifest may show that the first lane's is stale.
+#[test]
+#[should_panic(expected = "the first lane is away")]
+fn a_manifest_that_hangs_keeps_only_its_own_lane_away_after_a_start_of_all_nodes() {
+    script(three_nodes, async |clients| {
+        let cluster = &clients.cluster;
+        open_shop(&clients).await;
+        set_min_lanes(cluster, 2).await;
+        sleep(ms(15_000)).await;
+        let (shard, ..) = manifest(cluster).await.held().next().unwrap();
+        let mut names = (0..).map(|n| format!("ledger-{n}").parse::<VolumeName>().unwrap());
+        let ledger = names.find(|name| name.shard() == shard).unwrap();
+        let trap = Trap::hold(cluster, |request| request.key == "lanes/01/manifest");
+        cluster.restart_cold().await;
+        sleep(ms(30_000)).await;
+        let node = cluster.node(0);
+        let sold = node.wait(node.engine.commit(sale(&ledger, Lsn(0)))).await.unwrap();
+        assert!(sold.is_ok(), "the first lane is away");
+        trap.release().await;
+    });
+}
