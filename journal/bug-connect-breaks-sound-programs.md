@@ -10,4 +10,4 @@
 
 **Cost.** A query of each such number that was read, at the next write; not measured.
 
-**Tests.** The last four in `python/tests/test_connect_paths.py`, and the two that name `user_version`.
+**Tests.** Those from `test_rows_are_never_compared` on in `python/tests/test_connect_paths.py`, and the two that name `user_version`.

@@ -373,3 +373,21 @@ def test_a_checked_script_keeps_the_rows_before_a_failure(connect):
     with pytest.raises(sqlite3.IntegrityError):
         db.executescript("INSERT OR FAIL INTO stock(rowid) VALUES (4), (1)")
     assert connect().execute("SELECT count(*) FROM stock").fetchall() == [(4,)]
+
+
+@pytest.mark.parametrize(
+    "factory",
+    [
+        fencepost.Connection,
+        pytest.param(
+            sqlite3.Connection, marks=pytest.mark.xfail(strict=True, reason="it has no page")
+        ),
+    ],
+)
+def test_an_empty_volume_can_be_serialized(extension, cluster, volume, factory):
+    uri = fencepost.sqlite_uri(volume, cluster.urls)
+    with closing(sqlite3.connect(uri, uri=True, factory=factory)) as db:
+        db.execute("VACUUM")
+        with closing(sqlite3.connect(":memory:")) as copy:
+            copy.deserialize(db.serialize())
+            assert copy.execute("SELECT * FROM sqlite_schema").fetchall() == []

@@ -3,7 +3,7 @@
 import sqlite3
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from typing import Any, Literal, cast
 from weakref import WeakSet
 
@@ -89,7 +89,16 @@ class Connection(sqlite3.Connection):
 
     def serialize(self, *, name: str = "main") -> bytes:
         self._catch_up()
-        copy: bytes = cast(Any, super()).serialize(name=name)
+        try:
+            copy: bytes = cast(Any, super()).serialize(name=name)
+        except sqlite3.OperationalError:
+            quoted = name.replace('"', '""')
+            if self._run(f'PRAGMA "{quoted}".page_count') != [(0,)]:
+                raise
+            # An empty volume has no page at all, and SQLite needs one.
+            with closing(sqlite3.connect(":memory:")) as blank:
+                blank.execute("VACUUM")
+                copy = cast(Any, blank).serialize()
         self._confirm()
         return copy
 
