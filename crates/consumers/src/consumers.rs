@@ -54,6 +54,7 @@ impl Consumers {
 
     /// Moves cursors forward, never back, and returns once they are in the bucket and retention
     /// cannot pass them. With [`Error::Expired`] they are stored, but it has passed one already.
+    /// For several cursors that is [`Error::ExpiredIn`].
     pub async fn save(
         &self,
         name: &str,
@@ -196,10 +197,11 @@ impl Consumers {
         let verdict = |(merged, save): (Result<Share>, &Save)| {
             // A worker's feed tells of that volume, and the worker needs its share for the others.
             let is_told = !matches!(save.occasion, Occasion::Heartbeat(_));
-            let oldest =
-                save.cursors.keys().find_map(|volume| lost.get(volume)).filter(|_| is_told);
-            merged.and_then(|share| {
-                oldest.map_or(Ok(share), |&oldest| Err(Error::Expired { oldest }))
+            let passed = save.cursors.keys().find_map(|volume| lost.get_key_value(volume));
+            merged.and_then(|share| match passed.filter(|_| is_told) {
+                None => Ok(share),
+                Some((_, &oldest)) if save.cursors.len() == 1 => Err(Error::Expired { oldest }),
+                Some((volume, &oldest)) => Err(Error::ExpiredIn { volume: volume.clone(), oldest }),
             })
         };
         Ok(merged.into_iter().zip(&*batch).map(verdict).collect())

@@ -291,6 +291,14 @@ async fn a_cursor_is_defended_once_until_its_consumer_is_removed() {
     assert_eq!((late, other), (Err(Error::Expired { oldest: Lsn(9) }), Ok(())));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_save_of_several_cursors_names_the_one_that_has_expired() {
+    let world = retaining().await;
+    assert!(pass(&world, 0, 9).await);
+    let saved = world.node().save("audit", cursors(&[("a", 3), ("b", 3)])).await;
+    assert_eq!(saved, Err(Error::ExpiredIn { volume: "a".parse().unwrap(), oldest: Lsn(9) }));
+}
+
 /// Moves the first `count` of many consumers to an LSN.
 async fn move_many(world: &Arc<World>, count: usize, lsn: u64) {
     let node = &world.node();

@@ -49,7 +49,7 @@ impl Clients {
         let cursors = volumes.iter().map(|volume| (volume.clone(), self.archived(volume)));
         let saved =
             Consumers::new(self.cluster.operator()).save("auditor", cursors.collect()).await;
-        if let Err(error @ Error::Expired { .. }) = &saved {
+        if let Err(error @ (Error::Expired { .. } | Error::ExpiredIn { .. })) = &saved {
             trace::violation(format_args!("a cursor that was kept all along got {error:?}"));
         }
         saved.is_ok()
