@@ -105,6 +105,14 @@ impl From<Proposal> for CommitRequest {
 }
 
 impl CommitRequest {
+    /// For a streamed commit. Clients of 0.2 know no `origin`, and this is how they begin an import.
+    pub fn mark_import_of_0_2(&mut self) {
+        let replaces = self.page_count.is_some() && self.reads.is_none();
+        if replaces && self.note == core::rows::Origin::IMPORT_NOTE && self.origin == 0 {
+            self.set_origin(Origin::Import);
+        }
+    }
+
     /// The proposal, which has yet to pass [`Proposal::checked`]. `new_id` supplies a missing id.
     pub fn into_proposal(self, new_id: impl FnOnce() -> CommitId) -> Result<Proposal> {
         let resize = match (self.delete, self.page_count) {

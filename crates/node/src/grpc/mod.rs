@@ -150,6 +150,7 @@ impl Fencepost for Face {
             let commit = first.commit.take();
             let mut commit =
                 commit.ok_or_else(|| Error::Invalid("the first part needs the commit".into()))?;
+            commit.mark_import_of_0_2();
             first.writes.splice(..0, std::mem::take(&mut commit.writes));
             let lsn =
                 caller.commit_stream(commit.into_proposal(new_id)?, writes(first, parts)).await?;

@@ -1,6 +1,7 @@
 //! Sound schemas that the node's own SQLite would not have written.
 
 use fencepost_core::rows::{Origin, Rows, Value};
+use fencepost_core::{Attributes, Commit};
 use fencepost_rows::{Reader, Tables};
 
 use crate::rig::{Rig, Volume};
@@ -58,4 +59,27 @@ fn a_table_that_is_renamed_into_the_wanted_ones_is_a_migration() {
         let origin = rig.volume.parts(&mut reader, &commit).unwrap()[0].origin;
         assert_eq!(origin, migrates.then_some(Origin::Migration), "{sql}");
     }
+}
+
+#[test]
+#[should_panic(expected = "t differs")]
+fn a_column_that_was_cut_from_a_statement_comes_back_with_its_values() {
+    let mut rig = Rig::new("");
+    rig.run("CREATE TABLE t(x, y); INSERT INTO t VALUES (1, 2)");
+    rig.run(
+        "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE TABLE t(x)';
+         PRAGMA schema_version = 9; PRAGMA writable_schema = RESET",
+    );
+    rig.run("ALTER TABLE t ADD COLUMN z");
+}
+
+/// Formats 1 and 2 record nothing else, and an import may change as little.
+#[test]
+#[should_panic(expected = "a sale passes for an import")]
+fn an_old_sale_may_have_the_note_of_an_import() {
+    let mut rig = Rig::new("");
+    rig.run("CREATE TABLE t(x)");
+    let sale = Commit::clone(&rig.commit("INSERT INTO t VALUES (1)"));
+    let sale = Commit { attributes: Attributes::with_note("import"), ..sale };
+    assert!(rig.check(&sale)[0].origin.is_none(), "a sale passes for an import");
 }

@@ -1,0 +1,11 @@
+# A column that was cut from a statement comes back unseen (open)
+
+**Found by** a review of earlier records, by a model.
+
+**How it shows.** A writer removes a table's last column with `PRAGMA writable_schema`, and later adds a column. SQLite reads the old values in it, while the feed says that every row has the default.
+
+**Cause.** The records keep their last field. `Layout::reshaped` assumes that none is longer than its statement.
+
+**Attempt.** Without that assumption the copy is exact, but every `ADD COLUMN` reads its whole table, for each feed. That breaks the promise that the work depends on the commit's size, and `a_change_of_schema_gives_no_rows_and_reads_none_unless_sqlite_rewrote_them` with it. Only the records show the difference. It was undone, as the trigger needs a setting that is off by default.
+
+**Test.** `a_column_that_was_cut_from_a_statement_comes_back_with_its_values` in `crates/rows/tests/rows/writers.rs` is expected to fail.
