@@ -60,12 +60,12 @@ def test_a_gateways_own_answer_is_no_verdict(commands, gateway, answer):
 
 def test_a_node_that_uses_up_the_timeout_does_not_fail_a_migration(commands, gateway, cluster):
     def stall(_):
-        time.sleep(1.2)
+        time.sleep(3.5)
         return 504, b'{"error": "outcome_unknown", "message": "late"}'
 
     commands.values(SHOP)
     nodes = ",".join([gateway(stall), gateway(stall), cluster.urls[0]])
-    code, printed = commands.migrate({"1.sql": RAISE}, "--node", nodes, "--timeout", "1")
+    code, printed = commands.migrate({"1.sql": RAISE}, "--node", nodes, "--timeout", "3")
     assert (code, commands.values(CENTS)) == (0, [105]), printed
 
 

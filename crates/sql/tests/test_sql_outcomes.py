@@ -117,7 +117,7 @@ def test_a_second_commit_waits_for_a_first_that_waits_for_its_turn(till, stream)
 
     with ThreadPoolExecutor(2) as pool:
         codes = pool.map(commit, [fork(till), fork(till)])
-        time.sleep(0.3)
+        time.sleep(1.5)
         rival.run("ROLLBACK")
     assert sorted(codes) == ["OUTCOME_UNKNOWN", "ok"] and stream().one(TEA) == 9
 

@@ -96,6 +96,7 @@ def test_a_commit_that_was_called_unsaved_is_not_saved_under_the_next_sequencer(
     with pytest.raises(SqlError, match="STREAM_EXPIRED"):
         twin.run(SELL, "COMMIT")
     sequencer(cluster).stop()
+    twin.one(TEA)
     with suppress(SqlError):
         late.run(SELL, "COMMIT")
     assert twin.one(TEA) == 10

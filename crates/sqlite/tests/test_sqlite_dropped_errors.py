@@ -52,7 +52,7 @@ def add_label(db):
 @pytest.mark.parametrize("was_empty", [False, True])
 def test_an_outage_is_not_called_a_missing_table(start_cluster, connect, was_empty):
     cluster = start_cluster(nodes=1, latency="0")
-    db, writer = connect(on=cluster, timeout=0.5), connect(on=cluster)
+    db, writer = connect(on=cluster, timeout=2), connect(on=cluster)
     if not was_empty:
         writer.execute("CREATE TABLE items(x)")
     one(db, "SELECT count(*) FROM sqlite_schema")
@@ -74,13 +74,13 @@ def test_serialize_outlasts_an_outage(start_cluster, connect, begin):
     with closing(connect(on=cluster)) as writer:
         writer.execute("CREATE TABLE t(x)")
         fill(writer, "t", 8)
-    db = connect(on=cluster, timeout=0.2)
+    db = connect(on=cluster, timeout=2)
     db.execute(begin)
     one(db, "SELECT count(*) FROM sqlite_schema")
     cluster.nodes[0].kill()
     with ThreadPoolExecutor(1) as pool, closing(sqlite3.connect(":memory:")) as copy:
         serializing = pool.submit(db.serialize)
-        time.sleep(1)
+        time.sleep(3)
         cluster.nodes[0].start()
         copy.deserialize(serializing.result())
         assert_sound(copy)

@@ -2,6 +2,7 @@
 
 import sqlite3
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
@@ -19,7 +20,8 @@ class Tip:
     def __init__(self, cluster, writer):
         self._cluster, self._writer, self._is_stuck = cluster, writer, threading.Event()
         self.uri = uri("shop", cluster.urls[0])
-        writer.executescript("CREATE TABLE orders(id UNIQUE); INSERT INTO orders VALUES (1), (2)")
+        shop = "CREATE TABLE orders(id UNIQUE); INSERT INTO orders VALUES (1), (2)"
+        cluster.run("sql", "shop", shop)
 
     def open(self, name=None, factory=sqlite3.Connection):
         options = {"uri": True, "isolation_level": None, "check_same_thread": False}
@@ -33,6 +35,7 @@ class Tip:
         with ThreadPoolExecutor(1) as pool:
             self._cluster.set_store_faults({"kind": "conflict"})
             waiting = pool.submit(db.execute, statement)
+            time.sleep(0.3)
             with fails("SQLITE_IOERR_COMMIT_ATOMIC"):
                 self._writer.commit()
             self._is_stuck.set()
@@ -98,7 +101,11 @@ def test_the_packages_connection_raises_the_loss_itself(tip, end):
         getattr(db, end)()
 
 
-@pytest.mark.xfail(strict=True, reason="SQLite ignores what a rollback and a close return")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="SQLite ignores what a rollback and a close return",
+)
 def test_another_driver_hears_of_the_loss_before_it_closes(tip):
     with fails("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_UNLOCK"), tip.open() as db:
         tip.follow(db)
@@ -113,7 +120,11 @@ def test_another_driver_hears_of_the_loss_before_it_closes(tip):
         fencepost.Connection,
         pytest.param(
             sqlite3.Connection,
-            marks=pytest.mark.xfail(strict=True, reason="SQLite fills unread pages with zeros"),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="SQLite fills unread pages with zeros",
+            ),
         ),
     ],
 )

@@ -60,4 +60,5 @@ def test_it_takes_another_turn(connect, cluster, shop):
             waiting.result()
         except sqlite3.OperationalError as error:
             assert error.sqlite_errorname == "SQLITE_BUSY_SNAPSHOT"
+        assert not relay.is_armed
         till.close()

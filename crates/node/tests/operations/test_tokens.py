@@ -120,7 +120,11 @@ def test_a_switch_that_is_off_issues_no_token_for_everything(start_cluster, bina
     assert (done.returncode, done.stdout) == (1, b"")
 
 
-@pytest.mark.xfail(strict=True, reason="only changes need the node to have reached the bucket")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="only changes need the node to have reached the bucket",
+)
 def test_a_node_without_the_bucket_serves_no_read_without_a_token(start_cluster):
     cluster = start_cluster(nodes=1)
     assert post(cluster.nodes[0], COMMITS, COMMIT) == 200

@@ -21,6 +21,15 @@ fn a_copy_gets_the_first_lsn_once_that_is_durable_and_a_reused_id_is_invalid() {
 }
 
 #[test]
+fn a_saved_commit_that_is_sent_again_on_a_later_base_does_not_apply_again() {
+    let mut rig = Rig::new();
+    let first = [sale("a", Lsn(1), 0), sale("b", Lsn(1), 1)].map(|sale| rig.commit(sale));
+    rig.store();
+    let changed = rig.commit(sale("b", Lsn(2), 1));
+    assert_eq!(rig.answers([first[1], changed]), ["saved 3", "invalid"]);
+}
+
+#[test]
 fn only_an_only_copy_is_refused_for_a_commit_that_is_not_durable() {
     let mut rig = Rig::new();
     rig.commit(sale("a", Lsn(1), 0));
