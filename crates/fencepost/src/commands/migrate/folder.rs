@@ -38,10 +38,7 @@ pub fn folded(name: &str) -> String {
 /// As golang-migrate, sqlx, Diesel, Postgrator, yoyo and Flyway name such a file. After another sign
 /// than a dot, as with db-migrate, the word counts only beside the file that it undoes.
 fn undoes(name: &str, names: &HashSet<String>) -> bool {
-    let is_of_flyway = name.split_once("__").is_some_and(|(version, _)| {
-        let is_version = |c: char| c.is_ascii_digit() || c == '.' || c == '_';
-        version.len() > 1 && version.trim_end_matches(is_version) == "u"
-    });
+    let is_of_flyway = flyway_version(name, "u").is_some();
     let has_twin = |(at, word): (usize, &str)| {
         let (before, after) = (&name[..at], &name[at + word.len()..]);
         let Some(stem) = before.strip_suffix(['-', '_', ' ']) else { return false };
@@ -50,6 +47,13 @@ fn undoes(name: &str, names: &HashSet<String>) -> bool {
     let is_marked =
         |word| name.split('.').any(|part| part == word) || name.match_indices(word).any(has_twin);
     is_of_flyway || ["down", "undo", "rollback"].into_iter().any(is_marked)
+}
+
+/// The start of a name such as `v1_2__prices`, up to the two underscores.
+fn flyway_version<'a>(name: &'a str, letter: &str) -> Option<&'a str> {
+    let (version, _) = name.split_once("__")?;
+    let is_version = |c: char| c.is_ascii_digit() || c == '.' || c == '_';
+    (version.len() > 1 && version.trim_end_matches(is_version) == letter).then_some(version)
 }
 
 /// A piece of a name, in the order of sorting.
@@ -67,7 +71,9 @@ enum Piece {
 /// Names that start with one come first, and Flyway's repeatable scripts last.
 fn rank(name: &str) -> (bool, bool, Vec<Piece>) {
     let is_digit = |c: char| c.is_ascii_digit();
-    let (mut pieces, mut rest) = (Vec::new(), name);
+    let version = flyway_version(name, "v").unwrap_or_default();
+    let dotted = version.replace('_', ".") + &name[version.len()..];
+    let (mut pieces, mut rest) = (Vec::new(), dotted.as_str());
     while let Some(first) = rest.chars().next() {
         let digits = rest.len() - rest.trim_start_matches(is_digit).len();
         let follows_number = matches!(pieces.last(), Some(Piece::Plain('0', _)));
@@ -91,6 +97,12 @@ mod tests {
     fn names_are_ordered_by_the_values_of_their_numbers() {
         let names =
             "1-b 1_2fa 1_add 1.2-a 1.10-a 02-a 10-a init v1__b v1_1__a v2__a v10__a r__views";
+        assert!(names.split(' ').is_sorted_by_key(rank));
+    }
+
+    #[test]
+    fn a_version_of_flyway_may_have_dots_or_underscores() {
+        let names = "v1__a v1.1__a v1_2__a v1.2.1__a v1_2_2__a v1.3__a v2__a";
         assert!(names.split(' ').is_sorted_by_key(rank));
     }
 }
