@@ -11,12 +11,15 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - A guest whose clocks stop in a pause can give an old head for 300 ms.
 - In a write transaction on a volume that may be empty, `journal_mode` stayed unchanged in 6 of 1,775 random runs, and a backup failed with an error in 3.
 - A pending `defer_foreign_keys` was lost in 2 of 492 random sequences over HTTP. They ended with an error, and saved nothing.
+- On a shared `fencepost.connect`, one thread's `commit()` saves half of another thread's open block. Seen once, and not compared with a local file.
+- `fencepost.connect` checks `data_version` only for `main`, so a stale read of an attached volume may pass. By reading.
 - `fencepost consumers` shows no lag for a cursor that is past the head.
 - drizzle-kit sends `ALTER COLUMN`, gets a syntax error and exits with 0. Python's `libsql` sends integers past 32 bits as doubles.
 
 ## Possible stalls
 
 - Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, one stall at the peak, and one listing without an answer.
+- Django's `.iterator()` with `save()` got "database is locked" beside another writer. It was not compared with 0.3.
 - Nodes of two peer protocols take lanes from each other.
 - One damaged shard fails every listing, and so all of `migrate --prefix`. A damaged block among a shop's last 2,400 commits may fail its sales with ids.
 - A plain commit may be refused again and again behind a queue for turns that is over 6 s long.

@@ -395,3 +395,25 @@ def test_an_empty_volume_can_be_serialized(extension, cluster, volume, factory):
         with closing(sqlite3.connect(":memory:")) as copy:
             copy.deserialize(db.serialize())
             assert copy.execute("SELECT * FROM sqlite_schema").fetchall() == []
+
+
+@pytest.mark.parametrize("isolation_level", ["IMMEDIATE", None])
+def test_a_block_does_not_write_after_it_has_fetched_older_rows(
+    connect, sell_elsewhere, isolation_level
+):
+    db = connect(isolation_level=isolation_level)
+    unfinished = db.execute("SELECT count FROM stock WHERE item = 'oil'")
+    sell_elsewhere()
+    with refused(), db:
+        [(count,)] = unfinished.fetchall()
+        db.execute("UPDATE stock SET count = ?", [count - 1])
+    with db:
+        db.execute("UPDATE stock SET count = count - 1")
+    assert oil(db) == 8
+
+
+def test_a_checked_script_saves_its_later_writes_too(connect):
+    db = connect()
+    oil(db)
+    db.executescript("UPDATE stock SET count = 4; UPDATE stock SET count = count + 1")
+    assert not db.in_transaction and oil(connect()) == 5

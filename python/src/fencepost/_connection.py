@@ -38,6 +38,8 @@ class Connection(sqlite3.Connection):
         self._unfinished: WeakSet[Rows] = WeakSet()
         # Those whose snapshot was ended. SQLite itself would refuse writes while they have rows.
         self._overtaken: WeakSet[Rows] = WeakSet()
+        # Whether this transaction has fetched a row from one of those.
+        self._has_old_rows = False
         # One thread may set aside the rows that another is fetching.
         self._lock = threading.RLock()
         self._is_in_the_past = False
@@ -207,7 +209,7 @@ class Connection(sqlite3.Connection):
             what = kind(statement)
             if what == "other":
                 self._allow_own_marks(statement)
-            if what != "write" or not self._has_reads():
+            if what != "write":
                 self._run(statement)
             elif self.in_transaction:
                 self._check_reads()
@@ -237,17 +239,17 @@ class Connection(sqlite3.Connection):
         return self._version_read is not None or bool(self._marks_read) or self._is_overtaken()
 
     def _forget_reads(self) -> None:
-        self._version_read, self._marks_read = None, {}
+        self._version_read, self._marks_read, self._has_old_rows = None, {}, False
 
     def _is_overtaken(self) -> bool:
         with self._lock:
-            return any(cursor._aside for cursor in self._overtaken)
+            return self._has_old_rows or any(cursor._aside for cursor in self._overtaken)
 
     def _is_stale(self) -> bool:
-        version, marks = self._version_read, self._marks_read
+        version, marks, is_overtaken = self._version_read, self._marks_read, self._is_overtaken()
         self._forget_reads()
         return (
-            self._is_overtaken()
+            is_overtaken
             or (version is not None and version != self._version())
             or any(self._run(f"PRAGMA {name}") != value for name, value in marks.items())
         )
@@ -266,9 +268,11 @@ class Connection(sqlite3.Connection):
         if self._version_read is None and not self._commits_by_itself():
             self._version_read = self._version()
 
-    def _note_read(self, version: int | None) -> None:
+    def _note_read(self, cursor: Rows) -> None:
         """A cursor has given rows, perhaps of a query from before the last transaction."""
         self._has_read_inside = self.in_transaction
+        self._has_old_rows |= self.in_transaction and cursor in self._overtaken
+        version = cursor._version
         if version is not None and (self._version_read is None or version < self._version_read):
             self._version_read = version
 

@@ -50,7 +50,7 @@ class Rows(sqlite3.Cursor):
             else:
                 failure, self._failure = self._failure, None
                 raise failure or StopIteration
-            self._db._note_read(self._version)
+            self._db._note_read(self)
             return row
 
     def fetchone(self) -> Any:
@@ -67,7 +67,7 @@ class Rows(sqlite3.Cursor):
             rows: list[Any] = self._step(super().fetchall)
             self._db._unfinished.discard(self)
             if rows:
-                self._db._note_read(self._version)
+                self._db._note_read(self)
             return rows
 
     def close(self) -> None:
