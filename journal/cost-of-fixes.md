@@ -13,3 +13,15 @@ The host withheld CPU during the last two pairs, so only the first shows the pea
 | 3 | 528 | fixed | 48,645 | 226,840 | 222 | |
 
 No pair shows a cost for page commits. Every refusal was `overloaded`. Each `bug-NAME.md` has the other costs of its fix.
+
+## SQL over HTTP
+
+`fencepost bench --scenario stores --sql-over-http --rows --stores 200 --median-mib 8 --largest-mib 64 --hot-mib 64 --warmup 10 --seconds 20`,
+on one machine of 32 cores, three runs of each build in turn. That is about 940 sales a second. No sale failed, and no answer was wrong.
+
+| build | p99 of a sale, ms | nodes' CPU for 1,000 sales, s |
+|---|---|---|
+| 0.3 (e419d5b) | 90.2, 90.3, 89.2 | 3.11, 3.14, 2.81 |
+| 8d3bf12 | 89.4, 90.7, 94.0 | 2.66, 3.14, 4.05 |
+
+The ranges overlap. The host withheld the most CPU in the last run of 8d3bf12. Sales through the extension were not measured.

@@ -12,7 +12,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - In a write transaction on a volume that may be empty, `journal_mode` stayed unchanged in 6 of 1,775 random runs, and a backup failed with an error in 3.
 - A pending `defer_foreign_keys` was lost in 2 of 492 random sequences over HTTP. They ended with an error, and saved nothing.
 - On a shared `fencepost.connect`, one thread's `commit()` saves half of another thread's open block. Seen once, and not compared with a local file.
-- `fencepost.connect` checks `data_version` only for `main`, so a stale read of an attached volume may pass. By reading.
 - `fencepost consumers` shows no lag for a cursor that is past the head.
 - drizzle-kit sends `ALTER COLUMN`, gets a syntax error and exits with 0. Python's `libsql` sends integers past 32 bits as doubles.
 
