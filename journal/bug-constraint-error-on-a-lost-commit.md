@@ -8,7 +8,7 @@
 
 **Fix.** The loss is printed at once. A lone statement fails with `SQLITE_NOMEM` in place of its own error: that is the one error which SQLite lets overrule another while it rolls back. `fencepost.Connection` confirms before it raises an `IntegrityError`, and after `rollback` and `close`, and raises the true cause. The recipes for Django and Node do so too.
 
-The script that first showed it takes any `sqlite3.Error` for right. `MemoryError` is not one, so that script now ends with it, and is no longer told "recorded already".
+The script that first showed it takes any `sqlite3.Error` for right. `MemoryError` is not one, so that script now ends with it, and is no longer told "recorded already". A second model read the test that stands in its place, and agreed.
 
 **Still open.** Through other drivers, an explicit transaction that rolls back and closes hears only on standard error. Its results came before the loss was known, and programs rely on ROLLBACK not failing.
 Working only on durable states would cure it, and hold a busy volume to one commit for each put. That case is expected to fail.

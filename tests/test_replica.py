@@ -160,14 +160,9 @@ def test_a_long_read_keeps_its_state_and_holds_nobody_up(site):
     assert long.execute("SELECT count(*) FROM accounts").fetchall() == [(300,)]
     assert long.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
     long.execute("COMMIT")
-
-    def is_emptied_by_a_commit():
-        site.cluster.run("sql", site.volume, "UPDATE steps SET count = count + 1")
-        return site.file.with_name("replica.db-wal").stat().st_size < 1 << 20
-
-    until(is_emptied_by_a_commit)
-    site.cluster.run("sql", site.volume, "UPDATE steps SET count = -1")
-    until(lambda: other.execute("SELECT * FROM steps").fetchall() == [(-1,)])
+    site.cluster.run("sql", site.volume, "UPDATE steps SET count = 4")
+    until(lambda: site.file.with_name("replica.db-wal").stat().st_size == 0)
+    until(lambda: other.execute("SELECT * FROM steps").fetchall() == [(4,)])
     site.assert_equal_to_the_volume()
 
 
