@@ -417,3 +417,70 @@ def test_a_checked_script_saves_its_later_writes_too(connect):
     oil(db)
     db.executescript("UPDATE stock SET count = 4; UPDATE stock SET count = count + 1")
     assert not db.in_transaction and oil(connect()) == 5
+
+
+@pytest.fixture
+def office(connect, cluster, volume):
+    """A connection to another volume, with this one attached."""
+    with closing(fencepost.connect(f"{volume}-office", cluster.urls)) as db:
+        db.execute("CREATE TABLE report(count)")
+        yield (
+            db,
+            lambda **more: db.execute(
+                "ATTACH ? AS shop", [fencepost.sqlite_uri(volume, cluster.urls, **more)]
+            ),
+        )
+
+
+def test_a_script_does_not_write_from_a_stale_read_of_an_attached_volume(office, sell_elsewhere):
+    db, attach = office
+    attach()
+    oil(db)
+    sell_elsewhere()
+    with refused():
+        db.executescript("INSERT INTO report VALUES (10); UPDATE stock SET count = 10")
+    assert oil(db) == 9
+
+
+def test_a_busy_attached_volume_stops_no_write_to_another(office, sell_elsewhere):
+    db, attach = office
+    attach(mode="ro")
+    count = oil(db)
+    sell_elsewhere()
+    db.executemany("INSERT INTO report VALUES (:count)", [{"count": count}])
+    db.commit()
+    assert db.execute("SELECT * FROM report").fetchall() == [(10,)]
+
+
+def test_the_reads_of_a_detached_volume_end_with_it(office, sell_elsewhere):
+    db, attach = office
+    attach()
+    oil(db)
+    sell_elsewhere()
+    oil(db)
+    db.execute("DETACH shop")
+    attach()
+    db.executescript("UPDATE stock SET count = 3")
+    assert oil(db) == 3
+
+
+@pytest.mark.parametrize("isolation_level", ["IMMEDIATE", None])
+def test_a_block_whose_commit_fails_is_over(connect, isolation_level):
+    db = connect(isolation_level=isolation_level)
+    db.executescript(
+        "PRAGMA foreign_keys = ON;"
+        "CREATE TABLE staff(id INTEGER PRIMARY KEY, boss REFERENCES staff DEFERRABLE"
+        " INITIALLY DEFERRED)"
+    )
+    with pytest.raises(sqlite3.IntegrityError), db:
+        db.execute("INSERT INTO staff VALUES (1, 2)")
+    assert not db.in_transaction
+
+
+def test_an_authorizer_need_not_allow_the_checks(connect):
+    with connect() as db:
+        allowed = (sqlite3.SQLITE_SELECT, sqlite3.SQLITE_READ, sqlite3.SQLITE_TRANSACTION)
+        db.set_authorizer(lambda action, *_: 0 if action in allowed else sqlite3.SQLITE_DENY)
+        assert oil(db) == 10
+        with pytest.raises(sqlite3.DatabaseError, match="not authorized"):
+            db.execute("PRAGMA table_info(stock)")

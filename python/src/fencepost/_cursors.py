@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, cast
 
+from ._guard import Facts
 from ._statements import kind
 
 if TYPE_CHECKING:
@@ -25,12 +26,9 @@ def _until_the_end(fetch: Callable[[], Any]) -> Iterator[Any]:
 class Rows(sqlite3.Cursor):
     """Gives a query's rows, also once they have been set aside to end its snapshot."""
 
-    # SQLite's `data_version` before the query, if a later write may depend on its rows.
-    _version: int | None = None
-    # The statement and its parameters.
-    _statement: tuple[str, Any] = ("", ())
-    # A query from inside a transaction needs no version unless it outlives that.
-    _lacks_version = False
+    _sql = ""
+    # What the rows rest on, if a later write may depend on them.
+    _facts: Facts = frozenset()
     _aside: deque[Any] | None = None
     # What ended the query after the rows that are set aside.
     _failure: Exception | None = None
@@ -50,7 +48,7 @@ class Rows(sqlite3.Cursor):
             else:
                 failure, self._failure = self._failure, None
                 raise failure or StopIteration
-            self._db._note_read(self)
+            self._db._remember(self._facts)
             return row
 
     def fetchone(self) -> Any:
@@ -67,7 +65,7 @@ class Rows(sqlite3.Cursor):
             rows: list[Any] = self._step(super().fetchall)
             self._db._unfinished.discard(self)
             if rows:
-                self._db._note_read(self)
+                self._db._remember(self._facts)
             return rows
 
     def close(self) -> None:
@@ -77,23 +75,12 @@ class Rows(sqlite3.Cursor):
     def _step(self, fetch: Callable[[], Any]) -> Any:
         self._is_stepping = True
         try:
-            self._take_version()
             return fetch()
         except StopIteration:
             self._db._unfinished.discard(self)
             raise
         finally:
             self._is_stepping = False
-
-    def _take_version(self) -> None:
-        """A query that is still running has kept the connection at its snapshot."""
-        if self._lacks_version and not self._db.in_transaction:
-            self._lacks_version = False
-            if not self._db._commits_by_itself() and self._is_read():
-                self._version = self._db._version()
-
-    def _is_read(self) -> bool:
-        return kind(self._statement[0]) == "query" and self._db._reads(*self._statement)
 
     def _rest(self) -> Iterator[Any]:
         return _until_the_end(functools.partial(Rows.__next__, self))
@@ -102,8 +89,8 @@ class Rows(sqlite3.Cursor):
         with self._db._lock:
             self._db._unfinished.discard(self)
             self._db._overtaken.discard(self)
-            self._version = self._aside = self._failure = None
-            self._lacks_version = False
+            self._aside = self._failure = None
+            self._facts = frozenset()
 
     def _set_aside(self) -> None:
         """Runs the query to its end, unless the user's class may fetch past this one."""
@@ -114,7 +101,6 @@ class Rows(sqlite3.Cursor):
             return
         self._aside = deque()
         try:
-            self._take_version()
             self._aside.extend(_until_the_end(functools.partial(sqlite3.Cursor.__next__, self)))
         except Exception as failure:
             self._failure = failure
@@ -125,15 +111,16 @@ class Statements(sqlite3.Cursor):
 
     def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
         rows = self._start()
-        with rows._db._lock, rows._db._certain():
-            statement = sql, more[0] if more and more[0] is not None else ()
-            version = rows._db._guard(*statement)
+        db = rows._db
+        with db._lock, db._call():
+            facts = db._before(sql)
             result = super().execute(sql, *more, **named)
             if self.description is not None:
-                rows._version, rows._statement = version, statement
-                rows._lacks_version = version is None and rows._db.in_transaction
-                rows._db._unfinished.add(rows)
-                if not rows._db.in_transaction and kind(sql) == "write":
+                rows._sql, rows._facts = sql, facts
+                db._unfinished.add(rows)
+                if kind(sql) == "write" and db.in_transaction:
+                    rows._facts = db._read(sql)
+                elif kind(sql) == "write":
                     # It commits after its last row, and `close` would drop that error.
                     rows._set_aside()
                     if rows._failure:
@@ -143,17 +130,16 @@ class Statements(sqlite3.Cursor):
 
     def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
-        db._guard(sql)
-        with db._certain():
+        with db._call():
+            db._before(sql)
             return super().executemany(sql, *more, **named)
 
     def executescript(self, script: str, /) -> Any:
         db = self._start()._db
-        db._prepare_script()
-        with db._certain():
-            if not db._has_reads():
+        with db._call():
+            if not db._start_script():
                 return super().executescript(script)
-            db._run_guarded(script)
+            db._run_checked(script)
         return self
 
     def _start(self) -> Rows:

@@ -9,7 +9,7 @@ _QUOTED_OR_COMMENT = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|--[^\n]*|/\*.*?\*/|[;\ufeff]""", re.DOTALL
 )
 _WRITE = re.compile(r"\s*(WITH\b.*\b)?(INSERT|UPDATE|DELETE|REPLACE)\b(?!\s*\()", re.I | re.DOTALL)
-_END = re.compile(r"\s*(COMMIT|END|ROLLBACK)\b(?!.*\bTO\b)", re.I | re.DOTALL)
+_PARAMETER = re.compile(rf"({_QUOTED_OR_COMMENT.pattern})|\?\d*|[:@]\w+|(?<![\w$])\$\w+", re.DOTALL)
 _QUERY = re.compile(r"\s*(SELECT\b|VALUES\b|WITH\b|PRAGMA\b(?!.*(=|fencepost_)))", re.I | re.DOTALL)
 _MARK = re.compile(r"\s*PRAGMA\s+(?:main\s*\.\s*)?(user_version|application_id)[\s;]*", re.I)
 
@@ -20,14 +20,21 @@ def mark(sql: str) -> str | None:
     return match[1].lower() if match else None
 
 
-def kind(sql: str) -> Literal["write", "end", "query", "other"]:
-    """A write changes rows, and an end is that of a whole transaction."""
+def kind(sql: str) -> Literal["write", "query", "other"]:
+    """A write changes rows."""
     words = _QUOTED_OR_COMMENT.sub(" ", sql)
     if _WRITE.match(words):
         return "write"
-    if _END.match(words):
-        return "end"
     return "query" if _QUERY.match(words) else "other"
+
+
+def unbound(sql: str) -> str:
+    """The statement with a constant for each parameter."""
+    return _PARAMETER.sub(lambda match: match[1] or "(NULL)", sql)
+
+
+def quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
 
 
 def split(script: str) -> Iterator[str]:

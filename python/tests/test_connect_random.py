@@ -1,0 +1,226 @@
+"""Random programs on `fencepost.connect` beside a rival, with local files as the model.
+
+Only the rival raises `stock.sold`. The program adds to `log`, and writes back a `sold` that it read
+wherever the manual says that is safe. So a lost update lowers `sold`.
+"""
+
+import random
+import sqlite3
+from collections import Counter
+from contextlib import ExitStack, closing, suppress
+
+import pytest
+
+import fencepost
+
+SCHEMA = """
+CREATE TABLE stock(item INTEGER PRIMARY KEY, sold);
+CREATE TABLE log(id INTEGER PRIMARY KEY, item REFERENCES stock DEFERRABLE INITIALLY DEFERRED);
+INSERT INTO stock VALUES (1, 0), (2, 0), (3, 0);
+"""
+CONTROLS = ["BEGIN", "BEGIN IMMEDIATE", "COMMIT", "ROLLBACK", "SAVEPOINT a", "RELEASE a"]
+CONTROLS += ["ROLLBACK TO a"]
+
+
+class File(sqlite3.Connection):
+    """A local file with the manual's blocks."""
+
+    def __init__(self, *arguments, **named):
+        super().__init__(*arguments, **named)
+        self.blocks = []
+
+    def __enter__(self):
+        self.blocks.append(bool(self.blocks) and self.in_transaction)
+        if self.blocks[-1]:
+            self.execute("SAVEPOINT block")
+        elif not self.in_transaction:
+            self.execute("BEGIN IMMEDIATE")
+
+    def __exit__(self, kind, *_):
+        if self.blocks.pop():
+            with suppress(sqlite3.OperationalError):
+                if kind:
+                    self.execute("ROLLBACK TO block")
+                self.execute("RELEASE block")
+                return
+        try:
+            if not kind:
+                self.commit()
+        finally:
+            self.rollback()
+
+
+def outcome(action, db):
+    try:
+        action(db)
+    except sqlite3.Error as error:
+        return str(error)
+    return "done"
+
+
+def contents(db):
+    return [db.execute(f"SELECT * FROM {table}").fetchall() for table in ("stock", "log")]
+
+
+class Program:
+    """Of its two databases it writes `target`, and may only read the other."""
+
+    def __init__(self, seed, db, model, rivals, target):
+        self.random = random.Random(seed)
+        self.db, self.model, self.rivals, self.target = db, model, rivals, target
+        self.cursors, self.depth, self.last_id = [], 0, 0
+        self.sales, self.outcomes = Counter(), Counter()
+        self.held = None
+        self.may_be_refused = False
+
+    def step(self):
+        steps = [self.sell, self.read, self.open, self.fetch, self.write, self.write_back] * 2
+        steps += [self.control, self.end, self.enter, self.leave, self.leave, self.start_afresh]
+        step = self.random.choice(steps)
+        step()
+        assert self.db.in_transaction == self.model.in_transaction
+        ours, theirs = map(contents, self.rivals[self.target])
+        assert ours == theirs
+        assert {sold for _, sold in ours[0]} == {self.sales[self.target]}
+
+    def both(self, what, action, *, is_script=False):
+        had_transaction = self.db.in_transaction
+        result = outcome(action, self.db)
+        print(what, "->", result)
+        if result.startswith("database is locked"):
+            assert self.may_be_refused
+            if is_script:
+                self.model.commit()
+            self.model.rollback()
+            self.held, result = None, "refused"
+        else:
+            assert result == outcome(action, self.model)
+        is_covered = self.db.isolation_level is not None and self.depth
+        if had_transaction and not self.db.in_transaction and not is_covered:
+            self.held = None
+        self.outcomes[result] += 1
+        return result
+
+    def sell(self):
+        name = self.random.choice([self.target, *self.rivals])
+        if not self.db.in_transaction:
+            print("the rival sells in", name)
+            for rival in self.rivals[name]:
+                rival.execute("UPDATE stock SET sold = sold + 1")
+            self.sales[name] += 1
+            self.may_be_refused |= name in ("main", self.target)
+
+    def open(self):
+        name = self.random.choice([self.target, *self.rivals])
+        print("a query of", name)
+        cursor = self.db.execute(f"SELECT sold FROM {name}.stock WHERE item > ?", [0])
+        self.cursors.append((cursor, name, self.sales[name]))
+
+    def read(self):
+        self.open()
+        self.take(*self.cursors.pop(), "fetchall")
+
+    def fetch(self):
+        if self.cursors:
+            how = self.random.choice(["fetchmany", "fetchmany", "fetchall"])
+            self.take(*self.random.choice(self.cursors), how)
+
+    def take(self, cursor, name, sold, how):
+        rows = getattr(cursor, how)()
+        print(how, "of", name, "->", rows)
+        assert set(rows) <= {(sold,)}
+        is_covered = self.db.isolation_level is not None or self.db.in_transaction
+        if rows and name == self.target and is_covered:
+            self.held = sold
+
+    def insert(self):
+        self.last_id += 1
+        conflict = self.random.choice(["ABORT", "FAIL", "ROLLBACK"])
+        more = self.random.choice(["", "", "", ", (0, 1), (0, 1)", f", (-{self.last_id}, 404)"])
+        return f"INSERT OR {conflict} INTO {self.target}.log VALUES ({self.last_id}, ?){more}"
+
+    def write(self):
+        self.send(self.insert(), 1)
+
+    def write_back(self):
+        if self.held is not None:
+            # With no isolation level, a script's first commit parts the read from the write.
+            may_script = self.db.isolation_level is not None
+            self.send(f"UPDATE {self.target}.stock SET sold = ?", self.held, may_script)
+
+    def send(self, sql, value, may_script=True):
+        how = self.random.choice(["execute", "executemany", "returning"] + ["script"] * may_script)
+        if how == "script":
+            parts = [sql.replace("?", str(value)), self.insert().replace("?", "2")]
+            script = self.random.choice(["{}; {}", "BEGIN; {}; {}; COMMIT", "BEGIN; {}; {}"])
+            script = script.format(*parts)
+            self.both(script, lambda db: db.executescript(script), is_script=True)
+        elif how == "executemany":
+            self.both(f"many {sql}", lambda db: db.executemany(sql, iter([[value]])))
+        else:
+            sql += " RETURNING 1" * (how == "returning")
+            self.both(sql, lambda db: db.execute(sql, [value]).fetchall())
+        self.held = None
+
+    def control(self):
+        sql = self.random.choice(CONTROLS)
+        self.both(sql, lambda db: db.execute(sql))
+
+    def end(self):
+        how = self.random.choice(["commit", "commit", "rollback"])
+        self.both(how, lambda db: getattr(db, how)())
+        if how == "rollback":
+            self.held = None
+
+    def enter(self):
+        if self.both("with", lambda db: db.__enter__()) == "done":
+            self.depth += 1
+
+    def leave(self):
+        if self.depth:
+            self.depth -= 1
+            error = self.random.choice([(None, None, None)] * 3 + [(KeyError, KeyError(), None)])
+            self.both(f"end of with, {error[0]}", lambda db: db.__exit__(*error))
+            if not self.depth:
+                self.held = None
+
+    def start_afresh(self):
+        while self.cursors:
+            self.cursors.pop()[0].close()
+        self.both("commit, with cursors closed", lambda db: db.commit())
+        self.both("rollback", lambda db: db.rollback())
+        self.held, self.may_be_refused = None, False
+
+
+@pytest.mark.parametrize("seed", [1])
+@pytest.mark.parametrize("target", ["main", "other"])
+@pytest.mark.parametrize("level", ["IMMEDIATE", "DEFERRED", "EXCLUSIVE", None])
+def test_no_write_and_no_update_is_lost(extension, cluster, volume, tmp_path, level, target, seed):
+    def uris(name, mode):
+        own = fencepost.sqlite_uri(f"{volume}-{name}", cluster.urls, mode=mode)
+        return own, f"file:{tmp_path / name}?mode={mode}"
+
+    with ExitStack() as stack:
+
+        def connect(uri, **more):
+            db = stack.enter_context(closing(sqlite3.connect(uri, uri=True, **more)))
+            db.execute("PRAGMA synchronous = OFF")
+            return db
+
+        rivals, places = {}, {}
+        for name in ("main", "other"):
+            rivals[name] = [connect(uri, isolation_level=None) for uri in uris(name, "rwc")]
+            for rival in rivals[name]:
+                rival.execute("PRAGMA journal_mode = WAL")
+                rival.executescript(SCHEMA)
+            places[name] = uris(name, "rw" if name == target else "ro")
+        pair = []
+        for side, factory in enumerate([fencepost.Connection, File]):
+            pair.append(connect(places["main"][side], factory=factory, isolation_level=level))
+            pair[side].execute("ATTACH ? AS other", [places["other"][side]])
+            pair[side].execute("PRAGMA other.synchronous = OFF")
+            pair[side].execute("PRAGMA foreign_keys = ON")
+        program = Program(f"{level} {target} {seed}", *pair, rivals, target)
+        for _ in range(500):
+            program.step()
+        assert program.outcomes.keys() >= {"done", "refused", "FOREIGN KEY constraint failed"}
