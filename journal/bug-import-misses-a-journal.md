@@ -8,7 +8,7 @@ user could not read was taken for none, and its sales were left out.
 **Cause.** Standard input always counted as a pipe. Any error in reading a journal meant that there was none.
 
 **Fix.** A file on standard input is checked under its own name. Only a journal that does not exist counts as none. A
-real pipe is still open: nothing in a torn database's bytes shows that it is torn.
+real pipe has [its own entry](bug-import-from-a-pipe-is-torn.md).
 
 **Test.** `tests/commands/test_live_files.py`: the tests of standard input and of the journal that cannot be read, and
 an expected failure for the pipe.

@@ -116,7 +116,7 @@ def test_a_file_on_standard_input_is_checked_like_one_that_is_named(commands, vo
     assert importer.returncode == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a pipe does not tell of the journal beside its file")
+@pytest.mark.xfail(strict=True, reason="these pages fit each other, and a pipe shows no journal")
 def test_half_a_transaction_is_not_imported_from_a_pipe(commands, volume, crashed):
     with (
         subprocess.Popen(["cat", crashed], stdout=subprocess.PIPE) as cat,

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use fencepost::{Bytes, Client, ErrorKind, Head, Lsn, PAGE_BYTES, VolumeName, limits::PAGES_MAX};
+use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
 use tokio_util::io::StreamReader;
 
@@ -32,9 +33,10 @@ impl Run for Args {
         let Self { volume, file: path } = self;
         // Before a pipe is read, which may take long, and once for all sendings.
         let before = client.latest(volume.as_str()).await?;
-        let source =
+        let (source, piped) =
             Source::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let page_count = source.page_count(&path)?;
+        piped.into_iter().try_for_each(|piped| sqlite_file::check_piped(&piped, &source.start))?;
         let mut sends = 1;
         let lsn = loop {
             match source.send(client, volume.as_str(), before, page_count).await? {
@@ -70,7 +72,8 @@ struct Source {
 }
 
 impl Source {
-    fn open(path: &Path) -> io::Result<Self> {
+    /// Also gives the copy of a pipe as SQLite reads it.
+    fn open(path: &Path) -> Result<(Self, Option<Connection>)> {
         let (mut file, place) = match path == "-" {
             true => (
                 File::from(io::stdin().as_fd().try_clone_to_owned()?),
@@ -80,8 +83,11 @@ impl Source {
         };
         let is_whole_file = file.metadata()?.is_file() && file.stream_position()? == 0;
         let place = place.filter(|_| is_whole_file);
-        let file = if place.is_some() { file } else { spool(file)? };
-        Ok(Self { as_opened: file.metadata()?, start: start_of(&file)?, file, place })
+        let (file, piped) = match place {
+            Some(_) => (file, None),
+            None => spool(file).map(|(file, database)| (file, Some(database)))?,
+        };
+        Ok((Self { as_opened: file.metadata()?, start: start_of(&file)?, file, place }, piped))
     }
 
     fn page_count(&self, path: &Path) -> Result<u32> {
@@ -150,8 +156,11 @@ fn start_of(file: &File) -> io::Result<Vec<u8>> {
 }
 
 /// A commit states its size first, so a pipe is read to its end before anything is sent.
-fn spool(pipe: impl Read) -> io::Result<File> {
-    let mut file = tempfile::tempfile()?;
+fn spool(pipe: impl Read) -> Result<(File, Connection)> {
+    // SQLite needs a name to open it by. That goes at once, so that a kill leaves nothing behind.
+    let named = tempfile::NamedTempFile::new()?;
+    let database = Connection::open_with_flags(&named, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let mut file = named.into_file();
     io::copy(&mut pipe.take(VOLUME_BYTES_MAX + 1), &mut file)?;
-    Ok(file)
+    Ok((file, database))
 }
