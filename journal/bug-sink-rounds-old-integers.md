@@ -6,4 +6,4 @@
 - **Fix:** The checkpoint notes that a column has had an integer past 2^53. It then stays `BIGINT`, or becomes `VARCHAR` at its first fraction.
 - **Test:** `test_no_later_file_rounds_an_integer`.
 - **Not chosen:** Rescuing every long integer: the column itself would still be rounded, and pyarrow would still fail.
-- **Cost:** A new field in `checkpoint.json`. Files of earlier releases are not read back, so a wider declaration can still round their long integers, unless another has come since.
+- **Cost:** A new field in `checkpoint.json`. Files of earlier releases are [read once](bug-old-sink-target-gives-wrong-sums.md).

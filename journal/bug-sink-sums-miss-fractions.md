@@ -5,6 +5,6 @@
 - **Cause:** A value that its column's type did not hold was null there, and only in `rescued_after`.
 - **Fix:** A fraction widens `BIGINT` to `DOUBLE`, as a declaration already could. Text that spells a number is that number in a column of numbers. Other text stays null: SQLite counts its leading digits, so `'1,200'` would add 1.
 - **Test:** `test_a_total_has_the_fractions_of_an_integer_column`, `test_a_total_has_the_numbers_that_were_stored_as_text`.
-- **A wrong first try:** It applied to old targets too. An independent test of the fix, by a model, showed that an update then subtracted a fraction which the old file had as null, and that a fraction rounded old long integers. So columns that an earlier release began keep its rule, and their sums can still be short: `test_a_total_in_a_target_of_an_earlier_release_has_its_fractions` is expected to fail. `test_a_column_that_an_earlier_release_began_leaves_out_what_it_left_out` holds the rule.
+- **A wrong first try:** It applied to old targets too. An independent test of the fix, by a model, showed that an update then subtracted a fraction which the old file had as null, and that a fraction rounded old long integers. So such a target is [read first](bug-old-sink-target-gives-wrong-sums.md).
 - **Not chosen:** A longer query in the manual: every other sum would have stayed short.
 - **Cost:** A value can now change a column's type, so readers must merge types as the manual's queries do. One more pass over integer columns; not measured.

@@ -3,5 +3,8 @@
 - **Found by:** the project's own notes.
 - **How it showed:** A sink is killed between copying a file into place and deleting it from `.pending`. Somebody moves the file away, and the next start copies it again, with the same name and bytes. A query over both places counts its rows twice. A folder is not affected, as a rename is one step.
 - **Cause:** After the move, the bucket is exactly as it was just before the copy.
-- **Why it is open:** With gets, puts and deletes there is no fix. A mark that is written before the copy would lose the file after a crash, and one written after it leaves the same gap. A multipart upload can be completed only once, so it could work. Neither `Store` nor the stand-in has those calls, and it was not tried.
-- **Test:** `test_a_file_that_was_moved_away_is_not_written_again` is expected to fail.
+- **Why it is open:** With gets, puts and deletes there is no fix. A mark that is written before the copy would lose the file after a crash, and one written after it leaves the same gap.
+- **Tried:** A multipart upload can be completed only once, so we tried that on MinIO. After the file was moved, a second completion gets `NoSuchUpload`. So does the first completion of an upload that was aborted, as a bucket's usual clean-up rule does. The sink would face the same doubt, and lose the file if it guessed wrong.
+- **Narrowed:** The pending files were deleted only once the whole batch was in place, so one that was slow left all others in doubt. Each now goes right after its own copy.
+- **Test:** `test_a_file_may_be_moved_away_while_the_rest_of_its_batch_is_on_its_way`. `test_a_file_that_was_moved_away_is_not_written_again` is expected to fail.
+- **Cost:** A delete for each file, where there was one for each batch.

@@ -143,3 +143,17 @@ def test_a_file_that_was_moved_away_is_not_written_again(lone, binary, tmp_path)
     assert bucket.once().returncode == 0
     if file in bucket.paths():
         raise FileExistsError(file)
+
+
+def test_a_file_may_be_moved_away_while_the_rest_of_its_batch_is_on_its_way(lone, binary, tmp_path):
+    bucket = BucketSink(lone.cluster, binary, "shop", tmp_path)
+    both = "BEGIN; CREATE TABLE a AS SELECT 1 n; CREATE TABLE b AS SELECT 2 n; COMMIT"
+    bucket.cluster.run("sql", "shop", both)
+    bucket.cluster.set_store_faults({"kind": "outage", "client": "sink", "path": "/shop/b/"})
+    with bucket.start("--every", "0") as process:
+        until(lambda: bucket.files() and len(bucket.paths("/.pending")) == 1, process)
+    bucket.cluster.set_store_faults()
+    [file] = bucket.files()
+    bucket.s3.delete_file(file)
+    assert bucket.once().returncode == 0
+    assert [Path(it).parent.name for it in bucket.paths() if it.endswith(".parquet")] == ["b"]

@@ -1,12 +1,14 @@
 """The manual's queries over the sink's files, where shops disagree or values stray from types."""
 
 import json
-import re
+import shutil
+from pathlib import Path
 
 import pytest
-from test_sink import CURRENT_ROWS, MANUAL, TOTALS, Sink
+from test_sink import CURRENT_ROWS, TOTALS, BucketSink, Sink
 
 LONG = 2**60 + 1
+OLD_TARGETS = Path(__file__).parent / "targets-of-format-3"
 
 
 @pytest.fixture
@@ -65,40 +67,98 @@ def test_a_column_may_have_no_name(sink, volume):
     assert sink.read_items() == [{"(no name)": "tea", "pence": 5}]
 
 
-def begin_as_an_earlier_release(sink, volume):
-    write(sink, volume, "CREATE TABLE sales(pence INT); INSERT INTO sales VALUES (5)")
+def go_on_from_format_3(sink, volume, name):
+    """Takes a target that release 0.3 wrote, and gives its volume the commits that it had."""
+    old = OLD_TARGETS / name
+    scripts = (old / "commits.sql").read_text().splitlines()
+    shutil.copytree(old / "lake", sink.folder)
+    for script in scripts:
+        sink.cluster.run("sql", volume, script)
+    path = sink.folder / "checkpoint.json"
+    path.write_text(
+        json.dumps(json.loads(path.read_text()) | {"cursors": {volume: str(len(scripts))}})
+    )
+
+
+def total(sink):
+    return sum(pence for _, pence in sink.run(TOTALS))
+
+
+@pytest.mark.parametrize("name", ["whole", "rounded"])
+def test_a_total_in_a_target_of_an_earlier_release_has_its_fractions(sink, volume, name):
+    go_on_from_format_3(sink, volume, name)
+    write(sink, volume, "INSERT INTO sales(pence) VALUES (2.5)")
+    assert total(sink) == 7.5
+    assert "earlier release" not in sink.once().stderr
+
+
+def test_the_files_of_an_earlier_release_are_read_in_a_bucket_too(
+    cluster, binary, volume, tmp_path
+):
+    bucket = BucketSink(cluster, binary, volume, tmp_path)
+    go_on_from_format_3(bucket, volume, "whole")
+    for file in filter(Path.is_file, bucket.folder.rglob("*")):
+        key = f"{bucket.prefix}/{file.relative_to(bucket.folder)}"
+        with bucket.s3.open_output_stream(key) as copy:
+            copy.write(file.read_bytes())
+    write(bucket, volume, "INSERT INTO sales(pence) VALUES (2.5)")
+    assert total(bucket) == 7.5
+
+
+def test_a_fraction_rounds_no_integer_that_an_earlier_release_wrote(sink, volume):
+    go_on_from_format_3(sink, volume, "whole")
+    write(sink, volume, "INSERT INTO sales(code) VALUES (0.5)")
+    assert (str(LONG),) in sink.query("sales", "after.code")
+
+
+@pytest.mark.parametrize("name", ["fraction", "text", "widened"])
+def test_a_target_whose_files_give_wrong_answers_already_is_refused(sink, volume, name):
+    go_on_from_format_3(sink, volume, name)
+    before = (sink.folder / "checkpoint.json").read_text()
+    done = sink.once()
+    assert done.returncode == 1 and "start a new target" in done.stderr
+    assert (sink.folder / "checkpoint.json").read_text() == before
+
+
+def test_no_fraction_is_written_while_files_of_an_earlier_release_are_away(sink, volume, tmp_path):
+    go_on_from_format_3(sink, volume, "whole")
+    place = sink.files()[0]
+    away = place.rename(tmp_path / "away")
+    write(sink, f"{volume}-2", "CREATE TABLE sales(code REAL); INSERT INTO sales VALUES (NULL)")
+    assert sink.query("sales", "DISTINCT typeof(after.code)") == [("BIGINT",)]
+    sink.cluster.run("sql", volume, "INSERT INTO sales(pence) VALUES (2.5)")
+    done = sink.once()
+    assert done.returncode == 1 and "put back" in done.stderr
+    away.rename(place)
+    assert sink.once().returncode == 0
+    assert total(sink) == 7.5
+
+
+def forget_tables(sink):
+    """Format 2 did not record which folders it had begun."""
     path = sink.folder / "checkpoint.json"
     checkpoint = json.loads(path.read_text())
-    checkpoint["columns"]["sales"]["row"] = [{"name": "pence", "kind": "integer"}]
-    path.write_text(json.dumps(checkpoint))
+    path.write_text(json.dumps({it: checkpoint[it] for it in ("cursors", "last_file", "files")}))
 
 
-@pytest.mark.xfail(strict=True, reason="files never change, and old ones may have null for these")
-def test_a_total_in_a_target_of_an_earlier_release_has_its_fractions(sink, volume):
-    begin_as_an_earlier_release(sink, volume)
-    write(sink, volume, "INSERT INTO sales VALUES (2.5)")
-    assert sink.run(TOTALS) == [(volume, 7.5)]
-
-
-def test_a_column_that_an_earlier_release_began_leaves_out_what_it_left_out(sink, volume):
-    begin_as_an_earlier_release(sink, volume)
-    write(sink, volume, "INSERT INTO sales VALUES (2.5)")
-    write(sink, f"{volume}-2", "CREATE TABLE sales(pence); INSERT INTO sales VALUES ('7')")
-    # Its files may have such values as null, or integers that a DOUBLE would round.
-    assert sink.query("sales", "DISTINCT typeof(after.pence)") == [("BIGINT",)]
-    assert sink.query("sales", "sum(after.pence)") == [(5,)]
-    [rescuing] = re.findall(r"`(coalesce\(after.pence, try.*?)`", MANUAL)
-    assert sink.query("sales", f"sum({rescuing})") == [(14.5,)]
-
-
-def test_a_target_of_an_earlier_release_keeps_each_spellings_rows_together(sink, volume):
+def test_a_target_of_an_earlier_release_gets_no_second_folder_for_a_table(sink, volume):
     create = "CREATE TABLE {}(pence INT); INSERT INTO sales VALUES (5)".format
     write(sink, f"{volume}-1", create("Sales"))
-    # Format 2 did not record which folders it had begun.
-    path = sink.folder / "checkpoint.json"
-    cursors = json.loads(path.read_text())["cursors"]
-    path.write_text(json.dumps({"cursors": cursors, "last_file": 1, "files": {}}))
+    forget_tables(sink)
     write(sink, f"{volume}-2", create("sales"))
+    write(sink, f"{volume}-1", "UPDATE sales SET pence = 8")
+    totals = sink.run(TOTALS.replace("lake/sales", "lake/Sales"))
+    assert sorted(totals) == [(f"{volume}-1", 8), (f"{volume}-2", 5)]
+
+
+def test_a_target_of_an_earlier_release_keeps_each_spellings_rows_together(sink, volume, tmp_path):
+    create = "CREATE TABLE {}(pence INT); INSERT INTO sales VALUES (5)".format
+    write(sink, f"{volume}-1", create("Sales"))
+    forget_tables(sink)
+    (sink.folder / "Sales").rename(tmp_path / "away")
+    write(sink, f"{volume}-2", create("sales"))
+    (tmp_path / "away").rename(sink.folder / "Sales")
     write(sink, f"{volume}-1", "UPDATE sales SET pence = 8")
     assert sink.run(TOTALS) == [(f"{volume}-2", 5)]
     assert sink.run(TOTALS.replace("lake/sales", "lake/Sales")) == [(f"{volume}-1", 8)]
+    assert "gave Sales and sales a folder each" in sink.once().stderr

@@ -84,9 +84,17 @@ impl Bucket {
     }
 
     async fn pending_sizes(&self) -> Result<BTreeMap<String, usize>> {
-        let folder = format!("{PENDING}/");
-        let listed = self.retry(|| self.store.list(&folder)).await?;
+        self.files(&format!("{PENDING}/")).await
+    }
+
+    /// All that is under a folder, with the sizes.
+    pub async fn files(&self, folder: &str) -> Result<BTreeMap<String, usize>> {
+        let listed = self.retry(|| self.store.list(folder)).await?;
         Ok(listed.into_iter().map(|it| (it.key, it.size_bytes as usize)).collect())
+    }
+
+    pub async fn get(&self, path: &str, size_bytes: usize) -> Result<Option<Bytes>> {
+        Ok(self.retry(|| self.store.get_large(path, size_bytes)).await?.map(|file| file.bytes))
     }
 
     pub async fn delete(&self, paths: &[String]) -> Result<()> {
@@ -109,14 +117,14 @@ impl Bucket {
         let sizes = self.pending_sizes().await?;
         let copy = async |Move { from, to }| {
             let size_bytes = sizes.get(&from).copied().unwrap_or_default();
-            if let Some(file) = self.retry(|| self.store.get_large(&from, size_bytes)).await? {
-                self.create(&to, file.bytes).await?;
+            if let Some(file) = self.get(&from, size_bytes).await? {
+                self.create(&to, file).await?;
+                // At once, as until then another run would put it back if it were moved away.
+                self.delete(&[from]).await?;
             }
-            anyhow::Ok(from)
+            Ok(())
         };
-        let copies = stream::iter(moves).map(copy).buffer_unordered(COPIES_MAX);
-        let copied: Vec<_> = copies.try_collect().await?;
-        self.delete(&copied).await
+        stream::iter(moves).map(copy).buffer_unordered(COPIES_MAX).try_collect().await
     }
 
     async fn retry<T, F>(&self, request: impl Fn() -> F) -> Result<T>

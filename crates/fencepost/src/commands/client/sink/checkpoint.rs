@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result};
 use fencepost::{Cursor, Lsn, Timestamp, VolumeName};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
-use super::columns::Columns;
+use super::{audit::Audit, columns::Columns};
 
 pub const CHECKPOINT: &str = "checkpoint.json";
 /// The folder in which files wait for their checkpoint.
@@ -41,8 +41,8 @@ pub struct Checkpoint {
     /// By the table's name.
     #[serde(default)]
     columns: BTreeMap<String, Columns>,
-    /// False if an earlier release began it. A volume's rows must stay in the folder that has its
-    /// older ones, and `columns` may not know of that.
+    /// False if an earlier release began it, until an audit. A volume's rows must stay in the folder
+    /// that has its older ones, and `columns` may not know of that.
     #[serde(default)]
     joins_spellings: bool,
     #[serde(default)]
@@ -144,10 +144,40 @@ impl Checkpoint {
 
     /// The name under which it has this table. To SQLite, the case of letters makes no difference.
     pub fn spelling<'a>(&'a self, table: &'a str) -> Option<&'a str> {
-        if !self.joins_spellings && !self.is_new() {
+        if self.columns.contains_key(table) || (!self.joins_spellings && !self.is_new()) {
             return Some(table);
         }
         self.columns.keys().map(String::as_str).find(|name| name.eq_ignore_ascii_case(table))
+    }
+
+    /// Two spellings of one table, to each of which an earlier release gave a folder.
+    pub fn split_table(&self) -> Option<[&str; 2]> {
+        let mut seen = BTreeMap::new();
+        let mut names = self.columns.keys().map(String::as_str);
+        names.find_map(|name| Some([seen.insert(name.to_ascii_lowercase(), name)?, name]))
+    }
+
+    /// The number of its last file, if an earlier release wrote some that have had no audit.
+    pub fn unaudited(&self) -> Option<u64> {
+        let mut columns = self.columns.values().flat_map(|it| it.key.iter().chain(&it.row));
+        let is_audited = self.joins_spellings && columns.all(|column| column.has_all_numbers);
+        (!is_audited && !self.is_new()).then_some(self.last_file)
+    }
+
+    /// Takes in an audit of all its files.
+    pub fn clear(&mut self, audit: &Audit) -> Result<()> {
+        for folder in audit.folders() {
+            let table = percent_decode_str(folder).decode_utf8_lossy();
+            if folder_name(&table) == folder {
+                self.columns.entry(table.into()).or_default();
+            }
+        }
+        self.joins_spellings = true;
+        for (table, Columns { key, row }) in &mut self.columns {
+            let folder = folder_name(table);
+            row.iter_mut().chain(key).try_for_each(|column| audit.clear(&folder, column))?;
+        }
+        Ok(())
     }
 
     /// Adds a run, and gives its epoch.
@@ -232,6 +262,12 @@ impl Checkpoint {
 /// Where a run keeps something until it is committed.
 pub fn pending_path(epoch: u64, name: impl std::fmt::Display) -> String {
     format!("{PENDING}/{epoch}-{name}")
+}
+
+/// The number and the folder of a file that is in place.
+pub fn parse_path(path: &str) -> Option<(u64, &str)> {
+    let (folder, name) = path.split_once('/')?;
+    Some((name.strip_suffix(".parquet")?.parse().ok()?, folder))
 }
 
 /// The epoch of the run that wrote a pending file.

@@ -6,8 +6,12 @@
 
 use std::borrow::Cow;
 
+use anyhow::{Result, ensure};
 use fencepost::{Column, Record, Value};
 use serde::{Deserialize, Serialize};
+
+/// The way out of a target whose sums cannot be kept right.
+pub const START_ANEW: &str = "start a new target, with --snapshot if the current rows are enough";
 
 /// Every column that a table has had, in the order in which they first appeared.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -24,8 +28,8 @@ pub struct Typed {
     /// Whether it has had an integer that readers would round if a later file had it as `Real`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_long: bool,
-    /// False if an earlier release began it. Its files then have null for some numbers, which a later
-    /// event must not subtract, and may have long integers that nobody has noted.
+    /// False if an earlier release began it, until an audit. Its files may have null for some numbers,
+    /// which a later event must not subtract, and long integers that nobody has noted.
     #[serde(default)]
     pub has_all_numbers: bool,
 }
@@ -41,7 +45,10 @@ pub enum Kind {
 }
 
 /// Adds the columns of these records that are new, and widens those that need it.
-pub fn learn<'a>(known: &mut Vec<Typed>, records: impl Iterator<Item = &'a Record> + Clone) {
+pub fn learn<'a>(
+    known: &mut Vec<Typed>,
+    records: impl Iterator<Item = &'a Record> + Clone,
+) -> Result<()> {
     let mut declarations = Vec::<&[Column]>::new();
     for record in records.clone() {
         let is_same =
@@ -60,8 +67,9 @@ pub fn learn<'a>(known: &mut Vec<Typed>, records: impl Iterator<Item = &'a Recor
             known.push(Typed::new(&column.name, kind));
             known.len() - 1
         });
-        known[place].widen(kinds, values);
+        known[place].widen(kinds, values)?;
     }
+    Ok(())
 }
 
 impl Typed {
@@ -71,14 +79,25 @@ impl Typed {
 
     /// What this column has for a value.
     pub fn cast<'a>(&self, value: &'a Value) -> Cow<'a, Value> {
-        let takes_number = self.has_all_numbers && self.kind <= Kind::Real;
-        match takes_number.then(|| number(value)).flatten() {
+        match (self.kind <= Kind::Real).then(|| number(value)).flatten() {
             Some(number) => Cow::Owned(self.kind.cast(&number).into_owned()),
             None => self.kind.cast(value),
         }
     }
 
-    fn widen<'a>(&mut self, declared: &[Kind], values: impl Iterator<Item = &'a Value>) {
+    fn widen<'a>(
+        &mut self,
+        declared: &[Kind],
+        values: impl Iterator<Item = &'a Value> + Clone,
+    ) -> Result<()> {
+        let was_null = |value| number(value).is_some() && *self.kind.cast(value) == Value::Null;
+        ensure!(
+            self.has_all_numbers || !values.clone().any(was_null),
+            "the column {} has a number of a kind that an earlier release wrote as null, and sums \
+             may be wrong if its files have any; put back those that were moved away, so that the \
+             next start can read them, or {START_ANEW}",
+            self.name
+        );
         let mut has_real = false;
         if self.kind == Kind::Integer {
             for number in values.filter_map(number) {
@@ -86,8 +105,7 @@ impl Typed {
                 has_real |= matches!(number, Value::Real(_));
             }
         }
-        has_real &= self.has_all_numbers || declared == [Kind::Real];
-        let needed = match (declared, has_real, self.has_long) {
+        let needed = match (declared, has_real, self.has_long || !self.has_all_numbers) {
             // Only text has both long integers and fractions exactly.
             ([Kind::Text], ..) | (_, true, true) => Kind::Text,
             ([Kind::Real], _, false) | (_, true, false) => Kind::Real,
@@ -95,11 +113,12 @@ impl Typed {
             _ => Kind::Integer,
         };
         self.kind = self.kind.max(needed);
+        Ok(())
     }
 }
 
 /// A number, or the one that a text spells. SQLite's sums count both.
-fn number(value: &Value) -> Option<Value> {
+pub fn number(value: &Value) -> Option<Value> {
     match value {
         Value::Integer(_) | Value::Real(_) => Some(value.clone()),
         Value::Text(text) => {

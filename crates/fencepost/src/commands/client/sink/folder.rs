@@ -4,6 +4,7 @@
 //! with it would stop the rest. They replace the checkpoint by the compare-and-swap in
 //! [`Folder::replace`].
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -13,6 +14,9 @@ use bytes::Bytes;
 use fencepost_bucket::Version;
 
 use super::checkpoint::{CHECKPOINT, Move, NOT_EMPTY, PENDING, Role, TAKEN};
+
+/// The file system's own, if the target is its root.
+const LOST_AND_FOUND: &str = "lost+found";
 
 pub struct Folder {
     path: PathBuf,
@@ -36,7 +40,7 @@ impl Folder {
             locked => locked?,
         }
         let mut names = fs::read_dir(path)?.flatten().map(|entry| entry.file_name());
-        let is_empty = names.all(|name| name == PENDING || name == "lost+found");
+        let is_empty = names.all(|name| name == PENDING || name == LOST_AND_FOUND);
         ensure!(is_empty || has_begun()?, NOT_EMPTY);
         fs::create_dir_all(path.join(PENDING))?;
         Ok(Self { path: path.into(), handle })
@@ -95,6 +99,27 @@ impl Folder {
     pub fn pending(&self) -> Result<Vec<String>> {
         let path = |entry: fs::DirEntry| format!("{PENDING}/{}", entry.file_name().display());
         fs::read_dir(self.path.join(PENDING))?.map(|entry| Ok(path(entry?))).collect()
+    }
+
+    /// All that is in its folders, with the sizes.
+    pub fn files(&self) -> Result<BTreeMap<String, usize>> {
+        let mut files = BTreeMap::new();
+        for folder in fs::read_dir(&self.path)? {
+            let name = folder?.file_name();
+            if name == PENDING || name == LOST_AND_FOUND || !self.path.join(&name).is_dir() {
+                continue;
+            }
+            for file in fs::read_dir(self.path.join(&name))? {
+                let file = file?;
+                let path = format!("{}/{}", name.display(), file.file_name().display());
+                files.insert(path, file.metadata()?.len() as usize);
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn get(&self, path: &str) -> Result<Option<Bytes>> {
+        Ok(if_there(fs::read(self.path.join(path)))?.map(Bytes::from))
     }
 
     pub fn delete(&self, paths: &[String]) -> Result<()> {

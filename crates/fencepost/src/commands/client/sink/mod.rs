@@ -1,5 +1,6 @@
 //! `fencepost sink`: writes rows to Parquet files, each row once.
 
+mod audit;
 mod batch;
 mod bucket;
 mod checkpoint;

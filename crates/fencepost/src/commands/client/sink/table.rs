@@ -61,8 +61,8 @@ pub fn encode(changes: &[Change], columns: &mut Columns) -> Result<Vec<u8>> {
     let keys = Vec::from_iter(rows().map(|row| Some(&row.key)));
     let before = Vec::from_iter(rows().map(|row| row.before.as_ref()));
     let after = Vec::from_iter(rows().map(|row| row.after.as_ref()));
-    learn(&mut columns.key, keys.iter().flatten().copied());
-    learn(&mut columns.row, after.iter().chain(&before).flatten().copied());
+    learn(&mut columns.key, keys.iter().flatten().copied())?;
+    learn(&mut columns.row, after.iter().chain(&before).flatten().copied())?;
 
     let mut fields = Vec::new();
     for (name, kind, value) in FIELDS {

@@ -7,18 +7,23 @@
 //! A step is committed only if each of its volumes is still where the step began. That alone keeps
 //! each row in one file, however many runs write, and whatever they believe about their shares.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use fencepost::Timestamp;
 use fencepost_bucket::{SystemHost, Version};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
-use super::checkpoint::{Checkpoint, Move, Role, Staged, Step, TAKEN, pending_path};
-use super::{bucket::Bucket, folder::Folder};
+use super::checkpoint::{Checkpoint, Move, Role, Staged, Step, TAKEN, parse_path, pending_path};
+use super::{audit::Audit, bucket::Bucket, folder::Folder};
+use crate::commands::output::{printable, remark};
 
 /// Spreads out the runs that lost a race for the checkpoint.
 const LOSER_SPREAD: Duration = Duration::from_millis(100);
+
+/// So many files are in memory during an audit.
+const AUDITS_MAX: usize = 16;
 
 /// One run's view of a target.
 pub struct Target {
@@ -61,6 +66,11 @@ impl Target {
         target.read().await?;
         ensure!(role != Role::Guest || !target.checkpoint.is_new(), "no sink has written to it");
         target.join().await?;
+        if let Some([one, other]) = target.checkpoint.split_table().map(|it| it.map(printable)) {
+            remark(format_args!(
+                "Warning: an earlier release gave {one} and {other} a folder each; query both."
+            ));
+        }
         if let Place::Bucket(bucket) = &mut target.place {
             // Under this name, a later run deletes what a crash leaves of it.
             bucket.prove(&pending_path(target.epoch, "trial")).await?;
@@ -113,8 +123,14 @@ impl Target {
     }
 
     async fn join(&mut self) -> Result<()> {
+        let mut audit = Audit::default();
         loop {
             let mut next = self.checkpoint.clone();
+            if let Some(last_file) = next.unaudited().filter(|_| self.role != Role::Guest)
+                && self.place.audit(&mut audit, last_file).await?
+            {
+                next.clear(&audit)?;
+            }
             self.epoch = next.join(self.role, now());
             if self.replace(next).await? {
                 break;
@@ -163,6 +179,43 @@ impl Target {
 }
 
 impl Place {
+    /// Adds the files up to `last_file` that the audit lacks. False if some have been moved away.
+    async fn audit(&self, audit: &mut Audit, last_file: u64) -> Result<bool> {
+        let files = match self {
+            Self::Folder(folder) => folder.files()?,
+            Self::Bucket(bucket) => bucket.files("").await?,
+        };
+        let found = files.iter().filter_map(|(path, size_bytes)| {
+            parse_path(path).map(|(number, folder)| (number, (folder, path, *size_bytes)))
+        });
+        let found = BTreeMap::from_iter(found);
+        let lacking = (1..=last_file).filter(|number| !audit.has_file(*number));
+        let lacking = lacking.map(|number| found.get_key_value(&number));
+        let Some(lacking) = lacking.collect::<Option<Vec<_>>>() else {
+            remark(format_args!(
+                "Warning: files that an earlier release wrote have been moved away, so nothing \
+                 shows whether sums over them leave out fractions."
+            ));
+            return Ok(false);
+        };
+        if !lacking.is_empty() {
+            remark(format_args!("Reading {} files that an earlier release wrote.", lacking.len()));
+        }
+        let reads = stream::iter(lacking).map(async |(number, &(folder, path, size_bytes))| {
+            let file = match self {
+                Self::Folder(folder) => folder.get(path)?,
+                Self::Bucket(bucket) => bucket.get(path, size_bytes).await?,
+            };
+            anyhow::Ok((*number, folder, path, file))
+        });
+        let mut reads = reads.buffer_unordered(AUDITS_MAX);
+        while let Some((number, folder, path, file)) = reads.try_next().await? {
+            let Some(file) = file else { return Ok(false) };
+            audit.add(number, folder, file).with_context(|| format!("cannot read {path}"))?;
+        }
+        Ok(true)
+    }
+
     async fn publish(&self, moves: Vec<Move>) -> Result<()> {
         match self {
             Self::Folder(folder) => folder.publish(moves),

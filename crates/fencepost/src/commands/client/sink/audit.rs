@@ -1,0 +1,107 @@
+//! What the files of a target show that an earlier release began. No I/O.
+//!
+//! Format 3 wrote null for a fraction in an integer column and for text that spells a number, and
+//! noted no long integers. Only its files tell whether sums over them are right, and can stay so.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use fencepost::Value;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::statistics::Statistics;
+use parquet::record::{Field, Row};
+
+use super::columns::{Kind, START_ANEW, Typed, number};
+
+/// A table's folder, and one of its columns.
+type Place = (String, String);
+
+#[derive(Default)]
+pub struct Audit {
+    /// The folder of each file that it has seen, by the file's number.
+    files: BTreeMap<u64, String>,
+    /// How many more numbers are missing from `after` than from `before`.
+    left_out: BTreeMap<Place, i64>,
+    longs: BTreeSet<Place>,
+}
+
+impl Audit {
+    pub fn has_file(&self, number: u64) -> bool {
+        self.files.contains_key(&number)
+    }
+
+    pub fn folders(&self) -> BTreeSet<&str> {
+        self.files.values().map(String::as_str).collect()
+    }
+
+    pub fn add(&mut self, number: u64, folder: &str, file: Bytes) -> Result<()> {
+        let reader = SerializedFileReader::new(file)?;
+        let mut has_rescued = false;
+        for chunk in reader.metadata().row_groups().iter().flat_map(|group| group.columns()) {
+            match (chunk.column_path().parts(), chunk.statistics()) {
+                ([_, column], Some(Statistics::Int64(range))) => {
+                    let mut ends = range.min_opt().into_iter().chain(range.max_opt());
+                    if ends.any(|end| !Kind::Real.holds(&Value::Integer(*end))) {
+                        self.longs.insert((folder.into(), column.clone()));
+                    }
+                }
+                ([name], statistics) if name.starts_with("rescued_") => {
+                    let nulls = statistics.and_then(Statistics::null_count_opt);
+                    has_rescued |= nulls != Some(chunk.num_values() as u64);
+                }
+                _ => {}
+            }
+        }
+        if has_rescued {
+            for row in reader.get_row_iter(None)? {
+                let row = row?;
+                for (group, count) in [("after", 1), ("before", -1)] {
+                    for column in left_out(&row, group)? {
+                        *self.left_out.entry((folder.into(), column)).or_default() += count;
+                    }
+                }
+            }
+        }
+        self.files.insert(number, folder.into());
+        Ok(())
+    }
+
+    /// Lets a column go on by today's rules. Fails if queries over its files are wrong already.
+    pub fn clear(&self, folder: &str, column: &mut Typed) -> Result<()> {
+        let (place, name) = ((folder.to_owned(), column.name.clone()), &column.name);
+        ensure!(
+            self.left_out.get(&place).is_none_or(|count| *count == 0),
+            "an earlier release wrote null for some numbers in the column {name} of {folder}, so \
+             sums over its files are wrong; {START_ANEW}"
+        );
+        column.has_long |= self.longs.contains(&place);
+        ensure!(
+            !column.has_long || column.kind != Kind::Real,
+            "an earlier release made the column {name} of {folder} a DOUBLE, so readers round the \
+             long integers of its older files; {START_ANEW}"
+        );
+        column.has_all_numbers = true;
+        Ok(())
+    }
+}
+
+/// The columns of a group that are null in the place of a number.
+fn left_out(row: &Row, group: &str) -> Result<Vec<String>> {
+    let (Some(Field::Str(json)), Some(Field::Group(cells))) =
+        (field(row, &format!("rescued_{group}")), field(row, group))
+    else {
+        return Ok(Vec::new());
+    };
+    let mut rescued: BTreeMap<String, serde_json::Value> = serde_json::from_str(json)?;
+    rescued.retain(|column, value| {
+        let spells_number = |text: &str| number(&Value::Text(text.into())).is_some();
+        let is_number = value.is_number() || value.as_str().is_some_and(spells_number);
+        is_number && field(cells, column) == Some(&Field::Null)
+    });
+    Ok(rescued.into_keys().collect())
+}
+
+fn field<'a>(row: &'a Row, name: &str) -> Option<&'a Field> {
+    row.get_column_iter().find(|(column, _)| *column == name).map(|(_, field)| field)
+}

@@ -1,0 +1,3 @@
+BEGIN; CREATE TABLE sales(pence INT, code INT); INSERT INTO sales VALUES (5, 1152921504606846977), ('', 1); COMMIT
+INSERT INTO sales(pence) VALUES (0.25)
+UPDATE sales SET pence = 0 WHERE pence = 0.25

@@ -1,0 +1,2 @@
+BEGIN; CREATE TABLE sales(pence); INSERT INTO sales VALUES (5); COMMIT
+INSERT INTO sales VALUES ('7')
