@@ -164,6 +164,25 @@ async fn a_stopped_cluster_has_no_commits_only_in_slots() {
     assert_eq!(shell.head(), 3);
 }
 
+#[tokio::test]
+async fn a_consumer_that_is_past_the_head_does_not_look_up_to_date() {
+    let mut shell = Shell::new().await;
+    shell.sell(1);
+    shell.cluster.stop_nodes().await;
+    let copy = shell.objects().await;
+    shell.restart().await;
+    shell.sell(1);
+    shell.ok("fencepost follow shop --consumer audit --limit 2");
+    shell.cluster.stop_nodes().await;
+    shell.remove("lanes/").await;
+    shell.remove("shards/").await;
+    shell.overwrite(&copy).await;
+    shell.restart().await;
+    shell.ok("fencepost consumers | grep diverged && fencepost consumers audit | grep diverged");
+    let shown = shell.json("fencepost consumers").remove(0);
+    assert_eq!(shown["consumers"][0]["positions"][0]["diverged"], true);
+}
+
 /// Nothing of the lost history is then left anywhere.
 #[tokio::test]
 #[should_panic(expected = "it goes on unawares")]

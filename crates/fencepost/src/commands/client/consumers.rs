@@ -36,16 +36,20 @@ impl Run for Args {
                     at.volume.to_string(),
                     at.after.to_string(),
                     at.head.to_string(),
-                    lag(at).to_string(),
+                    shown_lag(std::slice::from_ref(at)),
                     at.lag_time.as_secs().to_string(),
                 ]
             });
             table(["VOLUME", "CURSOR", "HEAD", "LAG", "SECONDS"], rows) + &gaps(&consumers[0].gaps)
         } else {
             let rows = consumers.iter().map(|Consumer { name, positions, .. }| {
-                let lag: u64 = positions.iter().map(lag).sum();
                 let seconds = positions.iter().map(|at| at.lag_time.as_secs()).max().unwrap_or(0);
-                [printable(name), positions.len().to_string(), lag.to_string(), seconds.to_string()]
+                [
+                    printable(name),
+                    positions.len().to_string(),
+                    shown_lag(positions),
+                    seconds.to_string(),
+                ]
             });
             table(["CONSUMER", "VOLUMES", "LAG", "SECONDS"], rows)
         };
@@ -59,6 +63,14 @@ impl Run for Args {
 /// In commits.
 fn lag(position: &Position) -> u64 {
     position.head.since(position.after)
+}
+
+/// A cursor can be past its head only if the bucket was put back, and its feed then fails.
+fn shown_lag(positions: &[Position]) -> String {
+    match positions.iter().any(|at| at.after > at.head) {
+        true => "diverged".into(),
+        false => positions.iter().map(lag).sum::<u64>().to_string(),
+    }
 }
 
 fn gaps(gaps: &[Gap]) -> String {
@@ -80,7 +92,11 @@ fn gaps(gaps: &[Gap]) -> String {
 fn to_json(consumer: &Consumer) -> Value {
     let positions = consumer.positions.iter().map(|at| {
         let (lag, seconds) = (lag(at), at.lag_time.as_secs());
-        json!({"volume": at.volume, "after": at.after, "head": at.head, "lag": lag, "lag_seconds": seconds})
+        let mut shown = json!({"volume": at.volume, "after": at.after, "head": at.head, "lag": lag, "lag_seconds": seconds});
+        if at.after > at.head {
+            shown["diverged"] = json!(true);
+        }
+        shown
     });
     let mut shown = json!({"name": consumer.name, "positions": positions.collect::<Value>()});
     if !consumer.gaps.is_empty() {
