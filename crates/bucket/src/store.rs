@@ -6,10 +6,11 @@ use std::{ops::Range, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use fencepost_core::{Error, Result, Timestamp};
-use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
+use futures::future::{FusedFuture, OptionFuture};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::{Connections, Permit, Urgency};
@@ -144,6 +145,8 @@ pub struct Store {
     host: Arc<dyn Host>,
     shared: Arc<Shared>,
     urgency_max: Urgency,
+    /// Where its calls wait before they ask for a connection.
+    queue: Option<Arc<Semaphore>>,
     is_wanted: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
@@ -151,12 +154,25 @@ impl Store {
     /// Wraps a bucket.
     pub fn new(bucket: Arc<dyn Bucket>, host: Arc<dyn Host>) -> Self {
         let bucket = Arc::new(Stragglers::new(bucket, host.clone()));
-        Self { bucket, host, shared: Arc::default(), urgency_max: Urgency::Commit, is_wanted: None }
+        Self {
+            bucket,
+            host,
+            shared: Arc::default(),
+            urgency_max: Urgency::Commit,
+            queue: None,
+            is_wanted: None,
+        }
     }
 
     /// The same store, for requests that are at most this urgent.
     pub fn at_most(&self, urgency: Urgency) -> Self {
         Self { urgency_max: urgency, ..self.clone() }
+    }
+
+    /// The same store, for calls that can come by the thousand. Past `calls_max` they wait in a queue
+    /// of their own, so that no other call waits behind them.
+    pub fn queueing_past(&self, calls_max: usize) -> Self {
+        Self { queue: Some(Arc::new(Semaphore::new(calls_max))), ..self.clone() }
     }
 
     /// The same store, for requests that may become needless. Once `is_wanted` is false, one that is
@@ -402,6 +418,7 @@ impl Store {
     {
         let Shared { connections, budget, repaid, repeats, .. } = &*self.shared;
         let lateness = &self.shared.of(call.kind).lateness;
+        let _place = OptionFuture::from(self.queue.as_deref().map(Semaphore::acquire)).await;
         let _permit = self.connection(call.urgency).await?;
         let late_after =
             lateness.lock().late_after(call.size_bytes) + call.pace.delay(call.size_bytes);

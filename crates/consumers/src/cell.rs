@@ -1,6 +1,6 @@
 //! One object that is replaced by compare-and-swap, at most once a second.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
 use fencepost_core::{Error, Result, Timestamp};
@@ -96,16 +96,24 @@ impl<T: Value> Cell<T> {
     /// A write whose answer was lost looks like a lost race, so a second application must change
     /// nothing. `change` runs after any wait, so that it can take in all that has come by then.
     pub async fn update<R>(&mut self, change: impl FnMut(&mut T) -> R) -> Result<R> {
-        self.update_in_turn(&mut Turn::default(), change).await
+        let never = |_: &T, _| None::<Infallible>;
+        let Ok(result) = self.update_in_turn(&mut Turn::default(), never, change).await?;
+        Ok(result)
     }
 
     /// The same, for an object that several nodes write all the time. Each keeps one `turn` for it.
-    pub async fn update_in_turn<R>(
+    ///
+    /// It gives up as soon as `instead` has something for the stored value and its age.
+    pub async fn update_in_turn<R, I>(
         &mut self,
         turn: &mut Turn,
+        instead: impl Fn(&T, Duration) -> Option<I>,
         mut change: impl FnMut(&mut T) -> R,
-    ) -> Result<R> {
+    ) -> Result<Result<R, I>> {
         loop {
+            if let Some(other) = instead(&self.value, self.age) {
+                return Ok(Err(other));
+            }
             let hold = turn.hold(&self.condition, self.time_at_age(WRITE_GAP));
             let writable_at = self.time_at_age(WRITE_GAP + hold);
             if writable_at > Instant::now() {
@@ -120,7 +128,7 @@ impl<T: Value> Cell<T> {
             let mut value = self.value.clone();
             let result = change(&mut value);
             if value == self.value {
-                return Ok(result);
+                return Ok(Ok(result));
             }
             let host = self.store.host().clone();
             let stamped = Stamped { value, written: host.now(), nonce: host.random() };
@@ -128,7 +136,7 @@ impl<T: Value> Cell<T> {
                 Race::Won(version) => {
                     self.adopt(stamped, version);
                     turn.note_write(self.condition.clone());
-                    return Ok(result);
+                    return Ok(Ok(result));
                 }
                 Race::Lost(found) => {
                     self.adopt(T::open_stamped(&self.key, &found.bytes)?, found.version);

@@ -3,22 +3,39 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::sync::Arc;
 
-use fencepost_bucket::Store;
+use bytes::Bytes;
+use fencepost_bucket::{Store, Urgency};
 use fencepost_core::{
     Cursor, Error, Gap, Result, Share, Timestamp, VolumeName, limits::REQUEST_TIME_MAX,
 };
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::census::{Census, FOLDER, Roll};
-use crate::expiry::{self, Oldest};
+use crate::expiry::{Defence, Oldest};
+use crate::handover::{Handover, Peers, RECENT};
 use crate::record::{CheckedCursors, Cursors, Occasion, Record};
 use crate::{Heartbeat, cell::Cell, turn::Turn};
+
+/// Of a node's requests to the bucket. Reads of pages keep some connections, and the log keeps more.
+const REQUESTS_MAX: usize = 80;
+/// The second is for the node that has taken the place of a first one that is silent.
+const HANDOVERS_MAX: usize = 2;
 
 struct Save {
     cursors: CheckedCursors,
     occasion: Occasion,
+    /// For one that another node has handed over, the removals that it had seen.
+    removals: Option<u64>,
     done: oneshot::Sender<Result<Share>>,
+}
+
+impl Save {
+    /// A node that has stopped waiting makes its save itself, and later ones after it.
+    fn is_void(&self, removals: u64) -> bool {
+        self.removals.is_some_and(|seen| seen != removals || self.done.is_closed())
+    }
 }
 
 /// The volumes in which every pass of retention sees a consumer's cursor, until its next removal.
@@ -39,13 +56,31 @@ pub struct Consumers {
     /// By key, while no task writes for it.
     turns: Arc<Mutex<BTreeMap<String, Turn>>>,
     census: Arc<Census>,
+    defence: Arc<Defence>,
+    peers: Option<Arc<dyn Peers>>,
 }
 
 impl Consumers {
     /// Sends no request.
     pub fn new(store: Store) -> Self {
-        let (waiting, defended, turns, census) = Default::default();
-        Self { store, waiting, defended, turns, census }
+        let (waiting, defended, turns, census, defence) = Default::default();
+        let store = store.at_most(Urgency::Data).queueing_past(REQUESTS_MAX);
+        Self { store, waiting, defended, turns, census, defence, peers: None }
+    }
+
+    /// Shares writes with other nodes too.
+    pub fn among(self, peers: Arc<dyn Peers>) -> Self {
+        Self { peers: Some(peers), ..self }
+    }
+
+    /// Makes the saves that another node has handed over.
+    pub async fn answer(&self, question: &[u8]) -> Bytes {
+        let Ok(Handover { key, removals, saves }) = postcard::from_bytes(question) else {
+            return Bytes::new();
+        };
+        let save = |(cursors, occasion)| self.enqueue(&key, cursors, occasion, Some(removals));
+        let verdicts = join_all(saves.into_iter().map(save)).await;
+        postcard::to_stdvec(&verdicts).expect("verdicts are plain data").into()
     }
 
     pub(crate) fn store(&self) -> &Store {
@@ -104,14 +139,23 @@ impl Consumers {
         cursors: CheckedCursors,
         occasion: Occasion,
     ) -> Result<Share> {
-        let key = key(name)?;
+        self.enqueue(&key(name)?, cursors, occasion, None).await
+    }
+
+    async fn enqueue(
+        &self,
+        key: &str,
+        cursors: CheckedCursors,
+        occasion: Occasion,
+        removals: Option<u64>,
+    ) -> Result<Share> {
         let (done, saved) = oneshot::channel();
-        let save = Save { cursors, occasion, done };
-        match self.waiting.lock().entry(key.clone()) {
+        let save = Save { cursors, occasion, removals, done };
+        match self.waiting.lock().entry(key.into()) {
             Entry::Occupied(queue) => queue.into_mut().push(save),
             Entry::Vacant(queue) => {
                 queue.insert(vec![save]);
-                self.store.host().detach(self.clone().write_batches(key));
+                self.store.host().detach(self.clone().write_batches(key.into()));
             }
         }
         in_time(async { saved.await.unwrap_or_else(|_| Err(too_slow())) }).await
@@ -186,13 +230,34 @@ impl Consumers {
         turn: &mut Turn,
         batch: &mut Vec<Save>,
     ) -> Result<Vec<Result<Share>>> {
-        let merge = |record: &mut Record| {
-            batch.extend(self.take_waiting(key));
-            let now = self.store.host().now();
-            Vec::from_iter(batch.iter().map(|save| record.save(&save.cursors, &save.occasion, now)))
+        let (own, mut silent) = (self.peers.as_ref().map(|peers| peers.address()), Vec::new());
+        let (cell, merged) = loop {
+            let other_writer = |record: &Record, age| {
+                let is_other =
+                    |it: &String| own.is_some_and(|own| own != it) && !silent.contains(it);
+                let may_try = age < RECENT && silent.len() < HANDOVERS_MAX;
+                record.writer.clone().filter(|writer| may_try && is_other(writer))
+            };
+            let merge = |record: &mut Record| {
+                batch.extend(self.take_waiting(key));
+                batch.retain(|save| !save.is_void(record.removals));
+                let (before, now) = (record.clone(), self.now());
+                let apply = |save: &Save| record.save(&save.cursors, &save.occasion, now);
+                let merged = Vec::from_iter(batch.iter().map(apply));
+                if *record != before {
+                    record.writer = own.map(Into::into);
+                }
+                merged
+            };
+            let mut cell = Cell::read(&self.store, key.into()).await?;
+            match cell.update_in_turn(turn, other_writer, merge).await? {
+                Ok(merged) => break (cell, merged),
+                Err(writer) => match self.hand_over(key, cell.value(), &writer, batch).await {
+                    Some(verdicts) => return Ok(verdicts),
+                    None => silent.push(writer),
+                },
+            }
         };
-        let mut cell = Cell::read(&self.store, key.into()).await?;
-        let merged = cell.update_in_turn(turn, merge).await?;
         let lost = self.defend(key, cell.value(), batch).await?;
         let verdict = |(merged, save): (Result<Share>, &Save)| {
             // A worker's feed tells of that volume, and the worker needs its share for the others.
@@ -207,6 +272,20 @@ impl Consumers {
         Ok(merged.into_iter().zip(&*batch).map(verdict).collect())
     }
 
+    async fn hand_over(
+        &self,
+        key: &str,
+        &Record { removals, .. }: &Record,
+        writer: &str,
+        batch: &mut Vec<Save>,
+    ) -> Option<Vec<Result<Share>>> {
+        batch.extend(self.take_waiting(key));
+        batch.retain(|save| !save.is_void(removals));
+        let saves =
+            batch.iter().map(|save| (save.cursors.clone(), save.occasion.clone())).collect();
+        Handover { key: key.into(), removals, saves }.send(self.peers.as_deref()?, writer).await
+    }
+
     /// Defends the batch's cursors, as `record` has them. Gives those that retention has passed.
     async fn defend(&self, key: &str, record: &Record, batch: &[Save]) -> Result<Oldest> {
         let known = self.defended.lock().remove(key);
@@ -217,7 +296,7 @@ impl Consumers {
         let new: Cursors = new
             .filter_map(|volume| Some((volume.clone(), record.cursors.get(volume)?.lsn)))
             .collect();
-        let lost = expiry::defend(&self.store, &new).await?;
+        let lost = self.defence.defend(&self.store, &new).await?;
         volumes.extend(new.into_keys().filter(|volume| !lost.contains_key(volume)));
         self.defended.lock().insert(key.into(), Defended { removals: record.removals, volumes });
         Ok(lost)

@@ -5,12 +5,14 @@
 //! sees the other: the pass gives up, the save cancels it, or the save comes too late and is refused.
 //! A change of the retention meets a pass in the same way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Store, envelope::Stored};
 use fencepost_core::{Error, Lsn, Result, Shard, VolumeName};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
 use crate::{
     Consumers, Cursors,
@@ -86,27 +88,60 @@ pub async fn expire(
     cell.update(conclude).await
 }
 
-/// Makes sure that no pass overtakes `cursors`, which must be in the bucket already. Gives the
-/// volumes for which it is too late.
-pub(crate) async fn defend(store: &Store, cursors: &Cursors) -> Result<Oldest> {
-    let mut by_shard = BTreeMap::<Shard, Cursors>::new();
-    for (volume, &cursor) in cursors {
-        by_shard.entry(volume.shard()).or_default().insert(volume.clone(), cursor);
+/// What a node's saves have read of each shard's object.
+pub(crate) struct Defence([Watch; Shard::COUNT]);
+
+#[derive(Default)]
+struct Watch {
+    /// How many reads have started.
+    started: AtomicU64,
+    /// The last read that finished, with its number. Held during a read.
+    last: Mutex<(u64, Arc<Expiry>)>,
+}
+
+impl Default for Defence {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Watch::default()))
     }
-    let defences = by_shard.into_iter().map(async |(shard, cursors)| {
-        let mut cell = Expiry::read(store, shard).await?;
-        if cell.value().threatens(&cursors) {
-            let cancel = |expiry: &mut Expiry| {
-                if expiry.threatens(&cursors) {
-                    expiry.announced = None;
-                }
-            };
-            cell.update(cancel).await?;
+}
+
+impl Defence {
+    /// Makes sure that no pass overtakes `cursors`, which must be in the bucket already. Gives the
+    /// volumes for which it is too late.
+    pub async fn defend(&self, store: &Store, cursors: &Cursors) -> Result<Oldest> {
+        let mut by_shard = BTreeMap::<Shard, Cursors>::new();
+        for (volume, &cursor) in cursors {
+            by_shard.entry(volume.shard()).or_default().insert(volume.clone(), cursor);
         }
-        let lost = passed(&cell.value().expired, &cursors);
-        Result::Ok(Vec::from_iter(lost.map(|(volume, oldest)| (volume.clone(), *oldest))))
-    });
-    Ok(try_join_all(defences).await?.into_iter().flatten().collect())
+        let defences = by_shard.into_iter().map(async |(shard, cursors)| {
+            let mut seen = self.read(store, shard).await?;
+            if seen.threatens(&cursors) {
+                let cancel = |expiry: &mut Expiry| {
+                    if expiry.threatens(&cursors) {
+                        expiry.announced = None;
+                    }
+                };
+                let mut cell = Expiry::read(store, shard).await?;
+                cell.update(cancel).await?;
+                seen = Arc::new(cell.into_value());
+            }
+            let lost = passed(&seen.expired, &cursors);
+            Result::Ok(Vec::from_iter(lost.map(|(volume, oldest)| (volume.clone(), *oldest))))
+        });
+        Ok(try_join_all(defences).await?.into_iter().flatten().collect())
+    }
+
+    /// The object by a read that began after the call. Callers that wait for one read share the next.
+    async fn read(&self, store: &Store, shard: Shard) -> Result<Arc<Expiry>> {
+        let Watch { started, last } = &self.0[shard.index()];
+        let too_early = started.load(SeqCst);
+        let mut last = last.lock().await;
+        if last.0 <= too_early {
+            let number = started.fetch_add(1, SeqCst) + 1;
+            *last = (number, Arc::new(Expiry::read(store, shard).await?.into_value()));
+        }
+        Ok(last.1.clone())
+    }
 }
 
 /// Cancels every pass that may have read the retention before it changed.

@@ -29,9 +29,12 @@ pub struct Record {
     workers: Workers,
     /// The oldest first.
     pub gaps: Vec<Gap>,
+    /// The address of the node that saved last, if others can hand their saves to it.
+    pub writer: Option<String>,
 }
 
 /// Why cursors are saved.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Occasion {
     /// Their commits have been handled.
     Progress,
@@ -116,6 +119,17 @@ impl Record {
 }
 
 impl Stored for Record {
+    const KIND: [u8; 4] = *b"FPCN";
+}
+
+/// A consumer of format 3. Its next save replaces it.
+#[derive(Serialize, Deserialize)]
+struct UnsignedRecord {
+    older: GaplessRecord,
+    gaps: Vec<Gap>,
+}
+
+impl Stored for UnsignedRecord {
     const KIND: [u8; 4] = *b"FPCG";
 }
 
@@ -145,14 +159,18 @@ impl Stored for BareRecord {
 
 impl Value for Record {
     fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
+        let upgrade = |GaplessRecord { removals, cursors, has_begun, workers }| Self {
+            removals,
+            cursors,
+            has_begun,
+            workers,
+            ..Self::default()
+        };
+        if bytes.starts_with(&UnsignedRecord::KIND) {
+            let upgrade = |UnsignedRecord { older, gaps }| Self { gaps, ..upgrade(older) };
+            return Ok(Stamped::open(key, bytes)?.map(upgrade));
+        }
         if bytes.starts_with(&GaplessRecord::KIND) {
-            let upgrade = |GaplessRecord { removals, cursors, has_begun, workers }| Self {
-                removals,
-                cursors,
-                has_begun,
-                workers,
-                gaps: Vec::new(),
-            };
             return Ok(Stamped::open(key, bytes)?.map(upgrade));
         }
         if !bytes.starts_with(&BareRecord::KIND) {

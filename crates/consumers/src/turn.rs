@@ -1,5 +1,7 @@
 //! The order in which nodes write an object that takes one write a second. No I/O.
 //!
+//! It matters where they cannot hand their saves to one of them.
+//!
 //! In an open race, one node can lose many times in a row, and its workers' leases run out. So a node
 //! holds back a little, and the more lately it has written, the longer. The nodes then go in a circle.
 

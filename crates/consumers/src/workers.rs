@@ -21,7 +21,7 @@ const RENEW_AFTER: Duration = Duration::from_secs(3);
 const WORKERS_MAX: usize = Shard::COUNT;
 
 /// A worker's sign of life.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// A name that no other running worker of the consumer has.
     pub worker: String,

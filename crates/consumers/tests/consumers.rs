@@ -359,3 +359,22 @@ async fn a_consumer_begins_once_even_with_no_volume() {
     node.save("audit", cursors(&[("a", 5)])).await.unwrap();
     assert_eq!(node.load("audit").await, Ok(Some(heads)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_first_saves_holds_up_no_other_request_and_ends_in_time() {
+    let world = World::new();
+    let store = world.store();
+    let node = Consumers::new(store.clone());
+    let save = async |number| node.save(&format!("c{number}"), many(100)).await;
+    let read_beside = async {
+        for _ in 0..50 {
+            let began = Instant::now();
+            store.get("guarded").await.unwrap();
+            store.get_range("segment", 0..1).await.unwrap();
+            store.create(&format!("slot-{:?}", began), Bytes::new()).await.unwrap();
+            assert!(began.elapsed() < 4 * LATENCY, "it waited behind the saves");
+        }
+    };
+    let (saves, ()) = tokio::join!(join_all((0..1000).map(save)), read_beside);
+    assert_eq!(saves.into_iter().find(Result::is_err), None);
+}

@@ -1,6 +1,8 @@
 //! Busy workers of one consumer on several nodes, in virtual time.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -8,9 +10,10 @@ use fencepost_bucket::{
     Bucket, BucketError, Condition, Host, Listed, MemoryBucket, Object, Pace, Store, Version,
     VirtualHost,
 };
-use fencepost_consumers::{Consumers, Heartbeat};
+use fencepost_consumers::{Consumers, Heartbeat, Peers};
 use fencepost_core::{Lsn, Share};
 use futures::future::join_all;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 /// Each request takes 20 to 80 ms.
@@ -53,40 +56,123 @@ impl Bucket for Uneven {
     }
 }
 
-/// Runs two workers on each node for ten minutes. After the first, no share may change.
-async fn work_through(node_count: usize) {
-    let host: Arc<dyn Host> = Arc::new(VirtualHost::new(0));
-    let bucket = Arc::new(Uneven(MemoryBucket::default(), host.clone()));
-    let node = |_| Consumers::new(Store::new(bucket.clone(), host.clone()));
-    let (nodes, began) = (Vec::from_iter((0..node_count).map(node)), Instant::now());
-    let work = async |number: usize| {
-        let (worker, mut share, mut lsn) = (format!("w{number}"), Share(0), Lsn::EMPTY);
-        while began.elapsed() < Duration::from_secs(600) {
-            lsn = lsn.next();
-            let cursors = [(worker.parse().unwrap(), lsn.into())].into();
-            let heartbeat = Heartbeat { worker: worker.clone(), holds: Some(share) };
-            let answer = nodes[number % node_count].heartbeat("orders", cursors, heartbeat).await;
-            if let Ok(given) = answer {
-                let is_settled = began.elapsed() > Duration::from_secs(60);
-                assert!(given == share || !is_settled, "a live worker's share has changed");
-                share = given;
-                sleep(Duration::from_millis(900)).await;
-            }
-        }
-        assert_ne!(share, Share(0));
-    };
-    join_all((0..2 * node_count).map(work)).await;
+/// The nodes of one bucket. Their addresses are their numbers.
+struct Cluster {
+    bucket: Arc<Uneven>,
+    nodes: OnceLock<Vec<Consumers>>,
+    /// Those that no question reaches until this changes.
+    silent: watch::Sender<BTreeSet<usize>>,
+    asked_last: AtomicUsize,
 }
 
-#[tokio::test(start_paused = true)]
-async fn workers_keep_their_shares_through_up_to_seven_nodes() {
-    for node_count in 1..=7 {
-        work_through(node_count).await;
+struct Link(Arc<Cluster>, String);
+
+#[async_trait]
+impl Peers for Link {
+    fn address(&self) -> &str {
+        &self.1
+    }
+
+    async fn ask(&self, address: &str, question: Bytes) -> Option<Bytes> {
+        let (cluster, number) = (self.0.clone(), address.parse().unwrap());
+        cluster.asked_last.store(number, Relaxed);
+        // The question stays on its way after its sender has given up.
+        let answer = tokio::spawn(async move {
+            cluster.silent.subscribe().wait_for(|it| !it.contains(&number)).await.unwrap();
+            cluster.node(number).answer(&question).await
+        });
+        answer.await.ok()
+    }
+}
+
+impl Cluster {
+    fn new(node_count: usize) -> Arc<Self> {
+        let bucket = Arc::new(Uneven(MemoryBucket::default(), Arc::new(VirtualHost::new(0))));
+        let (nodes, silent, asked_last) = Default::default();
+        let cluster = Arc::new(Self { bucket, nodes, silent, asked_last });
+        let link = |number: usize| Arc::new(Link(cluster.clone(), number.to_string()));
+        let node = |number| Consumers::new(cluster.store()).among(link(number));
+        cluster.nodes.get_or_init(|| (0..node_count).map(node).collect());
+        cluster
+    }
+
+    fn store(&self) -> Store {
+        Store::new(self.bucket.clone(), self.bucket.1.clone())
+    }
+
+    fn node(&self, number: usize) -> &Consumers {
+        let nodes = self.nodes.get().unwrap();
+        &nodes[number % nodes.len()]
+    }
+
+    /// Runs workers, each of whose heartbeats goes to the node that `route` gives for its number and
+    /// count. After the first minute, no share may change.
+    async fn work(&self, workers: usize, seconds: u64, route: impl Fn(usize, usize) -> usize) {
+        let began = Instant::now();
+        let work = async |number: usize| {
+            let (worker, mut share, mut lsn) = (format!("w{number}"), Share(0), Lsn::EMPTY);
+            while began.elapsed() < Duration::from_secs(seconds) {
+                lsn = lsn.next();
+                let cursors = [(worker.parse().unwrap(), lsn.into())].into();
+                let heartbeat = Heartbeat { worker: worker.clone(), holds: Some(share) };
+                let node = self.node(route(number, lsn.0 as usize));
+                if let Ok(given) = node.heartbeat("orders", cursors, heartbeat).await {
+                    let is_settled = began.elapsed() > Duration::from_secs(60);
+                    assert!(given == share || !is_settled, "a live worker's share has changed");
+                    share = given;
+                    sleep(Duration::from_millis(900)).await;
+                }
+            }
+            assert_ne!(share, Share(0));
+        };
+        join_all((0..workers).map(work)).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a live worker's share has changed")]
+async fn workers_keep_their_shares_through_up_to_seven_nodes_that_cannot_reach_each_other() {
+    for node_count in 1..=7 {
+        let cluster = Cluster::new(node_count);
+        cluster.silent.send_replace((0..node_count).collect());
+        cluster.work(2 * node_count, 600, |worker, _| worker).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn workers_keep_their_shares_through_more_nodes_than_a_lease_has_seconds() {
-    work_through(12).await;
+    Cluster::new(12).work(24, 600, |worker, _| worker).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_keep_their_shares_behind_a_load_balancer() {
+    Cluster::new(400).work(64, 120, |worker, count| worker * 7 + count * 31).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_keep_their_shares_when_the_node_that_writes_for_them_falls_silent() {
+    let cluster = Cluster::new(32);
+    let fail = async {
+        sleep(Duration::from_secs(50)).await;
+        for _ in 0..8 {
+            sleep(Duration::from_millis(20_300)).await;
+            cluster.silent.send_replace([cluster.asked_last.load(Relaxed)].into());
+        }
+    };
+    let route = |worker, _| worker + usize::from(cluster.silent.borrow().contains(&worker));
+    tokio::join!(cluster.work(32, 240, route), fail);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_that_is_handed_over_late_does_not_bring_a_removed_consumer_back() {
+    let cluster = Cluster::new(2);
+    let save =
+        |node, lsn| cluster.node(node).save("audit", [("a".parse().unwrap(), Lsn(lsn))].into());
+    save(1, 1).await.unwrap();
+    cluster.silent.send_replace([1].into());
+    save(0, 2).await.unwrap();
+    assert_eq!(cluster.asked_last.load(Relaxed), 1);
+    assert_eq!(cluster.node(0).remove("audit").await, Ok(true));
+    cluster.silent.send_replace([].into());
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.node(0).load("audit").await, Ok(None));
 }

@@ -6,6 +6,7 @@ use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body, extract::Request};
 use fencepost_bucket::Store;
+use fencepost_consumers::Consumers;
 use fencepost_core::{Error, Result};
 use fencepost_proto::status_of;
 use fencepost_service::{Peer, Service};
@@ -47,8 +48,12 @@ pub struct Front {
 
 impl Front {
     pub fn new(parts: Parts, budgets: &Budgets, stopping: CancellationToken) -> Self {
-        let observer = Observer::new(parts.service.clone(), parts.store.clone(), parts.tls.clone());
-        let node = Arc::new(Node::new(parts.service.clone(), observer, budgets, stopping));
+        let Parts { service, store, address, keys, tls, membership, .. } = &parts;
+        let peers =
+            peer::PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
+        let consumers = Consumers::new(store.clone()).among(Arc::new(peers));
+        let observer = Observer::new(service.clone(), store.clone(), consumers, tls.clone());
+        let node = Arc::new(Node::new(service.clone(), observer, budgets, stopping));
         let sql = http::Sql::new(&parts, budgets);
         Self { parts, node, http: http::router(sql.clone()), sql, grpc: grpc::Service::new() }
     }
@@ -78,7 +83,7 @@ impl Front {
             ));
         }
         if path.starts_with(peer::ROUTES) {
-            return peer::answer(&self.parts, self.sql.clone(), request).await;
+            return peer::answer(&self.parts, self.node.clone(), self.sql.clone(), request).await;
         }
         let (mut head, body) = request.into_parts();
         let caller = Caller::new(self.node.clone(), gate.admit(keys, &head).await?, client.clone());

@@ -2,17 +2,20 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use bytes::Bytes;
 use fencepost_consumers::{Backlog, CheckedCursors, Heartbeat, Roll};
 use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 use tokio::time::Instant;
 
-use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, feed::check_cursors, new_id, since};
+use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, Node, feed::check_cursors, new_id, since};
 use crate::bounds::Ticket;
 
 /// The cursors of one save whose checksums are looked up side by side.
 const CHECKS_AT_ONCE: usize = 512;
+/// About what a cursor with its checksum takes between nodes.
+const SENT_CURSOR_BYTES: usize = 24;
 
 /// A consumer, with those of its volumes that the caller may read.
 #[derive(serde::Serialize)]
@@ -52,6 +55,16 @@ impl Iterator for Survey {
         };
         let positions = cursors.iter().map(position).collect();
         Some(Consumer { name, positions, gaps: self.gaps.clone() })
+    }
+}
+
+impl Node {
+    /// Makes the saves that another node has checked. Without room, it leaves them to that node.
+    pub async fn save_for_peer(self: Arc<Self>, question: Bytes) -> Bytes {
+        match self.budget.admit(question.len().div_ceil(SENT_CURSOR_BYTES) * CURSOR_BYTES) {
+            Ok(_ticket) => self.consumers.answer(&question).await,
+            Err(_) => Bytes::new(),
+        }
     }
 }
 

@@ -60,7 +60,7 @@ pub(crate) struct Observer {
 }
 
 impl Observer {
-    pub fn new(service: Arc<dyn Service>, store: Store, tls: Tls) -> Self {
+    pub fn new(service: Arc<dyn Service>, store: Store, consumers: Consumers, tls: Tls) -> Self {
         let (meters, subscribers) = (Arc::new(Meters::default()), Subscribers::default());
         let timer = meters.clone();
         store.observe(move |kind, took| timer.record_store_request(kind, took));
@@ -70,7 +70,6 @@ impl Observer {
         let host = store.host().clone();
         let subscriber_lag =
             Survey::new(move || lag::of_subscribers(heads.clone(), listed.clone(), host.now()));
-        let consumers = Consumers::new(store.clone());
         let (heads, listed) = (service.clone(), consumers.clone());
         let consumer_lag = Survey::new(move || lag::of_consumers(heads.clone(), listed.clone()));
         let probed = store.clone();

@@ -11,11 +11,18 @@ use fencepost_core::{Error, Result};
 use fencepost_service::{PEER_PROTOCOL, Peer};
 
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, MESSAGE_BYTES_MAX, PROOF_HEADER, UPGRADE};
-use super::{INTRODUCTION, SQL_ROUTE, VERSION_HEADER, beats, frames, membership::Card};
-use crate::{Parts, access::Keys, http::Sql};
+use super::{
+    INTRODUCTION, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, beats, frames, membership::Card,
+};
+use crate::{Parts, access::Keys, api::Node, http::Sql};
 
 /// Serves a request under [`ROUTES`](super::ROUTES).
-pub async fn answer(parts: &Parts, sql: Arc<Sql>, request: Request) -> Result<Response> {
+pub async fn answer(
+    parts: &Parts,
+    node: Arc<Node>,
+    sql: Arc<Sql>,
+    request: Request,
+) -> Result<Response> {
     let Parts { peer, keys, address, membership, .. } = parts;
     check(request.headers(), keys, address)?;
     let card = Card::read(request.headers());
@@ -23,11 +30,16 @@ pub async fn answer(parts: &Parts, sql: Arc<Sql>, request: Request) -> Result<Re
     if !membership.admits(&card).await? {
         return Ok((INTRODUCTION, [membership.bare_card().header()]).into_response());
     }
-    let response = serve(peer.clone(), sql, request).await?;
+    let response = serve(peer.clone(), node, sql, request).await?;
     Ok(([membership.card().header()], response).into_response())
 }
 
-async fn serve(peer: Arc<dyn Peer>, sql: Arc<Sql>, request: Request) -> Result<Response> {
+async fn serve(
+    peer: Arc<dyn Peer>,
+    node: Arc<Node>,
+    sql: Arc<Sql>,
+    request: Request,
+) -> Result<Response> {
     match request.uri().path() {
         CONNECT_ROUTE => {
             tokio::spawn(async move {
@@ -43,6 +55,7 @@ async fn serve(peer: Arc<dyn Peer>, sql: Arc<Sql>, request: Request) -> Result<R
             Ok(beats::respond(async move { peer.answer(question).await }).await)
         }
         SQL_ROUTE => Ok(beats::respond(sql.answer_peer(question(request).await?)).await),
+        SAVES_ROUTE => Ok(beats::respond(node.save_for_peer(question(request).await?)).await),
         _ => Err(Error::Invalid("there is no such route for peers".into())),
     }
 }

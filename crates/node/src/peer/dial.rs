@@ -44,7 +44,7 @@ impl From<Unanswered> for io::Error {
 
 /// Reaches nodes that advertise `HOST:PORT`, or `https://HOST:PORT` if they demand TLS.
 pub struct PeerNetwork {
-    address: String,
+    pub(super) address: String,
     keys: Keys,
     tls: Tls,
     membership: Arc<Membership>,

@@ -7,6 +7,7 @@ mod beats;
 mod dial;
 mod frames;
 mod membership;
+mod saves;
 
 pub use answer::answer;
 pub use beats::patience;
@@ -19,6 +20,7 @@ const CONNECT_ROUTE: &str = "/peer/connect";
 const CALL_ROUTE: &str = "/peer/call";
 /// A call for the HTTP face, which is to run a client's SQL.
 pub const SQL_ROUTE: &str = "/peer/sql";
+const SAVES_ROUTE: &str = "/peer/saves";
 const UPGRADE: &str = "fencepost-peer";
 
 const FROM_HEADER: &str = "fencepost-peer-from";
