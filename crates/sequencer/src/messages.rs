@@ -88,6 +88,9 @@ pub enum Question {
     },
     /// Where some of a volume's durable commits are.
     Locate(Locate),
+    /// The same for commits that a relay has yet to bring. A node gets each only once, so it never
+    /// waits for a compaction.
+    Pull(Locate),
     /// Queue for a turn on these pages.
     Turn(VolumeName, PageSet, TurnTerms),
     /// Show the tip of some pages at once, as a grant would, but hold nothing. It is `Stale` if
@@ -134,7 +137,7 @@ impl Question {
             | Self::Queued(volume, ..)
             | Self::Peek(volume, _)
             | Self::Turn(volume, ..) => volume.shard(),
-            Self::Locate(locate) => locate.volume.shard(),
+            Self::Locate(locate) | Self::Pull(locate) => locate.volume.shard(),
             Self::List { shard, .. } | Self::Heads(shard, _) | Self::Tenure(shard) => *shard,
         }
     }

@@ -207,8 +207,9 @@ impl Cursors {
                 Some((number, fetched)) = self.fetches.next() => {
                     self.volumes[number].is_behind = false;
                     match fetched {
+                        // It has waited its time, and gives way once more.
+                        None | Some(Err(Error::Overloaded(_))) => self.look(number)?,
                         Some(commits) => Some(self.deliver_fetched(number, commits)?),
-                        None => self.look(number)?,
                     }
                 }
                 number = alerts.next() => self.look(number)?,

@@ -224,7 +224,7 @@ impl Edge {
         while let Some(after) = replica.head().map(|head| head.lsn).filter(|head| *head < at) {
             let volume = replica.volume.clone();
             let locate = Locate { volume, after, upto: at, pages: None, fresh: false };
-            match self.routes.ask(Question::Locate(locate)).await? {
+            match self.routes.ask(Question::Pull(locate)).await? {
                 Answer::Located(located) if located.compacted <= after => {
                     tracing::debug!(volume = %replica.volume, "pulled commits");
                     located.commits.into_iter().for_each(|c| self.replicas.push_to(replica, c));

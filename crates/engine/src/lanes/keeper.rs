@@ -133,6 +133,8 @@ impl Keeper {
     /// Compacts or saves, if it is time.
     async fn tend(&mut self) -> Result<(), Departure> {
         let tuning = &self.lane.env.config.tuning;
+        let is_awaited = self.lane.with(|core| core.sequencer.is_compaction_awaited());
+        self.flush.iter().filter(|_| is_awaited).for_each(Flush::hurry);
         if self.flush.is_some() || self.saved_at.elapsed() < SAVE_GAP.min(tuning.flush_gap) {
             return Ok(());
         }
@@ -145,7 +147,8 @@ impl Keeper {
             self.flushed_at = Instant::now();
         }
         let slots = self.lane.with(|core| core.sequencer.slots_durable());
-        if waiting_bytes > FLUSH_BYTES
+        if is_awaited
+            || waiting_bytes > FLUSH_BYTES
             || slots - self.first_uncompacted_slot() > FLUSH_SLOTS
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {

@@ -65,7 +65,7 @@ impl Sequencer {
                 self.bring_up_to_date(asker.link, &name);
                 Ok(self.head(&name).map_or(Answer::NotHere, Answer::Head))
             }
-            Deferred::Locate(locate) => Ok(self.locate(&locate)),
+            Deferred::Locate(locate) => return self.handle_locate(asker, locate),
             Deferred::Proof => {
                 let proof = self.proof(asker.link);
                 return self.replies.push((asker.link, proof));

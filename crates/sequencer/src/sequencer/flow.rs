@@ -69,6 +69,7 @@ impl Sequencer {
     /// each [`TICK`](crate::flow::TICK).
     pub fn tick(&mut self) {
         self.lapse_turns();
+        self.release_locates();
         let delivered = self.outflows.values().map(Outflow::delivered_now).sum();
         let (delay, was_rationing) = (self.usual_delay(), self.is_rationing());
         self.count_tick();

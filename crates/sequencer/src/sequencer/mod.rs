@@ -6,6 +6,7 @@ mod deferred;
 mod fan_out;
 mod flow;
 mod grants;
+mod locates;
 mod meter;
 mod reads;
 mod scans;
@@ -25,6 +26,7 @@ use crate::pipeline::{Pipeline, Probe, Put};
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
 use deferred::Deferred;
 use fan_out::Relaying;
+use locates::Locates;
 pub use scans::ScanStep;
 use scans::Scans;
 pub use shards::Cut;
@@ -92,6 +94,7 @@ pub struct Sequencer {
     volumes_made: Vec<VolumeName>,
     replies: Vec<(LinkId, Reply)>,
     scans: Scans,
+    locates: Locates,
     admission: Admission,
     shaper: Shaper,
     /// The links whose next packet is to bring the terms.
@@ -288,10 +291,9 @@ impl Sequencer {
                 let recalled = self.recall(&volume, id, tenure, until);
                 self.answer(asker, Ok(recalled));
             }
-            Question::Locate(locate) if !locate.fresh => {
-                self.answer(asker, Ok(self.locate(&locate)))
-            }
+            Question::Locate(locate) if !locate.fresh => self.handle_locate(asker, locate),
             Question::Locate(locate) => self.defer(asker, 0, Deferred::Locate(locate)),
+            Question::Pull(locate) => self.answer(asker, Ok(self.locate(&locate))),
             Question::Head(name) => self.defer(asker, 0, Deferred::Head(name)),
             Question::HeadPast(name, time) => {
                 let volume = self.shards[&name.shard()].volumes.get(&name);

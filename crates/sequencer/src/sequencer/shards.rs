@@ -132,6 +132,7 @@ impl Sequencer {
             let volume = shard.volume(name);
             self.uncompacted_bytes -= mem::take(&mut volume.cut_bytes);
             volume.compacted = *lsn;
+            self.locates.sent_bytes = 0;
         }
     }
 }

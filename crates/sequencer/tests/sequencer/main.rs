@@ -4,6 +4,7 @@ mod commits;
 mod flow;
 mod homes;
 mod loans;
+mod locates;
 mod overlap;
 mod peeks;
 mod plan;

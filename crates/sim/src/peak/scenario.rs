@@ -13,6 +13,8 @@ const RUSH_S: u32 = 20;
 const FAILURE_S: u32 = 12;
 const FREEZE_S: u32 = 10;
 const CAP_S: u32 = 30;
+const AWAY_S: u32 = 10;
+const STAMPEDE_S: u32 = 10;
 /// For how long the p99 is measured once the cluster should have recovered.
 const AFTER_S: u32 = 4;
 
@@ -33,6 +35,8 @@ pub enum Scenario {
     FrozenStore,
     /// All hubs are capped for 30 s at half of what the busiest sent
     CappedHubs,
+    /// Subscribers leave for 10 s. They return as all nodes start again with empty caches
+    Stampede,
 }
 
 /// The spans of a run that are measured.
@@ -133,6 +137,7 @@ impl Stage<'_> {
                 (self.pass(FREEZE_S).await, 5)
             }
             Scenario::CappedHubs => (self.cap_hubs(&usual).await, 5),
+            Scenario::Stampede => (self.stampede(shops).await, 0),
         };
         self.pass(recovery_s).await;
         Phases { usual, during: Some(during), after: Some(self.pass(AFTER_S).await), failed }
@@ -182,6 +187,17 @@ impl Stage<'_> {
         store_cut.cancel();
         failed.iter().for_each(|node| cluster.launch(*node));
         during
+    }
+
+    async fn stampede(&self, shops: &Shops) -> Span {
+        shops.are_subscribers_away.set(true);
+        self.pass(AWAY_S).await;
+        for node in self.cluster.numbers() {
+            self.cluster.kill(node);
+            self.cluster.launch(node);
+        }
+        shops.are_subscribers_away.set(false);
+        self.pass(STAMPEDE_S).await
     }
 
     async fn cap_hubs(&self, usual: &Span) -> Span {

@@ -29,6 +29,7 @@ pub struct Shops {
     pub receipts: RefCell<Vec<Receipt>>,
     unfinished: Cell<usize>,
     is_closed: Cell<bool>,
+    pub are_subscribers_away: Cell<bool>,
     subscribers: RefCell<Vec<RemoteHandle<()>>>,
 }
 
@@ -55,6 +56,7 @@ impl Shops {
             receipts: RefCell::default(),
             unfinished: Cell::new(0),
             is_closed: Cell::new(false),
+            are_subscribers_away: Cell::new(false),
             subscribers: RefCell::default(),
         });
         let subscribe = |number| spawn(shops.clone().subscribe(number));
@@ -117,7 +119,10 @@ impl Shops {
         let mut nodes = self.tills[subscriber.node].nodes().cycle();
         let is_over = || self.is_closed.get() && self.unfinished.get() == 0;
         while !(is_over() && follower.is_caught_up(clients, &names)) {
-            if follower.next(clients).await.is_none() {
+            if self.are_subscribers_away.get() {
+                follower.disconnect();
+                sleep(ms(100)).await;
+            } else if follower.next(clients).await.is_none() {
                 trace::count("feed: connection");
                 sleep(dice::time(100..1000)).await;
                 if let Some(node) = nodes.next().and_then(|node| clients.cluster.serving(node)) {

@@ -31,6 +31,10 @@ pub fn judge(options: &Options, report: &Report) -> Vec<(String, bool)> {
             let reads = |phase: &Figures| phase.reads_per_s.round();
             targets.at_most("store reads a second", reads(during), 5.0 * reads(usual));
         }
+        Scenario::Stampede => {
+            targets.at_most("sales that failed", during.all.failed(), 0);
+            targets.within("the longest sale", during.all.percentile(1.0), 10_000);
+        }
         Scenario::FrozenStore => targets.within("p99 meanwhile", during.all.percentile(0.99), 500),
         Scenario::CappedHubs => {
             targets.at_least("% of all sales saved", during.all.percent_saved().floor(), 45.0);
@@ -46,7 +50,11 @@ pub fn judge(options: &Options, report: &Report) -> Vec<(String, bool)> {
     if let Some(after) = &report.after {
         // Otherwise a cluster that is always overloaded would seem to have recovered.
         targets.at_most("sales that failed before the fault", usual.all.failed(), 0);
-        let limit = usual.all.percentile(0.99).0.min(ms(10_000)).mul_f64(USUAL_FACTOR);
+        let limit = match options.scenario {
+            // Caches are still filling, so this asks only that no backlog is left.
+            Scenario::Stampede => ms(500),
+            _ => usual.all.percentile(0.99).0.min(ms(10_000)).mul_f64(USUAL_FACTOR),
+        };
         targets.at_most("p99 afterwards", after.all.percentile(0.99), Time(limit));
     }
     targets.0

@@ -84,6 +84,11 @@ fn partition_with_nearly_full_hubs() {
 }
 
 #[test]
+fn stampede() {
+    holds("stampede --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 20");
+}
+
+#[test]
 fn frozen_store() {
     holds("frozen-store --warmup 9");
 }
