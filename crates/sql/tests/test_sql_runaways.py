@@ -8,7 +8,7 @@ from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream
 
 
 def matches(operator, length, count):
-    """One row of slow matches, in which SQLite never looks for an interruption."""
+    """One row of slow matches."""
     pattern = {"LIKE": "%", "GLOB": "*"}[operator] + "a" * 490 + "b"
     values = f"WITH v(x, p) AS MATERIALIZED (SELECT printf('%.{length}c', 'a'), '{pattern}')"
     return f"{values} SELECT {', '.join([f'x {operator} p'] * count)} FROM v"
@@ -32,14 +32,15 @@ def test_a_row_of_slow_matches_ends_at_the_deadline(till, stream):
 
 
 def test_threads_that_outlast_their_answers_leave_other_volumes_readable(start_cluster):
-    # On one core, these matches go on for about a minute, whatever the machine.
+    # On one core, these searches go on for about a minute, whatever the machine.
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {max(cores)})
     try:
         [url] = start_cluster(nodes=1).urls
     finally:
         os.sched_setaffinity(0, cores)
-    till, slow = Stream(url, "shop").script(SHOP), matches("LIKE", 1_000_000, 1)
+    till = Stream(url, "shop").script(SHOP)
+    slow = "SELECT ltrim(printf('%.16000c', 'a'), printf('%.16000c', 'b') || 'a')"
     # As many as may read on one node at once.
     with ThreadPoolExecutor(64) as pool:
         codes = set(pool.map(lambda n: code_of(Stream(url, f"v{n}"), slow), range(64)))

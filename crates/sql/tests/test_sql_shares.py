@@ -130,9 +130,17 @@ def test_reports_of_a_token_that_only_reads_leave_a_till_its_reads(connect):
     pool.shutdown(wait=False)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="SQLite cannot end one long match")
-def test_a_volume_can_be_read_once_its_runaway_readers_are_answered(start_cluster):
-    # On one core, these matches go on for about a minute, whatever the machine.
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT printf('%.8000000c', 'a') LIKE '%{'a' * 490}b'",
+        "WITH v(x) AS MATERIALIZED (SELECT printf('%.8000000c', 'a'))"
+        f" SELECT {' + '.join(['(x = x COLLATE NOCASE)'] * 300)} FROM v",
+    ],
+    ids=["match", "row"],
+)
+def test_a_volume_can_be_read_once_its_runaway_readers_are_answered(start_cluster, query):
+    # On one core, these would go on for about a minute, whatever the machine.
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {max(cores)})
     try:
@@ -140,8 +148,7 @@ def test_a_volume_can_be_read_once_its_runaway_readers_are_answered(start_cluste
     finally:
         os.sched_setaffinity(0, cores)
     Stream(url, "shop").script(SHOP)
-    match = f"SELECT printf('%.8000000c', 'a') LIKE '%{'a' * 490}b'"
     with ThreadPoolExecutor(8) as pool:
-        wait([pool.submit(Stream(url, "shop").run, match) for _ in range(8)])
+        wait([pool.submit(Stream(url, "shop").run, query) for _ in range(8)])
     body = json.dumps({"requests": [{"type": "execute", "stmt": {"sql": TEA}}]})
     HTTP.open(f"{url}/v1/volumes/shop/v3/pipeline", body.encode(), timeout=2).close()

@@ -1,9 +1,9 @@
-//! Ends a statement whose time goes into LIKE or GLOB.
+//! Ends a statement whose time goes into one row.
 //!
 //! SQLite looks for an interruption only when it jumps, as from one row to the next, and one row may
-//! have thousands of matches that take seconds each. They allocate nothing, so the allocator cannot
-//! stop them, and with a stand-in `LIKE 'abc%'` would no longer use an index. But each match starts
-//! by checking its pattern against a limit, so at the deadline the watchdog sets that limit to 0.
+//! have thousands of steps that take seconds each. So at the deadline the watchdog sets the limit on
+//! patterns to 0. The node's SQLite, which `account` builds, looks at that before each instruction
+//! and throughout a match of LIKE or GLOB.
 
 use std::ffi::c_int;
 use std::sync::Arc;
@@ -37,7 +37,7 @@ impl Watchdog {
         Self { state: Arc::new(Mutex::new(state)), runtime }
     }
 
-    /// Allows patterns until `deadline`. `db` must stay open until [`Self::stop`].
+    /// Allows statements until `deadline`. `db` must stay open until [`Self::stop`].
     pub unsafe fn watch(&self, db: *mut sys::sqlite3, deadline: Instant) {
         let mut state = self.state.lock();
         (state.db, state.deadline) = (db, deadline);
@@ -69,7 +69,7 @@ impl State {
         if !self.db.is_null() {
             // SAFETY: the connection is open. Another thread may be running it, which SQLite allows
             // only for `sqlite3_interrupt`. Like that, this call only stores one aligned integer. A
-            // match reads it once, and is right with either value.
+            // statement is right with either value.
             unsafe {
                 sys::sqlite3_limit(self.db, sys::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, bytes as c_int)
             };

@@ -1,0 +1,67 @@
+//! Builds the SQLite that a node runs, from the source that `libsqlite3-sys` carries.
+//!
+//! That crate takes options only from the environment, which no crate that uses it can set. This
+//! library is linked before its own and has all the same symbols, so the linker leaves that one out.
+
+use std::{env, error::Error, fs, path::PathBuf};
+
+const OPTIONS: [&str; 19] = [
+    "HAVE_ISNAN",
+    "HAVE_LOCALTIME_R",
+    "HAVE_USLEEP",
+    "SQLITE_DEFAULT_FOREIGN_KEYS",
+    "SQLITE_ENABLE_API_ARMOR",
+    "SQLITE_ENABLE_COLUMN_METADATA",
+    "SQLITE_ENABLE_DBSTAT_VTAB",
+    "SQLITE_ENABLE_FTS3",
+    "SQLITE_ENABLE_FTS3_PARENTHESIS",
+    "SQLITE_ENABLE_FTS5",
+    "SQLITE_ENABLE_LOAD_EXTENSION",
+    "SQLITE_ENABLE_MATH_FUNCTIONS",
+    "SQLITE_ENABLE_PERCENTILE",
+    "SQLITE_ENABLE_RTREE",
+    "SQLITE_ENABLE_STAT4",
+    "SQLITE_SOUNDEX",
+    "SQLITE_THREADSAFE",
+    "SQLITE_USE_URI",
+    "_POSIX_THREAD_SAFE_FUNCTIONS",
+];
+
+/// SQLite looks for an interruption only when it loops, and one row can take minutes. With these, a
+/// connection whose limit on patterns is 0 stops at its next instruction, also from within a match.
+/// In each, `@` stands for the text that it replaces.
+const EDITS: [(&str, &str); 4] = [
+    (
+        "for(pOp=&aOp[p->pc]; 1; pOp++){",
+        "@ if( IS_STOPPED(db) ){ rc = SQLITE_INTERRUPT; goto abort_due_to_error; }",
+    ),
+    ("/* true to ignore case differences */", "@ sqlite3 *db;"),
+    (
+        "/* One past the last escaped input char */",
+        "@ if( pInfo->db && IS_STOPPED(pInfo->db) ) return SQLITE_NOWILDCARDMATCH;",
+    ),
+    (
+        "patternCompare(zB, zA, pInfo, escape)",
+        "(backupInfo = *pInfo, backupInfo.db = db, pInfo = &backupInfo, @)",
+    ),
+];
+const IS_STOPPED: &str =
+    "#define IS_STOPPED(db) (AtomicLoad(&(db)->aLimit[SQLITE_LIMIT_LIKE_PATTERN_LENGTH])==0)\n";
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let original = PathBuf::from(env::var("DEP_SQLITE3_INCLUDE")?).join("sqlite3.c");
+    println!("cargo::rerun-if-changed={}", original.display());
+    let mut source = fs::read_to_string(original)?;
+    for (old, new) in EDITS {
+        assert_eq!(source.matches(old).count(), 1, "this SQLite needs another edit for `{old}`");
+        source = source.replace(old, &new.replace('@', old));
+    }
+    let edited = PathBuf::from(env::var("OUT_DIR")?).join("sqlite3.c");
+    fs::write(&edited, [IS_STOPPED, &source].concat())?;
+    let mut build = cc::Build::new();
+    for option in OPTIONS {
+        build.define(option, "1");
+    }
+    build.file(edited).warnings(false).link_lib_modifier("+whole-archive");
+    Ok(build.try_compile("fencepost_sqlite3")?)
+}
