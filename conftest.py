@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import secrets
 import signal
 import socket
@@ -132,10 +133,20 @@ class Cluster(ExitStack):
         HTTP.open(request).close()
 
     def s3(self, method: str, key: str, body: bytes | None = None) -> bytes:
-        """Gets, puts or deletes an object. The store has no secret, so any signature will do."""
+        """Gets, puts or deletes an object."""
+        return self._signed(method, f"{self.store_url.removeprefix('s3://')}/{key}", body)
+
+    def keys(self, folder: str) -> list[str]:
+        """Those of the first objects in a folder of the store."""
+        bucket, prefix = self.store_url.removeprefix("s3://").split("/")
+        listing = self._signed("GET", f"{bucket}?list-type=2&prefix={prefix}/{folder}", None)
+        return re.findall(f"<Key>{prefix}/([^<]*)</Key>", listing.decode())
+
+    def _signed(self, method: str, path: str, body: bytes | None) -> bytes:
+        """The store has no secret, so any signature will do."""
         credential = "Credential=operator/20270101/us-east-1/s3/aws4_request"
         proof = f"AWS4-HMAC-SHA256 {credential}, SignedHeaders=host, Signature=0"
-        url = f"{self.store.url}/{self.store_url.removeprefix('s3://')}/{key}"
+        url = f"{self.store.url}/{path}"
         with HTTP.open(Request(url, body, {"Authorization": proof}, method=method)) as answer:
             return bytes(answer.read())
 

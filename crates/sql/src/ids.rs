@@ -4,12 +4,11 @@
 //! which any node can build. It is brought up to date when an id is looked for, and that is done in
 //! a turn: if another commit comes between the look and the transaction's own, that one is refused.
 
+mod table;
 mod window;
 
-use std::collections::{HashMap, VecDeque};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fencepost_core::{Commit, CommitId, Error, Have, Head, Lsn, Result, Timestamp, VolumeName};
@@ -18,13 +17,16 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
-use crate::limits::{ANSWER_TIME_MAX, ID_COMMITS_KEPT, ID_TIME_KEPT, node_bytes_max};
+use crate::limits::{ANSWER_TIME_MAX, ID_COMMITS_KEPT, ID_DOUBT_TIME, node_bytes_max};
 use crate::source::Remote;
 use crate::sqlite::memory::Charge;
-use window::{MICROS_KEPT, Seen, Window};
+use table::{Key, Table};
+use window::{Seen, Window};
 
 /// A standby looks at a volume's last commits each time that it has taken this many.
 const STANDBY_COMMITS: u64 = 256;
+/// An index that is not used is dropped after this, or after twice this.
+const SWEEP_GAP: Duration = Duration::from_secs(600);
 
 type Indexes = Mutex<FxHashMap<VolumeName, Arc<AsyncMutex<Index>>>>;
 
@@ -59,32 +61,17 @@ pub enum Found {
     Unknown,
 }
 
-/// Stands for an id, in less memory.
-type Key = [u64; 2];
-
-struct Entry {
-    key: Key,
-    lsn: Lsn,
-    time: Timestamp,
-    /// The index's `clock` at its commit.
-    clock: u64,
-}
-
 #[derive(Default)]
 struct Index {
     /// The last durable state that it covers.
     through: Head,
-    /// The sum of the [gaps](window::gap) between the commits that it has taken.
-    clock: u64,
     /// It has the ids of all commits that were made after this.
     forgotten: Option<Timestamp>,
-    /// The last commit that retention deleted before the index could take it.
-    expired: Option<Head>,
+    /// No later commit was deleted or damaged before the index could take it.
+    lost: Option<Head>,
     /// The head at a standby's last look.
     looked_at: Lsn,
-    /// Oldest first.
-    entries: VecDeque<Entry>,
-    lsns: HashMap<Key, Lsn>,
+    table: Table,
     charge: Charge,
     /// Its part of `all_bytes`, which is [`Ids::bytes`].
     bytes: usize,
@@ -155,10 +142,10 @@ impl Ids {
         let count = since.commits.partition_point(|commit| commit.lsn() <= since.durable);
         let (durable, provisional) = since.commits.split_at(count);
         index.extend(durable.iter().map(|commit| Seen::of(commit.head, &commit.attributes)));
-        let saved = index.lsns.get(&key(id.as_str())).filter(|lsn| **lsn <= since.durable);
+        let saved = index.table.find(Key::of(id.as_str())).filter(|lsn| *lsn <= since.durable);
         let has_it = |commit: &&Arc<Commit>| commit.attributes.transaction() == Some(id.as_str());
         let coming = || provisional.iter().find(has_it).map(|commit| commit.lsn());
-        let found = saved.copied().map(Found::Durable).or_else(|| coming().map(Found::Provisional));
+        let found = saved.map(Found::Durable).or_else(|| coming().map(Found::Provisional));
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let now = Timestamp(now.as_micros() as u64);
         Ok(found.or_else(|| (!index.reaches(*age, now)).then_some(Found::Unknown)))
@@ -172,7 +159,7 @@ impl Ids {
         id: &CommitId,
     ) -> Result<Option<Lsn>> {
         let index = cover(self.index(&remote.volume).lock_owned().await, remote, state).await?;
-        Ok(index.lsns.get(&key(id.as_str())).copied())
+        Ok(index.table.find(Key::of(id.as_str())))
     }
 }
 
@@ -192,7 +179,7 @@ async fn cover(
 }
 
 async fn sweep(indexes: Weak<Indexes>) {
-    while let ((), Some(indexes)) = (tokio::time::sleep(ID_TIME_KEPT).await, indexes.upgrade()) {
+    while let ((), Some(indexes)) = (tokio::time::sleep(SWEEP_GAP).await, indexes.upgrade()) {
         indexes.lock().retain(|_, index| {
             index.try_lock().map_or(true, |mut index| std::mem::take(&mut index.is_used))
         });
@@ -204,20 +191,17 @@ impl Index {
     async fn catch_up(&mut self, remote: &Remote, state: Head) -> Result<()> {
         // A bucket that is put back from a copy has another history.
         if self.through.lsn != Lsn::EMPTY && !remote.has_saved(self.through).await? {
-            (self.through, self.entries, self.lsns) = Default::default();
-            (self.forgotten, self.expired) = (None, None);
+            (self.through, self.table, self.forgotten, self.lost) = Default::default();
         }
-        let Window { seen, expired } = window::read(remote, self.through.lsn, state).await?;
-        if let Some(last) = expired {
-            (self.through, self.expired) = (last, expired);
-            self.forgotten = Some(last.time);
-        }
+        let Window { seen, lost } = window::read(remote, self.through.lsn, state).await?;
+        self.forgotten = self.forgotten.max(lost.map(|last| last.time));
+        self.lost = lost.or(self.lost);
         self.extend(seen);
         Ok(())
     }
 
     /// Whether it would have the id of a transaction that was first sent `age` before `now`. One that
-    /// gives no age may be as old as ids are promised to last.
+    /// gives no age may be as old as [`ID_DOUBT_TIME`].
     fn reaches(&self, age: Option<Duration>, now: Timestamp) -> bool {
         let now = now.max(self.through.time);
         let since = |time: Timestamp| Duration::from_micros(now.0.saturating_sub(time.0));
@@ -225,8 +209,8 @@ impl Index {
             Some(Duration::ZERO) => true,
             // The request has been on its way since its client worked the age out.
             Some(age) => self.forgotten.is_none_or(|time| since(time) > age + ANSWER_TIME_MAX),
-            None => self.expired.is_none_or(|last| {
-                since(last.time) >= ID_TIME_KEPT
+            None => self.lost.is_none_or(|last| {
+                since(last.time) >= ID_DOUBT_TIME
                     || self.through.lsn.since(last.lsn) >= ID_COMMITS_KEPT
             }),
         }
@@ -238,32 +222,13 @@ impl Index {
         let known = self.through.lsn;
         for Seen { head, key } in commits.into_iter().filter(|seen| seen.head.lsn > known) {
             if head.lsn > self.through.lsn.next() {
-                self.forgotten = Some(head.time);
+                self.forgotten = self.forgotten.max(Some(head.time));
             }
-            self.clock += window::gap(&self.through, &head);
             self.through = head;
-            let is_old = |old: &mut Entry| {
-                head.lsn.since(old.lsn) >= ID_COMMITS_KEPT || self.clock - old.clock >= MICROS_KEPT
-            };
-            while let Some(old) = self.entries.pop_front_if(is_old) {
-                self.forgotten = self.forgotten.max(Some(old.time));
-                // A node that had forgotten the id may have saved it a second time.
-                if self.lsns.get(&old.key) == Some(&old.lsn) {
-                    self.lsns.remove(&old.key);
-                }
-            }
-            if let Some(key) = key {
-                self.lsns.insert(key, head.lsn);
-                self.entries.push_back(Entry {
-                    key,
-                    lsn: head.lsn,
-                    time: head.time,
-                    clock: self.clock,
-                });
-            }
+            key.into_iter().for_each(|key| self.table.insert(key, head));
         }
-        let bytes = self.entries.capacity() * size_of::<Entry>()
-            + self.lsns.capacity() * size_of::<(Key, Lsn)>();
+        self.forgotten = self.forgotten.max(self.table.trim(self.through.lsn));
+        let bytes = self.table.bytes();
         self.all_bytes.fetch_add(bytes, Relaxed);
         self.all_bytes.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
         self.charge = Charge::default();
@@ -278,11 +243,6 @@ impl Drop for Index {
     }
 }
 
-fn key(id: &str) -> Key {
-    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    [0u8, 1].map(|half| HASHER.hash_one((half, id)))
-}
-
 #[cfg(test)]
 mod tests {
     use std::ops::RangeInclusive;
@@ -293,20 +253,44 @@ mod tests {
     fn save(index: &mut Index, id: &str, lsns: RangeInclusive<u64>, ms: u64) -> Option<Lsn> {
         for lsn in lsns.map(Lsn) {
             let time = Timestamp(index.through.time.0 + ms * 1000);
-            index
-                .extend([Seen { head: Head { lsn, time, ..Head::default() }, key: Some(key(id)) }]);
+            index.extend([Seen {
+                head: Head { lsn, time, ..Head::default() },
+                key: Some(Key::of(id)),
+            }]);
         }
-        index.lsns.get(&key("a")).copied()
+        index.table.find(Key::of("a"))
+    }
+
+    /// The same for commits without ids, up to `last`.
+    fn pass(index: &mut Index, last: u64, ms: u64) -> Option<Lsn> {
+        let (first, start) = (index.through.lsn.0, index.through.time.0);
+        index.extend((first + 1..=last).map(|lsn| {
+            let time = Timestamp(start + (lsn - first) * ms * 1000);
+            Seen { head: Head { lsn: Lsn(lsn), time, ..Head::default() }, key: None }
+        }));
+        index.table.find(Key::of("a"))
     }
 
     #[test]
-    fn an_id_is_kept_for_ten_minutes_or_a_hundred_thousand_commits() {
-        for (last, ms) in [(6000, 100), (100_000, 1)] {
+    fn an_id_is_kept_for_a_hundred_thousand_commits_however_long_they_take() {
+        for ms in [1, 100, 60_000] {
             let index = &mut Index::default();
             save(index, "a", 1..=1, ms);
-            assert_eq!(save(index, "b", 2..=last, ms), Some(Lsn(1)));
-            assert_eq!(save(index, "c", last + 1..=last + 1, ms), None);
+            assert_eq!(pass(index, 100_000, ms), Some(Lsn(1)));
+            assert_eq!(pass(index, 100_001, ms), None);
         }
+    }
+
+    #[test]
+    fn each_of_the_last_hundred_thousand_ids_is_found_and_takes_little_memory() {
+        let index = &mut Index::default();
+        for lsn in 1..=150_000 {
+            save(index, &lsn.to_string(), lsn..=lsn, 400);
+        }
+        let find = |id: u64| index.table.find(Key::of(&id.to_string()));
+        assert!((50_001..=150_000).all(|lsn| find(lsn) == Some(Lsn(lsn))));
+        assert!((150_001..200_000).all(|new| find(new).is_none()));
+        assert!(index.bytes < 1_300_000);
     }
 
     #[test]
@@ -314,7 +298,7 @@ mod tests {
     fn an_id_is_found_however_late_it_is_sent_again() {
         let index = &mut Index::default();
         save(index, "a", 1..=1, 100);
-        assert!(save(index, "b", 2..=36_000, 100).is_some(), "a resend would apply again");
+        assert!(pass(index, 200_000, 100).is_some(), "a resend would apply again");
     }
 
     #[test]
@@ -323,10 +307,10 @@ mod tests {
             |index: &Index, age| index.reaches(Some(Duration::from_secs(age)), index.through.time);
         let index = &mut Index::default();
         save(index, "a", 1..=1, 100);
-        save(index, "b", 2..=6000, 100);
+        pass(index, 100_000, 100);
         assert!(reaches(index, 1 << 40));
-        assert_eq!(save(index, "b", 6001..=6001, 100), None);
-        assert!(!reaches(index, 600) && reaches(index, 590));
+        assert_eq!(pass(index, 100_001, 100), None);
+        assert!(!reaches(index, 10_000) && reaches(index, 9990));
 
         // As on a node that has read only the last commits.
         let index = &mut Index::default();
@@ -335,12 +319,12 @@ mod tests {
     }
 
     #[test]
-    fn what_retention_has_deleted_is_in_doubt_for_as_long_as_ids_last() {
+    fn what_retention_has_deleted_is_in_doubt_for_ten_minutes() {
         let index = &mut Index::default();
         save(index, "a", 1..=1, 0);
-        index.expired = Some(index.through);
-        assert!(!index.reaches(None, Timestamp(MICROS_KEPT - 1)));
-        assert!(index.reaches(None, Timestamp(MICROS_KEPT)));
+        index.lost = Some(index.through);
+        assert!(!index.reaches(None, Timestamp(599_999_999)));
+        assert!(index.reaches(None, Timestamp(600_000_000)));
         save(index, "b", 2..=100_000, 0);
         assert!(!index.reaches(None, Timestamp(0)));
         save(index, "b", 100_001..=100_001, 0);
@@ -356,18 +340,18 @@ mod tests {
     }
 
     #[test]
-    fn commits_that_come_twice_age_an_id_once() {
+    fn commits_that_come_twice_are_taken_once() {
         let index = &mut Index::default();
         save(index, "a", 1..=1, 100);
         save(index, "b", 2..=4000, 100);
-        assert_eq!(save(index, "b", 2..=4000, 100), Some(Lsn(1)));
+        assert_eq!(save(index, "a", 2..=4000, 100), Some(Lsn(1)));
     }
 
     #[test]
     fn an_id_that_was_saved_again_is_kept_from_then_on() {
         let index = &mut Index::default();
         save(index, "a", 1..=2, 100);
-        assert_eq!(save(index, "b", 3..=6001, 100), Some(Lsn(2)));
+        assert_eq!(pass(index, 100_001, 100), Some(Lsn(2)));
     }
 
     #[tokio::test]
@@ -377,7 +361,7 @@ mod tests {
             let index = ids.index(&format!("shop-{shop}").parse().unwrap());
             assert!(ids.bytes.load(Relaxed) <= bytes_max);
             let mut index = index.lock().await;
-            index.entries.reserve(bytes_max / 10 / size_of::<Entry>());
+            index.table.reserve(bytes_max / 10);
             save(&mut index, "a", 1..=1, 1);
         }
         assert!(ids.bytes.load(Relaxed) > bytes_max / 2);

@@ -22,9 +22,11 @@ pub const TRANSCRIPT_BYTES_MAX: usize = 256 << 10;
 /// Its instructions in SQLite and the bytes of its results. Other writers wait while it runs again.
 pub const TRANSCRIPT_WORK_MAX: u64 = 4_000_000;
 /// A transaction's id counts for this long, unless its volume takes [`ID_COMMITS_KEPT`] sooner.
-pub const ID_TIME_KEPT: Duration = Duration::from_secs(600);
+pub const ID_TIME_KEPT: Duration = Duration::from_secs(24 * 3600);
 /// No gap between two commits counts for more of that time, so a clock that jumps lapses no id.
-pub const ID_GAP_MAX: Duration = Duration::from_millis(250);
+pub const ID_GAP_MAX: Duration = Duration::from_secs(36);
+/// While a commit that cannot be read is younger than this, an id without an age may be its own.
+pub const ID_DOUBT_TIME: Duration = Duration::from_secs(600);
 /// It bounds what a node must read before it can tell whether an id is new.
 pub const ID_COMMITS_KEPT: u64 = 100_000;
 /// The texts that one stream may store.
@@ -35,7 +37,7 @@ pub const BODY_BYTES_MAX: usize = 16 << 20;
 pub const VALUE_BYTES_MAX: usize = 8 << 20;
 /// A query's instructions times its longest value, as one row's work cannot be interrupted.
 pub const ROW_WORK_MAX: usize = 1 << 33;
-/// A pattern of LIKE or GLOB. A match cannot be interrupted, and costs this times the text's length.
+/// A pattern of LIKE or GLOB. A match costs up to this times the text's length.
 pub const PATTERN_BYTES_MAX: usize = 500;
 /// The pages that one request may change: 64 MiB.
 pub const CHANGED_PAGES_MAX: usize = 16_384;

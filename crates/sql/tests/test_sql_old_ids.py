@@ -1,5 +1,6 @@
 """An id that a node cannot look for is not taken for a new one."""
 
+import random
 import shutil
 import time
 
@@ -62,3 +63,33 @@ def test_a_cold_node_finds_an_id_without_the_pages_of_later_commits(start_cluste
     with pytest.raises(SqlError, match="ALREADY_SAVED"):
         till.run(*sale("'a'"))
     assert segment_reads(cluster) - before < 10
+
+
+def damage(cluster, needle):
+    """Changes the first copy of some bytes in each segment, and says whether there was one."""
+    found = False
+    for key in cluster.keys("shards/"):
+        if needle in (content := cluster.s3("GET", key)):
+            cluster.s3("PUT", key, content.replace(needle, needle[::-1], 1))
+            found = True
+    return found
+
+
+def test_a_damaged_commit_stops_only_the_sales_that_may_be_its_own(start_cluster):
+    cluster = start_cluster(nodes=1, latency="0")
+    [node], draws = cluster.nodes, random.Random(1)
+    till = Stream(node.url, "shop").script(f"{SHOP}; CREATE TABLE t(id INTEGER PRIMARY KEY, x)")
+    till.run(*sale("'a'"))
+    blobs = [draws.randbytes(3000) for _ in range(400)]
+    for blob in blobs:
+        till.run(f"REPLACE INTO t VALUES (1, x'{blob.hex()}')")
+    node.stop()
+    assert damage(cluster, blobs[200][1000:1016])
+    shutil.rmtree(cluster.folder / "node-0")
+    node.start()
+    till.run(*sale("'b', 0"))
+    with pytest.raises(SqlError, match="ALREADY_SAVED"):
+        till.run(*sale("'a'"))
+    with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):
+        till.run(*sale("'c'"))
+    assert till.one(TEA) == 8

@@ -8,11 +8,11 @@ use fencepost_core::{Attributes, Error, Head, Lsn, Result, Timestamp};
 use fencepost_service::At;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Key, key};
+use super::Key;
 use crate::limits::{ID_COMMITS_KEPT, ID_GAP_MAX, ID_TIME_KEPT};
 use crate::source::Remote;
 
-pub const MICROS_KEPT: u64 = ID_TIME_KEPT.as_micros() as u64;
+const MICROS_KEPT: u64 = ID_TIME_KEPT.as_micros() as u64;
 const GAP_MICROS_MAX: u64 = ID_GAP_MAX.as_micros() as u64;
 /// This many runs of commits are read at once, each this long.
 const RUNS_AT_ONCE: usize = 8;
@@ -29,12 +29,12 @@ pub struct Seen {
 
 impl Seen {
     pub fn of(head: Head, attributes: &Attributes) -> Self {
-        Self { head, key: attributes.transaction().map(key) }
+        Self { head, key: attributes.transaction().map(Key::of) }
     }
 }
 
 /// How much older a commit makes those before it.
-pub fn gap(before: &Head, next: &Head) -> u64 {
+fn gap(before: &Head, next: &Head) -> u64 {
     next.time.0.saturating_sub(before.time.0).min(GAP_MICROS_MAX)
 }
 
@@ -72,53 +72,79 @@ impl History for Remote {
 pub struct Window {
     /// Oldest first.
     pub seen: Vec<Seen>,
-    /// The last of its commits that retention has deleted.
-    pub expired: Option<Head>,
+    /// Set if retention has deleted some of its commits, or some are damaged. None of those is later.
+    pub lost: Option<Head>,
 }
 
 /// The commits after `known` whose ids count in `state`, and perhaps a few more.
 pub async fn read(history: &dyn History, known: Lsn, state: Head) -> Result<Window> {
     let mut floor = known.max(Lsn(state.lsn.0.saturating_sub(ID_COMMITS_KEPT)));
-    let (mut seen, mut expired) = (Vec::<Seen>::new(), None);
+    let (mut seen, mut upto, mut expired) = (Vec::<Seen>::new(), state.lsn, None);
     loop {
-        let first = seen.first().map(|first| first.head);
-        let (upto, time) = first.map_or((state.lsn, state.time), |it| (it.lsn.previous(), it.time));
+        let time = seen.first().map_or(state.time, |first| first.head.time);
         let age: u64 = seen.windows(2).map(|pair| gap(&pair[0].head, &pair[1].head)).sum();
         if upto <= floor || age >= MICROS_KEPT {
-            return Ok(Window { seen, expired });
+            break;
         }
         let lack = MICROS_KEPT - age;
         let earlier = async {
             let by_time = history.at(Timestamp(time.0.saturating_sub(lack))).await;
             let by_time = match by_time {
                 Err(Error::Expired { oldest }) => oldest,
+                Err(Error::Damaged { .. }) => upto,
                 lsn => lsn?,
             };
             let after = by_time.0.min(upto.0.saturating_sub(lack / GAP_MICROS_MAX));
-            read_all(history, floor.max(Lsn(after.saturating_sub(SPARE_COMMITS))), upto).await
+            let after = floor.max(Lsn(after.saturating_sub(SPARE_COMMITS)));
+            read_all(history, after, upto).await.map(|earlier| (after, earlier))
         };
         match earlier.await {
             Err(Error::Expired { oldest }) if oldest > floor => match history.head(oldest).await {
                 Err(Error::Expired { oldest: later }) if later > oldest => {}
                 head => (floor, expired) = (oldest, Some(head?)),
             },
-            earlier => drop(seen.splice(..0, earlier?)),
+            earlier => {
+                let (after, earlier) = earlier?;
+                seen.splice(..0, earlier);
+                upto = after;
+            }
         }
     }
+    if known < state.lsn && seen.last().is_none_or(|last| last.head.lsn < state.lsn) {
+        seen.push(Seen { head: state, key: None });
+        return Ok(Window { seen, lost: Some(state) });
+    }
+    let before = std::iter::once(upto).chain(seen.iter().map(|it| it.head.lsn));
+    let after_holes = seen.iter().zip(before).filter(|(it, before)| it.head.lsn > before.next());
+    let lost = after_holes.last().map(|(it, _)| it.head).or(expired);
+    Ok(Window { seen, lost })
 }
 
+/// Those that are not damaged.
 async fn read_all(history: &dyn History, after: Lsn, upto: Lsn) -> Result<Vec<Seen>> {
-    let run = move |after: u64| async move {
-        let (mut seen, upto) = (Vec::new(), upto.min(Lsn(after + RUN_COMMITS)));
-        while let end = Lsn(after + seen.len() as u64)
-            && end < upto
-        {
-            seen.extend(history.some(end, upto).await?);
-        }
-        Ok(seen)
-    };
+    let run = move |after| read_run(history, Lsn(after), upto.min(Lsn(after + RUN_COMMITS)));
     let runs = (after.0..upto.0).step_by(RUN_COMMITS as usize).map(run);
     stream::iter(runs).buffered(RUNS_AT_ONCE).boxed().try_concat().await
+}
+
+async fn read_run(history: &dyn History, mut after: Lsn, upto: Lsn) -> Result<Vec<Seen>> {
+    let (mut seen, mut count) = (Vec::new(), RUN_COMMITS);
+    while after < upto {
+        match history.some(after, upto.min(Lsn(after.0 + count))).await {
+            Err(Error::Damaged { .. }) if count > 1 => count /= 2,
+            // A whole segment may be damaged, with too many commits to try each.
+            Err(Error::Damaged { .. }) => match history.some(upto.previous(), upto).await {
+                Err(Error::Damaged { .. }) => break,
+                last => after = last.map(|_| after.next())?,
+            },
+            some => {
+                let some = some?;
+                (after, count) = (Lsn(after.0 + some.len() as u64), RUN_COMMITS.min(2 * count));
+                seen.extend(some);
+            }
+        }
+    }
+    Ok(seen)
 }
 
 #[cfg(test)]
@@ -165,9 +191,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn ten_minutes_are_read_also_if_a_clock_has_jumped_ahead() {
-        for jump in [0, 86_400_000] {
-            let time = |lsn: u64| 100 * lsn + if lsn > 19_000 { jump } else { 0 };
+    async fn a_day_is_read_also_if_a_clock_has_jumped_ahead() {
+        for jump in [0, 864_000_000] {
+            let time = |lsn: u64| 14_400 * lsn + if lsn > 19_000 { jump } else { 0 };
             let start = Times((1..=20_000).map(time).collect(), Lsn::EMPTY).start().await;
             assert!((13_800..=14_001).contains(&start), "{start}");
         }
@@ -180,7 +206,39 @@ mod tests {
         let times = Times(hourly, Lsn(4000));
         assert_eq!(times.start().await, 4001);
         let expired = async |known| read(&times, Lsn(known), times.state(5000)).await.unwrap();
-        assert_eq!(expired(3999).await.expired, Some(times.state(4000)));
-        assert_eq!(expired(4000).await.expired, None);
+        assert_eq!(expired(3999).await.lost, Some(times.state(4000)));
+        assert_eq!(expired(4000).await.lost, None);
+    }
+
+    struct Damaged(Times, std::ops::RangeInclusive<u64>);
+
+    #[async_trait]
+    impl History for Damaged {
+        async fn at(&self, _: Timestamp) -> Result<Lsn> {
+            Err(Error::damaged("a block", "its checksum differs"))
+        }
+
+        async fn head(&self, lsn: Lsn) -> Result<Head> {
+            self.0.head(lsn).await
+        }
+
+        async fn some(&self, after: Lsn, upto: Lsn) -> Result<Vec<Seen>> {
+            if (after.0 + 1..=upto.0).any(|lsn| self.1.contains(&lsn)) {
+                return Err(Error::damaged("a block", "its checksum differs"));
+            }
+            self.0.some(after, upto).await
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_damaged_commits_are_passed_over() {
+        for (hole, lost) in [(1..=9, 10), (500..=1100, 1101), (2900..=3000, 3000), (1..=3000, 3000)]
+        {
+            let history = Damaged(Times((1..=3000).collect(), Lsn::EMPTY), hole.clone());
+            let window = read(&history, Lsn::EMPTY, history.0.state(3000)).await.unwrap();
+            let sound = (1..=3000).filter(|lsn| !hole.contains(lsn) || *lsn == 3000);
+            assert!(window.seen.iter().map(|seen| seen.head.lsn.0).eq(sound));
+            assert_eq!(window.lost, Some(history.0.state(lost)));
+        }
     }
 }
