@@ -13,6 +13,9 @@ use crate::{Excerpt, LinkId, TurnTerms};
 /// any turn over HTTP, and leaves time to answer.
 const PARKED_MAX: Duration = Duration::from_secs(6);
 
+/// After this it goes ahead of all who wait for turns. Each try at the end of a long queue would fail.
+const PARKED_IN_LINE_MAX: Duration = Duration::from_secs(3);
+
 /// With this many waiting for a turn on some pages, whoever only peeks at them would lose.
 const WAITERS_CONTENDED: usize = 3;
 
@@ -53,13 +56,18 @@ impl Turns {
 
     /// Takes a commit that has waited for too long.
     pub fn pop_late(&mut self, now: Duration) -> Option<Asker> {
-        let is_late = |(_, waiter): &(PageSet, Waiter)| matches!(waiter, Waiter::Commit(parked) if now >= parked.asker.asked_at + PARKED_MAX);
+        let is_late = |(_, waiter): &(PageSet, Waiter)| waiter.is_parked_for(PARKED_MAX, now);
         Some(self.queue.remove(self.queue.iter().position(is_late)?)?.1.asker())
     }
 
     /// Takes the first waiter whose pages are neither held nor wanted by one ahead of it, so that
     /// small requests cannot keep passing a large one. A node then holds its turn.
     pub fn pop_ready(&mut self, now: Duration, tip: Lsn) -> Option<Waiter> {
+        let is_in_line =
+            |(_, waiter): &(PageSet, Waiter)| !waiter.is_parked_for(PARKED_IN_LINE_MAX, now);
+        if !self.queue.iter().all(is_in_line) {
+            self.queue.make_contiguous().sort_by_key(is_in_line);
+        }
         let is_ready = |(index, (pages, _)): (usize, &(PageSet, Waiter))| {
             let ahead = self.queue.range(..index).map(|(pages, _)| pages);
             let mut rivals = self.held.iter().map(|held| &held.pages).chain(ahead);
@@ -171,6 +179,10 @@ impl Turns {
 }
 
 impl Waiter {
+    fn is_parked_for(&self, time: Duration, now: Duration) -> bool {
+        matches!(self, Self::Commit(parked) if now >= parked.asker.asked_at + time)
+    }
+
     fn asker(&self) -> Asker {
         match self {
             Self::Node(asker, ..) => *asker,

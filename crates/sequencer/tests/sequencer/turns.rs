@@ -92,3 +92,18 @@ fn the_last_commit_of_a_long_turn_is_saved_after_its_base_was_compacted() {
     rig.store();
     assert_eq!(rig.answers([first, last]), ["saved 2", "saved 3"]);
 }
+
+#[test]
+fn a_plain_commit_is_saved_behind_a_queue_that_is_longer_than_its_wait() {
+    let mut rig = Rig::new();
+    let turns = Vec::from_iter((1..=40).map(|id| rig.turn(id, &[0])));
+    let plain = rig.commit(sale("a", Lsn(1), 0));
+    for id in 1..=30 {
+        rig.wait(LAPSE / 2);
+        rig.request(Request::Release(shop(), id));
+        if id == 12 {
+            rig.store();
+        }
+    }
+    assert_eq!(rig.answers([plain, turns[30], turns[31]]), ["saved 2", "turn", "waits"]);
+}
