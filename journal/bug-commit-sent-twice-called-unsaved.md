@@ -13,9 +13,15 @@ it ended itself, and needs no search for them. A stream with no open transaction
 
 A commit that is found is `OUTCOME_UNKNOWN` with its LSN, never `ALREADY_SAVED`: the second request may be another sale on a stale baton.
 
-**What is left,** by reading. An open transaction may commit in a later tenure, and the refusal holds for one. So a first `COMMIT` that is still under way on a live holder,
-which the node that gets the second cannot dial, could be saved if the sequencer changes just after the search. Binding it to a tenure would bring back `SQLITE_BUSY` whenever a shard moves.
+**A second part** was found by reading, and then shown by a test. The refusal held for one tenure, while an open transaction may commit in the next. So a sending on a live holder, which the other node could not dial,
+was saved after a change of sequencer. The same held for a transaction that a refused request had ended. That one could also go on under its next baton, which had another id.
 
-**Test.** `test_sql_outcomes.py`.
+Now the id is also banned by an object in the bucket, before the node checks that the tenure has lasted. A holder reads that object when it has a turn in another tenure than its transaction began in.
+If it finds none, the tenure of the recall is its own or a later one, so the refusal or the search covers it. All batons of one transaction give one id, and a commit that is tried again takes a turn, which binds it to a tenure.
 
-**Cost.** Such a refusal needs the sequencer, and is `OUTCOME_UNKNOWN` while that is away. A relayed write on a stream with stored SQL asks it for a permit first. Not measured.
+**Rejected.** Binding a transaction to its tenure brings back `SQLITE_BUSY` whenever a shard moves. `OUTCOME_UNKNOWN` for each holder that cannot be dialled leaves the refused request's case open. An empty commit as the record would show in feeds.
+
+**Tests.** `test_sql_outcomes.py`, and the last three in `test_sql_proxies.py`.
+
+**Cost.** Such a verdict needs the sequencer and a put, and is `OUTCOME_UNKNOWN` without either. An open transaction's commit makes one read of the bucket in its turn, if the tenure has changed since the transaction began, or its node had not yet learnt of a change then.
+A relayed write on a stream with stored SQL asks for a permit first. The format has a new kind of object. Not measured.

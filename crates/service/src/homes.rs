@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 const PERMIT_COMMITS: u64 = 1 << 16;
 
 /// Where in a volume's history a request that is passed to another node may commit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Permit {
     /// Only in a turn of this tenure.
     pub tenure: Tenure,
@@ -23,6 +23,11 @@ impl Permit {
     /// The first state on which the request may no longer build.
     pub fn until(&self) -> Lsn {
         Lsn(self.after.0.saturating_add(PERMIT_COMMITS))
+    }
+
+    /// Whether it allows a commit on top of `state`, in a turn of `tenure`.
+    pub fn covers(&self, tenure: Option<Tenure>, state: Lsn) -> bool {
+        tenure == Some(self.tenure) && state < self.until()
     }
 }
 
@@ -77,4 +82,13 @@ pub trait Homes: Send + Sync {
         id: &CommitId,
         permit: Permit,
     ) -> Result<Option<Arc<Commit>>>;
+
+    /// The last permit that this node has had. It may be of any age.
+    fn last_permit(&self, volume: &VolumeName) -> Permit;
+
+    /// Records in the store that an id must not commit, as a recall holds for only one permit.
+    async fn ban(&self, id: &CommitId) -> Result<()>;
+
+    /// Whether a [`ban`](Self::ban) has ended before this call, and within the last hour.
+    async fn is_banned(&self, id: &CommitId) -> Result<bool>;
 }

@@ -72,9 +72,7 @@ impl Terms {
             Self::Reading => return Err(Failure::declined()),
             Self::Within(permit) => permit,
         };
-        let is_covered = turn.transaction.base().tip.is_some_and(|tip| tip.tenure == permit.tenure)
-            && turn.state.lsn < permit.until();
-        if is_covered { Ok(()) } else { Err(Failure::declined()) }
+        if permit.covers(turn.tenure(), turn.state.lsn) { Ok(()) } else { Err(Failure::declined()) }
     }
 }
 

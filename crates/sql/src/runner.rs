@@ -24,7 +24,7 @@ use crate::session::{Ending, Session};
 use crate::source::{Remote, Source};
 use crate::sqlite::memory::{self, AnswerCharge, Overdraft};
 use crate::sqlite::out_of_memory;
-use crate::streams::{Baton, Share, Stream, Streams};
+use crate::streams::{Baton, Number, Share, Stream, Streams, gone};
 use crate::volumes::{ByRights, Volume, Volumes};
 use crate::words::{run_no_query, run_statements, will_write_with};
 use rehearsal::REHEARSALS_MAX;
@@ -168,6 +168,13 @@ impl Runner {
         }
     }
 
+    /// Sees to it that a transaction which another node holds can never commit. The work goes on if
+    /// the result is dropped.
+    pub fn forbid(&self, volume: &VolumeName, number: Number) -> impl Future + use<> {
+        let remote = self.remote(volume);
+        tokio::spawn(async move { gone::recall(number, &remote).await })
+    }
+
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
     pub async fn run(&self, request: Request, began: Instant) -> Result<Reply, Failure> {
         let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
@@ -231,6 +238,7 @@ impl Runner {
 
     async fn attempt(&self, mut attempt: Attempt, writes: bool) -> Result<Reply, Failure> {
         let (request, deadline) = (attempt.request.clone(), attempt.deadline);
+        let volume = attempt.volume.clone();
         let has_source =
             attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
         let Ran { stream, open, share, results, charge, overdraft, commits, mut durable } =
@@ -246,7 +254,12 @@ impl Runner {
             None if commits => return Err(Failure::unknown(request.id.clone())),
             None => return Err(Failure::late()),
         };
-        let baton = self.streams.suspend(&request.volume, stream, open, share);
+        // The later it is, the fewer commits must look for a ban.
+        let permit = || {
+            let asked = self.service.homes().map(|homes| homes.last_permit(&request.volume));
+            volume.permit().max(asked.unwrap_or_default())
+        };
+        let baton = self.streams.suspend(&request.volume, stream, open, share, permit);
         Ok(Reply { baton, results, lsn, has_saved: commits, charge, _overdraft: overdraft })
     }
 
@@ -257,6 +270,7 @@ impl Runner {
         let run = volume.desk.run(self.writer_threads.handle(), attempt.deadline, async move {
             let turn = attempt.request.terms.turn(&attempt.remote).await?;
             METERS.got_turn(asked_at);
+            turn.turn.iter().for_each(|turn| attempt.volume.note_turn(turn));
             let mut ran = attempt.run(Some(turn))?;
             // This sends the commit and seats the next writer. The request's own task waits.
             let _ = futures::poll!(&mut ran.durable);
@@ -355,16 +369,8 @@ impl Attempt {
             Ending::Commit(turn, _) => request.terms.check(turn).map(|()| true)?,
             _ => false,
         };
-        Ok(Ran {
-            stream,
-            open,
-            share,
-            results,
-            charge,
-            overdraft,
-            commits,
-            durable: maybe_done(settle(ending, remote, was_open).boxed()),
-        })
+        let durable = maybe_done(settle(ending, remote, was_open, stream.ticket).boxed());
+        Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
     }
 }
 

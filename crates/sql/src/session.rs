@@ -45,6 +45,8 @@ pub struct Session {
     /// Whether the running request began inside a transaction, and whether it has run a statement.
     was_open: bool,
     pub has_run: bool,
+    /// Whether no statement of that request has begun outside the transaction that it came with.
+    pub goes_on: bool,
     /// That of the open transaction, unless it cannot run again.
     pub transcript: Option<Transcript>,
     /// That of a transaction which is rolled back, and must run again before anything else does.
@@ -93,6 +95,7 @@ impl Session {
             note: None,
             was_open: false,
             has_run: false,
+            goes_on: false,
             transcript: None,
             owed: None,
             gave_way: None,
@@ -133,6 +136,7 @@ impl Session {
         let turn_ends_at = self.turn_ends_at();
         self.keep_within(turn_ends_at);
         (self.was_open, self.has_run) = (!self.connection.is_autocommit(), false);
+        self.goes_on = self.was_open;
         let Some(mut source) = source else { return Ok(()) };
         let is_locked = self.connection.is_locked();
         if let Some(turn) = &mut source.turn
@@ -175,11 +179,16 @@ impl Session {
         }
         let is_autocommit = self.connection.is_autocommit();
         self.is_read_only &= !is_autocommit;
+        self.goes_on &= !is_autocommit;
         self.has_final_results |= self.has_begun && is_autocommit && self.turn_ends_at().is_some();
         self.has_begun = true;
         if self.is_inherited && !self.connection.is_locked() && self.turn_ends_at().is_none() {
             let snapshot = self.connection.disk().wait(Remote::snapshot)?;
             self.show(snapshot)?;
+        }
+        // The next transaction must not come to rest on a draft that is not to be saved.
+        if is_autocommit && self.is_missing_and_unwritten() {
+            self.drop_draft()?;
         }
         Ok(())
     }
@@ -335,23 +344,24 @@ impl Session {
         }
     }
 
+    fn is_missing_and_unwritten(&mut self) -> bool {
+        let disk = self.connection.disk();
+        let is_missing = |source: &Source| source.turn.is_some() && !source.head.exists();
+        disk.source.as_ref().is_some_and(is_missing) && disk.is_draft_blank()
+    }
+
+    fn drop_draft(&mut self) -> Result<(), Failure> {
+        if self.connection.disk().drop_draft() { self.connection.look_afresh() } else { Ok(()) }
+    }
+
     /// Only a change makes a volume, or brings a deleted one back. A lock or an id does not. Says
     /// whether the request is to commit its draft.
     fn leave_missing_if_unwritten(&mut self) -> Result<bool, Failure> {
-        let disk = self.connection.disk();
-        let is_missing = |source: &Source| source.turn.is_some() && !source.head.exists();
-        if !disk.source.as_ref().is_some_and(is_missing) || !disk.is_draft_blank() {
+        if !self.is_missing_and_unwritten() {
             return Ok(true);
         }
         self.committed_id = None;
-        // An open transaction rests on the draft. One that writes keeps its turn, and so can keep that.
-        if self.connection.is_locked() {
-            return Ok(!self.connection.is_writing());
-        }
-        if self.connection.disk().drop_draft() {
-            self.connection.look_afresh()?;
-        }
-        Ok(false)
+        self.drop_draft().map(|()| false)
     }
 
     /// Ends a request. All that it has committed becomes one proposal.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, Error, Have, Head, Lsn, Page, PageNo, Result, VolumeName};
+use fencepost_core::{Commit, Error, Have, Head, Lsn, Page, PageNo, Result, Tenure, VolumeName};
 use fencepost_service::{At, Service, Transaction};
 use tokio::time::{Instant, sleep};
 
@@ -34,6 +34,12 @@ pub struct Turn {
     pub ends_at: Instant,
     /// Its state's commits after this are still on their way to the store.
     pub durable: Lsn,
+}
+
+impl Turn {
+    pub fn tenure(&self) -> Option<Tenure> {
+        self.transaction.base().tip.map(|tip| tip.tenure)
+    }
 }
 
 impl Source {

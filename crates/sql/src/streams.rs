@@ -3,11 +3,12 @@
 //! A stream with no open transaction and no stored SQL lives in its baton alone. So it never
 //! expires, and it survives the loss of its node.
 
-mod gone;
+pub mod gone;
 
 use std::{collections::VecDeque, sync::Arc};
 
 use fencepost_core::{CommitId, Error, Head, Lsn, VolumeName};
+use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ use crate::source::Remote;
 use crate::sqlite::{memory::Charge, out_of_memory};
 use crate::words::only_roll_back;
 use crate::{Failure, Request};
+pub use gone::Ticket;
 use gone::{Run, Runs};
 
 /// So many streams are remembered that have ended without another request.
@@ -65,7 +67,8 @@ impl Baton {
     }
 }
 
-/// Its upper half is an LSN that was durable when it was drawn, and its lower half is random.
+/// Its upper half is an LSN that was durable when it was drawn, and its lower half is random. The
+/// numbers of one open transaction differ only in the last 16 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Number(u128);
 
@@ -79,7 +82,11 @@ impl Number {
     }
 
     fn commit_id(self) -> CommitId {
-        CommitId::from_random(self.0)
+        CommitId::from_random(self.0 & !u128::from(u16::MAX))
+    }
+
+    fn next(self) -> Self {
+        Self(self.0 & !u128::from(u16::MAX) | u128::from((self.0 as u16).wrapping_add(1)))
     }
 }
 
@@ -128,6 +135,8 @@ pub struct Stream {
     pub durable: Lsn,
     /// Set if it stands in for one that has expired, whose client has yet to roll back.
     pub expired: Option<Expired>,
+    /// Set once it has been held.
+    pub ticket: Option<Ticket>,
     /// Set while a request has taken it from this node's held streams.
     run: Option<Arc<Run>>,
 }
@@ -149,6 +158,7 @@ impl Stream {
             is_closed: false,
             durable: Lsn::EMPTY,
             expired: None,
+            ticket: None,
             run: None,
         }
     }
@@ -300,11 +310,17 @@ impl Streams {
         mut stream: Stream,
         mut session: Option<Session>,
         share: Share,
+        permit: impl FnOnce() -> Permit,
     ) -> Option<Baton> {
         if stream.is_closed || (stream.texts.is_empty() && session.is_none()) {
             return (!stream.is_closed).then_some(Baton::Free(stream.settings));
         }
         stream.run = None;
+        let ticket = match stream.ticket.filter(|_| session.as_ref().is_some_and(|it| it.goes_on)) {
+            Some(ticket) => ticket.next(),
+            None => Ticket::draw(stream.durable, permit()),
+        };
+        stream.ticket = Some(ticket);
         let since = Instant::now();
         let expires_at =
             session.as_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
@@ -312,8 +328,7 @@ impl Streams {
         let provisional = session.as_mut().and_then(Session::provisional_state);
         let (settings, is_open) = (stream.settings, session.is_some());
         let _open = is_open.then(|| METERS.open());
-        let (number, this, mut locked) =
-            (Number::draw(stream.durable), self.clone(), self.held.lock());
+        let (number, this, mut locked) = (ticket.number, self.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep_until(gives_way_at.min(expires_at)).await;
             let turn = this

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fencepost_core::VolumeName;
+use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
@@ -13,6 +14,7 @@ use crate::desk::Desk;
 use crate::limits::node_bytes_max;
 use crate::runner::Stage;
 use crate::session::Session;
+use crate::source::Turn;
 use crate::sqlite::memory;
 
 /// One volume's readers that run at once, so that its reports leave threads for other volumes.
@@ -51,6 +53,7 @@ struct State {
     writer: Option<Session>,
     readers: Vec<Session>,
     is_used: bool,
+    permit: Permit,
 }
 
 impl Volumes {
@@ -85,6 +88,17 @@ async fn sweep(volumes: Weak<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>) {
 }
 
 impl Volume {
+    /// A permit as of the last turn that this node has had.
+    pub fn permit(&self) -> Permit {
+        self.state.lock().permit
+    }
+
+    pub fn note_turn(&self, turn: &Turn) {
+        if let Some(tenure) = turn.tenure() {
+            self.state.lock().permit = Permit { tenure, after: turn.durable };
+        }
+    }
+
     pub fn take_session(&self, writes: bool) -> Option<Session> {
         let state = &mut *self.state.lock();
         writes.then(|| state.writer.take()).flatten().or_else(|| state.readers.pop())

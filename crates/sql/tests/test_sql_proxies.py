@@ -90,7 +90,6 @@ def test_a_commit_is_not_called_unsaved_while_it_runs_out_of_reach(cut_off):
     assert second.exception().code == "STREAM_EXPIRED"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal ends with its sequencer")
 def test_a_commit_that_was_called_unsaved_is_not_saved_under_the_next_sequencer(cut_off):
     cluster, late, twin = cut_off("BEGIN", TEA)
     with pytest.raises(SqlError, match="STREAM_EXPIRED"):
@@ -99,4 +98,21 @@ def test_a_commit_that_was_called_unsaved_is_not_saved_under_the_next_sequencer(
     twin.one(TEA)
     with suppress(SqlError):
         late.run(SELL, "COMMIT")
+    assert twin.one(TEA) == 10
+
+
+@pytest.mark.parametrize("refused", ["SELECT 1", float("nan")])
+@pytest.mark.parametrize("changes_sequencer", [False, True])
+def test_a_transaction_that_a_refusal_has_ended_out_of_reach_is_never_saved(
+    cut_off, refused, changes_sequencer
+):
+    cluster, late, twin = cut_off("BEGIN", SELL)
+    with pytest.raises(SqlError, match=r"STREAM_EXPIRED|INVALID"):
+        twin.run(refused)
+    if changes_sequencer:
+        sequencer(cluster).stop()
+        twin.one(TEA)
+    with pytest.raises(SqlError, match=r"STREAM_EXPIRED|SQLITE_BUSY"):
+        late.run(TEA)
+        late.run("COMMIT")
     assert twin.one(TEA) == 10

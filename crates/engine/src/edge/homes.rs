@@ -4,12 +4,13 @@
 //! node passes its clients' SQL to the first of them that it can reach. If it can reach none, it
 //! joins the list. The second node of a busy volume is its *standby*, and keeps the pages warm.
 //!
-//! Nodes may disagree for a while, and then two of them take turns. Only [`Homes::recall`] matters
-//! for a right answer.
+//! Nodes may disagree for a while, and then two of them take turns. Only recalls and bans matter for a
+//! right answer.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use fencepost_bucket::Race;
 use fencepost_core::{Commit, CommitId, Lsn, Result, VolumeName};
 use fencepost_sequencer::{Answer, HOME_LAPSE, Question};
 use fencepost_service::{Home, Homes, Permit};
@@ -33,6 +34,8 @@ const BUSY_SPAN: Duration = Duration::from_secs(5);
 /// A home lets its place lapse when one other node has passed it this many requests since its own
 /// clients' last. So a job that visits every shop does not make its node the home of them all.
 const GUEST_REQUESTS_MAX: u32 = 32;
+/// A ban must outlast the baton of its transaction, which is good for 30 s.
+const BAN_TIME: Duration = Duration::from_secs(3600);
 
 pub struct Directory {
     edge: Arc<Edge>,
@@ -291,6 +294,31 @@ impl Homes for Directory {
         })
         .await
     }
+
+    fn last_permit(&self, volume: &VolumeName) -> Permit {
+        self.entry(volume).known.lock().permit
+    }
+
+    async fn ban(&self, id: &CommitId) -> Result<()> {
+        let (store, key) = (self.edge.env.store.clone(), ban_key(id));
+        let text = format!("Banned by {:016x}.\n", store.host().random());
+        if let Race::Won(_) = in_time(store.create(&key, text.into())).await? {
+            self.edge.env.host.detach(async move {
+                sleep(BAN_TIME).await;
+                // One that stays does no harm.
+                drop(store.delete(&[key]).await);
+            });
+        }
+        Ok(())
+    }
+
+    async fn is_banned(&self, id: &CommitId) -> Result<bool> {
+        Ok(in_time(self.edge.env.store.get(&ban_key(id))).await?.is_some())
+    }
+}
+
+fn ban_key(id: &CommitId) -> String {
+    format!("bans/{id}")
 }
 
 /// How fast a volume is written, going by the LSNs that this node's clients are shown.

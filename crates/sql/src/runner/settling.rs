@@ -5,7 +5,8 @@ use fencepost_service::Outcome;
 
 use crate::Failure;
 use crate::session::Ending;
-use crate::source::{Remote, Turn};
+use crate::source::{Remote, Source, Turn};
+use crate::streams::Ticket;
 
 /// The request's turn ends as the question is sent.
 ///
@@ -15,33 +16,66 @@ pub async fn settle(
     ending: Ending,
     remote: Remote,
     was_open: bool,
+    ticket: Option<Ticket>,
 ) -> Result<Option<Lsn>, Failure> {
-    let (state, outcome, again) = match ending {
-        Ending::Read(head) => return Ok(Some(head.lsn)),
-        Ending::Nothing => return Ok(None),
-        Ending::Await(state) => return Ok(remote.await_head(state).await.map(|()| None)?),
+    match ending {
+        Ending::Read(head) => Ok(Some(head.lsn)),
+        Ending::Nothing => Ok(None),
+        Ending::Await(state) => Ok(remote.await_head(state).await.map(|()| None)?),
         Ending::Confirm(Turn { transaction, state, .. }) => {
-            (state, transaction.confirm(PageSet::all(), None).await, None)
+            match transaction.confirm(PageSet::all(), None).await {
+                Err(Error::Conflict { head }) if was_open && head == state.lsn => {
+                    Ok(remote.await_head(state).await.map(|()| Some(head))?)
+                }
+                outcome => Ok(Some(lsn_of(outcome?))),
+            }
         }
-        Ending::Commit(Turn { transaction, state, .. }, proposal) => {
-            let again = was_open.then(|| Proposal { base: state.into(), ..*proposal.clone() });
-            (state, transaction.commit(*proposal, None).await, again)
+        Ending::Commit(turn, proposal) if was_open => {
+            commit_open(&remote, turn, *proposal, ticket).await.map(Some)
         }
-    };
-    match outcome {
-        Ok(Outcome::Done(lsn)) => Ok(Some(lsn)),
-        Ok(Outcome::Again(_)) => unreachable!("no retry was asked for"),
-        Err(Error::Conflict { head }) if was_open && head == state.lsn => match again {
-            Some(proposal) => commit_again(&remote, state, proposal).await.map(Some),
-            None => Ok(remote.await_head(state).await.map(|()| Some(head))?),
-        },
-        Err(error) => Err(error.into()),
+        Ending::Commit(turn, proposal) => commit(&remote, turn, *proposal, ticket).await.map(Some),
     }
 }
 
-/// The commits under the turn may be lost, and others with the same bytes be saved in their place.
-/// One of those may be another sending of this transaction.
-async fn commit_again(remote: &Remote, state: Head, proposal: Proposal) -> Result<Lsn, Failure> {
+fn lsn_of(outcome: Outcome) -> Lsn {
+    let Outcome::Done(lsn) = outcome else { unreachable!("no retry was asked for") };
+    lsn
+}
+
+async fn commit(
+    remote: &Remote,
+    turn: Turn,
+    proposal: Proposal,
+    ticket: Option<Ticket>,
+) -> Result<Lsn, Failure> {
+    if let Some(ticket) = ticket.filter(|ticket| !ticket.covers(&turn)) {
+        ticket.check(remote).await?;
+    }
+    Ok(lsn_of(turn.transaction.commit(proposal, None).await?))
+}
+
+/// Tries once more, and then once in each new tenure, while the volume stays as it was.
+async fn commit_open(
+    remote: &Remote,
+    mut turn: Turn,
+    proposal: Proposal,
+    ticket: Option<Ticket>,
+) -> Result<Lsn, Failure> {
+    let (state, mut last_tenure) = (turn.state, None);
+    loop {
+        let (tenure, base) = (turn.tenure(), turn.transaction.base());
+        match commit(remote, turn, Proposal { base, ..proposal.clone() }, ticket).await {
+            Err(Failure { error: Error::Conflict { head }, .. })
+                if head == state.lsn && tenure != last_tenure => {}
+            outcome => return outcome,
+        }
+        (last_tenure, turn) = (tenure, turn_again(remote, state, &proposal).await?);
+    }
+}
+
+/// The commits under the last turn may be lost, and others with the same bytes be saved in their
+/// place. One of those may be another sending of this transaction.
+async fn turn_again(remote: &Remote, state: Head, proposal: &Proposal) -> Result<Turn, Failure> {
     if let Some(id) = proposal.attributes.transaction() {
         let id: CommitId = id.parse()?;
         remote.await_head(state).await?;
@@ -49,5 +83,6 @@ async fn commit_again(remote: &Remote, state: Head, proposal: Proposal) -> Resul
             return Err(Failure::already_saved(lsn));
         }
     }
-    Ok(remote.service.commit(proposal).await?)
+    let Source { head, turn } = remote.turn().await?;
+    turn.filter(|_| head.is_same(&state)).ok_or(Failure::lost(head.lsn))
 }

@@ -1,12 +1,16 @@
 //! What to tell a request whose stream is gone, though nobody knows that it ended without a commit.
 //!
 //! An earlier sending with the same baton may have committed, or may still be on its way. All
-//! requests with one baton commit under one id, so the sequencer can be told to refuse that id, and
-//! the history then shows whether it was saved.
+//! requests of one transaction commit under one id, so the sequencer can be told to refuse that id,
+//! and the history then shows whether it was saved.
+//!
+//! The next sequencer knows nothing of that. So the id is also *banned* in the store, and a holder
+//! looks there before it commits under another sequencer than the transaction began with.
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, CommitId, Error, Result};
+use fencepost_core::{Commit, Error, Lsn, Result};
+use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
@@ -14,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Number;
 use crate::Failure;
-use crate::source::Remote;
+use crate::source::{Remote, Turn};
 
 /// The numbers whose requests this node is running, each with a sign of its end.
 #[derive(Clone, Default)]
@@ -22,6 +26,38 @@ pub struct Runs(Arc<Mutex<FxHashMap<Number, CancellationToken>>>);
 
 /// It lasts for as long as its request could still send a commit.
 pub struct Run(Runs, Number);
+
+/// A held stream's number, and a permit that is older than any recall of its id.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    pub number: Number,
+    permit: Permit,
+}
+
+impl Ticket {
+    pub fn draw(after: Lsn, permit: Permit) -> Self {
+        Self { number: Number::draw(after), permit }
+    }
+
+    pub fn next(self) -> Self {
+        Self { number: self.number.next(), ..self }
+    }
+
+    /// Says whether a turn's sequencer would know of a recall.
+    pub fn covers(&self, turn: &Turn) -> bool {
+        self.permit.covers(turn.tenure(), turn.state.lsn)
+    }
+
+    /// Must come between getting a turn that it does not cover, and committing in that.
+    pub async fn check(self, remote: &Remote) -> Result<(), Failure> {
+        match remote.service.homes() {
+            Some(homes) if homes.is_banned(&self.number.commit_id()).await? => {
+                Err(Failure::expired())
+            }
+            _ => Ok(()),
+        }
+    }
+}
 
 impl Runs {
     pub fn start(&self, number: Number) -> Arc<Run> {
@@ -42,11 +78,11 @@ impl Runs {
             if let Some(run) = run {
                 run.cancelled().await;
             } else if is_open {
-                // An earlier sending may be running on a node that this one cannot reach, and could
-                // outlast a refusal. If it has a turn, this comes after its commit.
+                // An earlier sending may be running on a node that this one cannot reach. If it has
+                // a turn, this comes after its commit.
                 remote.begin().await?;
             }
-            recall(number, &id, remote).await
+            recall(number, remote).await
         };
         match timeout_at(deadline, settled).await {
             Ok(Ok(None)) => Failure::expired(),
@@ -63,15 +99,18 @@ impl Drop for Run {
     }
 }
 
-async fn recall(number: Number, id: &CommitId, remote: &Remote) -> Result<Option<Arc<Commit>>> {
+/// The commit of a stream's transaction. With `None` there never will be one.
+pub async fn recall(number: Number, remote: &Remote) -> Result<Option<Arc<Commit>>> {
+    let id = &number.commit_id();
     let (volume, unknown) = (&remote.volume, || Error::OutcomeUnknown { id: id.clone() });
     let homes = remote.service.homes().ok_or_else(unknown)?;
     let mut permit = homes.permit(volume).await?;
-    // A refusal holds for one tenure, while an open transaction may commit in the next.
+    // The tenure of the recall must last until the ban is in the store.
     let upto = loop {
         if let Some(commit) = homes.recall(volume, id, permit).await? {
             return Ok(Some(commit));
         }
+        homes.ban(id).await?;
         let head = remote.snapshot().await?.head.lsn;
         let recalled_in = std::mem::replace(&mut permit, homes.permit(volume).await?).tenure;
         if permit.tenure == recalled_in {

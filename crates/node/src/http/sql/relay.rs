@@ -102,7 +102,7 @@ impl Sql {
                 return Some(Err(Failure::unknown(request.id.clone())));
             }
             _ if !request.may_commit() && !request.only_rolls_back() => {
-                forbid_commit(homes, call, request.baton).await
+                self.forbid_commit(call, request.baton).await
             }
             _ => {}
         }
@@ -120,7 +120,17 @@ impl Sql {
         let (purpose, deadline) = (Purpose::End(baton), now + END_TIME_MAX);
         let relayed = self.relay(homes, &holder, &call, purpose, now, deadline).await;
         if !matches!(relayed, Relayed::Answered(_)) {
-            forbid_commit(homes, &call, baton).await;
+            self.forbid_commit(&call, baton).await;
+        }
+    }
+
+    /// A holder that this node cannot reach may still have the transaction, and others may reach it.
+    async fn forbid_commit(&self, call: &Call, baton: Baton) {
+        if let Baton::Held { number, is_open: true, .. } = baton
+            && call.may_write.is_ok()
+        {
+            // The call is refused either way.
+            drop(timeout(END_TIME_MAX, self.runner.forbid(&call.volume, number)).await);
         }
     }
 
@@ -283,17 +293,6 @@ impl Sql {
             }
         }
         self.run(call.endpoint, decoded, began).await
-    }
-}
-
-/// A holder that this node cannot reach may still have the transaction, and other nodes may reach it.
-async fn forbid_commit(homes: &dyn Homes, call: &Call, baton: Baton) {
-    let is_open = matches!(baton, Baton::Held { is_open: true, .. });
-    if let Some(id) = baton.commit_id().filter(|_| is_open && call.may_write.is_ok()) {
-        let recall =
-            async { homes.recall(&call.volume, &id, homes.permit(&call.volume).await?).await };
-        // The call is refused either way.
-        drop(timeout(END_TIME_MAX, recall).await);
     }
 }
 
