@@ -8,14 +8,12 @@ could not delete them.
 **Cause.** SQLite assumes that an indexed function never changes. Its versions round halves differently, and a volume is
 shared by two of them.
 
-**Fix.** In part. `migrate` refuses an index that calls `round` with digits, or `printf` with a real format. One that is
-made by other SQL, or that turns a real into text, is still open.
+**Fix.** In part. `migrate` and a node's SQL refuse an index that calls `round` with digits, or `printf` with a real format, also through a virtual column or a `UNIQUE` constraint.
+One that a till makes through the extension, that is imported, or that turns a real into text, is still open.
 
-**Test.** `tests/commands/test_migration_scripts.py`: the cases with `round` and `printf`, and an expected failure for
-the rest.
+**Tests.** `test_sql_indexes.py`. `tests/commands/test_migration_scripts.py` has the cases with `round` and `printf`, and an expected failure for a till's index.
 
 **Tried and left.** No version is the right one. If the extension replaced `round` by the node's, each index that a till
-has made would be wrong instead, and a conversion to text is no function that could be replaced. A node that refused
-such SQL would also refuse dumps and rebuilds of tables that work.
+has made would be wrong instead, and a conversion to text is no function that could be replaced.
 
-**Cost.** A chain whose clients all use one SQLite must make such an index by `fencepost sql`.
+**Cost.** A dump or a rebuild that has such an index is refused over HTTP, even where all clients use one SQLite. Each new index costs a look at the schema.

@@ -8,4 +8,6 @@
 
 **Attempt.** Without that assumption the copy is exact, but every `ADD COLUMN` reads its whole table, for each feed. That breaks the promise that the work depends on the commit's size, and `a_change_of_schema_gives_no_rows_and_reads_none_unless_sqlite_rewrote_them` with it. Only the records show the difference. It was undone, as the trigger needs a setting that is off by default.
 
+**A refusal is no cure.** A node's SQL already refuses the pragma. In the extension, a dump with a virtual table and SQLite's own recipe for changing a constraint need it. And a file that was cut elsewhere can be imported: SQLite's check calls it sound.
+
 **Test.** `a_column_that_was_cut_from_a_statement_comes_back_with_its_values` in `crates/rows/tests/rows/writers.rs` is expected to fail.

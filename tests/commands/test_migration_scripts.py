@@ -186,10 +186,9 @@ def test_a_shop_whose_schema_is_malformed_stops_no_other(shop, tmp_path):
 @pytest.mark.skipif(
     sqlite3.sqlite_version_info >= (3, 43), reason="needs a till with an old SQLite"
 )
-@pytest.mark.xfail(strict=True, reason="SQLite's versions round halves differently")
-def test_a_till_finds_a_row_by_a_rounded_value_that_a_node_has_indexed(shop, cluster, extension):
-    shop.values("""CREATE TABLE sales(pounds); INSERT INTO sales VALUES (2.675);
-        CREATE INDEX rounded ON sales(round(pounds, 2))""")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="versions round halves differently")
+def test_a_node_finds_a_row_by_a_rounded_value_that_a_till_has_indexed(shop, cluster, extension):
     with closing(fencepost.connect(shop.volume, cluster.urls)) as till:
-        found = till.execute("SELECT pounds FROM sales WHERE round(pounds, 2) = round(2.675, 2)")
-        assert found.fetchall() == [(2.675,)]
+        till.executescript("""CREATE TABLE sales(pounds); INSERT INTO sales VALUES (2.675);
+            CREATE INDEX rounded ON sales(round(pounds, 2))""")
+    assert shop.values("SELECT pounds FROM sales WHERE round(pounds, 2) = round(2.675, 2)")

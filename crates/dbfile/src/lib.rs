@@ -7,6 +7,7 @@ mod draft;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 pub mod file;
 pub mod header;
+pub mod index;
 mod schema;
 pub mod words;
 

@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use fencepost_core::Error;
+use fencepost_dbfile::words::tokens;
 
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
@@ -232,7 +233,7 @@ impl Pipeline<'_> {
     fn prepare<'s>(&mut self, sql: &'s str) -> Result<(Option<Statement>, &'s str), Stop> {
         let text = sql.strip_suffix('\0').unwrap_or(sql);
         let Some(rest) = after_read_only_begin(text) else {
-            return self.session.connection.prepare(sql);
+            return self.session.connection.prepare(sql).map_err(|stop| explain(stop, text));
         };
         let (mut begin, _) = self.session.connection.prepare("BEGIN")?;
         begin.iter_mut().for_each(|begin| begin.begins_read_only = true);
@@ -357,6 +358,9 @@ impl Pipeline<'_> {
                 rows.push(hrana::Row { values });
             }
         }
+        for index in &statement.traits.indexes {
+            self.session.connection.check_index(index).map_err(Stop::into_failure)?;
+        }
         self.session.is_read_only |= statement.begins_read_only;
         let (changes, total) = self.session.connection.changes();
         // The total also counts what foreign keys have changed.
@@ -391,6 +395,19 @@ impl Pipeline<'_> {
         };
         self.count(ITEM_BYTES + bytes).map(|()| value)
     }
+}
+
+/// Tools for libSQL send its `ALTER TABLE t ALTER COLUMN a TO ...`, and some show only the message.
+fn explain(mut stop: Stop, sql: &str) -> Stop {
+    let words = || tokens(sql).take_while(|word| *word != ";");
+    if let Stop::Statement(error) = &mut stop
+        && error.message.eq_ignore_ascii_case("near \"TO\": syntax error")
+        && words().filter(|word| word.eq_ignore_ascii_case("ALTER")).count() == 2
+    {
+        error.message += ": only libSQL has ALTER COLUMN ... TO, so rebuild the table, as tools do \
+                          in their dialect for SQLite";
+    }
+    stop
 }
 
 /// SQLite would take a NUL for the end.

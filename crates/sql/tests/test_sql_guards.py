@@ -46,6 +46,15 @@ def test_keys_that_are_deferred_before_begin_stay_so_for_one_transaction(shop, s
     assert shop.one("PRAGMA defer_foreign_keys") == 0
 
 
+@pytest.mark.parametrize(("kind", "sql"), [("describe", TEA), ("sequence", "SELECT 1")])
+def test_a_deferral_outlasts_the_nodes_own_read_of_a_new_schema(shop, stream, kind, sql):
+    shop.run(DEFER)
+    stream(1).run("CREATE TABLE other(a)")
+    shop.send({"type": kind, "sql": sql})
+    shop.run("BEGIN", ORPHAN, "INSERT INTO stock VALUES ('jam', 1)", "COMMIT")
+    assert shop.one("SELECT item FROM sales") == "jam"
+
+
 @pytest.mark.parametrize(
     "begin",
     [
@@ -76,6 +85,8 @@ def test_a_transaction_that_changes_nothing_leaves_a_shop_deleted(cluster, volum
     "requests",
     [
         ["VACUUM", "VACUUM; VACUUM"],
+        ["BEGIN IMMEDIATE; COMMIT; BEGIN; SELECT * FROM sqlite_schema", "COMMIT"],
+        ["VACUUM; BEGIN; SELECT * FROM sqlite_schema", "ROLLBACK"],
         ["BEGIN IMMEDIATE; COMMIT; BEGIN", "SELECT * FROM sqlite_schema", "COMMIT"],
         ["BEGIN IMMEDIATE; COMMIT; BEGIN IMMEDIATE", "CREATE TABLE t(a)", "ROLLBACK"],
     ],

@@ -90,3 +90,10 @@ def test_a_script_that_is_refused_raises_in_python(shop, cluster, volume, runner
     db = libsql.connect(f"{cluster.urls[0]}/v1/volumes/{volume}/sql/")
     with pytest.raises(ValueError, match="FOREIGN_KEYS"):
         runner(db).executescript(";".join([OFF, *REBUILD]))
+
+
+def test_an_alter_column_of_libsql_is_named_as_such(till):
+    with pytest.raises(SqlError, match=r"SQLITE_ERROR.* libSQL.* rebuild"):
+        till.run('ALTER TABLE "stock" ALTER COLUMN "count" TO "count" integer NOT NULL')
+    with pytest.raises(SqlError, match=r"syntax error$"):
+        till.run("ALTER TABLE stock TO other")

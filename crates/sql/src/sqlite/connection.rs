@@ -166,10 +166,22 @@ impl Connection {
     }
 
     fn defers_keys(&mut self) -> Result<bool, Stop> {
-        let Some(mut query) = self.prepare("PRAGMA defer_foreign_keys")?.0 else {
+        let Some(mut query) = self.compile("PRAGMA defer_foreign_keys")?.0 else {
             return Ok(false);
         };
         Ok(self.step(&mut query)? && matches!(query.value(0)?, Value::Integer { value: 1 }))
+    }
+
+    /// Outside a transaction, each read ends a deferral that waits for the next. That must not hold
+    /// for the reads that only this connection needs, as of a schema that it has not parsed yet.
+    fn keeping_deferral<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> Result<T, Failure> {
+        let is_on = |this: &mut Self| this.defers_keys().map_err(Stop::into_failure);
+        let was_on = self.guard.saw_pragma.get() && self.is_autocommit() && is_on(self)?;
+        let result = work(self);
+        if was_on && !is_on(self)? {
+            self.defer_keys()?;
+        }
+        Ok(result)
     }
 
     /// Turns `defer_foreign_keys` on, until the next transaction ends.
@@ -200,7 +212,7 @@ impl Connection {
         self.kept.clear();
         self.run_own(c"PRAGMA writable_schema = RESET")?;
         // A damaged header is for the client's own statement to report.
-        if !self.try_own(c"PRAGMA schema_version")? {
+        if !self.keeping_deferral(|this| this.try_own(c"PRAGMA schema_version"))?? {
             self.disk().distrust_schema();
         }
         Ok(())
@@ -246,6 +258,10 @@ impl Connection {
     /// The first statement of the text, unless there is none, and the text after it. SQLite first
     /// copies all of a text that does not end with a NUL.
     pub fn prepare<'a>(&mut self, sql: &'a str) -> Result<(Option<Statement>, &'a str), Stop> {
+        self.keeping_deferral(|this| this.compile(sql))?
+    }
+
+    fn compile<'a>(&mut self, sql: &'a str) -> Result<(Option<Statement>, &'a str), Stop> {
         let (mut raw, mut tail, start) = (null_mut(), null(), sql.as_ptr().cast());
         let saw_pragma = self.guard.saw_pragma.take();
         self.guard.drops.take();

@@ -11,6 +11,7 @@ mod intent;
 mod lengths;
 mod naming;
 mod noting;
+mod rounding;
 mod savepoints;
 mod searches;
 mod statement;

@@ -1,7 +1,6 @@
 //! `fencepost migrate`: runs scripts on many volumes, once on each.
 
 mod folder;
-mod index;
 mod script;
 mod shop;
 mod step;

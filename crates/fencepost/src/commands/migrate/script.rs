@@ -5,9 +5,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use fencepost_dbfile::index;
 use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 
-use super::{folder, index, transactions::Transactions};
+use super::{folder, transactions::Transactions};
 use crate::commands::output::printable;
 use crate::commands::sql::text::Splitter;
 

@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost::Client;
 use fencepost_aside::{Job, Stop, build_index};
-use fencepost_dbfile::words::tokens;
+use fencepost_dbfile::{index, words::tokens};
 use fencepost_sql::hrana::{self, Stmt, StmtResult, Value};
 use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
 
+use super::folder::folded;
 use super::step::{Due, Step, checked_table, literal};
-use super::{folder::folded, index};
 use crate::commands::connect::{Refusal, error_code};
 use crate::commands::sql::stream::{Stream, may_pass};
 
@@ -179,12 +179,8 @@ impl Shop<'_> {
         for sql in statements.iter().filter(|sql| index::table(sql).is_some()) {
             if !index::is_index(sql) {
                 before.push(sql);
-            } else if let Some(function) = index::rounding(sql, &before) {
-                bail!(
-                    "SQLite's versions differ in how {function}() rounds, so tills would miss rows; \
-                     index a stored value, or a whole number, in: {}",
-                    excerpt(sql)
-                );
+            } else if let Some(why) = index::rounding(sql, &before) {
+                bail!("{why}, in: {}", excerpt(sql));
             }
         }
         Ok(())

@@ -1,8 +1,7 @@
 //! The steps of a script, and the row that records each in the volume.
 
-use fencepost_dbfile::words::starts_with;
+use fencepost_dbfile::{index::is_index, words::starts_with};
 
-use super::index::is_index;
 use super::script::{Script, pragma};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS fencepost_migrations(

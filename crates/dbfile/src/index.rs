@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 
-use fencepost_dbfile::words::{starts_with, tokens, unquoted};
+use crate::words::{starts_with, tokens, unquoted};
 
+/// Whether the statement makes an index.
 pub fn is_index(sql: &str) -> bool {
     starts_with(sql, &["CREATE", "INDEX"]) || starts_with(sql, &["CREATE", "UNIQUE", "INDEX"])
 }
 
-/// In lower case.
+/// Its name, in lower case.
 pub fn name(sql: &str) -> String {
     let before_on = tokens(sql).take_while(|token| !token.eq_ignore_ascii_case("ON"));
     before_on.last().map(unquoted).unwrap_or_default().to_ascii_lowercase()
@@ -28,7 +29,7 @@ pub fn table(sql: &str) -> Option<String> {
     name.map(|name| unquoted(name).to_ascii_lowercase())
 }
 
-/// A function that rounds to decimal places, of the index or of a virtual column that it uses.
+/// What to tell the maker of an index that rounds to decimal places, itself or by a virtual column.
 /// SQLite's versions do that differently, and a till whose SQLite disagrees with an index misses rows
 /// in it, and calls the shop malformed. `before` has the statements that have made the schema.
 pub fn rounding(sql: &str, before: &[&str]) -> Option<String> {
@@ -38,7 +39,10 @@ pub fn rounding(sql: &str, before: &[&str]) -> Option<String> {
     let mut unread = vec![Vec::from_iter(tokens(sql).skip_while(|token| *token != "("))];
     while let Some(words) = unread.pop() {
         if let Some(function) = rounding_call(&words) {
-            return Some(function);
+            return Some(format!(
+                "SQLite's versions differ in how {function}() rounds, so tills would miss rows; \
+                 index a stored value, or a whole number"
+            ));
         }
         let names = words.iter().map(|word| unquoted(word).to_ascii_lowercase());
         unread.extend(names.filter_map(|name| unused.remove(&name)));

@@ -1,0 +1,29 @@
+"""No index is made that a till with another version of SQLite would read wrongly."""
+
+import pytest
+from hrana import SELL, TEA, SqlError
+
+TABLE = "CREATE TABLE t(a, b AS (round(a, 2)), c AS (round(a, 2)) STORED)"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "CREATE INDEX i ON stock(ROUND(count, 2))",
+        "CREATE UNIQUE INDEX i ON stock(item) WHERE printf('%.2f', count) > '1'",
+        f"{TABLE}; CREATE INDEX main.i ON t(b)",
+        f"{TABLE}; ALTER TABLE t RENAME b TO d; ALTER TABLE t RENAME TO u; CREATE INDEX i ON U(d)",
+        'CREATE TABLE "t t"(a, "b b" AS (round(a, 2)), UNIQUE (a, "b b"))',
+    ],
+)
+def test_an_index_that_rounds_is_refused_with_its_whole_request(till, sql):
+    with pytest.raises(SqlError, match=r"INVALID.* rounds"):
+        till.script(f"{SELL}; {sql}")
+    assert (till.one(TEA), till.one("SELECT count(*) FROM sqlite_schema")) == (10, 2)
+
+
+def test_other_indexes_are_made(till):
+    till.script(f"""{TABLE}; CREATE INDEX stored ON t(c); CREATE INDEX whole ON t(round(a));
+        CREATE TABLE pragma_index_info(a UNIQUE, b AS (round(a, 2)));
+        EXPLAIN CREATE INDEX never ON t(b); VACUUM""")
+    assert till.one("SELECT count(*) FROM sqlite_schema WHERE type = 'index'") == 4
