@@ -29,9 +29,13 @@ def check(path: Path) -> None:
     """Refuses a database that is not whole, or that would not work as a volume."""
     with _files.reading(path) as file:
         header = file.read(_HEADER_BYTES)
-    if not header.startswith(_MAGIC):
+    # A new database has zeros there until its first commit.
+    is_blank = not any(header)
+    if not (is_blank or header.startswith(_MAGIC)):
         return
-    if not header.startswith(_FIT) or any(_has_data(log, 1) for log in _journals(path)):
+    if not (is_blank or header.startswith(_FIT)) or any(
+        _has_data(log, 1) for log in _journals(path)
+    ):
         raise Invalid(
             f"the SQLite database {path} is in WAL mode, has a live journal, or has pages of "
             f"another size than {PAGE_BYTES} bytes; use `fencepost import`"
@@ -39,7 +43,7 @@ def check(path: Path) -> None:
     # The header's count of pages is true only if its two change counters agree.
     counted = int.from_bytes(header[28:32], "big") if header[24:28] == header[92:96] else 0
     size = path.stat().st_size
-    if size < counted * PAGE_BYTES or size % PAGE_BYTES:
+    if not is_blank and (size < counted * PAGE_BYTES or size % PAGE_BYTES):
         raise Invalid(f"the SQLite database {path} is truncated: it ends after {size} bytes")
     if _is_being_written(path):
         raise Invalid(f"a program has {path} locked for writing; import it afterwards")

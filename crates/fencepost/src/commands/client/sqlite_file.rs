@@ -27,12 +27,12 @@ const JOURNAL_HEADER_BYTES: u64 = 28;
 /// Refuses a database that is not whole or would not work as a volume, and says what to import
 /// instead. The file has `size` bytes, and no `path` if it came from a pipe.
 pub fn check(path: Option<&Path>, start: &[u8], size: u64) -> Result<()> {
-    if !start.starts_with(MAGIC) {
-        return Ok(());
-    }
     let name = path.map_or("from the pipe".into(), Path::to_string_lossy);
-    let why = if let Some(journal) = path.and_then(live_journal) {
+    let why = if let Some(journal) = path.filter(|_| may_be_database(start)).and_then(live_journal)
+    {
         format!("has changes in {}, which the import would miss", journal.display())
+    } else if !start.starts_with(MAGIC) {
+        return Ok(());
     } else if let Some(whole) = Some(whole_size(start, size)).filter(|whole| size < *whole) {
         bail!("the SQLite database {name} is truncated: it has {size} bytes, and needs {whole}");
     } else if page_bytes(start) != PAGE_BYTES as u64 {
@@ -90,6 +90,11 @@ pub fn whole_size(start: &[u8], size: u64) -> u64 {
     size.div_ceil(page_bytes(start).max(1)).max(counted) * page_bytes(start)
 }
 
+/// A new database has zeros there until its first commit.
+fn may_be_database(start: &[u8]) -> bool {
+    start.starts_with(MAGIC) || start.iter().all(|byte| *byte == 0)
+}
+
 fn page_bytes(header: &[u8]) -> u64 {
     match u16::from_be_bytes([header[16], header[17]]) {
         1 => 1 << 16,
@@ -125,7 +130,7 @@ pub fn is_being_written(file: &File, start: &[u8]) -> bool {
     let (start_byte, length) = (SHARED_LOCK_START, SHARED_LOCK_BYTES);
     let reader = Flock { start: start_byte, length, ..FlockType::ReadLock.into() };
     // On a file system without locks, SQLite has none either.
-    start.starts_with(MAGIC) && fcntl_getlk(file, &reader).is_ok_and(|rival| rival.is_some())
+    may_be_database(start) && fcntl_getlk(file, &reader).is_ok_and(|rival| rival.is_some())
 }
 
 /// A file beside `path` that SQLite would apply to the database when it opens it.

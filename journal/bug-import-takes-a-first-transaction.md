@@ -1,0 +1,8 @@
+# An import took a new database in the middle of its first transaction
+
+- **Found by:** an independent test of the operator's tools, by a model.
+- **How it showed:** While `sqlite3 new.db < dump.sql` ran, or after it was killed, `import` replaced a shop with pages that were no database. So did Python's `import_file`.
+- **Cause:** SQLite writes the header only at the commit, and a file without one was not checked at all.
+- **Fix:** A file that starts with zeros is checked for a journal and a lock too. From a pipe it is still taken as plain pages.
+- **Test:** `test_a_file_in_its_first_transaction_is_not_imported`.
+- **Cost:** None.
