@@ -157,3 +157,15 @@ def test_a_file_may_be_moved_away_while_the_rest_of_its_batch_is_on_its_way(lone
     bucket.s3.delete_file(file)
     assert bucket.once().returncode == 0
     assert [Path(it).parent.name for it in bucket.paths() if it.endswith(".parquet")] == ["b"]
+
+
+def test_a_sink_says_why_it_stops_when_its_only_volume_is_deleted(sink, binary, volume):
+    sell(sink, volume, 1)
+    sink.command = [binary, "sink", sink.folder, volume, "--node", sink.cluster.urls[0]]
+    with sink.start("--every", "0", stderr=subprocess.PIPE) as process:
+        until(sink.files, process)
+        sink.cluster.run("delete", volume)
+        assert b"deleted" in process.communicate(timeout=60)[1]
+    assert process.returncode == 1
+    assert sink.query("sales", "op", "WHERE op = 'delete'") == [("delete",)]
+    assert sink.once().returncode == 0

@@ -185,7 +185,12 @@ impl Sink<'_> {
                     pass.batch.add(event);
                     pass.step_within(self.args.every);
                 }
-                Ok(None) => has_ended = true,
+                Ok(None) if self.args.once || self.interrupted.is_cancelled() => has_ended = true,
+                Ok(None) => {
+                    let why = "the sink's volumes were deleted; the files have all their commits";
+                    ensure!(!self.step(pass).await?, why);
+                    return Ok(false);
+                }
                 Err(error) => match error.trouble() {
                     Some(trouble) => {
                         // If the volume goes on, its commit comes from the start.
