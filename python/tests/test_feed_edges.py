@@ -4,6 +4,7 @@ import json
 import socket
 import sqlite3
 import subprocess
+import time
 from contextlib import ExitStack, closing
 from urllib.request import ProxyHandler, build_opener
 
@@ -119,3 +120,24 @@ def test_a_sink_that_runs_once_writes_a_deleted_volumes_rows(cluster, client, vo
     for target, shops in [("both", [open_shop, closed_shop]), ("one", [closed_shop])]:
         cluster.run("sink", tmp_path / target, *shops, "--once")
         assert list((tmp_path / target / "t").glob("*.parquet"))
+
+
+def test_a_steady_reader_is_not_closed_for_the_commits_that_wait_their_turn(small, tmp_path):
+    for shop in "shop-1", "shop-2":
+        rows = f"CREATE TABLE t(x); {MANY} INSERT INTO t SELECT zeroblob(4000) FROM r"
+        load(small, shop, tmp_path / shop, rows)
+    with ExitStack() as stack:
+
+        def get(path):
+            link = stack.enter_context(socket.create_connection(("127.0.0.1", small.nodes[0].port)))
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+            link.sendall(f"GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n".encode())
+            return stack.enter_context(link.makefile("rb"))
+
+        feed = get("/v1/feed?prefix=shop-&snapshot=true")
+        for _ in range(7):
+            feed.read(2 << 20)
+            time.sleep(1)
+        exports = (get("/v1/volumes/shop-1/export").readline() for _ in range(10))
+        assert any(b" 429 " in status for status in exports), "the node is full"
+        assert len(feed.read(30 << 20)) == 30 << 20

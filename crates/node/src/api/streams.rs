@@ -1,6 +1,6 @@
 //! Moving many pages, in bounded memory.
 
-use std::sync::Arc;
+use std::{borrow::Borrow, sync::Arc};
 
 use fencepost_core::{Error, Lsn, PAGE_BYTES, PageNo, PageSet, Result, VolumeName, Write};
 use fencepost_service::{At, Service};
@@ -70,9 +70,10 @@ pub fn scan(
 /// Has `hold` wait for the client from each batch until the next is asked for.
 pub fn taken_by_client<T>(
     mut batches: impl Stream<Item = T> + Unpin,
-    hold: Hold,
+    hold: impl Borrow<Hold>,
 ) -> impl Stream<Item = T> {
     stream::poll_fn(move |cx| {
+        let hold = hold.borrow();
         hold.work();
         let next = batches.poll_next_unpin(cx);
         if next.is_ready() {

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
-use super::{Caller, Database, Item, LARGE_COMMIT_BYTES, RowOptions, is_old, naming};
+use super::{Bulk, Caller, Database, Item, LARGE_COMMIT_BYTES, RowOptions, is_old, naming};
 
 /// While rows take long to find, a feed shows this often that it is alive.
 const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
@@ -50,7 +50,7 @@ pub struct Merge {
     /// The volumes whose snapshots are still to come, each with the portion that follows.
     snapshots: FxHashMap<VolumeName, Option<Portion>>,
     catching_up: Arc<Semaphore>,
-    bulk: Arc<Semaphore>,
+    bulk: Arc<Bulk>,
     heartbeats: Interval,
 }
 
@@ -73,7 +73,7 @@ impl Merge {
             speaking: None,
             snapshots: FxHashMap::default(),
             catching_up: Semaphore::new(CATCHING_UP_MAX).into(),
-            bulk: Semaphore::new(large * LARGE_COMMIT_BYTES).into(),
+            bulk: Bulk::new(large * LARGE_COMMIT_BYTES),
             heartbeats,
         };
         for (volume, lsn) in snapshots {
@@ -110,6 +110,9 @@ impl Merge {
                 },
             };
             let Some(item) = item else { continue };
+            if let Ok(Item::Rows(.., part)) = &item {
+                self.bulk.note_taken(part.bytes);
+            }
             match &item {
                 Ok(Item::Rows(_, _, part)) if !part.is_last && !self.options.interleaves => {
                     self.speaking = strand;

@@ -18,6 +18,7 @@ use fencepost_core::{
 use fencepost_rows::{Reader, Source, Tables, check_header};
 use fencepost_service::{At, FeedItem};
 use futures::stream::{Stream, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::{runtime::Handle, time::sleep};
 
@@ -74,8 +75,25 @@ struct Database {
     tables: Tables,
     /// The node's own threads.
     runtime: Handle,
-    /// The bytes that its feed has for large commits.
-    bulk: Arc<Semaphore>,
+    bulk: Arc<Bulk>,
+}
+
+/// The large commits of one feed.
+struct Bulk {
+    /// The bytes that it has for them.
+    room: Semaphore,
+    /// Of those that are being decoded. While the client reads one, the others wait for no client.
+    holds: Mutex<Vec<Weak<Hold>>>,
+}
+
+impl Bulk {
+    fn new(bytes: usize) -> Arc<Self> {
+        Arc::new(Self { room: Semaphore::new(bytes), holds: Mutex::default() })
+    }
+
+    fn note_taken(&self, bytes: usize) {
+        self.holds.lock().retain(|hold| hold.upgrade().inspect(|it| it.moved(bytes)).is_some());
+    }
 }
 
 impl RowPart {
@@ -116,7 +134,7 @@ impl Caller {
 }
 
 impl Database {
-    fn new(caller: &Caller, volume: &VolumeName, tables: &Tables, bulk: &Arc<Semaphore>) -> Self {
+    fn new(caller: &Caller, volume: &VolumeName, tables: &Tables, bulk: &Arc<Bulk>) -> Self {
         let (caller, volume, tables) = (caller.clone(), volume.clone(), tables.clone());
         Self { caller, volume, tables, runtime: Handle::current(), bulk: bulk.clone() }
     }
@@ -182,7 +200,7 @@ impl Database {
         try_stream! {
             // A commit that has begun cannot wait for others of its feed, which may wait for its end.
             let _room = match sent {
-                0 => Some(self.bulk.acquire_many(large_bytes(commit) as u32).await),
+                0 => Some(self.bulk.room.acquire_many(large_bytes(commit) as u32).await),
                 _ => None,
             };
             let (sender, mut parts) = mpsc::channel(1);
@@ -212,7 +230,8 @@ impl Database {
         sent: usize,
         to: mpsc::Sender<Arc<RowPart>>,
     ) -> Result<()> {
-        let hold = self.room(large_bytes(&commit)).await;
+        let hold = Arc::new(self.room(large_bytes(&commit)).await);
+        self.bulk.holds.lock().push(Arc::downgrade(&hold));
         let mut reader = Reader::new(self.tables.clone());
         let parts = pin!(reader.rows(&self, &commit).enumerate());
         let mut parts = taken_by_client(parts, hold);
