@@ -134,3 +134,15 @@ def test_a_worker_saves_its_marks_before_it_regains_their_volume():
         feed.ack(event)
         assert next(feed).volume == "b"
     assert script.saved_at_requests[-1] == {"a": 1}
+
+
+@pytest.mark.parametrize("end", [part("a", 3, False), trouble("a")], ids=["whole", "trouble"])
+def test_no_other_volume_comes_inside_a_commit_after_a_break(end):
+    script, got = Script(), []
+    script.steps += [started("a", "b"), part("a", 2, True), CUT]
+    script.steps += [started("a", "b"), part("b", 1, False), end]
+    script.steps += [started("a", "b"), part("b", 1, False)]
+    with follow(script, lambda it: got.append(it.volume)) as feed:
+        while "b" not in got:
+            got.append(next(feed).volume)
+    assert got == ["a", "a", "b"]

@@ -87,6 +87,10 @@ impl Cursors {
         !self.unfinished.is_empty()
     }
 
+    pub fn is_inside_commit_of_another(&self, volume: &str) -> bool {
+        self.is_inside_commit() && !self.unfinished.contains(volume)
+    }
+
     /// Takes a report of trouble, and returns it unless nothing of the volume came since the last.
     pub fn note_trouble(&mut self, report: proto::Event) -> Result<Option<Trouble>, ErrorKind> {
         let volume: VolumeName = report.volume.parse()?;

@@ -158,6 +158,8 @@ struct Stream {
     subscription: Subscription,
     started: Vec<proto::Cursor>,
     events: std::vec::IntoIter<Bytes>,
+    /// Whether events were dropped, which only another stream can bring.
+    has_passed_over: bool,
     heard_at: Instant,
     /// Set again only when it rings, which is cheaper than for each message.
     alarm: Pin<Box<Sleep>>,
@@ -198,9 +200,22 @@ impl Feed {
     pub async fn next(&mut self) -> Result<Option<Event>> {
         loop {
             match &mut self.state {
+                State::Open(stream)
+                    if stream.has_passed_over && !self.cursors.is_inside_commit() =>
+                {
+                    self.reopen(None);
+                }
                 State::Open(stream) => {
                     let node = stream.node;
                     let mut event = stream.events.next().map(decode);
+                    // A new stream does not know that a commit is open, and may begin with others.
+                    if let Some(Ok(event)) = &event
+                        && self.request.rows.as_ref().is_some_and(|rows| !rows.interleave)
+                        && self.cursors.is_inside_commit_of_another(&event.volume)
+                    {
+                        stream.has_passed_over = true;
+                        continue;
+                    }
                     if let Some(Ok(report)) =
                         event.take_if(|e| e.as_ref().is_ok_and(|e| e.trouble.is_some()))
                     {
@@ -344,6 +359,7 @@ impl Stream {
             subscription,
             started: first.started,
             events: first.events.into_iter(),
+            has_passed_over: false,
             heard_at: Instant::now(),
             alarm: Box::pin(tokio::time::sleep(SILENCE_MAX)),
         })

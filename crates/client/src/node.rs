@@ -188,7 +188,8 @@ impl Node {
         let endpoint = self.endpoint.clone().initial_stream_window_size(window_bytes);
         let channel = endpoint.keep_alive_timeout(ping_time_max).connect_lazy();
         FencepostClient::with_interceptor(channel, self.bearer.clone())
-            .max_decoding_message_size(REQUEST_BYTES_MAX)
+            // An update has a row's key three times, and UTF-16 can grow by half in UTF-8.
+            .max_decoding_message_size(2 * REQUEST_BYTES_MAX)
     }
 }
 

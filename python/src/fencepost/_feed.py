@@ -27,8 +27,8 @@ Detail = Literal["numbers", "changes", "pages"]
 DETAILS = {"numbers": pb.DETAIL_NUMBERS, "changes": pb.DETAIL_CHANGES, "pages": pb.DETAIL_PAGES}
 
 
-class _ShareChanged(Exception):
-    """A worker must follow other volumes."""
+class _Outdated(Exception):
+    """A new stream is needed: a worker must follow other volumes, or events were passed over."""
 
 
 @dataclass(frozen=True)
@@ -212,7 +212,7 @@ class Feed:
                 if self._is_complete():
                     return
                 raise Unreachable(f"{node.url} ended the feed")
-            except _ShareChanged:
+            except _Outdated:
                 self._stream.close()
                 connected = False
             except Unavailable as error:
@@ -228,14 +228,25 @@ class Feed:
         partial: dict[str, pb.Event] = {}
         self._check_share()
         rows_received: Counter[str] = Counter()
+        has_passed_over = False
         for message in self._stream:
             self._check_share()
             self._start(message)
             for part in message.events:
+                # A new stream does not know that a commit is open, and may begin with others.
+                if (
+                    self._begun
+                    and part.volume not in self._begun
+                    and not self._request.rows.interleave
+                ):
+                    has_passed_over = True
+                    continue
                 if part.HasField("trouble"):
                     partial.pop(part.volume, None)
                     del rows_received[part.volume]
                     yield from self._note_trouble(part)
+                    if has_passed_over:
+                        raise _Outdated
                     continue
                 self._check_due(part)
                 self._troubles.pop(part.volume, None)
@@ -261,6 +272,8 @@ class Feed:
                     self._cursors[part.volume] = event.cursor
                     yield event
                     self._check_share()
+                    if has_passed_over:
+                        raise _Outdated
 
     def _check_due(self, part: pb.Event) -> None:
         due = self._cursors.get(part.volume, 0) + 1
@@ -291,7 +304,7 @@ class Feed:
                 del self._troubles[volume]
                 self._snapshots.pop(volume, None)
             if self._share != before or skipped:
-                raise _ShareChanged
+                raise _Outdated
 
     def _note_begun(self, part: pb.Event) -> None:
         _, delivered = self._begun.get(part.volume, (None, 0))

@@ -174,3 +174,31 @@ async fn a_consumer_gets_a_snapshot_until_it_has_saved_one() {
     let later = next(&mut feed).await;
     assert_eq!((later.head.lsn, ids(&mut feed, later).await), (Lsn(3), vec![3]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_other_volume_comes_inside_a_large_commit_after_its_node_dies() {
+    let cluster = start(StoreKind::Memory, 2).await;
+    let client = client(&cluster, 1);
+    import(&client, "shop-1", 20_000).await;
+    let mut feed = client.follow(Follow::new().prefix("shop-").rows()).await.unwrap();
+    let first = next(&mut feed).await;
+    import(&client, "shop-2", 1).await;
+    cluster.kill(1);
+    assert!(ids(&mut feed, first).await.into_iter().eq(1..=20_000));
+    assert_eq!(next(&mut feed).await.volume.as_str(), "shop-2");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_update_of_a_row_whose_key_grows_by_half_in_utf_8_arrives() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let (client, file) = (client(&cluster, 0), tempfile::NamedTempFile::new().unwrap());
+    let create = "PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(k PRIMARY KEY, n) WITHOUT ROWID;
+        INSERT INTO t VALUES (replace(hex(zeroblob(3900000)), '0', '茶'), 2)";
+    for sql in [create, "UPDATE t SET n = 3"] {
+        rusqlite::Connection::open(file.path()).unwrap().execute_batch(sql).unwrap();
+        let content = std::fs::read(file.path()).unwrap();
+        client.import("v", (content.len() / PAGE_BYTES) as u32, &content[..]).await.unwrap();
+    }
+    let mut feed = client.follow(Follow::new().volume("v", Some(Lsn(1))).rows()).await.unwrap();
+    assert!(next(&mut feed).await.rows.rows[0].weight_bytes() > 64 << 20);
+}
