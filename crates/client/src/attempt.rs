@@ -94,7 +94,9 @@ impl Client {
         pages: &[PageNo],
         turn: Duration,
     ) -> Result<Attempt> {
-        let (volume, waiter) = (volume.parse()?, Some(rand::random()));
+        // Forked children draw the same numbers from the generator.
+        let number = rand::random::<u64>() ^ (u64::from(std::process::id()) << 1);
+        let (volume, waiter) = (volume.parse()?, Some(NonZeroU64::MIN | number));
         loop {
             match self.start(&volume, pages, Some(turn), waiter, true).await {
                 Err(error) if matches!(error.kind(), ErrorKind::Overloaded(_)) => {}

@@ -13,6 +13,7 @@ from google.protobuf.message import Message
 
 from ._errors import Invalid, NoSuchVolume, Unavailable, Unreachable, from_status
 from ._silence import Watch
+from ._values import MESSAGE_PAGES_MAX, PAGE_BYTES
 from .v1 import fencepost_pb2 as pb
 
 _URL = re.compile(r"((?P<scheme>https?)://)?(?P<host>[\w.-]+|\[[\da-f:.]+\])(:(?P<port>\d+))?/*")
@@ -74,8 +75,10 @@ class Node:
 
     def call(self, method: str, request: Message, reply: type[M]) -> M:
         call = self.channel.unary_unary(_path(method), _encode, reply.FromString)
+        # It has as long as its parts would have in a stream.
+        parts = 1 + request.ByteSize() // (MESSAGE_PAGES_MAX * PAGE_BYTES)
         with self.translating():
-            answer = call(request, timeout=_ANSWER_TIME_MAX_S, metadata=self._metadata)
+            answer = call(request, timeout=_ANSWER_TIME_MAX_S * parts, metadata=self._metadata)
         self._answered = True
         return answer
 

@@ -1,0 +1,76 @@
+"""What clients send, as seen by a relay between them and their node."""
+
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+import fencepost
+from fencepost import _nodes
+from fencepost.v1 import fencepost_pb2 as pb
+
+
+class Relay(grpc.GenericRpcHandler):
+    def __init__(self, channel):
+        self._channel = channel
+        self.on_request = lambda method, request: None
+
+    def service(self, details):
+        def seen(requests):
+            for request in requests:
+                self.on_request(details.method.rpartition("/")[2], request)
+                yield request
+
+        def relay(requests, context):
+            context.send_initial_metadata(())
+            return self._channel.stream_stream(details.method)(seen(requests))
+
+        return grpc.stream_stream_rpc_method_handler(relay)
+
+
+@pytest.fixture
+def relay(cluster):
+    options = [*_nodes._CHANNEL_OPTIONS, ("grpc.http2.max_ping_strikes", 0)]
+    with grpc.insecure_channel(f"127.0.0.1:{cluster.nodes[0].port}", options) as channel:
+        relay = Relay(channel)
+        server = grpc.server(ThreadPoolExecutor(16), [relay], options=options)
+        relay.url = f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+        server.start()
+        yield relay
+        server.stop(0).wait()
+
+
+def test_a_large_commit_has_time_for_a_slow_link(relay, client, volume, monkeypatch):
+    client.transact(volume, lambda tx: tx.write(0, b"a"))
+    relay.on_request = lambda method, _: time.sleep(2.5 * (method == "Commit"))
+    monkeypatch.setattr(_nodes, "_ANSWER_TIME_MAX_S", 2.0)
+    writes = [fencepost.Write(page=page, data=b"b" * 4096, offset=0) for page in range(7000)]
+    with fencepost.Client(relay.url, timeout=5) as distant:
+        assert distant.commit(volume, base=1, writes=writes) == 2
+
+
+def test_forked_children_wait_for_turns_under_numbers_of_their_own(
+    extension, relay, cluster, volume
+):
+    def note(method, request):
+        if method == "Session":
+            waiters.extend(call.begin.waiter for call in pb.Calls.FromString(request).calls)
+
+    cluster.run("sql", volume, "CREATE TABLE sales(till)")
+    waiters, relay.on_request = [], note
+    program = f"""
+import os, fencepost
+db = fencepost.connect({volume!r}, {relay.url!r}, isolation_level=None)
+db.execute("INSERT INTO sales VALUES (0)")
+for till in 1, 2:
+    if os.fork() == 0:
+        db.execute("INSERT INTO sales VALUES (?)", [till])
+        os._exit(0)
+    assert os.wait()[1] == 0
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
+    numbers = [waiter for waiter in waiters if waiter]
+    assert len(set(numbers)) >= 3, numbers
