@@ -217,18 +217,62 @@ def test_an_unfinished_cursor_keeps_no_attached_volume_in_the_past(
         assert (oil(db), unfinished.fetchone()) == (9, (10,))
 
 
-@pytest.mark.xfail(strict=True, reason="such a class might not see rows that are set aside")
-def test_a_cursor_that_fetches_in_its_own_way_keeps_only_itself_in_the_past(
-    connect, sell_elsewhere
-):
-    class Lists(sqlite3.Cursor):
-        def fetchone(self):
-            return list(sqlite3.Cursor.fetchone(self))
+class Lists(sqlite3.Cursor):
+    def fetchone(self):
+        row = sqlite3.Cursor.fetchone(self)
+        return row and list(row)
 
+
+@pytest.mark.parametrize("row_factory", [None, sqlite3.Row])
+def test_a_cursor_that_fetches_in_its_own_way_keeps_only_itself_in_the_past(
+    connect, sell_elsewhere, row_factory
+):
     db = connect()
+    db.row_factory = row_factory
     unfinished = db.cursor(Lists).execute("SELECT count FROM stock")
+    description = unfinished.description
     sell_elsewhere()
     assert (oil(db), unfinished.fetchone()) == (9, [10])
+    assert (unfinished.description, unfinished.row_factory) == (description, row_factory)
+    assert [type(row) for row in unfinished.fetchmany(1)] == [row_factory or tuple]
+    assert [tuple(row) for row in unfinished.fetchall()] == [(10,)]
+    assert unfinished.fetchone() is None
+    assert unfinished.execute("SELECT count FROM stock").fetchone() == [9]
+
+
+@pytest.mark.parametrize("looks", [False, True])
+def test_the_last_row_of_such_a_cursor_counts_as_a_read(connect, sell_elsewhere, looks):
+    db = connect()
+    cursor = db.cursor(Lists).execute("SELECT count FROM stock WHERE item = 'oil'")
+    sell_elsewhere()
+    assert not looks or oil(db) == 9
+    db.rollback()
+    [count] = cursor.fetchone()
+    with refused():
+        db.execute("UPDATE stock SET count = ?", [count - 1])
+
+
+def test_a_function_may_query_while_such_a_cursor_is_fetching(connect, sell_elsewhere):
+    db = connect()
+    db.create_function("oil", 1, lambda _: oil(db))
+    cursor = db.cursor(Lists).execute("SELECT oil(item) FROM stock")
+    sell_elsewhere()
+    assert list(iter(cursor.fetchone, None)) == [[10]] * 3
+
+
+def test_such_a_cursor_has_saved_a_lone_write_before_its_first_row(connect):
+    cursor = connect(isolation_level=None).cursor(Lists)
+    cursor.execute("UPDATE stock SET count = 4 RETURNING count")
+    assert (oil(connect()), cursor.rowcount, cursor.fetchone()) == (4, 3, [4])
+
+
+def test_such_a_cursor_gives_its_rows_and_then_its_error(connect, sell_elsewhere):
+    db = connect()
+    cursor = db.cursor(Lists).execute("SELECT json(iif(rowid < 3, count, item)) FROM stock")
+    sell_elsewhere()
+    assert (oil(db), cursor.fetchone()) == (9, ["10"])
+    with pytest.raises(sqlite3.OperationalError, match="malformed JSON"):
+        cursor.fetchall()
 
 
 STOCK = "SELECT item, count FROM stock"

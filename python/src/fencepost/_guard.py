@@ -15,7 +15,7 @@ from weakref import WeakSet
 from ._statements import kind, mark, quoted, unbound
 
 if TYPE_CHECKING:
-    from ._cursors import Rows
+    from ._fetching import Rows
 
 _VERSION = "data_version"
 
@@ -140,8 +140,8 @@ class Guard(sqlite3.Connection):
         with self._lock:
             if not self.in_transaction and self._unfinished and self._is_behind():
                 for rows in list(self._unfinished):
-                    if not rows._facts and kind(rows._sql) == "query":
-                        rows._facts = self._facts(rows._sql)
+                    if not rows._facts and kind(rows._guarded_sql) == "query":
+                        rows._facts = self._facts(rows._guarded_sql)
                     rows._set_aside()
                     self._overtaken.add(rows)
 
@@ -190,13 +190,17 @@ class Guard(sqlite3.Connection):
         return sqlite3.Cursor(self).execute(sql, parameters).fetchall()
 
     def _ask(self, sql: str, parameters: Any = ()) -> list[Any]:
-        """Runs a query of this class's own, which the user's authorizer does not know of."""
-        with self._in_bytes():
-            self._is_asking.set()
-            try:
-                return self._run(sql, parameters)
-            finally:
-                self._is_asking.clear()
+        with self._in_bytes(), self._asking():
+            return self._run(sql, parameters)
+
+    @contextmanager
+    def _asking(self) -> Iterator[None]:
+        """For queries of the guard's own, which the user's authorizer does not know of."""
+        self._is_asking.set()
+        try:
+            yield
+        finally:
+            self._is_asking.clear()
 
     @contextmanager
     def _in_bytes(self) -> Iterator[None]:
