@@ -8,8 +8,8 @@
 
 **Fix.** If others have committed since the last check, the schema cookie is raised once, so SQLite connects the table again.
 
-**Still open.** A check in a transaction that has already read takes no lock, so the cookie cannot move. A local file has the same fault. That case is expected to fail.
+A check in a transaction that has already read takes no lock, so the cookie cannot move. There the extension opens a query on each FTS5 table as the pragma is prepared, as a node does.
 
-**Cost.** A load of the schema for each such check.
+**Cost.** A load of the schema for each such check, or a query of each FTS5 table.
 
 **Test.** The last in `crates/sqlite/tests/test_sqlite_node.py`.

@@ -10,9 +10,11 @@
 
 The script that first showed it takes any `sqlite3.Error` for right. `MemoryError` is not one, so that script now ends with it, and is no longer told "recorded already". A second model read the test that stands in its place, and agreed.
 
-**Still open.** Through other drivers, an explicit transaction that rolls back and closes hears only on standard error. Its results came before the loss was known, and programs rely on ROLLBACK not failing.
+A `ROLLBACK` fails with `SQLITE_NOMEM` in the same way, after it has rolled back. That is left out while a cursor is open: the error cleared the interrupt that stops the cursor, and an existing test caught it.
+
+**Still open.** Through other drivers, a connection that closes inside its transaction hears only on standard error. `sqlite3_close` ignores every result of the rollback.
 Working only on durable states would cure it, and hold a busy volume to one commit for each put. That case is expected to fail.
 
-**Cost.** "Out of memory" misleads, and Python's plain `sqlite3` raises `MemoryError`. In `fencepost.Connection` a constraint error inside a transaction may wait for one put.
+**Cost.** A rollback can now fail, which release 0.3 ruled out. The next statement still gives the cause. "Out of memory" misleads, and Python's plain `sqlite3` raises `MemoryError`. In `fencepost.Connection` a constraint error inside a transaction may wait for one put.
 
 **Test.** `crates/sqlite/tests/test_sqlite_lost_tips.py`.

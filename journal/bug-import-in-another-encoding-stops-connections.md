@@ -6,6 +6,8 @@
 
 **Cause.** SQLite fixes a connection's encoding at its first schema. No pragma, reset of the schema or VACUUM clears that.
 
+A local file does the same: after a backup in another encoding into it, its open connections fail with the same words (SQLite 3.40).
+
 **Fix.** None is possible in the extension, short of rewriting every page's text. It names the cause in `fencepost_error()` and on standard error. Refusing such imports would miss restores, and volumes that are deleted and made again.
 
 **Cost.** None. Nothing wrong is read or written.

@@ -6,11 +6,12 @@
 
 **Cause.** The note was dropped if the connection was outside a transaction at a lock or an unlock. After a plain BEGIN it is inside at both.
 
-**Fix.** A note ends when the write lock does. Without that lock, it takes a read lock on the temporary database, which ends with the transaction.
+**Fix.** A note ends when the write lock does. Without that lock, it takes the temporary database's write lock, which ends with the transaction. `PRAGMA temp.incremental_vacuum` takes it and changes nothing.
 
-**Still open.** If the transaction never asks to write and a query outlasts it, no lock changes at all. A write lock on the temporary database would, but the pragma that takes one aborts
-running queries. That case is expected to fail.
+**Attempts.** A read lock lasts while any query does. Setting `temp.user_version` takes the write lock, but aborts running queries.
 
-**Cost.** None measured.
+**Limit.** If a query outlasts the transaction, and the next one writes to a temporary table before the volume, the lock looks unbroken. By reading, the note then stays.
+
+**Cost.** Such a note may load the schema. Not measured.
 
 **Test.** `crates/sqlite/tests/test_sqlite_notes.py`.

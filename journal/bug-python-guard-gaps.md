@@ -8,7 +8,7 @@
 
 **Fix.** Inner blocks are savepoints. Fetching a row counts as a read, as do pragmas and blobs. Cursor classes get the guard mixed in. A script that follows a read runs statement by statement. A blob's `close` asks for its commit's error.
 
-**Still open.** With `isolation_level=None`, or a plain `sqlite3.connect`, a read and a later write are two transactions, exactly as on a local file. The extension cannot tell
+**Still open.** With `isolation_level=None`, or a plain `sqlite3.connect`, a read and a later write are two transactions, exactly as on a local file, where the same program turned 10 + 100 - 1 into 9 in both modes. So it is no fault of Fencepost. The extension cannot tell
 that one depends on the other, and refusing would fail every autocommit program on a busy volume, Django included. Its test is marked as expected to fail.
 
 **Rejected.** Putting a blob in a transaction: programs that rely on its being saved at `close` would lose it.

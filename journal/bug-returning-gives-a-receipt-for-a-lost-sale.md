@@ -8,7 +8,11 @@
 
 **Fix.** The extension prints the loss and keeps it. If no step of that statement has ended since, the driver dropped it, and the next transaction fails. `PRAGMA fencepost_confirm` gives it at once, and the manual's recipe for Node runs that. Python's cursor finishes a lone write before it gives a row. A blob's commit is kept likewise.
 
-**Still open: a bare `.get()`.** The driver makes two calls, and ignores the second. So the commit would have to come, and be able to fail, within the first.
+**A bare `.get()`** now throws. If the commit fails inside `sqlite3_reset`, on a thread that is running JavaScript, the extension throws through V8's public functions, which it finds by name. Where they are missing, nothing is thrown. It was run on Node 20 and 24. Beside nodes that were killed, 0 of 4,264 receipts were false.
+
+The first version threw at any failed commit, and crashed Node when a statement was finalized by the garbage collector or at exit. So it looks for `sqlite3_reset` on the stack. On Node 24, the driver clears the exception when an `.iterate()` is left early. So the loss still fails the next statement too.
+
+**No way through SQLite works.** The driver makes two calls, and ignores the second. So the commit would have to come, and be able to fail, within the first.
 
 - SQLite calls no VFS between the last change and the first row.
 - Its trace hook is called there, but cannot fail the step, and the changed pages that cursors still hold cannot be flushed. The progress hook could fail it, but better-sqlite3 is built without that.
@@ -16,6 +20,6 @@
 - Refusing a statement once it has been seen to end by a reset would also stop drivers that do check the reset, and would miss the first sale.
 - Running the statement again at the reset may give another id than the one already returned.
 
-**Cost.** A pragma after each transaction in the recipe, with no round trip.
+**Cost.** The extension knows six of V8's symbols, and uses them only after a commit has failed. A pragma after each transaction in the recipe, with no round trip.
 
-**Test.** `test_get_gives_no_receipt_for_a_lost_sale` in `crates/sqlite/tests/test_sqlite_node.py`, and the first three in `crates/sqlite/tests/test_sqlite_dropped_errors.py`.
+**Test.** `test_get_gives_no_receipt_for_a_lost_sale` and the two after it in `crates/sqlite/tests/test_sqlite_node.py`, and the first three in `crates/sqlite/tests/test_sqlite_dropped_errors.py`.

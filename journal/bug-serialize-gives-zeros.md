@@ -8,8 +8,10 @@
 
 **Fix.** Under `serialize`, a read keeps trying past `timeout`, and reads a lost turn's state by its LSN. An error that cannot pass is printed and fails the next transaction, and `fencepost.connect` raises it at once.
 
-**Still open.** Other drivers get the zeros after an error that cannot pass, as nothing can fail that call. That case is expected to fail.
+`serialize` first prepares `PRAGMA page_count`, which can fail. That pragma now waits until the transaction's state is durable, so a lost commit fails the call with any driver.
 
-**Cost.** `serialize` waits for as long as the outage lasts.
+**Still open.** Other drivers get the zeros if a token or an LSN expires during the transaction, or a page is damaged. Only fetching the whole volume for each `PRAGMA page_count` would find that in time, as the pragma does not say who asks. That case is expected to fail.
+
+**Cost.** `serialize` waits for as long as the outage lasts. `PRAGMA page_count` in a write transaction may wait for one put.
 
 **Test.** `test_serialize_outlasts_an_outage` in `crates/sqlite/tests/test_sqlite_dropped_errors.py`, and the last in `crates/sqlite/tests/test_sqlite_lost_tips.py`.

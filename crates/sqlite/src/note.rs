@@ -1,5 +1,7 @@
 //! The note of a connection's next commit.
 
+use std::ffi::c_int;
+
 use fencepost_client::limits::NOTE_BYTES_MAX;
 
 use crate::{
@@ -12,18 +14,16 @@ pub struct Note {
     text: String,
     /// Whether it was set after BEGIN, and so ends with that transaction.
     inside: bool,
-    /// Whether the transaction has a mark. Without a write lock it may end unheard by the volume.
-    is_marked: bool,
+    /// The transaction's mark. Without a write lock it may end unheard by the volume.
+    mark: c_int,
 }
 
 impl Note {
-    pub fn new(text: String, connection: &Connection, has_write_lock: bool) -> Result<Self> {
+    pub fn new(text: String, connection: &Connection) -> Result<Self> {
         if text.len() > NOTE_BYTES_MAX {
             return Err(Fault::refused(format!("a note is at most {NOTE_BYTES_MAX} bytes")));
         }
-        let inside = connection.is_in_transaction();
-        let is_marked = inside && !has_write_lock && connection.mark_transaction();
-        Ok(Self { text, inside, is_marked })
+        Ok(Self { text, inside: connection.is_in_transaction(), mark: connection.mark() })
     }
 
     pub fn text(&self) -> &str {
@@ -39,9 +39,7 @@ impl Note {
 
     /// Looks whether it has.
     pub fn end_with_transaction(&mut self, connection: &Connection) {
-        if self.inside
-            && (!connection.is_in_transaction() || (self.is_marked && !connection.has_mark()))
-        {
+        if !connection.is_in_transaction() || connection.mark() < self.mark {
             self.end();
         }
     }

@@ -1,7 +1,7 @@
 """Open connections, when their volume stops or starts being empty."""
 
 import sqlite3
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 from volumes import assert_sound, fails, in_another_thread, one, sell, tea
@@ -95,3 +95,13 @@ def test_a_cached_statement_keeps_no_schema_after_a_deletion(
     db.execute("INSERT INTO sales VALUES ('tea')")
     db.execute("COMMIT")
     assert one(connect(1), "SELECT item FROM sales") == "tea"
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.Error, reason="SQLite cannot start a backup again")
+def test_a_backup_inside_a_savepoint_fills_an_empty_volume(connect):
+    db = connect()
+    db.executescript("VACUUM; SAVEPOINT trial")
+    with closing(sqlite3.connect(":memory:")) as file:
+        file.execute("CREATE TABLE stock AS SELECT 'tea' item, 10 count")
+        file.backup(db)
+    assert tea(db) == 10

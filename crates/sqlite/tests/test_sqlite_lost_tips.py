@@ -101,36 +101,35 @@ def test_the_packages_connection_raises_the_loss_itself(tip, end):
         getattr(db, end)()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="SQLite ignores what a rollback and a close return",
-)
-def test_another_driver_hears_of_the_loss_before_it_closes(tip):
-    with fails("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_UNLOCK"), tip.open() as db:
-        tip.follow(db)
-        with suppress(sqlite3.IntegrityError):
-            db.execute(REPEAT)
-        db.rollback()
-
-
 @pytest.mark.parametrize(
-    "factory",
+    "end",
     [
-        fencepost.Connection,
+        "rollback",
         pytest.param(
-            sqlite3.Connection,
+            "close",
             marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="SQLite fills unread pages with zeros",
+                strict=True, raises=pytest.fail.Exception, reason="SQLite's close cannot fail"
             ),
         ),
     ],
 )
-def test_a_lost_state_is_not_serialized(tip, factory):
+def test_another_driver_hears_of_the_loss_before_it_closes(tip, end):
+    with pytest.raises(MemoryError), tip.open() as db:
+        tip.follow(db)
+        with suppress(sqlite3.IntegrityError):
+            db.execute(REPEAT)
+        getattr(db, end)()
+
+
+@pytest.mark.parametrize(
+    ("factory", "words"),
+    [(fencepost.Connection, "database is locked"), (sqlite3.Connection, "unable to serialize")],
+)
+def test_a_lost_state_is_not_serialized(tip, factory, words):
     with tip.open(factory=factory) as db:
         tip.follow(db)
         tip.lose()
-        with fails("SQLITE_BUSY_SNAPSHOT"):
+        with pytest.raises(sqlite3.OperationalError, match=words):
             db.serialize()
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            db.commit()

@@ -38,21 +38,41 @@ def manuals_guard():
     return re.search(r"^const statements = .*?^}$", manual, re.DOTALL | re.MULTILINE)[0]
 
 
-@pytest.mark.parametrize(
-    "guard",
-    [
-        manuals_guard,
-        pytest.param(str, marks=pytest.mark.xfail(strict=True, reason="`get` drops the error")),
-    ],
-)
-def test_get_gives_no_receipt_for_a_lost_sale(node, shop, guard):
-    sale = """
+@pytest.mark.parametrize("guard", [manuals_guard, str])
+@pytest.mark.parametrize("call", ["get", "run"])
+def test_get_gives_no_receipt_for_a_lost_sale(node, shop, guard, call):
+    sale = f"""
     db.function("overtake", sellElsewhere);
     const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
-    try { console.log(sale.get()); } catch (error) { console.log(error.code); }
+    try {{ console.log(sale.{call}()); }} catch (error) {{ console.log(error.code); }}
     """
     told = node(guard() + sale, turn=0.01)
     assert (told, one(shop, "SELECT count(*) FROM stock")) == ("SQLITE_BUSY_SNAPSHOT", 1)
+
+
+@pytest.mark.parametrize("call", ["sale.all()", "[...sale.iterate()]"])
+def test_a_lost_sale_that_is_run_to_its_end_throws_once(node, call):
+    program = f"""
+    db.function("overtake", sellElsewhere);
+    const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
+    try {{ {call}; }} catch (error) {{ console.log(error.code); }}
+    console.log(db.prepare("SELECT count(*) FROM stock").pluck().get());
+    """
+    assert node(program, turn=0.01).split() == ["SQLITE_BUSY_SNAPSHOT", "1"]
+
+
+@pytest.mark.parametrize("end", ["", "db.close()", "rows = null; gc(); gc()"])
+def test_a_lost_sale_whose_rows_are_abandoned_crashes_nothing(node, end):
+    program = f"""
+    require("v8").setFlagsFromString("--expose-gc");
+    const gc = require("vm").runInNewContext("gc");
+    let rows = db.prepare("INSERT INTO stock VALUES ('jam', 1) RETURNING item").iterate();
+    rows.next();
+    sellElsewhere();
+    try {{ {end} }} catch {{}}
+    console.log("alive");
+    """
+    assert node(program, turn=0.01) == "alive"
 
 
 FILE = """
@@ -95,10 +115,7 @@ def test_the_lsn_after_a_vacuum_is_its_own(node):
     [
         "PRAGMA integrity_check",
         "SELECT * FROM pragma_quick_check",
-        pytest.param(
-            "BEGIN; SELECT * FROM stock; PRAGMA integrity_check",
-            marks=pytest.mark.xfail(strict=True, reason="SQLite does the same on a local file"),
-        ),
+        "BEGIN; SELECT * FROM stock; PRAGMA integrity_check",
     ],
 )
 def test_a_check_does_not_go_by_an_old_full_text_index(node, check):

@@ -15,7 +15,7 @@ NOTE = "SELECT fencepost_note('refund')"
         ("DELETE FROM jobs WHERE x = 3", True),
         ("SELECT * FROM stock", False),
         ("", False),
-        pytest.param("", True, marks=pytest.mark.xfail(strict=True, reason="no lock changes")),
+        ("", True),
     ],
 )
 def test_the_note_of_a_rollback_goes_with_no_commit(cluster, volume, shop, work, has_cursor):

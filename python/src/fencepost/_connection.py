@@ -108,7 +108,7 @@ class Connection(Guard):
 
     def close(self) -> None:
         try:
-            with suppress(sqlite3.Error):
+            with suppress(sqlite3.Error, MemoryError):
                 super().rollback()
             self._confirm()
         finally:
@@ -156,10 +156,14 @@ class Connection(Guard):
 
     def _end(self, how: Literal["commit", "rollback"]) -> None:
         """In Python 3.10 `rollback` leaves cursors that hold their snapshot and cannot be read."""
-        if getattr(self, "autocommit", None) is False:
-            getattr(super(), how)()
-        elif self.in_transaction:
-            self._run(how.upper())
+        try:
+            if getattr(self, "autocommit", None) is False:
+                getattr(super(), how)()
+            elif self.in_transaction:
+                self._run(how.upper())
+        except MemoryError:
+            self._confirm()
+            raise
 
     def _start_script(self) -> bool:
         """Commits, as `executescript` does. Returns whether the script has reads to check."""

@@ -142,8 +142,13 @@ impl Database {
     }
 
     pub fn set_note(&mut self, text: String) -> Result<()> {
-        self.note = Note::new(text, &self.connection, self.claim.is_some())?;
+        self.note = Note::new(text, &self.connection)?;
         Ok(())
+    }
+
+    /// Whether a transaction is open that could end without a word to the volume.
+    pub fn needs_mark(&self) -> bool {
+        self.claim.is_none() && self.connection.is_in_transaction()
     }
 
     /// Fixes the state that SQLite sees until it unlocks.

@@ -6,7 +6,7 @@ use libsqlite3_sys as sys;
 use super::{Database, Phase};
 use crate::{
     fault::{Fault, Result},
-    ffi::{Progress, report},
+    ffi::{Progress, javascript, report},
     state::State,
     statement::Kind,
 };
@@ -25,6 +25,11 @@ impl Database {
     /// Fails unless all that the connection has returned so far is durable.
     pub fn confirm_all(&mut self) -> Result<()> {
         self.take_untold()?;
+        self.confirm_tip()
+    }
+
+    /// Fails unless the state that the open transaction began from is durable.
+    pub fn confirm_tip(&mut self) -> Result<()> {
         match &self.phase {
             Phase::Failed(fault) if self.claim.is_some() => Err(fault.clone()),
             _ => self.await_tip().map_err(|fault| self.fail(fault)),
@@ -59,6 +64,8 @@ impl Database {
         } else if let Some(statement) = self.connection.returning_write() {
             self.keep_untold("the commit of a statement failed after it had returned rows", &fault);
             self.untold.statement = Some(statement);
+            // The fault stays untold, since the driver's next call to V8 may clear the exception.
+            javascript::throw_at_reset(&fault);
         }
         fault
     }

@@ -16,7 +16,7 @@ use crate::statement::{self, Kind};
 pub struct BusyHandler(unsafe extern "C" fn(*mut c_void) -> c_int, *mut c_void);
 
 /// The connection that owns a volume's file. SQLite hands its pointers over after opening the file.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Connection {
     pub(super) db: *const *mut sys::sqlite3,
     pub(super) file: *mut sys::sqlite3_file,
@@ -64,7 +64,7 @@ impl Connection {
 
     /// Whether an integrity check is running, in a SQLite that extends it to virtual tables.
     pub fn checks_virtual_tables(&self) -> bool {
-        api().version >= 3_044_000 && self.is_running(Kind::Check)
+        api().checks_virtual_tables() && self.is_running(Kind::Check)
     }
 
     /// SQLite keeps no text of a statement that is prepared meanwhile.
@@ -174,9 +174,12 @@ impl Connection {
     }
 
     /// Makes a statement that is failing and rolling back give `SQLITE_NOMEM` in place of its own
-    /// error, which may rest on lost commits. SQLite lets nothing else overrule that error.
+    /// error, which may rest on lost commits. SQLite lets nothing else overrule that error, or fail
+    /// a ROLLBACK.
     pub fn replace_statements_error(&self) {
-        if self.running().any(writes) {
+        // That error would clear the interrupt that stops an open cursor.
+        let is_lone_rollback = self.running().map(kind).eq([Kind::Rollback]);
+        if self.running().any(writes) || is_lone_rollback {
             _ = self.column("SELECT fencepost_fail()");
         }
     }
@@ -236,7 +239,7 @@ impl Connection {
     /// The first column of a statement's last row. The application's authorizer may refuse the
     /// statement, or make it give no row.
     ///
-    /// It runs in the middle of another statement, so it must not read any volume.
+    /// It runs in the middle of another statement, so it must not read a volume that is borrowed.
     pub(super) fn column(&self, sql: &str) -> Result<Option<String>, c_int> {
         let (statement, mut value) = (self.prepare(&CString::new(sql).unwrap_or_default())?, None);
         unsafe {

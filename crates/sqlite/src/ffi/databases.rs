@@ -121,13 +121,45 @@ impl Connection {
         }
     }
 
-    /// Reads the temporary database, which then stays locked until the transaction ends.
-    pub fn mark_transaction(&self) -> bool {
-        self.column("PRAGMA temp.user_version").is_ok() && self.has_mark()
+    /// Takes the temporary database's write lock, which no query can keep past the transaction.
+    /// Under `query_only` a read lock has to do.
+    ///
+    /// It may load the schema, so no volume may be borrowed.
+    pub fn mark_transaction(&self) -> Result<()> {
+        self.try_column("PRAGMA temp.user_version")?;
+        self.try_column("PRAGMA temp.incremental_vacuum(1)").map(drop)
     }
 
-    pub fn has_mark(&self) -> bool {
-        self.state(c"temp") > sys::SQLITE_TXN_NONE
+    pub fn mark(&self) -> c_int {
+        self.state(c"temp")
+    }
+
+    /// Has each FTS5 table of the databases that are locked drop what it has kept of an earlier
+    /// state. A query does that, and an integrity check does not. No volume may be borrowed.
+    pub fn refresh_full_text(&self) -> Result<()> {
+        for name in self.names().iter().filter(|name| self.state(name) > sys::SQLITE_TXN_NONE) {
+            let name = name.to_string_lossy().replace('"', "\"\"");
+            for row in 0.. {
+                let table = self.try_column(&format!(
+                    "SELECT printf('%w', name) FROM \"{name}\".sqlite_master WHERE type = 'table' \
+                     AND rootpage = 0 AND sql LIKE '%fts5%' LIMIT 1 OFFSET {row}"
+                ))?;
+                let Some(table) = table else { break };
+                self.try_column(&format!("SELECT 1 FROM \"{name}\".\"{table}\" WHERE rowid = 0"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` also if the statement is refused or meets damage. Other errors may have ended the
+    /// transaction, so the application must hear of them.
+    fn try_column(&self, sql: &str) -> Result<Option<String>> {
+        const HARMLESS: [c_int; 4] =
+            [sys::SQLITE_ERROR, sys::SQLITE_AUTH, sys::SQLITE_READONLY, sys::SQLITE_CORRUPT];
+        self.column(sql).or_else(|code| match HARMLESS.contains(&(code & 0xff)) {
+            true => Ok(None),
+            false => Err(Fault::new(code, "the database could not be read; roll back")),
+        })
     }
 
     fn state(&self, name: &CStr) -> c_int {

@@ -100,8 +100,13 @@ unsafe extern "C" fn call(
         let (arguments, schema) = values.split_at(function.arguments);
         let first =
             |values: &[_]| values.first().map_or(null(), |v| (api().sqlite3_value_text)(*v).cast());
-        let result = volume((api().sqlite3_context_db_handle)(context), first(schema))
-            .and_then(|database| (function.run)(database, text(first(arguments)).map(Into::into)));
+        let volume = || volume((api().sqlite3_context_db_handle)(context), first(schema));
+        let result = volume().and_then(|database| {
+            if function.name == c"fencepost_note" && database.needs_mark() {
+                database.connection.clone().mark_transaction()?;
+            }
+            (function.run)(volume()?, text(first(arguments)).map(Into::into))
+        });
         match result {
             Ok(Value::Lsn(lsn)) => (api().sqlite3_result_int64)(context, lsn.0 as i64),
             Ok(Value::Text(None)) => (api().sqlite3_result_null)(context),

@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 use fencepost_dbfile::file::{Reporting, call, file, methods};
 use libsqlite3_sys as sys;
 
-use super::{give, report, text};
+use super::{api, give, report, text};
 use crate::{database::Database, fault::Fault, journal::Journal, pragma};
 
 impl Reporting for Journal {
@@ -126,17 +126,15 @@ unsafe extern "C" fn control(
 unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char) -> c_int {
     unsafe {
         let name = text(*words.add(1)).unwrap_or_default().to_lowercase();
-        let outcome = match text(*words.add(2)) {
-            _ if name == "fencepost_confirm" => match confirm(file(handle)) {
-                Ok(()) => Ok(Some("ok")),
-                // Programs know this failure by SQLite's words for it.
-                Err(fault) if fault.is_lost() => {
-                    Err(Fault::new(fault.code, format!("database is locked: {}", fault.message)))
-                }
-                Err(fault) => Err(fault),
-            },
-            None => Ok(None),
-            Some(value) => {
+        let outcome = match (name.as_str(), text(*words.add(2))) {
+            ("fencepost_confirm", _) => confirm(file(handle)).map(|()| Some("ok")),
+            // The only step of `sqlite3_serialize` that can fail.
+            ("page_count", _) => file::<Database>(handle).confirm_tip().map(|()| None),
+            ("integrity_check" | "quick_check", _) if api().checks_virtual_tables() => {
+                file::<Database>(handle).connection.clone().refresh_full_text().map(|()| None)
+            }
+            (_, None) => Ok(None),
+            (_, Some(value)) => {
                 if name == "busy_timeout" {
                     file::<Database>(handle).connection.chose_timeout = true;
                 }
@@ -146,6 +144,10 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
         let (code, answer) = match outcome {
             Ok(None) => return sys::SQLITE_NOTFOUND,
             Ok(Some(answer)) => (sys::SQLITE_OK, give(answer)),
+            // Programs know this failure by SQLite's words for it.
+            Err(fault) if fault.is_lost() => {
+                (fault.code, give(&format!("database is locked: {}", fault.message)))
+            }
             Err(fault) => (fault.code, give(&fault.message)),
         };
         *words = answer;

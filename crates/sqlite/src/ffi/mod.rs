@@ -6,6 +6,7 @@
 mod connection;
 mod databases;
 mod functions;
+pub mod javascript;
 mod methods;
 mod routines;
 pub mod signals;

@@ -64,6 +64,7 @@ routines! {
     60 sqlite3_get_autocommit(*mut sqlite3) -> c_int;
     64 sqlite3_interrupt(*mut sqlite3);
     65 sqlite3_last_insert_rowid(*mut sqlite3) -> i64;
+    77 sqlite3_reset(*mut sqlite3_stmt) -> c_int;
     80 sqlite3_result_error(*mut sqlite3_context, *const c_char, c_int);
     83 sqlite3_result_int64(*mut sqlite3_context, i64);
     84 sqlite3_result_null(*mut sqlite3_context);
@@ -99,6 +100,13 @@ routines! {
     216 sqlite3_set_last_insert_rowid(*mut sqlite3, i64);
     245 sqlite3_uri_key(*const c_char, c_int) -> *const c_char;
     252 sqlite3_txn_state(*mut sqlite3, *const c_char) -> c_int;
+}
+
+impl Routines {
+    /// Whether an integrity check extends to virtual tables.
+    pub fn checks_virtual_tables(&self) -> bool {
+        self.version >= 3_044_000
+    }
 }
 
 static ROUTINES: OnceLock<Routines> = OnceLock::new();
