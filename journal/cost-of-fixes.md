@@ -16,12 +16,20 @@ No pair shows a cost for page commits. Every refusal was `overloaded`. Each `bug
 
 ## SQL over HTTP
 
-`fencepost bench --scenario stores --sql-over-http --rows --stores 200 --median-mib 8 --largest-mib 64 --hot-mib 64 --warmup 10 --seconds 20`,
-on one machine of 32 cores, three runs of each build in turn. That is about 940 sales a second. No sale failed, and no answer was wrong.
+`fencepost bench --scenario stores --sql-over-http --rows`, which is 200 shops and about 940 sales a second, three runs of each build in turn. No sale failed, and no answer was wrong.
 
 | build | p99 of a sale, ms | nodes' CPU for 1,000 sales, s |
 |---|---|---|
-| 0.3 (e419d5b) | 90.2, 90.3, 89.2 | 3.11, 3.14, 2.81 |
-| 8d3bf12 | 89.4, 90.7, 94.0 | 2.66, 3.14, 4.05 |
+| 0.3 (e419d5b) | 91.6, 90.3, 90.5 | 5.26, 3.65, 3.50 |
+| 209e3cd | 90.4, 90.2, 91.6 | 3.59, 3.57, 4.00 |
 
-The ranges overlap. The host withheld the most CPU in the last run of 8d3bf12. Sales through the extension were not measured.
+## The extension
+
+`fencepost bench --scenario stores --stores 1 --warmup 10 --seconds 15`, which is about 300 sales a second, in the same way. No sale failed, and no answer was wrong.
+
+| build | p99 of a sale, ms | tills' CPU for 1,000 sales, s | nodes' |
+|---|---|---|---|
+| 0.3 (e419d5b) | 89.5, 90.4, 88.6 | 1.80, 1.80, 1.72 | 2.44, 2.36, 2.40 |
+| 209e3cd | 91.1, 90.1, 89.1 | 2.01, 2.00, 1.85 | 2.55, 2.72, 2.37 |
+
+Tills take about a tenth more CPU. The other ranges overlap.

@@ -15,3 +15,10 @@ and would have killed it at a quarter past its `--memory`. That stood in for a c
 | The probe for evicted pages moved to other pages | Left. It only shows that the scan was larger than the cache, and any page will do for that. |
 | A relay may be killed three times | Left. Every kill is judged in full, and another follows only if the last hit no follower. |
 | `--retention` with `--extension` crashed the outside check | Mended, and CI runs it. |
+
+## Planted faults
+
+All 43 were run, on 209e3cd and 8ada3bf. One no longer compiled, and was mended. Seeds caught 41, the slowest at seed 3031. Two were not caught in 5,000 seeds, though both had been when the simulator was new:
+
+- `accept-a-provisional-base-of-another-tenure` fails a test of the sequencer. By reading, a base's checksum now hides it from the seeds.
+- `refuse-a-resend-at-once` failed none of the simulator's or the sequencer's tests. It now fails a new one, `a_resend_waits_for_a_turn_that_would_refuse_a_first_sending`.

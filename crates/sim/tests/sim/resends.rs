@@ -2,7 +2,7 @@
 
 use fencepost_core::limits::SCAN_BYTES_MAX;
 use fencepost_core::{Base, Changes, Error, PAGE_BYTES, PageSet, Proposal, Write};
-use fencepost_service::Service;
+use fencepost_service::{Outcome, Service};
 use fencepost_sim::world::ms;
 use fencepost_sim::{Clients, sale, script};
 use futures::future::join_all;
@@ -84,5 +84,29 @@ fn a_base_that_is_far_behind_is_judged_by_the_index() {
             let answers = join_all((0..4).map(|_| clients.commit(&node, proposal))).await;
             assert_eq!(answers, [(); 4].map(|()| Some(expected.clone())));
         }
+    });
+}
+
+/// Its first copy could still arrive, so to run the transaction again might apply it twice.
+#[test]
+fn a_resend_waits_for_a_turn_that_would_refuse_a_first_sending() {
+    script(three_nodes, async |clients| {
+        let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+        let (till, rival, volume) = (cluster.node(others[0]), cluster.node(others[1]), shop());
+        let attempt = till.wait(till.engine.begin(&volume, None, &[])).await.unwrap().unwrap();
+        let turn = rival.wait(rival.engine.begin(&volume, Some(ms(1000)), &[])).await;
+        let base = attempt.base();
+        let proposal = Proposal { base, ..sale(&volume, base.lsn) };
+        cluster.wires.cut(others[0], sequencer);
+        let lose_the_first_copy = async {
+            tokio::time::sleep(ms(10)).await;
+            cluster.wires.reset(others[0]);
+            cluster.wires.mend(others[0], sequencer);
+        };
+        let commit = till.wait(attempt.commit(proposal.clone(), Some(ms(500))));
+        let (outcome, ()) = futures::join!(commit, lose_the_first_copy);
+        let Some(Ok(Outcome::Done(lsn))) = outcome else { panic!("it was not saved") };
+        assert_eq!(clients.commit(&till, &proposal).await, Some(Ok(lsn)));
+        drop(turn);
     });
 }
