@@ -61,6 +61,7 @@ impl Pipeline<'_> {
         self.stream.settings.total_changes = self.session.connection.total_changes();
         self.stream.settings.defers_keys =
             self.session.connection.is_autocommit() && self.session.connection.tidy()?;
+        self.stream.settings.has_had_writer |= self.may_write.is_ok();
         self.stream.durable = self.session.durable;
         // libSQL's clients close streams unasked, while their users count on the setting to last.
         let loses_setting = self.stream.is_closed && !self.stream.settings.foreign_keys;

@@ -29,11 +29,21 @@ pub enum Terms {
     Replay(Arc<Commit>),
 }
 
+/// Whether a token only reads. One that writes may be refused for now, as by a node without the store.
+pub fn only_reads(may_write: &Result<()>) -> bool {
+    matches!(may_write, Err(Error::Forbidden(_)))
+}
+
 impl Request {
     /// With `false`, it is known that no run of it saves anything.
     pub fn may_commit(&self) -> bool {
+        self.may_write.is_ok() && self.might_be_a_commit()
+    }
+
+    /// The same for any sending of it. Another may have had more rights.
+    pub(crate) fn might_be_a_commit(&self) -> bool {
         let is_open = matches!(self.baton, Baton::Held { is_open: true, .. });
-        self.may_write.is_ok() && !(is_open && cannot_commit(&self.requests))
+        !(is_open && cannot_commit(&self.requests))
     }
 
     /// Whether all that it does is to give its transaction up.

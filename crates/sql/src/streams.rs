@@ -22,7 +22,7 @@ use crate::session::Session;
 use crate::source::Remote;
 use crate::sqlite::{memory::Charge, out_of_memory};
 use crate::words::only_roll_back;
-use crate::{Failure, Request};
+use crate::{Failure, Request, only_reads};
 pub use gone::Ticket;
 use gone::{Run, Runs};
 
@@ -97,14 +97,21 @@ pub struct Settings {
     pub(crate) foreign_keys: bool,
     /// Whether `defer_foreign_keys` is on for a transaction that has yet to begin.
     pub(crate) defers_keys: bool,
+    /// Whether a token that writes has used the stream.
+    pub(crate) has_had_writer: bool,
     pub(crate) last_insert_rowid: i64,
     /// It is not serialized with the rest. See [`Baton::total_changes`].
     pub(crate) total_changes: i64,
 }
 
 impl Settings {
-    const AT_FIRST: Self =
-        Self { foreign_keys: true, defers_keys: false, last_insert_rowid: 0, total_changes: 0 };
+    const AT_FIRST: Self = Self {
+        foreign_keys: true,
+        defers_keys: false,
+        has_had_writer: false,
+        last_insert_rowid: 0,
+        total_changes: 0,
+    };
 }
 
 impl From<(u8, i64)> for Settings {
@@ -112,6 +119,7 @@ impl From<(u8, i64)> for Settings {
         Self {
             foreign_keys: flags & 1 != 0,
             defers_keys: flags & 2 != 0,
+            has_had_writer: flags & 4 != 0,
             last_insert_rowid,
             total_changes: 0,
         }
@@ -119,8 +127,12 @@ impl From<(u8, i64)> for Settings {
 }
 
 impl From<Settings> for (u8, i64) {
-    fn from(Settings { foreign_keys, defers_keys, last_insert_rowid, .. }: Settings) -> Self {
-        (u8::from(foreign_keys) | u8::from(defers_keys) << 1, last_insert_rowid)
+    fn from(settings: Settings) -> Self {
+        let Settings { foreign_keys, defers_keys, has_had_writer, last_insert_rowid, .. } =
+            settings;
+        let flags =
+            u8::from(foreign_keys) | u8::from(defers_keys) << 1 | u8::from(has_had_writer) << 2;
+        (flags, last_insert_rowid)
     }
 }
 
@@ -223,9 +235,14 @@ impl Streams {
                 stream
             }
             None if only_roll_back(&request.requests) => Stream::new(settings),
-            None if !request.may_commit() || self.unused.lock().contains(&number) => {
+            None if !request.might_be_a_commit() || self.unused.lock().contains(&number) => {
                 return Err(Failure::expired());
             }
+            // Such a token may neither take a turn nor recall a commit.
+            None if only_reads(&request.may_write) && settings.has_had_writer => {
+                return Err(Failure::unknown(number.commit_id()));
+            }
+            None if only_reads(&request.may_write) => return Err(Failure::expired()),
             None => {
                 let is_open = matches!(request.baton, Baton::Held { is_open: true, .. });
                 return Err(self.runs.verdict(number, is_open, remote, deadline).await);

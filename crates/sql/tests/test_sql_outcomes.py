@@ -2,7 +2,7 @@
 
 import json
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
@@ -162,3 +162,19 @@ def test_a_request_that_is_refused_unread_ends_its_transaction(cluster, till, no
     with pytest.raises(SqlError, match="STREAM_EXPIRED"):
         till.run("COMMIT")
     assert till.one(TEA) == 10
+
+
+def test_a_saved_commit_is_not_called_expired_by_a_node_without_the_bucket(start_cluster, stream):
+    cluster = start_cluster(nodes=1)
+    till = stream(on=cluster).script(SHOP)
+    till.run("BEGIN", SELL)
+    twin = fork(till)
+    till.run("COMMIT")
+    cluster.set_store_faults({"kind": "hang"})
+    # After 8 s of that, a node without tokens takes no changes.
+    time.sleep(8.5)
+    with ThreadPoolExecutor(1) as pool:
+        again = pool.submit(twin.run, "COMMIT")
+        wait([again], timeout=0.5)
+        cluster.set_store_faults()
+    assert again.exception().code == "OUTCOME_UNKNOWN"

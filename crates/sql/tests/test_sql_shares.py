@@ -152,3 +152,13 @@ def test_a_volume_can_be_read_once_its_runaway_readers_are_answered(start_cluste
         wait([pool.submit(Stream(url, "shop").run, query) for _ in range(8)])
     body = json.dumps({"requests": [{"type": "execute", "stmt": {"sql": TEA}}]})
     HTTP.open(f"{url}/v1/volumes/shop/v3/pipeline", body.encode(), timeout=2).close()
+
+
+@pytest.mark.parametrize(("writes", "code"), [(True, "OUTCOME_UNKNOWN"), (False, "STREAM_EXPIRED")])
+def test_a_commit_that_a_reader_sends_again_expires_only_on_a_readers_stream(connect, writes, code):
+    first, again = connect("shop", writes), connect("shop", False)
+    first.run("BEGIN", "PRAGMA user_version" + " = 1" * writes)
+    again.baton = first.baton
+    first.run("COMMIT")
+    with pytest.raises(SqlError, match=code):
+        again.run("COMMIT")

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fencepost_core::{Commit, CommitId, Error, Lsn};
 use fencepost_service::{Homes, Permit};
 use fencepost_sql::limits::{ANSWER_TIME_MAX, connection_bytes_max};
-use fencepost_sql::{Baton, Failure, Terms};
+use fencepost_sql::{Baton, Failure, Terms, only_reads};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -127,7 +127,7 @@ impl Sql {
     /// A holder that this node cannot reach may still have the transaction, and others may reach it.
     async fn forbid_commit(&self, call: &Call, baton: Baton) {
         if let Baton::Held { number, is_open: true, .. } = baton
-            && call.may_write.is_ok()
+            && !only_reads(&call.may_write)
         {
             // The call is refused either way.
             drop(timeout(END_TIME_MAX, self.runner.forbid(&call.volume, number)).await);
