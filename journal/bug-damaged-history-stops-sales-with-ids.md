@@ -4,8 +4,8 @@
 
 **How it showed.** A cold node could not read a shop's recent ids, and failed each sale that had one. As those sales made no commits, the block never left the window.
 
-**Fix.** The node halves a read that fails, and passes over only the damaged commits. They count as retention's do: an id without an age is in doubt until they are 10 minutes old, and one with an age if it may be as old.
+**Fix.** The node halves a read that fails, and passes over only the damaged commits. They count as retention's do: an id that is not found is in doubt until they are 10 minutes old.
 
-**Tests.** `test_a_damaged_commit_stops_only_the_sales_that_may_be_its_own`, and `only_the_damaged_commits_are_passed_over` in `ids/window.rs`.
+**Tests.** `test_a_damaged_commit_hides_no_other_id`, and `only_the_damaged_commits_are_passed_over` in `ids/window.rs`.
 
-**Cost.** After those minutes, a resend of a damaged commit applies again if it has neither a receipt nor an age. A node that meets the damage makes some hundreds of reads more.
+**Cost.** After those minutes, a resend of a damaged commit applies again if it has no receipt. A node that meets the damage makes some hundreds of reads more.

@@ -8,15 +8,16 @@
 Time only bounds what a cold node reads. No gap between two commits counts for more than 36 s, so a jump lapses nothing, and a quiet volume keeps the ids of 2,400 commits. The manual's recipe now also
 stores the id under a unique key, which is safe at any age.
 
-`fencepost_id` takes the seconds since the first sending as a second argument. The index knows the time before which it has forgotten ids, and an older sending that
-it does not find gets `OUTCOME_UNKNOWN`. The manual shows this beside the receipt, which stays first: a receipt gives a definite answer at any age, and an age only a doubt.
+**Tried and taken out.** A second argument gave the seconds since the first sending, and a sending that was older than the node's ids was refused. An independent test, by a model, made it sell twice in two ways:
+with one clock 20 s off, and with a first sending that waited in a paused node. An LSN in its place would be exact, but libSQL's JavaScript client would need a new function to learn one,
+and it gives only a doubt where a receipt gives an answer. So the receipt is the one recipe.
 
-If retention has deleted commits of the last 10 minutes and 100,000 that the index had not taken, an id without an age gets `OUTCOME_UNKNOWN`.
+If retention has deleted commits of the last 10 minutes and 100,000 that the index had not taken, an id that is not found gets `OUTCOME_UNKNOWN`.
 [Damaged commits](bug-damaged-history-stops-sales-with-ids.md) count the same.
 
-**Open.** With neither a receipt nor an age, an id that is past its window applies again. No bounded store can end that. A node must accept each new id and refuse each old one, and the two look alike.
+**Open.** Without a receipt, an id that is past its window applies again. No bounded store can end that. A node must accept each new id and refuse each old one, and the two look alike.
 So two different sets of saved ids must leave different states, and the state grows with every sale. A filter only lowers the bytes for each: about 5 if one new sale in 10¹² may be refused.
-A filter of fixed size fills up, and then refuses new sales. Only the till can bound the search, and the age does that.
+A filter of fixed size fills up, and then refuses new sales. Only the till knows when it will not send again.
 
 | to look further back | why not |
 |---|---|
@@ -30,5 +31,5 @@ After 11 minutes and 38,400 other sales, the build with the short window sold tw
 **Tests.** `test_sql_old_ids.py`, and those in `ids.rs` and `ids/window.rs`. `an_id_is_found_however_late_it_is_sent_again` is expected to fail.
 
 **Cost.** A node's first look-up in a volume reads a day's commits, up to 100,000, where it read 10 minutes' worth. A node whose volumes' ids pass its budget, at most 20 million, reads them again and again.
-Under a retention of less than 10 minutes, a cold node refuses ids without an age for up to 10 minutes.
-An age is compared with the node's clock, so one that is ahead of the commits' by more than the ids reach back can pass a late sending.
+Under a retention of less than 10 minutes, a cold node refuses ids for up to 10 minutes.
+Those minutes are by the node's clock, so one that is ahead shortens them.

@@ -44,9 +44,9 @@ impl Failure {
     /// An earlier sending of the transaction with this id may be among commits that are out of reach.
     pub(crate) fn forgotten(id: CommitId) -> Self {
         let message = format!(
-            "the ids from the time of this transaction's first sending are forgotten, so it may have \
-             been saved then; this sending was not. Look for its rows, or for the transaction {id} \
-             in `fencepost log`. If it is new, send it with fencepost_id(ID, 0)"
+            "the ids of some recent commits are forgotten, as those are deleted or damaged, so this \
+             transaction may have been saved; this sending was not. Look for its rows, or for the \
+             transaction {id} in `fencepost log`. If it is new or stores a receipt, send it without an id"
         );
         Self { message, ..Self::unknown(id) }
     }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
-use crate::limits::{ANSWER_TIME_MAX, ID_COMMITS_KEPT, ID_DOUBT_TIME, node_bytes_max};
+use crate::limits::{ID_COMMITS_KEPT, ID_DOUBT_TIME, node_bytes_max};
 use crate::source::Remote;
 use crate::sqlite::memory::Charge;
 use table::{Key, Table};
@@ -41,14 +41,13 @@ pub struct Ids {
 /// What a transaction has passed to `fencepost_id`.
 pub struct Sending {
     pub id: CommitId,
-    /// How long ago it was first sent, if it says.
-    pub age: Option<Duration>,
+    /// Whether it has been looked for already, so that only new commits matter.
+    pub is_checked: bool,
 }
 
 impl Sending {
-    /// For a transaction that has been looked for already, so that only new commits matter.
     pub fn checked(id: CommitId) -> Self {
-        Self { id, age: Some(Duration::ZERO) }
+        Self { id, is_checked: true }
     }
 }
 
@@ -65,8 +64,6 @@ pub enum Found {
 struct Index {
     /// The last durable state that it covers.
     through: Head,
-    /// It has the ids of all commits that were made after this.
-    forgotten: Option<Timestamp>,
     /// No later commit was deleted or damaged before the index could take it.
     lost: Option<Head>,
     /// The head at a standby's last look.
@@ -134,7 +131,7 @@ impl Ids {
         &self,
         remote: &Remote,
         turn: &dyn Transaction,
-        Sending { id, age }: &Sending,
+        Sending { id, is_checked }: &Sending,
     ) -> Result<Option<Found>> {
         let mut index = self.index(&remote.volume).lock_owned().await;
         let since = turn.commits_since(Have { state: index.through, behind_max: u64::MAX }).await?;
@@ -148,7 +145,7 @@ impl Ids {
         let found = saved.map(Found::Durable).or_else(|| coming().map(Found::Provisional));
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let now = Timestamp(now.as_micros() as u64);
-        Ok(found.or_else(|| (!index.reaches(*age, now)).then_some(Found::Unknown)))
+        Ok(found.or_else(|| (!is_checked && index.is_in_doubt(now)).then_some(Found::Unknown)))
     }
 
     /// Looks among the commits up to a durable state, and perhaps later ones.
@@ -191,29 +188,21 @@ impl Index {
     async fn catch_up(&mut self, remote: &Remote, state: Head) -> Result<()> {
         // A bucket that is put back from a copy has another history.
         if self.through.lsn != Lsn::EMPTY && !remote.has_saved(self.through).await? {
-            (self.through, self.table, self.forgotten, self.lost) = Default::default();
+            (self.through, self.table, self.lost) = Default::default();
         }
         let Window { seen, lost } = window::read(remote, self.through.lsn, state).await?;
-        self.forgotten = self.forgotten.max(lost.map(|last| last.time));
         self.lost = lost.or(self.lost);
         self.extend(seen);
         Ok(())
     }
 
-    /// Whether it would have the id of a transaction that was first sent `age` before `now`. One that
-    /// gives no age may be as old as [`ID_DOUBT_TIME`].
-    fn reaches(&self, age: Option<Duration>, now: Timestamp) -> bool {
-        let now = now.max(self.through.time);
-        let since = |time: Timestamp| Duration::from_micros(now.0.saturating_sub(time.0));
-        match age {
-            Some(Duration::ZERO) => true,
-            // The request has been on its way since its client worked the age out.
-            Some(age) => self.forgotten.is_none_or(|time| since(time) > age + ANSWER_TIME_MAX),
-            None => self.lost.is_none_or(|last| {
-                since(last.time) >= ID_DOUBT_TIME
-                    || self.through.lsn.since(last.lsn) >= ID_COMMITS_KEPT
-            }),
-        }
+    /// Whether it lacks commits that are so recent that their transactions may well be sent again.
+    fn is_in_doubt(&self, now: Timestamp) -> bool {
+        self.lost.is_some_and(|last| {
+            let age =
+                Duration::from_micros(now.max(self.through.time).0.saturating_sub(last.time.0));
+            age < ID_DOUBT_TIME && self.through.lsn.since(last.lsn) < ID_COMMITS_KEPT
+        })
     }
 
     /// Adds the ids of later commits, and drops those that are then too old.
@@ -221,13 +210,10 @@ impl Index {
         // A turn's durable state may be behind what another look has brought.
         let known = self.through.lsn;
         for Seen { head, key } in commits.into_iter().filter(|seen| seen.head.lsn > known) {
-            if head.lsn > self.through.lsn.next() {
-                self.forgotten = self.forgotten.max(Some(head.time));
-            }
             self.through = head;
-            key.into_iter().for_each(|key| self.table.insert(key, head));
+            key.into_iter().for_each(|key| self.table.insert(key, head.lsn));
         }
-        self.forgotten = self.forgotten.max(self.table.trim(self.through.lsn));
+        self.table.trim(self.through.lsn);
         let bytes = self.table.bytes();
         self.all_bytes.fetch_add(bytes, Relaxed);
         self.all_bytes.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
@@ -302,33 +288,16 @@ mod tests {
     }
 
     #[test]
-    fn a_resend_that_gives_its_age_is_never_taken_for_new() {
-        let reaches =
-            |index: &Index, age| index.reaches(Some(Duration::from_secs(age)), index.through.time);
-        let index = &mut Index::default();
-        save(index, "a", 1..=1, 100);
-        pass(index, 100_000, 100);
-        assert!(reaches(index, 1 << 40));
-        assert_eq!(pass(index, 100_001, 100), None);
-        assert!(!reaches(index, 10_000) && reaches(index, 9990));
-
-        // As on a node that has read only the last commits.
-        let index = &mut Index::default();
-        save(index, "b", 5000..=6000, 100);
-        assert!(!reaches(index, 101) && reaches(index, 90));
-    }
-
-    #[test]
     fn what_retention_has_deleted_is_in_doubt_for_ten_minutes() {
         let index = &mut Index::default();
         save(index, "a", 1..=1, 0);
         index.lost = Some(index.through);
-        assert!(!index.reaches(None, Timestamp(599_999_999)));
-        assert!(index.reaches(None, Timestamp(600_000_000)));
+        assert!(index.is_in_doubt(Timestamp(599_999_999)));
+        assert!(!index.is_in_doubt(Timestamp(600_000_000)));
         save(index, "b", 2..=100_000, 0);
-        assert!(!index.reaches(None, Timestamp(0)));
+        assert!(index.is_in_doubt(Timestamp(0)));
         save(index, "b", 100_001..=100_001, 0);
-        assert!(index.reaches(None, Timestamp(0)));
+        assert!(!index.is_in_doubt(Timestamp(0)));
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub const TRANSCRIPT_WORK_MAX: u64 = 4_000_000;
 pub const ID_TIME_KEPT: Duration = Duration::from_secs(24 * 3600);
 /// No gap between two commits counts for more of that time, so a clock that jumps lapses no id.
 pub const ID_GAP_MAX: Duration = Duration::from_secs(36);
-/// While a commit that cannot be read is younger than this, an id without an age may be its own.
+/// While a commit that cannot be read is younger than this, any id may be its own.
 pub const ID_DOUBT_TIME: Duration = Duration::from_secs(600);
 /// It bounds what a node must read before it can tell whether an id is new.
 pub const ID_COMMITS_KEPT: u64 = 100_000;

@@ -11,8 +11,8 @@ from test_sql_cold import segment_reads
 import fencepost
 
 
-def sale(arguments):
-    return "BEGIN IMMEDIATE", f"SELECT fencepost_id({arguments})", SELL, "COMMIT"
+def sale(id):
+    return "BEGIN IMMEDIATE", f"SELECT fencepost_id({id})", SELL, "COMMIT"
 
 
 def restart(node):
@@ -34,17 +34,8 @@ def test_a_sale_whose_commit_has_expired_does_not_apply_again(start_cluster):
             time.sleep(0.3)
             client.snapshot("shop", 2)
     restart(node)
-    for arguments in "'a'", "'a', 3600":
-        with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):
-            till.run(*sale(arguments))
-    till.run(*sale("'b', 0"))
-    with pytest.raises(SqlError, match="ALREADY_SAVED"):
-        till.run(*sale("'b', 3600"))
-    assert till.one(TEA) == 8
-
-
-def test_an_old_sale_that_was_never_saved_applies_if_no_id_is_forgotten(till):
-    till.run(*sale("'a', 86400.5"))
+    with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):
+        till.run(*sale("'a'"))
     assert till.one(TEA) == 9
 
 
@@ -75,7 +66,7 @@ def damage(cluster, needle):
     return found
 
 
-def test_a_damaged_commit_stops_only_the_sales_that_may_be_its_own(start_cluster):
+def test_a_damaged_commit_hides_no_other_id(start_cluster):
     cluster = start_cluster(nodes=1, latency="0")
     [node], draws = cluster.nodes, random.Random(1)
     till = Stream(node.url, "shop").script(f"{SHOP}; CREATE TABLE t(id INTEGER PRIMARY KEY, x)")
@@ -87,7 +78,7 @@ def test_a_damaged_commit_stops_only_the_sales_that_may_be_its_own(start_cluster
     assert damage(cluster, blobs[200][1000:1016])
     shutil.rmtree(cluster.folder / "node-0")
     node.start()
-    till.run(*sale("'b', 0"))
+    till.run(SELL)
     with pytest.raises(SqlError, match="ALREADY_SAVED"):
         till.run(*sale("'a'"))
     with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):

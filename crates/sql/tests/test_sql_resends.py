@@ -73,12 +73,8 @@ def test_only_a_commit_uses_an_id_up_but_any_commit_does(till):
         ([*sale("a")[:2], *sale("b")[1:]], "one id"),
         (["BEGIN", "SELECT fencepost_id('a'), fencepost_id('b')", SELL, "COMMIT"], "one id"),
         *(
-            (["BEGIN", f"SELECT fencepost_id(1, {age})", SELL, "COMMIT"], "seconds since")
-            for age in ["-1", "NULL", "'soon'"]
-        ),
-        *(
             (["BEGIN", f"SELECT fencepost_id({id})", SELL, "COMMIT"], "1 to 64 characters")
-            for id in ["", "''", "NULL", "1.5", "x'41'", "hex(zeroblob(33))", "1, 2, 3"]
+            for id in ["", "''", "NULL", "1.5", "x'41'", "hex(zeroblob(33))", "1, 2"]
         ),
     ],
 )

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 
-use fencepost_core::{Head, Lsn, Timestamp};
+use fencepost_core::Lsn;
 
 use crate::limits::ID_COMMITS_KEPT;
 
@@ -26,7 +26,7 @@ impl Key {
 struct Run {
     first: Lsn,
     /// Its last commit with an id.
-    last: Head,
+    last: Lsn,
     /// Sorted. Each has the distance of its commit from `first`.
     keys: Vec<(Key, u16)>,
 }
@@ -36,16 +36,16 @@ struct Run {
 pub struct Table(VecDeque<Run>);
 
 impl Table {
-    /// `head` must be later than all before it.
-    pub fn insert(&mut self, key: Key, head: Head) {
-        if self.0.back().is_none_or(|run| head.lsn.since(run.first) >= RUN_COMMITS) {
+    /// `lsn` must be later than all before it.
+    pub fn insert(&mut self, key: Key, lsn: Lsn) {
+        if self.0.back().is_none_or(|run| lsn.since(run.first) >= RUN_COMMITS) {
             self.0.back_mut().into_iter().for_each(|full| full.keys.shrink_to_fit());
-            self.0.push_back(Run { first: head.lsn, last: head, keys: Vec::new() });
+            self.0.push_back(Run { first: lsn, last: lsn, keys: Vec::new() });
         }
         let run = self.0.back_mut().expect("there is one by now");
         let at = run.keys.partition_point(|(other, _)| *other < key);
-        run.keys.insert(at, (key, head.lsn.since(run.first) as u16));
-        run.last = head;
+        run.keys.insert(at, (key, lsn.since(run.first) as u16));
+        run.last = lsn;
     }
 
     /// The last commit with the key. A node that had forgotten an id may have saved it again.
@@ -56,10 +56,9 @@ impl Table {
         })
     }
 
-    /// Drops the ids that are too far behind `head`, and gives the time of the last.
-    pub fn trim(&mut self, head: Lsn) -> Option<Timestamp> {
-        let is_old = |run: &mut Run| head.since(run.last.lsn) >= ID_COMMITS_KEPT;
-        std::iter::from_fn(|| self.0.pop_front_if(is_old)).map(|run| run.last.time).max()
+    /// Drops the ids that are too far behind `head`.
+    pub fn trim(&mut self, head: Lsn) {
+        while self.0.pop_front_if(|run| head.since(run.last) >= ID_COMMITS_KEPT).is_some() {}
     }
 
     pub fn bytes(&self) -> usize {

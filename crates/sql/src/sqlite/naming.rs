@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_int, c_void};
-use std::{rc::Rc, time::Duration};
+use std::rc::Rc;
 
 use fencepost_core::{CommitId, limits::ID_CHARS_MAX};
 use libsqlite3_sys as sys;
@@ -81,14 +81,12 @@ unsafe extern "C" fn call(
 ) {
     unsafe {
         let naming = &*sys::sqlite3_user_data(context).cast::<Naming>();
-        let id = matches!(count, 1 | 2).then(|| id_of(*arguments)).flatten().ok_or_else(|| {
+        let id = (count == 1).then(|| id_of(*arguments)).flatten().ok_or_else(|| {
             Failure::misnamed(&format!(
-                "takes an integer or text of 1 to {ID_CHARS_MAX} characters, and perhaps its age"
+                "takes an integer or text of 1 to {ID_CHARS_MAX} characters"
             ))
         });
-        let id = id.and_then(|id| {
-            Ok(Sending { id, age: (count == 2).then(|| age_of(*arguments.add(1))).transpose()? })
-        });
+        let id = id.map(|id| Sending { id, is_checked: false });
         if id.is_ok() {
             sys::sqlite3_result_value(context, *arguments);
         }
@@ -99,15 +97,6 @@ unsafe extern "C" fn call(
         };
         naming.asked.replace(Some(asked));
     }
-}
-
-unsafe fn age_of(value: *mut sys::sqlite3_value) -> Result<Duration, Failure> {
-    let (kind, seconds) =
-        unsafe { (sys::sqlite3_value_type(value), sys::sqlite3_value_double(value)) };
-    let is_age = matches!(kind, sys::SQLITE_INTEGER | sys::SQLITE_FLOAT) && seconds >= 0.0;
-    is_age.then(|| Duration::from_secs_f64(seconds.min(u32::MAX.into()))).ok_or_else(|| {
-        Failure::misnamed("takes the seconds since the first sending as a number from 0 up")
-    })
 }
 
 unsafe fn id_of(value: *mut sys::sqlite3_value) -> Option<CommitId> {
