@@ -40,7 +40,7 @@ impl Gate {
 
     pub(crate) async fn admit(&self, keys: &Keys, request: &Parts) -> Result<Pass> {
         let grant = self.grant(keys, request)?;
-        if grant.is_tokenless() && !request.method.is_safe() {
+        if grant.is_tokenless() {
             self.policy.renew().await;
         }
         self.policy.check(&grant)?;

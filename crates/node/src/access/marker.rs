@@ -14,7 +14,7 @@ use super::revoked::Revoked;
 const KEY: &str = "guarded";
 const TEXT: &str = "This store has issued a token, so every node of it demands one.\n";
 
-/// A node takes changes without a token for this long after it began a read that found no marker.
+/// A node serves requests without a token for this long after it began a read that found no marker.
 pub(super) const OPEN_LEASE: Duration = Duration::from_secs(8);
 
 /// The store's tokens, as a node finds them at its start.
@@ -43,7 +43,7 @@ pub(super) async fn mark(store: &Store) -> Result<()> {
     try_join(store.create(KEY, TEXT.into()), Revoked::begin(store)).await.map(drop)
 }
 
-/// Has every node of the store demand a token, and waits until none can still take a change without
+/// Has every node of the store demand a token, and waits until none can still serve a request without
 /// one. Only the first call writes.
 pub async fn guard(store: &Store) -> Result<()> {
     let age = match store.modified(KEY).await? {

@@ -15,7 +15,7 @@ pub struct Pass {
 
 impl Pass {
     fn held(&self) -> Result<&Grant> {
-        self.policy.check(&self.grant).map(|()| &*self.grant)
+        self.policy.check_use(&self.grant).map(|()| &*self.grant)
     }
 
     /// For leaving entries out of an answer, which a token's end must not shorten.
@@ -23,22 +23,27 @@ impl Pass {
         self.grant.may_read(volume).is_ok()
     }
 
+    /// Whether a request about the volume is worth reading. [`Pass::may_read`] must follow.
+    pub(crate) fn may_ask(&self, volume: &VolumeName) -> Result<()> {
+        self.grant.may_read(volume)
+    }
+
     pub(crate) fn may_read(&self, volume: &VolumeName) -> Result<()> {
         self.held()?.may_read(volume)
     }
 
     pub(crate) fn may_write(&self, volume: &VolumeName) -> Result<()> {
-        self.policy.check_change(&self.grant)?;
-        self.grant.may_write(volume)
+        self.held()?.may_write(volume)
     }
 
+    /// Status and metrics are wanted most when the store is away.
     pub(crate) fn may_observe(&self) -> Result<()> {
-        self.held()?.may_observe()
+        self.policy.check(&self.grant)?;
+        self.grant.may_observe()
     }
 
     pub(crate) fn may_steer(&self, consumer: &str) -> Result<()> {
-        self.policy.check_change(&self.grant)?;
-        self.grant.may_steer(consumer)
+        self.held()?.may_steer(consumer)
     }
 
     pub(crate) fn narrow<'a>(&'a self, asked: &'a str) -> Result<&'a str> {

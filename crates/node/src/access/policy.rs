@@ -68,7 +68,7 @@ impl Policy {
         self.note(finds_token).await;
     }
 
-    /// Looks at once if the lease is out, so that changes go on as soon as the store is back.
+    /// Looks at once if the lease is out, so that requests go on as soon as the store is back.
     pub async fn renew(&self) {
         if self.has_lapsed() {
             let renew = async {
@@ -82,7 +82,11 @@ impl Policy {
     }
 
     fn has_lapsed(&self) -> bool {
-        self.store.host().uptime() > *self.open_at.lock() + OPEN_LEASE
+        self.lease_left().is_none()
+    }
+
+    fn lease_left(&self) -> Option<Duration> {
+        (*self.open_at.lock() + OPEN_LEASE).checked_sub(self.store.host().uptime())
     }
 
     async fn note(&self, finds_token: impl Future<Output = Result<bool>>) {
@@ -116,25 +120,32 @@ impl Policy {
         }
     }
 
-    /// The same for a change, which a node without tokens takes only while it can tell that none
-    /// has been issued.
-    pub fn check_change(&self, grant: &Grant) -> Result<()> {
+    /// The same for the use of a volume or a consumer, which a node without tokens allows only while
+    /// it can tell that none has been issued.
+    pub fn check_use(&self, grant: &Grant) -> Result<()> {
         self.check(grant)?;
         if grant.is_tokenless() && self.has_lapsed() {
-            let why = "this node cannot read its object store; try again, or use another node";
-            return Err(Error::Unavailable(why.into()));
+            return Err(lapsed());
         }
         Ok(())
     }
 
-    /// Resolves, with the reason, once [`Policy::check`] fails.
-    pub fn withdrawn(&self, grant: Arc<Grant>) -> impl Future<Output = Error> + use<> {
+    /// Resolves, with the reason, once [`Policy::check_use`] fails.
+    pub fn withdrawn(self: &Arc<Self>, grant: Arc<Grant>) -> impl Future<Output = Error> + use<> {
         // A child, so that streams do not all contend for one lock.
         let (issued, mut revoked) = (self.issued.child_token(), self.revoked.subscribe());
+        let this = self.clone();
         async move {
             if grant.is_tokenless() {
-                issued.cancelled().await;
-                return no_token();
+                let lapse = async {
+                    while let Some(time) = this.lease_left() {
+                        sleep(time).await;
+                    }
+                };
+                return issued
+                    .run_until_cancelled(lapse)
+                    .await
+                    .map_or_else(no_token, |()| lapsed());
             }
             let listed = async {
                 let list = revoked.wait_for(|list| list.check(&grant).is_err()).await.ok()?;
@@ -146,6 +157,11 @@ impl Policy {
             }
         }
     }
+}
+
+fn lapsed() -> Error {
+    let why = "this node cannot read its object store; try again, or use another node";
+    Error::Unavailable(why.into())
 }
 
 pub(super) fn no_token() -> Error {

@@ -120,17 +120,25 @@ def test_a_switch_that_is_off_issues_no_token_for_everything(start_cluster, bina
     assert (done.returncode, done.stdout) == (1, b"")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="only changes need the node to have reached the bucket",
-)
 def test_a_node_without_the_bucket_serves_no_read_without_a_token(start_cluster):
     cluster = start_cluster(nodes=1)
-    assert post(cluster.nodes[0], COMMITS, COMMIT) == 200
-    keys = ("guarded", "revoked")
-    cluster.set_store_faults(*({"kind": "outage", "client": "test", "path": key} for key in keys))
-    cluster.env["AWS_ACCESS_KEY_ID"] = "operator"
-    cluster.run("token", "--all")
-    with fencepost.Client(cluster.urls, timeout=1) as client, pytest.raises(fencepost.Error):
-        client.head("shop")
+    [node] = cluster.nodes
+    assert post(node, COMMITS, COMMIT) == 200
+
+    def get(path):
+        link = HTTPConnection("127.0.0.1", node.port, timeout=30)
+        link.request("GET", path)
+        return link.getresponse()
+
+    feed = get("/v1/volumes/shop/feed")
+    with fencepost.Client(cluster.urls, timeout=1) as client:
+        assert client.head("shop").lsn == 1
+        keys = ("guarded", "revoked")
+        cluster.set_store_faults(*({"kind": "outage", "client": "test", "path": k} for k in keys))
+        cluster.env["AWS_ACCESS_KEY_ID"] = "operator"
+        cluster.run("token", "--all")
+        with pytest.raises(fencepost.Unavailable):
+            client.head("shop")
+    assert b"cannot read its object store" in feed.read()
+    assert post(node, SQL, {"requests": [{"type": "sequence", "sql": "SELECT 1"}]}) == 503
+    assert [get(path).status for path in ("/v1/volumes", "/metrics")] == [503, 200]

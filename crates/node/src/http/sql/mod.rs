@@ -132,7 +132,7 @@ impl Sql {
         body: Body,
     ) -> Result<Response, Failure> {
         let (began, volume) = (Instant::now(), params.volume()?);
-        caller.grant().may_read(&volume)?;
+        caller.grant().may_ask(&volume)?;
         let (may_write, id) =
             (caller.grant().may_write(&volume), CommitId::from_random(rand::random()));
         let mut call = Call { endpoint, volume: volume.clone(), may_write, id, body: Bytes::new() };
