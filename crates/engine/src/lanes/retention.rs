@@ -68,10 +68,14 @@ impl Retention {
     async fn horizon(&self, history: &ShardHistory) -> Result<Arc<Horizon>> {
         let would_trim = |horizon: &Horizon| self.env.history.would_trim(history, horizon);
         let (began, (horizon, store_time)) = self.look(self.env.config.tuning.retention_gap).await;
-        let soon = store_time.0.saturating_add((began.elapsed() + CLOCK_WAIT).as_micros() as u64);
-        let expected = self.confirmed(history, (horizon, Timestamp(soon))).await?;
-        if !would_trim(&expected) {
-            return Ok(expected);
+        let later =
+            |time: Timestamp, by: Duration| Timestamp(time.0.saturating_add(by.as_micros() as u64));
+        // Time has passed since, in which a merge may have joined what was due with later commits.
+        let before = horizon.before.map(|before| later(before, began.elapsed()));
+        let expected = Arc::new(Horizon { before, keep: horizon.keep, ..Horizon::default() });
+        let soon = later(store_time, began.elapsed() + CLOCK_WAIT);
+        if !would_trim(&*self.confirmed(history, (expected, soon)).await?) {
+            return Ok(Arc::default());
         }
         // Where thousands of consumers move, a look is dear. This merge then keeps everything.
         if !self.consumers.is_rested() {

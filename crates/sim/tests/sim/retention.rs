@@ -139,3 +139,19 @@ fn retention_goes_on_at_a_bounded_cost_while_thousands_of_consumers_move() {
         assert!(matches!(first, Err(Error::Expired { .. })), "{first:?}");
     });
 }
+
+/// Eight flushes take about as long as the gap between two looks, and their merge has later commits.
+#[test]
+fn history_that_expires_between_two_looks_does_not_wait_for_the_next() {
+    trial(1, Setup::nodes(1), async |clients| {
+        let cluster = &clients.cluster;
+        set_retention(&cluster.operator(), Some(ms(1000))).await.unwrap();
+        cluster.start_all().await;
+        let began = Instant::now();
+        while cluster.store.keys("expiry/").is_empty() {
+            sell(&clients, 0).await;
+            sleep(ms(300)).await;
+        }
+        assert!(began.elapsed() < ms(30_000), "{:?}", began.elapsed());
+    });
+}
