@@ -8,4 +8,4 @@
 - **Attempts:** The first version used the ordinary listing, which is sent again only after half a minute. Seeded runs with lost requests then stalled, hence `Store::list_soon`.
 - **A gap in the first fix:** An independent test of the fix, by a model, removed a receiver's folder while the giver still had the gifts' segments, and nodes adopted them again. A node had listed only the shards that its lane held. It now lists those that it was given too (`gifts_are_not_adopted_again_when_their_receivers_folder_is_lost`).
 - **A control that no longer passes:** The case with a live copy had a control in which no shard moved, but `shards/` was still copied seconds after the first lane's manifest. That copy has segments with commits that no manifest leads to, exactly as after an old manifest is put back, so it is now refused too.
-- **Cost:** The first takeover after a start of all nodes lists `lanes/` and each shard of the lane, which adds a few round trips (not measured on a large bucket). It also waits for every lane's manifest, so one that hangs keeps all lanes away, where it used to keep only its own. The same test found that. Going on without it could serve a shard whose later commits are in that lane's log. Other takeovers are unchanged.
+- **Cost:** The first takeover after a start of all nodes lists `lanes/` and each shard of the lane, which adds a few round trips (not measured on a large bucket). It also [waited for what it could not read](bug-audit-waits-for-everything.md). Other takeovers are unchanged.

@@ -29,9 +29,12 @@ pub trait Stored: Serialize + DeserializeOwned {
     /// False for a value whose bulk is compressed already.
     const COMPRESSES: bool = true;
 
+    /// The version that it is written with.
+    const VERSION: u16 = FORMAT_VERSION;
+
     /// The object's content.
     fn seal(&self) -> Bytes {
-        let header = [&Self::KIND[..], &FORMAT_VERSION.to_le_bytes()].concat();
+        let header = [&Self::KIND[..], &Self::VERSION.to_le_bytes()].concat();
         let mut bytes = match Self::COMPRESSES {
             true => [header, pack(self)].concat(),
             false => encode(self, [&header[..], &PLAIN].concat()),

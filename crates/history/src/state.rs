@@ -16,6 +16,17 @@ pub struct ShardHistory {
     pub(crate) merges: Vec<Merge>,
     /// Blocks of commits that came after the segments, and could not join them for damage.
     pub(crate) quarantine: Vec<Extent>,
+    /// Why the shard's folder must be listed before the shard is served again.
+    pub(crate) doubt: Option<Doubt>,
+}
+
+/// A reason to think that a history is older than its shard's folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Doubt {
+    /// The two have not been compared.
+    Unchecked,
+    /// This object has commits that the history lacks, though it may have others with their LSNs.
+    Lost(ObjectId),
 }
 
 /// How a manifest stores an optional history, for `#[serde(with)]`.
@@ -24,14 +35,15 @@ pub mod stored_history {
 
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{Merge, Segment, ShardHistory};
+    use super::{Extent, Merge, Segment, ShardHistory};
 
-    /// Format 1 has the first two choices.
+    /// Format 1 has the first two choices, and formats 2 and 3 the first three.
     #[derive(Serialize, Deserialize)]
     enum Stored<'a> {
         Absent,
         Sound { segments: Cow<'a, [Segment]>, merges: Cow<'a, [Merge]> },
-        WithQuarantine(Cow<'a, ShardHistory>),
+        WithQuarantine(Cow<'a, [Segment]>, Cow<'a, [Merge]>, Cow<'a, [Extent]>),
+        InDoubt(Cow<'a, ShardHistory>),
     }
 
     /// Writes the shortest choice that holds the history.
@@ -41,10 +53,14 @@ pub mod stored_history {
     ) -> Result<S::Ok, S::Error> {
         let stored = match history.as_deref() {
             None => Stored::Absent,
-            Some(ShardHistory { segments, merges, quarantine }) if quarantine.is_empty() => {
-                Stored::Sound { segments: segments.into(), merges: merges.into() }
+            Some(ShardHistory { segments, merges, quarantine, doubt: None }) => {
+                let (segments, merges) = (segments.into(), merges.into());
+                match quarantine.is_empty() {
+                    true => Stored::Sound { segments, merges },
+                    false => Stored::WithQuarantine(segments, merges, quarantine.into()),
+                }
             }
-            Some(history) => Stored::WithQuarantine(Cow::Borrowed(history)),
+            Some(history) => Stored::InDoubt(Cow::Borrowed(history)),
         };
         stored.serialize(to)
     }
@@ -53,15 +69,14 @@ pub mod stored_history {
     pub fn deserialize<'de, D: Deserializer<'de>>(
         from: D,
     ) -> Result<Option<Arc<ShardHistory>>, D::Error> {
-        Ok(match Stored::deserialize(from)? {
-            Stored::Absent => None,
-            Stored::Sound { segments, merges } => Some(Arc::new(ShardHistory {
-                segments: segments.into(),
-                merges: merges.into(),
-                quarantine: Vec::new(),
-            })),
-            Stored::WithQuarantine(history) => Some(Arc::new(history.into_owned())),
-        })
+        let (segments, merges, quarantine) = match Stored::deserialize(from)? {
+            Stored::Absent => return Ok(None),
+            Stored::Sound { segments, merges } => (segments, merges, Vec::new()),
+            Stored::WithQuarantine(segments, merges, blocks) => (segments, merges, blocks.into()),
+            Stored::InDoubt(history) => return Ok(Some(Arc::new(history.into_owned()))),
+        };
+        let (segments, merges) = (segments.into(), merges.into());
+        Ok(Some(Arc::new(ShardHistory { segments, merges, quarantine, doubt: None })))
     }
 }
 
@@ -148,6 +163,7 @@ pub(crate) enum Change {
     Abandon(Inputs),
     Quarantine(Vec<Extent>),
     EndQuarantine,
+    Doubt(Option<Doubt>),
 }
 
 impl ShardHistory {
@@ -170,6 +186,7 @@ impl ShardHistory {
             Change::Abandon(inputs) => self.forget_merge(*inputs),
             Change::Quarantine(blocks) => self.quarantine.extend(blocks),
             Change::EndQuarantine => self.quarantine.clear(),
+            Change::Doubt(doubt) => self.doubt = *doubt,
         }
         edit.garbage.iter().map(ObjectId::key).collect()
     }

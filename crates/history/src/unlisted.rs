@@ -4,14 +4,16 @@
 //! its lane's log has the same commits, unless the manifest is older than the folder.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fencepost_bucket::Listed;
 use fencepost_core::{Error, Head, Lsn, Result, Shard, VolumeCommit, VolumeName};
 
 use crate::format::{Extent, Leaf, ObjectId, QuarantineBlock, Role, frame};
+use crate::state::{Change, Doubt};
 use crate::write::few_at_once;
-use crate::{History, ShardHistory};
+use crate::{Edit, History, ShardHistory};
 
 /// How the reason ends for damage that no single object can mend.
 pub const MIXED_TIMES: &str = "so the bucket mixes objects of different times";
@@ -35,7 +37,41 @@ impl Reach {
     }
 }
 
+impl ShardHistory {
+    /// Whether it must pass [`History::settle`] before it is served.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// The same history, in doubt.
+    pub fn in_doubt(&self) -> Arc<Self> {
+        Arc::new(Self { doubt: self.doubt.or(Some(Doubt::Unchecked)), ..self.clone() })
+    }
+}
+
+impl Edit {
+    /// If a sweep failed with `error` for commits that the history lacks, the edit that records it.
+    pub fn after_sweep(shard: Shard, error: &Error) -> Option<Self> {
+        let Error::Damaged { object, reason } = error else { return None };
+        let object = ObjectId::parse(shard, object).filter(|_| reason.ends_with(MIXED_TIMES))?;
+        Some(Self { change: Change::Doubt(Some(Doubt::Lost(object))), garbage: Vec::new() })
+    }
+}
+
 impl History {
+    /// Gives the edit that ends a history's doubt, unless its folder has commits that it lacks.
+    /// `inherited` is how far its volumes have come, in the history and in the log.
+    pub async fn settle(
+        &self,
+        shard: Shard,
+        history: &ShardHistory,
+        inherited: &Reach,
+    ) -> Result<Edit> {
+        let unlisted = self.unlisted(shard, &self.list(shard).await?, history).await?;
+        self.check_leftovers(&unlisted, inherited).await?;
+        Ok(Edit { change: Change::Doubt(None), garbage: Vec::new() })
+    }
+
     /// Lists a shard's folder, for [`History::check_unlisted`].
     pub async fn list(&self, shard: Shard) -> Result<Vec<Listed>> {
         self.store().list_soon(&ObjectId::folder(shard)).await
@@ -50,12 +86,7 @@ impl History {
         history: &ShardHistory,
         logged: &[VolumeCommit],
     ) -> Result<()> {
-        let objects = listed.iter().filter_map(|object| ObjectId::parse(shard, &object.key));
-        let mut unlisted: BTreeSet<_> = objects.filter(has_commits).collect();
-        let parts = history.segments.iter().map(async |of| unless_damaged(self.parts(of).await));
-        for part in few_at_once(parts.collect()).await?.into_iter().flatten().flatten() {
-            unlisted.remove(&part);
-        }
+        let unlisted = self.unlisted(shard, listed, history).await?;
         if unlisted.is_empty() {
             return Ok(());
         }
@@ -64,6 +95,29 @@ impl History {
         let mut reach = Reach::of(&catalog, &quarantined);
         logged.iter().for_each(|commit| reach.add(commit));
         self.check_leftovers(&unlisted, &reach).await
+    }
+
+    /// Those of `listed` that have commits, and are no part of the history's segments.
+    async fn unlisted(
+        &self,
+        shard: Shard,
+        listed: &[Listed],
+        history: &ShardHistory,
+    ) -> Result<BTreeSet<ObjectId>> {
+        let objects = listed.iter().filter_map(|object| ObjectId::parse(shard, &object.key));
+        let mut unlisted: BTreeSet<_> = objects.filter(has_commits).collect();
+        if let Some(Doubt::Lost(object)) = history.doubt
+            && unlisted.contains(&object)
+        {
+            return Err(
+                object.damaged(format!("it has commits that no manifest leads to, {MIXED_TIMES}"))
+            );
+        }
+        let parts = history.segments.iter().map(async |of| unless_damaged(self.parts(of).await));
+        for part in few_at_once(parts.collect()).await?.into_iter().flatten().flatten() {
+            unlisted.remove(&part);
+        }
+        Ok(unlisted)
     }
 
     /// Fails if one of `objects` has a commit beyond `reach`. One that cannot be read shows nothing.

@@ -6,14 +6,19 @@
 //!
 //! Nodes may be at work meanwhile. So everything is listed before the log is walked, and a verdict
 //! counts only if the lane's manifest is still the same afterwards.
+//!
+//! A shard's folder or another lane's manifest that cannot be read does not keep a lane away. The
+//! shard then stays in doubt, and the lane is [passed by](crate::passing).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_bucket::{Listed, Store, any_data};
 use fencepost_core::{Error, Lane, Result, Shard, VolumeCommit};
 use fencepost_history::{History, MIXED_TIMES, ShardHistory};
-use futures::future::{try_join, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
+use tokio::time::timeout;
 
+use crate::passing::{check_no_earlier_holder, notes, pass_by};
 use crate::{Epoch, Manifest, Position, Slot, walk::Walk};
 
 /// What the bucket holds beside one lane's manifest and log.
@@ -23,53 +28,85 @@ pub(crate) struct Audit<'a> {
     lanes: Vec<Listed>,
     /// A lane whose manifest is damaged fails by itself, and is left out.
     manifests: Vec<Manifest>,
+    /// The lanes whose manifests could not be read.
+    pub unread: Vec<(Lane, Error)>,
 }
 
 /// The folders of the shards that a lane carries or has been given.
-pub(crate) struct Folders(BTreeMap<Shard, Vec<Listed>>);
+pub(crate) struct Folders(BTreeMap<Shard, Result<Vec<Listed>>>);
+
+/// The shards whose folders could not be read.
+pub(crate) type Unchecked = BTreeMap<Shard, Error>;
 
 impl<'a> Audit<'a> {
-    /// It waits for every lane's manifest, as any of them may show that another is stale.
     pub async fn begin(store: &'a Store, history: &'a History) -> Result<Self> {
         let lanes = store.list_soon("lanes/").await?;
         let has_manifest = |lane: &Lane| {
             lanes.binary_search_by(|object| object.key.cmp(&Manifest::key(*lane))).is_ok()
         };
-        let load = |lane| async move {
-            match Manifest::load(store, lane).await {
-                Err(Error::Damaged { .. }) => Ok(None),
-                loaded => loaded.map(Some),
+        let load = |lane| async move { (lane, Manifest::load(store, lane).await) };
+        let (mut manifests, mut unread) = (Vec::new(), Vec::new());
+        for (lane, loaded) in join_all(Lane::all().filter(has_manifest).map(load)).await {
+            match loaded {
+                Ok(manifest) => manifests.push(manifest),
+                Err(Error::Damaged { .. }) => {}
+                Err(error) => unread.push((lane, error)),
             }
-        };
-        let manifests = try_join_all(Lane::all().filter(has_manifest).map(load)).await?;
-        Ok(Self { store, history, lanes, manifests: manifests.into_iter().flatten().collect() })
+        }
+        Ok(Self { store, history, lanes, manifests, unread })
     }
 
     /// Lists what [`Audit::check`] needs. If the claims are wrong, that needs nothing.
-    pub async fn list(&self, manifest: &Manifest) -> Result<Folders> {
+    pub async fn list(&self, manifest: &Manifest, patience: Duration) -> Folders {
         let shards = self.check_claims(manifest).unwrap_or_default().into_iter();
-        let list = |(shard, _)| async move { Result::Ok((shard, self.history.list(shard).await?)) };
-        Ok(Folders(try_join_all(Vec::from_iter(shards.map(list))).await?.into_iter().collect()))
+        let list = |(shard, _)| async move {
+            let late = |_| Err(Error::Unavailable(format!("shard {shard} cannot be listed")));
+            (shard, timeout(patience, self.history.list(shard)).await.unwrap_or_else(late))
+        };
+        Folders(join_all(Vec::from_iter(shards.map(list))).await.into_iter().collect())
     }
 
     /// `manifest` was read before the audit began, and `walk` has gone from it to the log's end
     /// since `folders` were listed.
-    pub async fn check(&self, manifest: &Manifest, folders: &Folders, walk: &Walk) -> Result<()> {
+    pub async fn check(
+        &self,
+        manifest: &Manifest,
+        folders: &Folders,
+        walk: &Walk,
+    ) -> Result<Unchecked> {
         let verdict = async {
             self.check_stored(manifest).await?;
             let shards = self.check_claims(manifest)?;
-            try_join(self.check_log(walk), self.check_segments(shards, folders, walk))
-                .await
-                .map(drop)
+            check_no_earlier_holder(manifest, &self.manifests)?;
+            Ok(try_join(self.check_log(walk), self.check_segments(shards, folders, walk)).await?.1)
         };
         match verdict.await {
             Err(Error::Damaged { .. })
                 if Manifest::load(self.store, manifest.lane).await? != *manifest =>
             {
-                Ok(())
+                Ok(Unchecked::new())
             }
             verdict => verdict,
         }
+    }
+
+    /// For a lane that has passed [`Audit::check`] and is about to be taken. It fails if the lane
+    /// cannot go on without a manifest that is unread.
+    pub async fn pass_unread_by(&self, lane: Lane, folders: &Folders) -> Result<()> {
+        let shards = folders.0.keys().copied().collect();
+        for (other, error) in self.unread.iter().filter(|(other, _)| *other != lane) {
+            if !pass_by(self.store, (lane, &shards), *other, &self.lanes).await? {
+                return Err(error.clone());
+            }
+        }
+        let was_read = |by: Lane| self.manifests.iter().any(|manifest| manifest.lane == by);
+        let heeded = notes(lane, &self.lanes).filter(|(by, _)| was_read(*by));
+        let (keys, store) =
+            (Vec::from_iter(heeded.map(|(_, key)| key.clone())), self.store.clone());
+        if !keys.is_empty() {
+            self.store.host().detach(async move { drop(store.delete(&keys).await) });
+        }
+        Ok(())
     }
 
     /// A lane's manifest is its first object, and the first lane's comes before all data.
@@ -139,16 +176,24 @@ impl<'a> Audit<'a> {
         shards: Vec<(Shard, &ShardHistory)>,
         folders: &Folders,
         walk: &Walk,
-    ) -> Result<()> {
+    ) -> Result<Unchecked> {
         let mut logged = BTreeMap::<Shard, Vec<VolumeCommit>>::new();
         for (_, commit) in walk.commits() {
             logged.entry(commit.0.shard()).or_default().push(commit.clone());
         }
         let checks = shards.into_iter().map(|(shard, history)| {
             let logged = logged.get(&shard).map_or(&[][..], Vec::as_slice);
-            self.history.check_unlisted(shard, &folders.0[&shard], history, logged)
+            async move {
+                let listed = folders.0[&shard].as_ref().map_err(Error::clone);
+                let check =
+                    async { self.history.check_unlisted(shard, listed?, history, logged).await };
+                match check.await {
+                    Err(error) if error.is_transient() => Ok(Some((shard, error))),
+                    checked => checked.map(|()| None),
+                }
+            }
         });
-        try_join_all(Vec::from_iter(checks)).await.map(drop)
+        Ok(try_join_all(Vec::from_iter(checks)).await?.into_iter().flatten().collect())
     }
 
     /// The keys in a lane's epochs, each with its epoch.

@@ -123,6 +123,13 @@ impl Manifest {
         self.shards.get(&shard).is_none_or(|claim| claim.moves < moves)
     }
 
+    /// Has whoever carries the shard next compare its history with its folder.
+    pub fn put_in_doubt(&mut self, shard: Shard) {
+        if let Some(Claim { history: Some(history), .. }) = self.shards.get_mut(&shard) {
+            *history = history.in_doubt();
+        }
+    }
+
     pub(crate) fn is_stored(&self) -> bool {
         self.version.is_some()
     }

@@ -168,6 +168,13 @@ impl Slot {
         }
     }
 
+    /// The commits of all the batches that it holds.
+    pub(crate) fn commits(&self, lane: Lane) -> Result<Vec<VolumeCommit>> {
+        let Holds::BatchesFrom(first) = self.holds() else { return Ok(Vec::new()) };
+        let batches = (first..=self.position.slot).map(|number| self.batch(lane, number));
+        Ok(batches.collect::<Result<Vec<_>>>()?.concat())
+    }
+
     /// Whether its sequencer knew `batch` to be durable when it sent this slot.
     pub(crate) fn calls_durable(&self, batch: u64) -> bool {
         match self.content {

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, pin::pin, time::Duration};
 
 use fencepost_bucket::Store;
-use fencepost_core::{Lane, Result, VolumeCommit};
+use fencepost_core::{Lane, Result, Shard, VolumeCommit};
 use fencepost_history::History;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
@@ -20,6 +20,8 @@ const RIVAL_GRACE_GAP: Duration = Duration::from_millis(40);
 const LEAD_SLOTS: [u64; 3] = [16, 32, 96];
 /// How far past the last slot that a skim found the reads go that are sent with the first fences.
 const READS_AHEAD: u64 = 16;
+/// How long a lane waits for a shard's listing. After that, only the shard does.
+const LISTING_PATIENCE: Duration = Duration::from_secs(6);
 
 /// A lane whose manifest names our epoch.
 pub struct Taken {
@@ -42,6 +44,8 @@ pub struct Takeover {
     nonce: u64,
     /// The first slot that this attempt has tried to fence.
     fenced_from: Option<Position>,
+    /// The shards whose folders the audit could not read. The claim puts them in doubt.
+    unchecked: Vec<Shard>,
 }
 
 impl Takeover {
@@ -54,19 +58,27 @@ impl Takeover {
     /// anything later than that leads to, it fails with the damage, and has written nothing.
     pub async fn audited(store: &Store, history: &History, manifest: Manifest) -> Result<Self> {
         let audit = Audit::begin(store, history).await?;
-        let folders = audit.list(&manifest).await?;
+        let folders = audit.list(&manifest, LISTING_PATIENCE).await;
         let mut this = Self::new(store, manifest.clone());
         if manifest.is_stored() {
             this.read_log().await?;
         }
-        audit.check(&manifest, &folders, &this.walk).await?;
+        this.unchecked.extend(audit.check(&manifest, &folders, &this.walk).await?.into_keys());
+        audit.pass_unread_by(manifest.lane, &folders).await?;
         this.with_stored_manifest().await
     }
 
     fn new(store: &Store, manifest: Manifest) -> Self {
         // Nonce 0 belongs to epoch 0.
         let (deposing, nonce) = (manifest.epoch, store.host().random().max(1));
-        Self { store: store.clone(), walk: Walk::new(manifest), deposing, nonce, fenced_from: None }
+        Self {
+            store: store.clone(),
+            walk: Walk::new(manifest),
+            deposing,
+            nonce,
+            fenced_from: None,
+            unchecked: Vec::new(),
+        }
     }
 
     async fn with_stored_manifest(mut self) -> Result<Self> {
@@ -121,6 +133,7 @@ impl Takeover {
             }
             (manifest.epoch, manifest.inbox) = (epoch, 0);
             (manifest.sequencer, manifest.standby) = (Some(address.into()), None);
+            self.unchecked.iter().for_each(|shard| manifest.put_in_doubt(*shard));
             // The write succeeds only if the floor is where the walk began, so no slot that it
             // read was collected. It also ends the old sequencer's right to write the manifest.
             match manifest.save(&self.store).await? {

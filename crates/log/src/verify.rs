@@ -1,6 +1,6 @@
 //! Checks a whole bucket, with no node running.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Head, Lane, Result, Shard, VolumeName};
@@ -39,14 +39,19 @@ pub async fn verify(store: &Store) -> Result<Report> {
         report.heads.extend(heads);
     }
     let audit = Audit::begin(store, &history).await?;
+    if let Some((_, error)) = audit.unread.first() {
+        return Err(error.clone());
+    }
     for manifest in &manifests {
-        let folders = audit.list(manifest).await?;
+        let folders = audit.list(manifest, Duration::MAX).await;
         let mut walk = Walk::new(manifest.clone());
         if manifest.is_stored() {
             report.lanes += usize::from(manifest.held().next().is_some());
             walk.advance(store, None).await?;
         }
-        audit.check(manifest, &folders, &walk).await?;
+        if let Some((_, error)) = audit.check(manifest, &folders, &walk).await?.pop_first() {
+            return Err(error);
+        }
         verify_log(&history, &walk, &mut report).await?;
     }
     if !manifests[0].is_stored() {

@@ -20,7 +20,7 @@ use fencepost_core::{
 use futures::stream::BoxStream;
 
 pub use homes::{Home, Homes, Permit};
-pub use network::{Connection, FRAME_BYTES_MAX, Network, PEER_PROTOCOL, Peer};
+pub use network::{Connection, FRAME_BYTES_MAX, Network, OTHER_PROTOCOL, PEER_PROTOCOL, Peer};
 pub use status::{LaneStatus, Member, Status};
 
 /// Which state of a volume to read.

@@ -9,6 +9,9 @@ use futures::{Sink, stream::BoxStream};
 /// Rises with any change to the engine's messages that an earlier release cannot read.
 pub const PEER_PROTOCOL: u32 = 4;
 
+/// The kind of error with which a [`Network`] reports a node of another [`PEER_PROTOCOL`].
+pub const OTHER_PROTOCOL: io::ErrorKind = io::ErrorKind::Unsupported;
+
 /// The most that a [`Connection`] takes at once.
 pub const FRAME_BYTES_MAX: usize = 128 << 20;
 

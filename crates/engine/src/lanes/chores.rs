@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::Task;
-use fencepost_core::{Error, Result, Shard, Tenure};
-use fencepost_history::{Edit, MIXED_TIMES, Reach, ShardHistory};
+use fencepost_core::{Result, Shard, Tenure};
+use fencepost_history::{Edit, Reach, ShardHistory};
 use fencepost_log::{Position, collect_epoch};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
@@ -31,6 +31,10 @@ pub enum Done {
     Merge(Shard, Tenure, Result<Option<Box<Edit>>>),
     /// The epoch that this fence ended is deleted.
     Collected(Position),
+    /// A sweep has found commits that the shard's history lacks.
+    Lost(Shard, Box<Edit>),
+    /// A history that was in doubt has been compared with its folder.
+    Settled(Shard, Tenure, Result<Box<Edit>>),
 }
 
 pub struct Chores {
@@ -121,9 +125,15 @@ impl Chores {
         self.merges.remove(&shard);
     }
 
-    /// Notes how far shards' volumes had come when they got here.
-    pub fn inherit(&mut self, shards: impl IntoIterator<Item = (Shard, Reach)>) {
-        self.unswept.extend(shards);
+    /// Runs a chore of the keeper's own.
+    pub fn start(&self, chore: impl Future<Output = Done> + Send + 'static) {
+        let report = self.report.clone();
+        self.lane.spawn(async move { drop(report.send(chore.await)) });
+    }
+
+    /// Notes how far a shard's volumes had come when it got here.
+    pub fn inherit(&mut self, shard: Shard, reach: Reach) {
+        self.unswept.insert(shard, reach);
     }
 
     /// Deletes what earlier tenures left, once. The history must be as stored, and the log must
@@ -132,13 +142,13 @@ impl Chores {
         let Some(reach) = self.unswept.remove(&shard).filter(|_| tenure > FIRST_TENURE) else {
             return;
         };
-        let (lane, env) = (self.lane.clone(), self.lane.env.clone());
+        let (lane, env, report) = (self.lane.clone(), self.lane.env.clone(), self.report.clone());
         self.lane.spawn(async move {
             let delay = env.config.tuning.collect_delay;
             sleep(delay + env.host.jitter(delay)).await;
             while let Err(error) = env.history.sweep(shard, tenure, &history, &[], &reach).await {
-                if matches!(&error, Error::Damaged { reason, .. } if reason.ends_with(MIXED_TIMES))
-                {
+                if let Some(edit) = Edit::after_sweep(shard, &error) {
+                    drop(report.send(Done::Lost(shard, Box::new(edit))));
                     return lane.with(|core| condemn(&mut core.sequencer, shard, error));
                 }
                 tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");

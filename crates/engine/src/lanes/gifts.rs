@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use fencepost_core::{Lane, Result};
-use fencepost_log::Manifest;
+use fencepost_core::{Lane, Result, Shard};
+use fencepost_log::{Manifest, check_passers_by};
 use futures::future::OptionFuture;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
@@ -50,7 +50,12 @@ impl Gifts {
         let expected = self.expected.remove(&from);
         self.lane.spawn(async move {
             let loaded: Result<_> = async {
-                let giver = Manifest::load(&env.store, from).await?;
+                let mut giver = Manifest::load(&env.store, from).await?;
+                // No running giver vouches for these, and this lane's audit may not have seen them.
+                if expected.is_none() {
+                    check_passers_by(&env.store, &giver).await?;
+                    Shard::all().for_each(|shard| giver.put_in_doubt(shard));
+                }
                 let gifts = giver.claimed_for(own.lane);
                 let new = gifts.filter(|(shard, moves, _)| own.may_adopt(*shard, *moves));
                 let early = OptionFuture::from(expected).await.and_then(|early| early.ok());

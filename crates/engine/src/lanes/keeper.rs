@@ -272,7 +272,7 @@ impl Keeper {
         self.write_manifest().await?;
         (self.unsaved, self.saved_at) = (false, Instant::now());
         self.lane.with(|core| {
-            core.claims = placements(&self.manifest);
+            (core.claims, core.counter) = (placements(&self.manifest), self.manifest.counter);
             for (shard, claim) in &self.manifest.shards {
                 if let Some(history) = claim.history.clone() {
                     let upto = reached.get(shard).map_or(&[][..], Vec::as_slice);
@@ -337,6 +337,8 @@ impl Keeper {
         match done {
             // This can wait for a write that is needed anyway.
             Done::Collected(fence) => self.manifest.ended.retain(|ended| *ended != fence),
+            Done::Lost(shard, edit) => self.amend(shard, &edit),
+            Done::Settled(shard, tenure, verdict) => self.settle(shard, tenure, verdict),
             // The shard has left since, and may even have come back.
             Done::Merge(shard, tenure, _)
                 if self.holding(shard).is_none_or(|held| held.tenure != tenure) => {}
@@ -348,7 +350,7 @@ impl Keeper {
                         tracing::debug!(%shard, "merged");
                         self.apply(shard, &edit);
                         // Under load the next flush saves it, at no extra cost.
-                        self.unsaved =
+                        self.unsaved |=
                             self.lane.with(|core| core.sequencer.uncompacted_bytes() == 0);
                         self.start_merge(shard);
                     }
@@ -358,6 +360,14 @@ impl Keeper {
                     Err(error) => tracing::warn!(%shard, "a merge will be tried again: {error}"),
                 }
             }
+        }
+    }
+
+    /// Edits a shard's history if it is still here, and has that saved soon.
+    pub(super) fn amend(&mut self, shard: Shard, edit: &Edit) {
+        if self.holding(shard).is_some() {
+            self.apply(shard, edit);
+            self.unsaved = true;
         }
     }
 

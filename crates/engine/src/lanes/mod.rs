@@ -6,6 +6,7 @@
 mod ailments;
 mod chores;
 mod departure;
+mod doubts;
 mod drive;
 mod fitness;
 mod flush;

@@ -11,6 +11,7 @@ use fencepost_log::{Claim, Content, Fence, FenceKind, Manifest, Slot};
 use futures::future::join;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::doubts::close_if_in_doubt;
 use super::keeper::{Flushed, Keeper};
 use super::{Departure, flush::Flush, flush::Reached, start::Arrival};
 use crate::transport::{Call, Order, call};
@@ -151,13 +152,15 @@ impl Keeper {
         }
         self.save(BTreeMap::new()).await?;
         tracing::info!(lane = %here, shards = arrivals.len(), "adopted shards");
-        self.chores.inherit(arrivals.iter().filter_map(Arrival::reach));
+        let inherited = Vec::from_iter(arrivals.iter().filter_map(Arrival::reach));
         self.lane.with(|core| {
             arrivals.into_iter().for_each(|new| {
                 new.join(&mut core.sequencer, self.lane.epoch.number, &mut self.damaged)
             });
+            close_if_in_doubt(&mut core.sequencer, &inherited, &self.manifest);
             self.lane.announce(core);
         });
+        self.inherit(inherited);
         Ok(())
     }
 

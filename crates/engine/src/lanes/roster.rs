@@ -17,6 +17,9 @@ const LIVELY: Duration = Duration::from_millis(1500);
 /// With the standby, six nodes watch a lane. An heir then needs three of five to agree.
 const DEPUTIES: usize = 2;
 const WITNESSES: usize = 3;
+/// A watcher is dialled once the rush after a takeover is over, and again while it does not answer.
+const DIAL_DELAY: Duration = Duration::from_secs(1);
+const REDIAL_GAP: Duration = Duration::from_secs(10);
 
 struct Linked {
     hello: Hello,
@@ -27,6 +30,9 @@ struct Linked {
     rider: Option<Arc<Report>>,
     /// Orders the nodes differently for each lane, so that lanes rely on different ones.
     lot: u64,
+    /// Whether the last dial to its address failed, and when the next is due. None follows a success.
+    is_unreachable: bool,
+    dial_at: Option<Duration>,
     _reader: Task,
 }
 
@@ -60,11 +66,18 @@ impl Roster {
         now: Duration,
         lot: u64,
     ) {
-        let presence = Presence::default();
-        self.links.insert(
-            link,
-            Linked { hello, outbox, presence, heard_at: now, rider: None, lot, _reader: reader },
-        );
+        let linked = Linked {
+            hello,
+            outbox,
+            presence: Presence::default(),
+            heard_at: now,
+            rider: None,
+            lot,
+            is_unreachable: false,
+            dial_at: Some(now + DIAL_DELAY),
+            _reader: reader,
+        };
+        self.links.insert(link, linked);
     }
 
     pub fn remove(&mut self, link: LinkId) {
@@ -152,11 +165,17 @@ impl Roster {
         self.standby.as_ref()
     }
 
-    /// Keeps the standby while no candidate has fewer lanes. Says whether it changed.
+    /// Keeps the standby while it can be dialled and no candidate has fewer lanes. Says whether it changed.
     pub fn choose_standby(&mut self, now: Duration) -> bool {
         let candidates = self.lively(now, Path::Direct).filter(|linked| linked.presence.sequences);
-        let rank =
-            |l: &&Linked| (l.presence.lanes, Some(&l.hello.from) != self.standby.as_ref(), l.lot);
+        let rank = |l: &&Linked| {
+            (
+                l.is_unreachable,
+                l.presence.lanes,
+                Some(&l.hello.from) != self.standby.as_ref(),
+                l.lot,
+            )
+        };
         let chosen = candidates.min_by_key(rank).map(|linked| linked.hello.from.clone());
         std::mem::replace(&mut self.standby, chosen) != self.standby
     }
@@ -165,7 +184,7 @@ impl Roster {
     pub fn watchers(&self, now: Duration) -> (Vec<String>, Vec<String>) {
         let others =
             self.lively(now, Path::Direct).filter(|l| Some(&l.hello.from) != self.standby());
-        let mut others: Vec<_> = others.collect();
+        let mut others: Vec<_> = others.filter(|linked| !linked.is_unreachable).collect();
         others.sort_unstable_by_key(|linked| (linked.presence.lanes, linked.lot));
         let (mut deputies, mut witnesses) = (Vec::new(), Vec::new());
         for Linked { hello: Hello { from, .. }, presence, .. } in others {
@@ -178,6 +197,26 @@ impl Roster {
             }
         }
         (deputies, witnesses)
+    }
+
+    /// The nodes to dial now: watchers that have not been, and those that did not answer. A link shows
+    /// only that its node can dial, and others must dial a watcher to ask it, or once it has the lane.
+    pub fn take_due_dials(&mut self, now: Duration) -> Vec<(LinkId, String)> {
+        let (deputies, witnesses) = self.watchers(now);
+        let watchers = [Vec::from_iter(self.standby.clone()), deputies, witnesses].concat();
+        let due = self.links.iter_mut().filter_map(|(link, linked)| {
+            let is_wanted = linked.is_unreachable || watchers.contains(&linked.hello.from);
+            linked.dial_at.take_if(|at| is_wanted && *at <= now)?;
+            Some((*link, linked.hello.from.clone()))
+        });
+        due.collect()
+    }
+
+    pub fn dialled(&mut self, link: LinkId, has_answered: bool, now: Duration) {
+        if let Some(linked) = self.links.get_mut(&link) {
+            linked.is_unreachable = !has_answered;
+            linked.dial_at = linked.is_unreachable.then_some(now + REDIAL_GAP);
+        }
     }
 
     /// If most nodes reach this lane only through the bucket, one of them that has company.

@@ -22,6 +22,8 @@ pub struct Core {
     pub sequencer: Sequencer,
     pub roster: Roster,
     pub claims: Vec<Placement>,
+    /// That of the stored manifest.
+    pub counter: u64,
     /// Set once the lease is given up, to the node that the lane is going to.
     pub leaving_for: Option<String>,
     /// The next inbox entry to read.
@@ -60,7 +62,12 @@ impl Running {
             lane: manifest.lane,
             epoch: manifest.epoch,
             speaks_at,
-            core: Mutex::new(Core { sequencer, claims: placements(manifest), ..Core::default() }),
+            core: Mutex::new(Core {
+                sequencer,
+                claims: placements(manifest),
+                counter: manifest.counter,
+                ..Core::default()
+            }),
             orders,
             timer: Notify::new(),
             stored: Notify::new(),
@@ -170,6 +177,7 @@ impl Running {
         let (deputies, witnesses) = core.roster.watchers(core.now);
         Arc::new(Report {
             epoch: self.epoch,
+            counter: core.counter,
             sequencer: self.env.config.address.clone(),
             standby: core.roster.standby().cloned(),
             deputies,

@@ -8,7 +8,7 @@ use fencepost_log::Taken;
 use fencepost_sequencer::{LEASE, Sequencer};
 use futures::future::{join_all, try_join};
 
-use super::{Retention, Running, keeper::Keeper};
+use super::{Retention, Running, doubts::close_if_in_doubt, keeper::Keeper};
 use crate::config::Env;
 
 /// A successor waits this much longer than a lease, for clocks that run at different rates.
@@ -147,13 +147,15 @@ pub async fn start(
             unrecovered.push(commit);
         }
     }
+    let inherited = Vec::from_iter(inherited);
+    close_if_in_doubt(&mut sequencer, &inherited, &manifest);
     let speaks_at =
         leases_began_before.map_or(Duration::ZERO, |at| at + LEASE.mul_f64(LEASE_MARGIN));
     let handed_over = leases_began_before.is_none();
     tracing::info!(%lane, epoch = epoch.number, recovered, handed_over, "took the lane");
     let (running, orders) = Running::start(env, &manifest, sequencer, speaks_at);
     let mut keeper = Keeper::new(running.clone(), retention, manifest, fences, damaged);
-    keeper.chores.inherit(inherited);
+    keeper.inherit(inherited);
     keeper.await_unread(unread);
     running.spawn(keeper.run(orders));
     Ok(running)

@@ -4,11 +4,11 @@ use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::{RequestCounts, RequestKind, Store};
 use fencepost_core::Error;
-use fencepost_sequencer::flow::TICK;
-use tokio::time::{Instant, sleep};
+use fencepost_sequencer::{LinkId, flow::TICK};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, Running};
-use crate::transport::{FromLane, Pipe, mailbox};
+use crate::transport::{Call, FromLane, Pipe, Testimony, call, mailbox};
 
 /// A sequencer that the store has not answered for this many ticks lets another node try.
 const STALL_TICKS: u32 = 10;
@@ -23,6 +23,7 @@ const SETTLING_TICKS: u32 = 2;
 const MISPLACED_TICKS: u32 = 30;
 /// The new volumes of one tick that are named to every node. Past it, those who care list them.
 const MADE_NAMES_MAX: usize = 32;
+const DIAL_BACK_PATIENCE: Duration = Duration::from_secs(2);
 const WARNING_GAP: Duration = Duration::from_secs(30);
 const INBOX_POLL_GAP: Duration = Duration::from_millis(110);
 
@@ -82,6 +83,9 @@ impl Running {
                 }
                 (core.sequencer.proven_at(), is_rationing, core.roster.better_home(core.now))
             });
+            for (link, address) in self.with(|core| core.roster.take_due_dials(core.now)) {
+                self.spawn(self.clone().dial_back(link, address));
+            }
             if is_rationing && warned_at.is_none_or(|at: Instant| at.elapsed() > WARNING_GAP) {
                 warned_at = Some(Instant::now());
                 tracing::warn!(lane = %self.lane, "the lane is offered more than it can carry, and rations; look at this node's link and processor");
@@ -100,6 +104,14 @@ impl Running {
                 return self.end(Departure::Misplaced);
             }
         }
+    }
+
+    async fn dial_back(self: Arc<Self>, link: LinkId, address: String) {
+        let patience = DIAL_BACK_PATIENCE + self.env.detector.own_slack();
+        let word =
+            timeout(patience, call::<Testimony>(&self.env, &address, Call::Testify(self.lane)));
+        let has_answered = matches!(word.await, Ok(Some(_)));
+        self.with(|core| core.roster.dialled(link, has_answered, core.now));
     }
 
     pub(super) async fn poll_inbox(self: Arc<Self>) {

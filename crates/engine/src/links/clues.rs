@@ -17,6 +17,8 @@ pub enum Ending {
 pub struct Clues {
     /// The last epoch known, and its sequencer.
     pub sequencer: Option<(Epoch, String)>,
+    /// The last counter that its manifest is known to have had in that epoch.
+    pub counter: u64,
     /// Who is expected to take over, in order.
     pub heirs: Vec<String>,
     /// The nodes to ask about the lane, the heirs among them.
@@ -40,6 +42,7 @@ impl Clues {
         let epoch = Some(report.epoch);
         let mut clues = Self {
             sequencer: Some((report.epoch, report.sequencer.clone())),
+            counter: report.counter,
             heirs: report.standby.iter().chain(&report.deputies).cloned().collect(),
             watchers: report.watchers().cloned().collect(),
             members: report.members,
@@ -64,6 +67,7 @@ impl Clues {
         let is_news = self.epoch().is_none_or(|known| known.number < epoch.number);
         if is_news {
             (self.sequencer, self.heirs) = (sequencer.map(|at| (epoch, at.clone())), Vec::new());
+            self.counter = 0;
         }
         is_news
     }

@@ -9,6 +9,7 @@ use std::{pin::pin, time::Duration};
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Lane, Result};
 use fencepost_log::{Epoch, Manifest};
+use fencepost_service::OTHER_PROTOCOL;
 use futures::future::join;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -16,7 +17,7 @@ use super::dial::{DialError, Opened, greet};
 use super::search::{ANSWER_TIME, DIAL_GAP, Search};
 use super::{Linker, inquiry::Inquiry};
 use crate::transport::mailbox::{self, Rung};
-use crate::transport::{Hello, Path, Pipe, placements};
+use crate::transport::{Call, Hello, Path, Pipe, Testimony, decode, encode, placements};
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
 /// How long an heir waits for each one before it, which may only be late in answering.
@@ -112,11 +113,14 @@ impl Search<'_> {
     ) -> Result<Option<Opened>> {
         self.linker.lanes.fitness.check()?;
         // A sequencer speaks only once the manifest names its epoch.
-        let seen = self.inquiry.lock().clues.epoch().unwrap_or_default();
+        let (seen, counter) = {
+            let clues = &self.inquiry.lock().clues;
+            (clues.epoch().unwrap_or_default(), clues.counter)
+        };
         let manifest = Manifest::load(&self.env.store, self.lane).await?;
-        if manifest.epoch.number < seen.number {
+        if (manifest.epoch.number, manifest.counter) < (seen.number, counter) {
             let reason =
-                format!("it is missing, or older than epoch {seen}, which this node has seen");
+                format!("it is missing, or older than one of epoch {seen} that this node has seen");
             return Err(Error::damaged(Manifest::key(self.lane), reason));
         }
         self.note(|known| known.is_back(asked_at));
@@ -259,17 +263,36 @@ impl Search<'_> {
         }
         let (began, patience) =
             (Instant::now(), patience + self.env.detector.hesitation(self.lane));
-        let mut counter = manifest.counter;
+        let (mut counter, mut verdict) = (manifest.counter, Ringing::Gone);
         while began.elapsed() < INBOX_PATIENCE_MAX {
-            if !self.lives(manifest, patience).await? {
+            let excused = timeout(patience, self.is_excused(manifest));
+            let (lives, is_excused) = join(self.lives(manifest, patience), excused).await;
+            if !lives? {
                 // A sequencer that works through a long inbox notes its progress in the manifest.
                 let latest = Manifest::load(&self.env.store, self.lane).await?.counter;
                 if std::mem::replace(&mut counter, latest) == latest {
-                    return Ok(Ringing::Gone);
+                    match is_excused {
+                        Ok(true) => continue,
+                        _ => return Ok(Ringing::Gone),
+                    }
                 }
             }
+            verdict = Ringing::Busy;
         }
-        Ok(Ringing::Busy)
+        Ok(verdict)
+    }
+
+    /// Whether the sequencer says that it is still taking the lane, or speaks another protocol. That
+    /// only gains it time: it may have lost the bucket, or use another copy of it.
+    async fn is_excused(&self, manifest: &Manifest) -> bool {
+        let Some(sequencer) = manifest.sequencer.as_ref().filter(|at| !self.env.is_me(Some(at)))
+        else {
+            return false;
+        };
+        match self.env.network.call(sequencer, encode(&Call::Testify(self.lane))).await {
+            Ok(word) => matches!(decode(&word), Some(Testimony::Taking)),
+            Err(error) => error.kind() == OTHER_PROTOCOL,
+        }
     }
 
     /// Whether the log grows within `time`, or a watcher then knows of a sequencer.

@@ -89,6 +89,8 @@ impl Ring {
 
 impl Stored for Ring {
     const KIND: [u8; 4] = *b"FPIN";
+    /// A sequencer of any release must get past it, as that shows the sender that it lives.
+    const VERSION: u16 = 1;
 }
 
 /// Some frames. A letter with none ends the connection, so that its reader stops polling.
@@ -286,6 +288,7 @@ mod tests {
         let hello = Hello { lane: Lane::FIRST, from: "a".into(), path: Path::Inbox, onward: None };
         let ring = |protocol| Ring { protocol, mailbox: 7, hello: encode(&hello) };
         assert_eq!(ring(PEER_PROTOCOL).hello("key").unwrap().from, "a");
+        assert_eq!(ring(PEER_PROTOCOL).seal()[4..6], [1, 0], "release 0.1 reads its envelope");
         let refusal = ring(PEER_PROTOCOL + 1).hello("key").unwrap_err();
         assert!(refusal.to_string().contains("upgrade the older node"), "{refusal}");
     }

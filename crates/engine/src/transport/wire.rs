@@ -101,6 +101,8 @@ pub enum FromLane {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub epoch: Epoch,
+    /// That of a manifest which the sequencer has stored.
+    pub counter: u64,
     pub sequencer: String,
     pub standby: Option<String>,
     /// The nodes that stand in for the standby, in order.

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use axum::body::Body;
 use axum::http::{Request, Response, StatusCode, header, request::Builder};
 use bytes::Bytes;
-use fencepost_service::{Connection, Network, PEER_PROTOCOL};
+use fencepost_service::{Connection, Network, OTHER_PROTOCOL, PEER_PROTOCOL};
 use hyper::{body::Incoming, client::conn::http1::SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -178,7 +178,12 @@ impl PeerNetwork {
         let body = beats::read(response, beats::patience(&[])).await.unwrap_or_default();
         let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
         let why = format!("{address} refused this node ({status}): {}", body["message"]);
-        self.failure(why, status.is_client_error())
+        let failure = self.failure(why, status.is_client_error());
+        // Every release has refused with these words.
+        match body["message"].as_str().is_some_and(|why| why.contains("speaks peer protocol")) {
+            true => io::Error::new(OTHER_PROTOCOL, failure),
+            false => failure,
+        }
     }
 
     fn failure(&self, why: String, is_lasting: bool) -> io::Error {

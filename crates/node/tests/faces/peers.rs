@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_bucket::{MemoryBucket, Store, SystemHost};
 use fencepost_node::{Budgets, PeerNetwork, Server};
-use fencepost_service::Network;
+use fencepost_service::{Network, OTHER_PROTOCOL};
 use futures::{SinkExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -114,5 +114,18 @@ async fn a_proof_works_at_one_address_and_in_one_version() {
     let meant = Node::advertising(Some(address), "");
     assert!(answer(&meant, &head).await.starts_with("HTTP/1.1 428"));
     let newer = head.replace("fencepost-peer-version: ", "fencepost-peer-version: 9");
-    assert!(answer(&meant, &newer).await.contains("upgrade the older node"));
+    let refusal = answer(&meant, &newer).await;
+    assert!(refusal.contains("upgrade the older node"));
+
+    // The dialler tells that refusal from others.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, network) = (listener.local_addr().unwrap().to_string(), network(1));
+    let refuse = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.read_buf(&mut Vec::with_capacity(4096)).await.unwrap();
+        socket.write_all(refusal.as_bytes()).await.unwrap();
+        socket
+    };
+    let (called, _socket) = tokio::join!(network.call(&address, Bytes::new()), refuse);
+    assert_eq!(called.unwrap_err().kind(), OTHER_PROTOCOL);
 }

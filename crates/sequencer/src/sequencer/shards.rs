@@ -85,6 +85,11 @@ impl Sequencer {
         waiting.into_iter().for_each(|asker| self.answer(asker, Ok(Answer::NotHere)));
     }
 
+    /// Takes questions about a shard that has been closed since it came.
+    pub fn open(&mut self, shard: Shard) {
+        self.shards.entry(shard).and_modify(|carried| carried.open = true);
+    }
+
     /// Forgets a closed shard whose commits are all in segments.
     pub fn give_up(&mut self, shard: Shard) {
         let given = self.shards.remove(&shard).expect("only a carried shard is given up");

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::Host;
-use fencepost_service::{Connection, Network, Peer};
+use fencepost_service::{Connection, Network, OTHER_PROTOCOL, Peer};
 use futures::channel::{mpsc, oneshot};
 use futures::future::select;
 use futures::{StreamExt, sink};
@@ -27,6 +27,8 @@ struct State {
     listeners: BTreeMap<String, (Process, Option<Arc<dyn Peer>>)>,
     /// How many faults hold back what one node sends to another.
     cuts: BTreeMap<(usize, usize), u32>,
+    /// A node that speaks another protocol than the rest.
+    stranger: Option<usize>,
     resets: BTreeMap<usize, CancellationToken>,
     latency_ms: Range<u64>,
 }
@@ -70,6 +72,11 @@ impl Wires {
     pub fn mend(&self, from: usize, to: usize) {
         self.state.lock().cuts.entry((from, to)).and_modify(|cuts| *cuts -= 1);
         self.healed.notify_waiters();
+    }
+
+    /// Has this node and the others refuse each other's dials, as nodes of two protocols do.
+    pub fn estrange(&self, node: usize) {
+        self.state.lock().stranger = Some(node);
     }
 
     /// Breaks every connection of a node, which loses the frames on their way.
@@ -152,6 +159,10 @@ impl Reach {
         found.iter().for_each(|(process, _)| process.processor.spend(Cost::request(bytes)));
         self.wires.cross(there, here, HEADERS_BYTES).await;
         let found = found.and_then(|(process, peer)| Some((process, peer?)));
+        let stranger = self.wires.state.lock().stranger;
+        if found.is_some() && (stranger == Some(here)) != (stranger == Some(there)) {
+            return Err(OTHER_PROTOCOL.into());
+        }
         found.ok_or(io::ErrorKind::ConnectionRefused.into())
     }
 }

@@ -80,7 +80,6 @@ fn lanes_spread_over_the_nodes_that_can_be_dialled() {
 }
 
 #[test]
-#[should_panic(expected = "cannot be dialled, and has the lane")]
 fn a_lane_goes_to_a_standby_that_can_be_dialled() {
     let setup = || {
         Setup::nodes(6).configured(|node, config| {

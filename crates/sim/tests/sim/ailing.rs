@@ -54,9 +54,7 @@ fn a_lane_leaves_a_node_that_cannot_write_segments_before_it_must_refuse_commits
     });
 }
 
-/// A node that has not seen the lane running must list every shard before it trusts the manifest.
 #[test]
-#[should_panic(expected = "the whole lane is away")]
 fn a_shard_that_hangs_keeps_only_its_own_volumes_away_after_a_start_of_all_nodes() {
     script(three_nodes, async |clients| {
         let cluster = &clients.cluster;
@@ -69,12 +67,31 @@ fn a_shard_that_hangs_keeps_only_its_own_volumes_away_after_a_start_of_all_nodes
         let sold = node.wait(node.engine.commit(sale(&ledger, Lsn(0)))).await.unwrap();
         assert!(sold.is_ok(), "the whole lane is away");
         trap.release().await;
+        sleep(ms(15_000)).await;
+        sell(&clients, 0).await;
+        verify(cluster).await;
     });
 }
 
-/// That manifest may show that the first lane's is stale.
 #[test]
-#[should_panic(expected = "the first lane is away")]
+fn a_node_that_waits_for_a_shards_heads_is_not_deposed_by_others_that_have_just_started() {
+    script(three_nodes, async |clients| {
+        let cluster = &clients.cluster;
+        open_shop(&clients).await;
+        sleep(ms(15_000)).await;
+        let trap = Trap::hold(cluster, |request| touches_a_segment(Kind::Get, request));
+        let before = manifest(cluster).await.epoch.number;
+        cluster.restart_cold().await;
+        sleep(ms(30_000)).await;
+        assert_eq!(manifest(cluster).await.epoch.number, before + 1);
+        let (node, ledger) = (cluster.node(0), "ledger".parse::<VolumeName>().unwrap());
+        node.wait(node.engine.commit(sale(&ledger, Lsn(0)))).await.unwrap().unwrap();
+        trap.release().await;
+        sleep(ms(10_000)).await;
+    });
+}
+
+#[test]
 fn a_manifest_that_hangs_keeps_only_its_own_lane_away_after_a_start_of_all_nodes() {
     script(three_nodes, async |clients| {
         let cluster = &clients.cluster;
@@ -91,5 +108,8 @@ fn a_manifest_that_hangs_keeps_only_its_own_lane_away_after_a_start_of_all_nodes
         let sold = node.wait(node.engine.commit(sale(&ledger, Lsn(0)))).await.unwrap();
         assert!(sold.is_ok(), "the first lane is away");
         trap.release().await;
+        sleep(ms(10_000)).await;
+        node.wait(node.engine.list("", "", 10)).await.unwrap().unwrap();
+        verify(cluster).await;
     });
 }

@@ -95,3 +95,44 @@ fn a_transaction_that_a_cut_has_made_lose_gets_its_turn_with_the_refusal() {
         assert!(seated_after < refused_after + ms(100), "{seated_after:?}, {refused_after:?}");
     });
 }
+
+#[test]
+fn a_node_of_another_protocol_takes_the_lane_only_once_its_sequencer_is_gone() {
+    script(
+        || Setup::nodes(2),
+        async |clients| {
+            let cluster = &clients.cluster;
+            cluster.start(0).await.unwrap();
+            sell(&clients, 0).await;
+            let epoch = manifest(cluster).await.epoch;
+            cluster.wires.estrange(1);
+            // Its sequencer reads past such a node's rings, and answers none.
+            let _unanswered = Trap::hold(cluster, |r| r.node == 0 && r.key.contains("/mail/"));
+            cluster.start(1).await.unwrap();
+            sleep(ms(60_000)).await;
+            assert_eq!(manifest(cluster).await.epoch, epoch);
+            cluster.kill(0);
+            sell(&clients, 1).await;
+        },
+    );
+}
+
+/// As when a new release is tried on a copy of a live bucket, whose manifest names the original's node.
+#[test]
+fn a_sequencer_of_another_protocol_keeps_no_lane_in_a_bucket_that_it_does_not_reach() {
+    script(
+        || Setup::nodes(2),
+        async |clients| {
+            let cluster = &clients.cluster;
+            cluster.start(0).await.unwrap();
+            sell(&clients, 0).await;
+            cluster.wires.estrange(1);
+            let elsewhere = Trap::hold(cluster, |request| request.node == 0);
+            cluster.start(1).await.unwrap();
+            sleep(ms(15_000)).await;
+            assert_eq!(sequencer(cluster).await, 1);
+            cluster.kill(0);
+            elsewhere.release().await;
+        },
+    );
+}

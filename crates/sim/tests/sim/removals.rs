@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use fencepost_bucket::envelope::Stored;
 use fencepost_core::{Error, Lane, Lsn, Result, VolumeName};
 use fencepost_log::Manifest;
 use fencepost_service::{At, Follow, Service};
@@ -98,5 +99,104 @@ fn nodes_call_a_manifest_damaged_that_is_older_than_an_epoch_they_have_seen() {
         cluster.store.tamper(&key, last);
         sleep(ms(10_000)).await;
         sell(&clients, node).await;
+    });
+}
+
+/// Gives a manifest of the running epoch that lacks three flushed commits, whose slots are gone.
+async fn outdate_a_manifest(clients: &Rc<Clients>) -> Manifest {
+    let (cluster, (old, _)) = (&clients.cluster, open_shop(clients).await);
+    sleep(ms(15_000)).await;
+    let older = manifest(cluster).await;
+    for base in 0..3 {
+        let node = cluster.node(old);
+        node.wait(node.engine.commit(sale(&ledger(), Lsn(base)))).await.unwrap().unwrap();
+    }
+    sleep(ms(40_000)).await;
+    older
+}
+
+/// Puts a manifest in place as its sequencer dies. Gives a node that lives.
+async fn put_back(clients: &Clients, older: Manifest) -> usize {
+    let (cluster, old) = (&clients.cluster, sequencer(&clients.cluster).await);
+    cluster.store.tamper(&Manifest::key(Lane::FIRST), Some(older.seal()));
+    cluster.kill(old);
+    sleep(ms(5000)).await;
+    cluster.numbers().find(|node| cluster.serving(*node).is_some()).unwrap()
+}
+
+#[test]
+fn nodes_call_a_manifest_damaged_that_is_older_than_one_of_the_same_epoch() {
+    script(three_nodes, async |clients| {
+        let older = outdate_a_manifest(&clients).await;
+        let (key, last) = (Manifest::key(Lane::FIRST), manifest(&clients.cluster).await);
+        let node = put_back(&clients, older).await;
+        let answer = head(&clients, node).await;
+        assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+        clients.cluster.store.tamper(&key, Some(last.seal()));
+        sleep(ms(10_000)).await;
+        assert_eq!(head(&clients, node).await, Ok(Lsn(3)));
+    });
+}
+
+#[test]
+fn a_shard_that_a_sweep_has_refused_stays_so_while_the_lost_commits_are_there() {
+    script(three_nodes, async |clients| {
+        let (cluster, mut older) = (&clients.cluster, outdate_a_manifest(&clients).await);
+        let lost = cluster.store.keys(&format!("{SEGMENTS}{}/", ledger().shard()));
+        // As it looks to a node that was cut off from the lane since.
+        older.counter = manifest(cluster).await.counter;
+        let number = put_back(&clients, older).await;
+        let node = cluster.node(number);
+        for base in 0..4 {
+            node.wait(node.engine.commit(sale(&ledger(), Lsn(base)))).await.unwrap().unwrap();
+        }
+        let is_refused = async |node| {
+            sleep(ms(30_000)).await;
+            let answer = head(&clients, node).await;
+            assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+        };
+        is_refused(number).await;
+
+        let old = sequencer(cluster).await;
+        cluster.kill(old);
+        let last = cluster.numbers().find(|node| cluster.serving(*node).is_some()).unwrap();
+        is_refused(last).await;
+        sell(&clients, last).await;
+        cluster.restart_cold().await;
+        is_refused(0).await;
+
+        for key in lost {
+            assert!(cluster.store.read(&key).is_some(), "{key} was deleted");
+            cluster.store.tamper(&key, None);
+        }
+        cluster.restart_cold().await;
+        assert_eq!(head(&clients, 0).await, Ok(Lsn(4)));
+        verify(cluster).await;
+    });
+}
+
+#[test]
+fn a_shard_that_could_not_be_listed_is_not_served_from_an_older_manifest() {
+    script(three_nodes, async |clients| {
+        let (cluster, older) = (&clients.cluster, outdate_a_manifest(&clients).await);
+        let folder = format!("{SEGMENTS}{}/", ledger().shard());
+        let lost = cluster.store.keys(&folder);
+        let listings = Trap::hold(cluster, move |request| request.key == folder);
+        cluster.numbers().for_each(|node| cluster.kill(node));
+        cluster.store.tamper(&Manifest::key(Lane::FIRST), Some(older.seal()));
+        cluster.start_all().await;
+        sleep(ms(15_000)).await;
+
+        // A successor makes no audit, and must know of the doubt.
+        let old = sequencer(cluster).await;
+        cluster.kill(old);
+        let node = (old + 1) % 3;
+        sell(&clients, node).await;
+        assert!(head(&clients, node).await.unwrap_err().is_transient());
+        listings.release().await;
+        sleep(ms(30_000)).await;
+        let answer = head(&clients, node).await;
+        assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+        assert!(lost.iter().all(|key| cluster.store.read(key).is_some()));
     });
 }
