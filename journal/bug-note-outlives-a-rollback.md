@@ -10,7 +10,7 @@
 
 **Attempts.** A read lock lasts while any query does. Setting `temp.user_version` takes the write lock, but aborts running queries.
 
-**Limit.** If a query outlasts the transaction, and the next one writes to a temporary table before the volume, the lock looks unbroken. By reading, the note then stays.
+**Still open.** If a query outlasts the transaction, and the next one writes to a temporary table before the volume, the lock looks unbroken. The note then stays. That case is expected to fail.
 
 **Cost.** Such a note may load the schema. Not measured.
 

@@ -29,3 +29,16 @@ def test_the_note_of_a_rollback_goes_with_no_commit(cluster, volume, shop, work,
     shop.execute("COMMIT")
     with fencepost.Client(cluster.urls[0]) as client:
         assert [event.note for event in client.log(volume, after=3)] == [""]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lock seems to change")
+def test_nor_does_it_after_a_write_to_a_temporary_table(cluster, volume, shop):
+    shop.executescript("CREATE TEMP TABLE jobs(x); INSERT INTO stock VALUES ('jam', 1)")
+    cursor = shop.execute("SELECT * FROM stock")
+    for statement in "BEGIN", NOTE, "ROLLBACK", "BEGIN", "INSERT INTO jobs VALUES (1)":
+        shop.execute(statement).fetchall()
+    sell(shop)
+    shop.execute("COMMIT")
+    cursor.close()
+    with fencepost.Client(cluster.urls[0]) as client:
+        assert [event.note for event in client.log(volume, after=2)] == [""]
