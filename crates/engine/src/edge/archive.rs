@@ -99,8 +99,9 @@ impl Edge {
         self: &Arc<Self>,
         replica: &Replica,
         after: Lsn,
+        doubts_before: Timestamp,
     ) -> Option<Result<Vec<Arc<Commit>>>> {
-        let upto = || match replica.after_for_feed(after, 0, 0) {
+        let upto = || match replica.after_for_feed(after, doubts_before, 0, 0) {
             After::Gap(inside) => Some(inside.min(Lsn(after.0 + MISSED_COMMITS_MAX))),
             After::Commits(..) => None,
         };

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fencepost_core::{Commit, Cursor, Error, Head, Lsn, Result, Shard, Share, VolumeName};
+use fencepost_core::{
+    Commit, Cursor, Error, Head, Lsn, Result, Shard, Share, Timestamp, VolumeName,
+};
 use fencepost_service::{Feed, FeedItem, Follow, Portion};
 use futures::{
     FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered,
@@ -34,6 +36,10 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the start of a feed waits to learn whether its cursor has expired or diverged.
 const FIRST_COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 const STARTS_AT_ONCE: usize = 1024;
+/// The same for all of a node's feeds together, in each shard. Their questions go ahead of commits.
+pub const SHARD_STARTS_MAX: usize = STARTS_AT_ONCE / Shard::COUNT;
+/// The shortest retention.
+const KEPT_MIN: Duration = Duration::from_secs(1);
 
 struct Followed {
     replica: Arc<Replica>,
@@ -68,6 +74,8 @@ struct Cursors {
     deleted: usize,
     /// For a feed of portions.
     lent: Option<Lent>,
+    /// Rows need the states around their commits, and those from before this may have expired.
+    doubts_before: Timestamp,
 }
 
 impl Edge {
@@ -89,6 +97,12 @@ impl Edge {
             ticks,
             heartbeat_at: now,
             deleted: 0,
+            doubts_before: match request.in_portions {
+                true => {
+                    Timestamp(self.env.host.now().0.saturating_sub(KEPT_MIN.as_micros() as u64))
+                }
+                false => Timestamp(0),
+            },
             lent: request
                 .in_portions
                 .then(|| Lent::new(self.lent_bytes.clone(), self.env.config.window_bytes)),
@@ -122,13 +136,20 @@ impl Edge {
         volume: VolumeName,
         cursor: Option<Cursor>,
     ) -> Result<Start> {
+        let covers = |known: &Head| {
+            known.lsn > Lsn::EMPTY && cursor.is_some_and(|cursor| cursor.lsn <= known.lsn)
+        };
+        let _place = match self.replicas.get(&volume).and_then(|it| it.head()).filter(covers) {
+            Some(_) => None,
+            None => Some(self.starting[volume.shard().index()].acquire().await),
+        };
         let (replica, known) = self.replica(&volume).await?;
         let Some(cursor) = cursor else {
             let head = self.head_reaching(&volume, Lsn::EMPTY).await?;
             return Ok((replica, head.into(), head.deleted));
         };
         let head = match known {
-            known if cursor.lsn <= known.lsn && known.lsn > Lsn::EMPTY => known,
+            known if covers(&known) => known,
             _ => self.head_reaching(&volume, cursor.lsn).await?,
         };
         match Some(head).filter(|head| head.lsn == cursor.lsn).or(replica.state_at(cursor.lsn)) {
@@ -183,7 +204,9 @@ impl Cursors {
     /// Lets a single volume's feed fail before it starts, when it can still have a status code.
     async fn refuse_if_lost(&mut self) -> Result<()> {
         let [Followed { replica, cursor, .. }] = &self.volumes[..] else { return Ok(()) };
-        let After::Gap(_) = replica.after_for_feed(cursor.lsn, 0, 0) else { return Ok(()) };
+        let After::Gap(_) = replica.after_for_feed(cursor.lsn, self.doubts_before, 0, 0) else {
+            return Ok(());
+        };
         let first = self.edge.archived_log(&replica.volume, cursor.lsn, cursor.lsn.next());
         match timeout(FIRST_COMMIT_PATIENCE, first).await {
             Ok(Err(expired @ Error::Expired { .. })) => Err(expired),
@@ -254,7 +277,12 @@ impl Cursors {
         if volume.is_behind || volume.brake.strong_count() > 0 {
             return Ok(None);
         }
-        match volume.replica.after_for_feed(volume.cursor.lsn, ITEM_COMMITS_MAX, ITEM_BYTES_MAX) {
+        match volume.replica.after_for_feed(
+            volume.cursor.lsn,
+            self.doubts_before,
+            ITEM_COMMITS_MAX,
+            ITEM_BYTES_MAX,
+        ) {
             After::Commits(commits, _) if commits.is_empty() => Ok(None),
             After::Commits(commits, reaches_head) => {
                 self.advance(number, &commits, reaches_head)?;
@@ -342,12 +370,13 @@ impl Cursors {
             let Followed { replica, cursor, .. } = &self.volumes[number];
             let (edge, replica, after) = (self.edge.clone(), replica.clone(), cursor.lsn);
             let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
+            let doubts_before = self.doubts_before;
             let fetch = async move {
                 let _charge = charge;
                 let host = edge.env.host.clone();
                 let read = async move {
                     edge.windows.give_way().await;
-                    edge.missed_commits(&replica, after).await
+                    edge.missed_commits(&replica, after, doubts_before).await
                 };
                 // On a task of its own, or a subscriber's pause would use up its time.
                 let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;

@@ -28,7 +28,7 @@ mod warming;
 
 use std::sync::Arc;
 
-use fencepost_core::{Error, Result, limits::REQUEST_TIME_MAX};
+use fencepost_core::{Error, Result, Shard, limits::REQUEST_TIME_MAX};
 use fencepost_sequencer::Answer;
 use tokio::sync::Semaphore;
 
@@ -50,6 +50,8 @@ pub struct Edge {
     windows: warming::Windows,
     pressure: eviction::Pressure,
     copying: Semaphore,
+    /// By shard, the volumes whose sequencer feeds may ask where to start.
+    starting: [Semaphore; Shard::COUNT],
     /// What all feeds of portions hold of the archive.
     lent_bytes: Arc<std::sync::atomic::AtomicUsize>,
 }
@@ -63,6 +65,7 @@ impl Edge {
             windows: warming::Windows::new(&env.config),
             pressure: eviction::Pressure::default(),
             copying: Semaphore::new(COPYING_MAX),
+            starting: std::array::from_fn(|_| Semaphore::new(feed::SHARD_STARTS_MAX)),
             lent_bytes: Arc::default(),
             env,
             routes,

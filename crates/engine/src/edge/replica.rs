@@ -3,7 +3,7 @@
 use std::mem;
 use std::sync::{Arc, Weak};
 
-use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, VolumeName};
+use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, Timestamp, VolumeName};
 use parking_lot::Mutex;
 
 use super::alerts::Alerts;
@@ -250,15 +250,22 @@ impl Replica {
         After::Commits(commits, reaches_head)
     }
 
-    /// The same for a feed. A window outlasts retention, and its uploads do not. So a first commit
-    /// that an upload follows comes from the archive, which refuses it if it has expired. The reader
-    /// then still has nothing of the volume, and can take a snapshot.
-    pub fn after_for_feed(&self, cursor: Lsn, limit: usize, limit_bytes: usize) -> After {
-        let has_later_upload = |window: &Stretch| {
+    /// The same for a feed. A window outlasts retention, and uploads and old states do not. So a first
+    /// commit comes from the archive, which refuses it if it has expired, when a later one is an upload
+    /// or older than `doubts_before`. The reader then has nothing of the volume, and can take a snapshot.
+    pub fn after_for_feed(
+        &self,
+        cursor: Lsn,
+        doubts_before: Timestamp,
+        limit: usize,
+        limit_bytes: usize,
+    ) -> After {
+        let is_in_doubt = |window: &Stretch| {
             let mut later = window.between(window.start(), window.end().lsn).skip(1);
-            window.start() == Lsn::EMPTY && later.any(|commit| commit.changes.bulk().is_some())
+            window.start() == Lsn::EMPTY
+                && later.any(|it| it.changes.bulk().is_some() || it.head.time < doubts_before)
         };
-        if cursor == Lsn::EMPTY && self.state.lock().window.as_ref().is_some_and(has_later_upload) {
+        if cursor == Lsn::EMPTY && self.state.lock().window.as_ref().is_some_and(is_in_doubt) {
             return After::Gap(cursor.next());
         }
         self.after(cursor, limit, limit_bytes)

@@ -79,3 +79,26 @@ fn a_flood_of_listings_is_refused_and_sales_go_on() {
         assert!(refused.iter().all(|refusal| matches!(refusal, Err(Error::Overloaded(_)))));
     });
 }
+
+#[test]
+fn a_crowd_of_feeds_that_start_from_now_holds_up_no_sale() {
+    script(three_nodes, async |clients| {
+        let names = Vec::from_iter((0..200).map(name));
+        let edge = open_chain(&clients, &names).await;
+        let (cluster, engine) = (&clients.cluster, clients.cluster.node(edge).engine);
+        let cursors = Vec::from_iter(names.into_iter().map(|name| (name, None)));
+        let from_now = || engine.follow(Follow { cursors: cursors.clone(), ..Follow::default() });
+        let _follows_them = from_now().await.unwrap();
+        let sent = || cluster.interfaces.carried(edge, Way::Out).bytes;
+        let before = sent();
+        let sale = async {
+            sell(&clients, edge).await;
+            sent() - before
+        };
+        cluster.interfaces.jitter(edge, ms(20));
+        let (feeds, ahead_of_sale) = join(try_join_all((0..100).map(|_| from_now())), sale).await;
+        feeds.map(drop).unwrap();
+        let in_all = sent() - before;
+        assert!(ahead_of_sale < in_all / 2, "{ahead_of_sale} of {in_all} bytes");
+    });
+}

@@ -90,6 +90,33 @@ fn a_feed_gets_no_first_commit_from_a_window_whose_upload_has_expired() {
 }
 
 #[test]
+fn a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired() {
+    let setup = || {
+        Setup::nodes(1).configured(|_, config| {
+            compact_briskly(config);
+            config.tuning.retention_gap = ms(500);
+        })
+    };
+    script(setup, async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        let node = cluster.node(0);
+        let cursors = vec![(shop(), Some(Lsn::EMPTY.into()))];
+        let from_0 = Follow { cursors, in_portions: true, ..Follow::default() };
+        let _keeps_the_window = node.wait(node.engine.follow(from_0.clone())).await.unwrap();
+        for _ in 0..3 {
+            clients.commit(&node, &whole_pages(&clients, 0..20)).await.unwrap().unwrap();
+        }
+        clients.retains.set(true);
+        assert!(clients.consume(Some(&node), &[shop()]).await);
+        fencepost_consumers::set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
+        sleep(ms(10_000)).await;
+        let refusal = node.wait(node.engine.follow(from_0)).await.unwrap().err();
+        assert!(matches!(refusal, Some(Error::Expired { .. })), "{refusal:?}");
+    });
+}
+
+#[test]
 fn many_commits_of_whole_pages_are_read_cold_in_few_round_trips() {
     script(
         || brisk(1),
