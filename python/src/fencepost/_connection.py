@@ -8,7 +8,7 @@ from typing import Any, Literal, cast
 from ._blocks import Blocks
 from ._cursors import Blob, Cursor, guarded
 from ._guard import Guard, StaleError
-from ._statements import kind, quoted, split
+from ._statements import kind, makes_copy, quoted, split
 
 _BUSY_SNAPSHOT = 517
 _SAVEPOINT = "fencepost_block"
@@ -77,6 +77,10 @@ class Connection(Guard):
                 blob.close()
                 raise
             return Blob(self, blob)
+
+    def backup(self, *arguments: Any, **named: Any) -> None:
+        self._catch_up()
+        super().backup(*arguments, **named)
 
     def serialize(self, *, name: str = "main") -> bytes:
         self._catch_up()
@@ -165,29 +169,43 @@ class Connection(Guard):
             self._confirm()
             raise
 
-    def _start_script(self) -> bool:
-        """Commits, as `executescript` does. Returns whether the script has reads to check."""
-        super().commit()
-        self._end_reads(goes_on=True)
+    def _start_script(self, script: str) -> bool:
+        """Commits, if `executescript` would. Returns whether it has reads to check or remember."""
+        if getattr(self, "autocommit", None) is not False:
+            super().commit()
+            self._end_reads(goes_on=True)
         self._catch_up()
-        return bool(self._pending())
+        return bool(self._pending()) or makes_copy(script)
 
     def _run_checked(self, script: str) -> None:
         """Like `executescript`, this commits each statement that is outside a transaction."""
         for statement in split(script):
             what = kind(statement)
+            if what == "write":
+                self._run_write(statement)
+                continue
+            if what != "query":  # Nobody sees the rows of a script's query.
+                self._before(statement)
+            self._run(statement)
+
+    def _run_write(self, statement: str) -> None:
+        """Checks last, as a transaction that has read cannot wait for its turn."""
+        is_alone = not self.in_transaction
+        if is_alone:
             # It may write to an attached file, which a write lock on the volume would forbid.
-            is_alone = what == "write" and not self.in_transaction
-            if is_alone:
-                self._run("BEGIN")
+            self._run("BEGIN")
+        try:
+            self._run(statement)
+        finally:
+            # A statement that fails has undone its own changes, except with OR FAIL.
             try:
-                if what != "query":  # Nobody sees the rows of a script's query.
-                    self._before(statement)
-                self._run(statement)
-            finally:
-                # A statement that fails has undone its own changes, except with OR FAIL.
-                if is_alone:
-                    self._commit_or_roll_back()
+                if self.in_transaction:
+                    self._check(self._opened(statement, writes=True))
+            except BaseException:
+                self._end("rollback")
+                raise
+            if is_alone:
+                self._commit_or_roll_back()
 
     @contextmanager
     def _call(self) -> Iterator[None]:

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any, NamedTuple
 from weakref import WeakSet
 
-from ._statements import kind, mark, quoted, unbound
+from ._statements import kind, makes_copy, mark, quoted, unbound
 
 if TYPE_CHECKING:
     from ._fetching import Rows
@@ -97,6 +97,8 @@ class Guard(sqlite3.Connection):
         else:
             self._catch_up()
             self._drop_own(sql)
+            if makes_copy(sql):
+                self._read(sql)
         return frozenset()
 
     def _begin(self) -> None:

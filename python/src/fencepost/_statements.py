@@ -12,6 +12,10 @@ _WRITE = re.compile(r"\s*(WITH\b.*\b)?(INSERT|UPDATE|DELETE|REPLACE)\b(?!\s*\()"
 _PARAMETER = re.compile(rf"({_QUOTED_OR_COMMENT.pattern})|\?\d*|[:@]\w+|(?<![\w$])\$\w+", re.DOTALL)
 _QUERY = re.compile(r"\s*(SELECT\b|VALUES\b|WITH\b|PRAGMA\b(?!.*(=|fencepost_)))", re.I | re.DOTALL)
 _MARK = re.compile(r"\s*PRAGMA\s+(?:main\s*\.\s*)?(user_version|application_id)[\s;]*", re.I)
+_COPY = re.compile(
+    r"\bCREATE\s+(TEMP(ORARY)?\s+TABLE\b|TABLE\s+(IF\s+NOT\s+EXISTS\s+)?temp\s*\.)[^(;]*\bAS\b",
+    re.I,
+)
 
 
 def mark(sql: str) -> str | None:
@@ -26,6 +30,15 @@ def kind(sql: str) -> Literal["write", "query", "other"]:
     if _WRITE.match(words):
         return "write"
     return "query" if _QUERY.match(words) else "other"
+
+
+def makes_copy(sql: str) -> bool:
+    """Whether any of its statements makes a temporary table from a query."""
+
+    def plain(match: re.Match[str]) -> str:
+        return " temp " if match[0][1:-1].lower() == "temp" else ";" if match[0] == ";" else " "
+
+    return _COPY.search(_QUOTED_OR_COMMENT.sub(plain, sql)) is not None
 
 
 def unbound(sql: str) -> str:
