@@ -1,16 +1,22 @@
 //! Requests to one S3-compatible server.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use fencepost_core::{Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion};
 use object_store::{aws::AmazonS3, path::Path};
+use tokio::time::sleep;
 use url::Url;
 
 use crate::{BucketError, Condition, Listed, Object, Pace, S3Bucket, S3Options, Version};
 use crate::{pacing::Damage, s3_error::Failure};
+
+/// A later page of a listing is asked for again this often, each time after a longer pause.
+const PAGE_REPEATS_MAX: u32 = 8;
+const PAGE_BACKOFF: Duration = Duration::from_millis(50);
 
 impl S3Bucket {
     /// Checks the options. It sends no request.
@@ -137,18 +143,35 @@ impl Server {
     }
 
     pub async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
-        let entries = self.client.list(Some(&self.path(folder)?));
-        let entries = entries.try_filter_map(|meta| async move {
-            let key = meta.location.as_ref().strip_prefix(&self.prefix);
-            // Some tools mark a folder with an object, and the library drops its final slash.
-            let key = key.filter(|key| key.starts_with(folder));
-            Ok(key.map(|key| Listed {
-                key: key.into(),
-                size_bytes: meta.size,
-                version: meta.e_tag,
-            }))
-        });
-        entries.try_collect().await.map_err(|e| self.classify(e))
+        let path = self.path(folder)?;
+        let prefix = (!path.as_ref().is_empty()).then(|| format!("{path}/"));
+        let (mut listed, mut page_token, mut failures) = (Vec::new(), None, 0);
+        loop {
+            let options =
+                PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
+            let page = self.client.list_paginated(prefix.as_deref(), options).await;
+            let page = match page.map_err(|e| self.classify(e)) {
+                // The caller can only start again, and a long listing would then never end.
+                Err(BucketError::Throttled(_) | BucketError::Failed(_))
+                    if page_token.is_some() && failures < PAGE_REPEATS_MAX =>
+                {
+                    failures += 1;
+                    sleep(PAGE_BACKOFF * failures).await;
+                    continue;
+                }
+                page => page?,
+            };
+            listed.extend(page.result.objects.into_iter().filter_map(|meta| {
+                let key = meta.location.as_ref().strip_prefix(&self.prefix);
+                // Some tools mark a folder with an object, and the library drops its final slash.
+                let key = key.filter(|key| key.starts_with(folder))?.into();
+                Some(Listed { key, size_bytes: meta.size, version: meta.e_tag })
+            }));
+            (page_token, failures) = (page.page_token.filter(|token| !token.is_empty()), 0);
+            if page_token.is_none() {
+                return Ok(listed);
+            }
+        }
     }
 
     pub async fn delete(&self, keys: Vec<&String>) -> Result<(), BucketError> {

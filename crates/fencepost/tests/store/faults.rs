@@ -83,3 +83,25 @@ async fn an_interval_has_exact_counts_and_the_delay() {
     assert_eq!((stats.objects, stats.stored_bytes), (Some(11), Some(25)));
     assert!(stats.put_ms(0.0) >= 20.0 && stats.put_ms(1.0) >= 60.0, "{stats:?}");
 }
+
+#[tokio::test]
+async fn a_listing_repeats_a_later_page_that_is_throttled() {
+    let (cluster, bucket) = start(StoreKind::Memory, 1).await;
+    for thousand in 0..11 {
+        let keys = Vec::from_iter((0..100).map(|n| format!("many/{thousand}-{n}")));
+        let puts = join_all(keys.iter().map(|key| create(&bucket, key, b"x"))).await;
+        assert!(puts.iter().all(Result::is_ok));
+    }
+    // Each listing has two pages, and only a failure of its first may reach the caller.
+    let control = cluster.control();
+    control.set_faults(&[Fault::new(FaultKind::SlowDown).share(0.2)]).await.unwrap();
+    let mut second_pages_failed = 0;
+    for _ in 0..60 {
+        let before = control.stats().await.unwrap().lists;
+        match bucket.list("many/").await {
+            Ok(listed) => assert_eq!(listed.len(), 1100),
+            Err(_) => second_pages_failed += control.stats().await.unwrap().lists - before - 1,
+        }
+    }
+    assert_eq!(second_pages_failed, 0);
+}
