@@ -6,7 +6,7 @@ use fencepost_core::Resize;
 use fencepost_proto::{self as proto, DiffRequest, ListRequest, LogRequest, RestoreRequest};
 
 use crate::{
-    Base, Client, Commit, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName, Write,
+    Base, Client, Commit, Error, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName, Write,
 };
 use crate::{commit::random_id, route::Tries};
 
@@ -70,10 +70,24 @@ pub struct Diff {
 impl Client {
     /// Every volume whose name starts with `prefix`, in name order, with its head.
     pub async fn list(&self, prefix: &str) -> Result<Vec<(VolumeName, Head)>> {
-        let mut volumes = Vec::new();
+        let (volumes, damage) = self.list_partly(prefix).await?;
+        damage.map_or(Ok(volumes), Err)
+    }
+
+    /// The same without the volumes of damaged shards. If there are any, it gives one's damage too.
+    pub async fn list_partly(
+        &self,
+        prefix: &str,
+    ) -> Result<(Vec<(VolumeName, Head)>, Option<Error>)> {
+        let (mut volumes, mut damage) = (Vec::new(), None);
         let mut next = Some(String::new());
         while let Some(after) = next {
-            let request = &ListRequest { prefix: prefix.into(), after, limit: LIST_VOLUMES_MAX };
+            let request = &ListRequest {
+                prefix: prefix.into(),
+                after,
+                limit: LIST_VOLUMES_MAX,
+                partial: true,
+            };
             let reply = self.nodes.ask(|this| {
                 this.node.call(this.by, async |mut rpc| rpc.list(request.clone()).await)
             });
@@ -81,9 +95,9 @@ impl Client {
             for volume in reply.volumes {
                 volumes.push((volume.name.parse()?, proto::state(volume.state)?));
             }
-            next = reply.next;
+            (next, damage) = (reply.next, damage.or(reply.damage));
         }
-        Ok(volumes)
+        Ok((volumes, damage.map(|failure| ErrorKind::from(failure).into())))
     }
 
     /// Up to `limit` commits after `after`, without their bytes. Empty only at the head.

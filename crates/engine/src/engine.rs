@@ -129,6 +129,15 @@ impl Service for Engine {
         in_time(self.edge.list(Share::ALL, prefix, after, limit, false)).await
     }
 
+    async fn list_partly(
+        &self,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+    ) -> Result<(Vec<(VolumeName, Head)>, Option<fencepost_core::Error>)> {
+        in_time(self.edge.list_partly(Share::ALL, prefix, after, limit, false)).await
+    }
+
     async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>> {
         in_time(self.edge.heads(volumes)).await
     }

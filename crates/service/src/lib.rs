@@ -46,6 +46,16 @@ pub trait Service: Send + Sync {
         limit: usize,
     ) -> Result<Vec<(VolumeName, Head)>>;
 
+    /// The same without the volumes of damaged shards. If there are any, it gives one's damage too.
+    async fn list_partly(
+        &self,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+    ) -> Result<(Vec<(VolumeName, Head)>, Option<fencepost_core::Error>)> {
+        Ok((self.list(prefix, after, limit).await?, None))
+    }
+
     /// Fresh heads: LSN 0 for a volume that never existed, and its deletion for a deleted one.
     async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>>;
 

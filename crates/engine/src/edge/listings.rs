@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Head, Result, Shard, Share, VolumeName};
 use fencepost_sequencer::{Answer, LISTED_MAX, Question};
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use tokio::{sync::Semaphore, sync::oneshot, time::timeout};
 
 use super::{Edge, in_time, out_of_time, unexpected};
@@ -38,16 +38,35 @@ impl Edge {
         limit: usize,
         deleted: bool,
     ) -> Result<Listed> {
+        let (volumes, damage) = self.list_partly(share, prefix, after, limit, deleted).await?;
+        damage.map_or(Ok(volumes), Err)
+    }
+
+    /// The same for the shards that are not damaged, with the damage of one that is.
+    pub async fn list_partly(
+        &self,
+        share: Share,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+        deleted: bool,
+    ) -> Result<(Listed, Option<Error>)> {
         let mut unread = Vec::from_iter(share.shards().map(|shard| (shard, after.to_owned())));
-        let mut volumes = Listed::new();
+        let (mut volumes, mut damage) = (Listed::new(), None);
         while !unread.is_empty() {
             // Names are spread evenly, so few shards need a second question.
             let each = ((limit / unread.len()).min(LISTED_MAX) * 3 / 2 + 8).min(LISTED_MAX);
             let questions = unread.drain(..).map(|(shard, after)| {
                 let prefix = prefix.into();
-                self.ask_many(Question::List { shard, prefix, after, limit: each, deleted })
+                let question = Question::List { shard, prefix, after, limit: each, deleted };
+                self.ask_many(question).map(|answer| match answer {
+                    Err(damage @ Error::Damaged { .. }) => Ok((Listed::new(), Some(damage))),
+                    answer => answer.map(|volumes| (volumes, None)),
+                })
             });
-            let answers = try_join_all(questions).await?;
+            let (answers, damages): (Vec<_>, Vec<_>) =
+                try_join_all(questions).await?.into_iter().unzip();
+            damage = damage.or(damages.into_iter().flatten().next());
             let cut_at = Vec::from_iter(answers.iter().filter_map(|a| a.get(each - 1)).cloned());
             volumes.extend(answers.into_iter().flatten());
             volumes.sort_by(|a, b| a.0.cmp(&b.0));
@@ -58,7 +77,7 @@ impl Edge {
             let lasts = cut_at.into_iter().map(|(last, _)| last).filter(may_add);
             unread.extend(lasts.map(|last| (last.shard(), last.to_string())));
         }
-        Ok(volumes)
+        Ok((volumes, damage))
     }
 
     pub async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>> {

@@ -102,13 +102,20 @@ impl Fencepost for Face {
 
     async fn list(&self, request: Request<proto::ListRequest>) -> Reply<proto::ListReply> {
         serve(request, async |caller, request| {
-            let listing =
-                caller.list(&request.prefix, &request.after, request.limit as usize).await?;
+            let (prefix, after, limit) = (&request.prefix, &request.after, request.limit as usize);
+            let (listing, damage) = match request.partial {
+                true => caller.list_partly(prefix, after, limit).await?,
+                false => (caller.list(prefix, after, limit).await?, None),
+            };
             let volumes = listing.volumes.into_iter().map(|(name, head)| {
                 proto::list_reply::Volume { name: name.to_string(), state: Some(head.into()) }
             });
             let next = listing.next.map(|name| name.to_string());
-            Ok(proto::ListReply { volumes: volumes.collect(), next })
+            Ok(proto::ListReply {
+                volumes: volumes.collect(),
+                next,
+                damage: damage.map(Into::into),
+            })
         })
         .await
     }

@@ -246,3 +246,21 @@ fn a_damaged_shard_does_not_end_the_feed_of_a_share_without_it() {
         },
     );
 }
+
+/// A feed can report a trouble only for a volume that it can name.
+#[test]
+#[should_panic(expected = "no shop can be followed by its prefix")]
+fn a_damaged_shard_keeps_no_other_shop_from_a_feed_by_prefix() {
+    script(
+        || Setup::nodes(1),
+        async |clients| {
+            crash_before_a_flush(&clients).await;
+            remove(&clients.cluster, ".young");
+            clients.cluster.restart_cold().await;
+            let (node, prefix) = (clients.cluster.node(0), Some(String::new()));
+            let request = Follow { prefix, in_portions: true, ..Follow::default() };
+            let feed = node.wait(node.engine.follow(request)).await.unwrap();
+            assert!(feed.is_ok(), "no shop can be followed by its prefix");
+        },
+    );
+}

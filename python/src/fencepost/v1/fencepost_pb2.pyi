@@ -75,17 +75,19 @@ class VolumeState(_message.Message):
     def __init__(self, lsn: _Optional[int] = ..., page_count: _Optional[int] = ..., checksum: _Optional[bytes] = ..., time_us: _Optional[int] = ..., deleted: bool = ...) -> None: ...
 
 class ListRequest(_message.Message):
-    __slots__ = ("prefix", "after", "limit")
+    __slots__ = ("prefix", "after", "limit", "partial")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     after: str
     limit: int
-    def __init__(self, prefix: _Optional[str] = ..., after: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+    partial: bool
+    def __init__(self, prefix: _Optional[str] = ..., after: _Optional[str] = ..., limit: _Optional[int] = ..., partial: bool = ...) -> None: ...
 
 class ListReply(_message.Message):
-    __slots__ = ("volumes", "next")
+    __slots__ = ("volumes", "next", "damage")
     class Volume(_message.Message):
         __slots__ = ("name", "state")
         NAME_FIELD_NUMBER: _ClassVar[int]
@@ -95,9 +97,11 @@ class ListReply(_message.Message):
         def __init__(self, name: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ...) -> None: ...
     VOLUMES_FIELD_NUMBER: _ClassVar[int]
     NEXT_FIELD_NUMBER: _ClassVar[int]
+    DAMAGE_FIELD_NUMBER: _ClassVar[int]
     volumes: _containers.RepeatedCompositeFieldContainer[ListReply.Volume]
     next: str
-    def __init__(self, volumes: _Optional[_Iterable[_Union[ListReply.Volume, _Mapping]]] = ..., next: _Optional[str] = ...) -> None: ...
+    damage: Failure
+    def __init__(self, volumes: _Optional[_Iterable[_Union[ListReply.Volume, _Mapping]]] = ..., next: _Optional[str] = ..., damage: _Optional[_Union[Failure, _Mapping]] = ...) -> None: ...
 
 class HeadRequest(_message.Message):
     __slots__ = ("volume", "lsn", "time_us")

@@ -47,7 +47,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     args.connect.block_on(async |client| {
         let scripts = script::load(&args.scripts)?;
-        let (steps, volumes) = (Step::all(&scripts), args.volumes(client).await?);
+        let (steps, (volumes, damage)) = (Step::all(&scripts), args.volumes(client).await?);
         let nodes = Nodes::new(&args.connect)?;
         let mut report = Report::new(volumes.len(), args.connect.json)?;
         let (builds, bar) = (Semaphore::new(args.builds.into()), report.bar.clone());
@@ -69,21 +69,25 @@ pub fn run(args: Args) -> Result<()> {
         while let Some((volume, outcome)) = outcomes.next().await {
             report.add(&volume, &outcome);
         }
-        report.finish()
+        let finished = report.finish();
+        let why = "the volumes of a damaged shard could not be listed, and are not migrated";
+        damage.map_or(finished, |damage| Err(anyhow::Error::from(damage).context(why)))
     })
 }
 
 impl Args {
-    async fn volumes(&self, client: &Client) -> Result<Vec<VolumeName>> {
+    /// With the damage that may hide others.
+    async fn volumes(
+        &self,
+        client: &Client,
+    ) -> Result<(Vec<VolumeName>, Option<fencepost::Error>)> {
         let Some(prefix) = &self.prefix else {
-            return Ok(std::collections::BTreeSet::from_iter(&self.volume)
-                .into_iter()
-                .cloned()
-                .collect());
+            let named = std::collections::BTreeSet::from_iter(&self.volume);
+            return Ok((named.into_iter().cloned().collect(), None));
         };
-        let listed = client.list(prefix).await?;
-        ensure!(!listed.is_empty(), "no volume's name starts with {prefix:?}");
-        Ok(listed.into_iter().map(|(name, _)| name).collect())
+        let (listed, damage) = client.list_partly(prefix).await?;
+        ensure!(!listed.is_empty() || damage.is_some(), "no volume's name starts with {prefix:?}");
+        Ok((listed.into_iter().map(|(name, _)| name).collect(), damage))
     }
 }
 
