@@ -78,23 +78,26 @@ impl History {
     }
 
     /// Fails if one of `listed` has a commit that neither `history` nor the log has, which must have
-    /// been read after the listing. A history that is damaged in itself is left to its readers.
+    /// been read after the listing. If the history is too damaged to tell, it gives that damage.
     pub async fn check_unlisted(
         &self,
         shard: Shard,
         listed: &[Listed],
         history: &ShardHistory,
         logged: &[VolumeCommit],
-    ) -> Result<()> {
+    ) -> Result<Option<Error>> {
         let unlisted = self.unlisted(shard, listed, history).await?;
         if unlisted.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let stored = futures::try_join!(self.catalog(history), self.quarantined(history));
-        let Some((catalog, quarantined)) = unless_damaged(stored)? else { return Ok(()) };
+        let (catalog, quarantined) = match stored {
+            Err(damage @ Error::Damaged { .. }) => return Ok(Some(damage)),
+            stored => stored?,
+        };
         let mut reach = Reach::of(&catalog, &quarantined);
         logged.iter().for_each(|commit| reach.add(commit));
-        self.check_leftovers(&unlisted, &reach).await
+        self.check_leftovers(&unlisted, &reach).await.map(|()| None)
     }
 
     /// Those of `listed` that have commits, and are no part of the history's segments.

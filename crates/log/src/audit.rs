@@ -35,7 +35,7 @@ pub(crate) struct Audit<'a> {
 /// The folders of the shards that a lane carries or has been given.
 pub(crate) struct Folders(BTreeMap<Shard, Result<Vec<Listed>>>);
 
-/// The shards whose folders could not be read.
+/// The shards whose folders or heads could not be read.
 pub(crate) type Unchecked = BTreeMap<Shard, Error>;
 
 impl<'a> Audit<'a> {
@@ -189,7 +189,7 @@ impl<'a> Audit<'a> {
                     async { self.history.check_unlisted(shard, listed?, history, logged).await };
                 match check.await {
                     Err(error) if error.is_transient() => Ok(Some((shard, error))),
-                    checked => checked.map(|()| None),
+                    checked => Ok(checked?.map(|damage| (shard, damage))),
                 }
             }
         });

@@ -44,7 +44,7 @@ pub struct Takeover {
     nonce: u64,
     /// The first slot that this attempt has tried to fence.
     fenced_from: Option<Position>,
-    /// The shards whose folders the audit could not read. The claim puts them in doubt.
+    /// The shards that the audit could not check. The claim puts them in doubt.
     unchecked: Vec<Shard>,
 }
 

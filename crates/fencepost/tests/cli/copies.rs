@@ -137,6 +137,9 @@ async fn a_shard_that_two_lanes_hold_is_refused() {
     shell.remove("lanes/00/").await;
     shell.overwrite(&copy).await;
     shell.is_refused("lanes/01/manifest has a later claim").await;
+    shell.fails(VERIFY, "the lane with the later claim is left over: delete its folder");
+    shell.remove("lanes/01/").await;
+    shell.ok(VERIFY);
     shell.remove("").await;
     shell.overwrite(&copy).await;
     shell.ok(VERIFY);
@@ -234,4 +237,20 @@ async fn gifts_are_not_adopted_again_when_their_receivers_folder_is_lost() {
     shell.fails(VERIFY, "is damaged");
     shell.restart().await;
     shell.fails(&format!("fencepost head {name}"), "is damaged");
+}
+
+#[tokio::test]
+async fn a_damaged_shard_keeps_no_other_shop_from_its_migration() {
+    let mut shell = Shell::new().await;
+    shell.ok("for n in 1 2; do fencepost sql shop-$n 'CREATE TABLE t(x)'; done");
+    shell.cluster.stop_nodes().await;
+    let shard = "shop-1".parse::<fencepost_core::VolumeName>().unwrap().shard();
+    shell.remove(&format!("shards/{shard}/")).await;
+    shell.restart().await;
+
+    shell.ok("echo 'CREATE TABLE added(x);' > 001.sql");
+    shell.fails("fencepost migrate 001.sql --prefix shop- > report", "is damaged");
+    shell.ok("fencepost sql shop-2 'SELECT * FROM added'");
+    shell.fails("fencepost migrate 001.sql --prefix shop-1 > report", "is damaged");
+    shell.fails("fencepost volumes", "is damaged");
 }

@@ -69,8 +69,9 @@ impl History {
         store_time: Timestamp,
     ) -> Result<Option<Timestamp>> {
         let is_due = |segment: &&Segment| Some(segment.time) < horizon.before;
-        // The commits in a trimmed segment have passed this test.
-        for segment in shard.segments.iter().take_while(is_due).filter(|it| it.trim.is_none()) {
+        // A trimmed segment has no commits left to drop, unless a cursor held some back.
+        let has_commits = |segment: &&Segment| segment.trim.is_none_or(|pass| pass.held);
+        for segment in shard.segments.iter().take_while(is_due).filter(has_commits) {
             let object = segment.id();
             let stored = self.store().modified(&object.key()).await?;
             let age = store_time.0.saturating_sub(stored.ok_or_else(|| object.missing())?.0);

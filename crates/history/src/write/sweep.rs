@@ -53,8 +53,16 @@ impl History {
             objects.extend(parts.iter().chain(&ledger.uploads));
         }
         objects.extend(history.quarantine.iter().map(|block| block.object));
-        for (_, (volume, commit)) in self.quarantined(history).await? {
-            if let Some(bulk) = commit.changes.bulk() {
+        let quarantined = self.quarantined(history).await?;
+        if quarantined.is_empty() {
+            return Ok(objects);
+        }
+        // Once segments have a commit, their ledgers say whether its upload is still needed.
+        let flushed = self.heads(&history.segments).await?;
+        for (_, (volume, commit)) in quarantined {
+            if let Some(bulk) = commit.changes.bulk()
+                && flushed.0.get(&volume).is_none_or(|head| head.lsn < commit.lsn())
+            {
                 objects.extend(Layout::of(&volume, bulk)?.parts());
             }
         }

@@ -1,8 +1,13 @@
 //! Takeovers from a manifest that the rest of the bucket has left behind.
 
+use std::{ops::Range, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use fencepost_bucket::{Bucket, BucketError, Condition, Listed, Object, Pace, Version};
 use fencepost_core::Shard;
 use fencepost_history::History;
-use fencepost_log::{Claim, verify};
+use fencepost_log::{Claim, check_passers_by, verify};
 
 use super::*;
 
@@ -79,4 +84,103 @@ async fn a_manifest_that_was_read_before_a_move_is_no_damage() {
     claim(&store, Lane(1), 1, Lane(1), true).await;
     let history = History::new(store.clone(), 1 << 20, None);
     assert!(Takeover::audited(&store, &history, earlier).await.is_ok());
+}
+
+/// A view of a bucket in which one key cannot be read.
+struct Without(Arc<MemoryBucket>, String);
+
+#[async_trait]
+impl Bucket for Without {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, BucketError> {
+        match key == self.1 {
+            true => Err(BucketError::Failed("its server is frozen".into())),
+            false => self.0.get(key, range).await,
+        }
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Condition,
+        pace: Pace,
+    ) -> Result<Version, BucketError> {
+        self.0.put_paced(key, bytes, condition, pace).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.0.delete(keys).await
+    }
+}
+
+const OTHER: Lane = Lane(1);
+
+/// The first lane has given the first shard to another. If `is_stale`, its manifest does not say so.
+async fn after_a_move(is_stale: bool) -> (Arc<MemoryBucket>, Store) {
+    let bucket = Arc::new(MemoryBucket::default());
+    let store = Store::new(bucket.clone(), SystemHost::shared());
+    take(&store, "first").await.unwrap();
+    claim(&store, OTHER, 1, OTHER, true).await;
+    if !is_stale {
+        claim(&store, LANE, 1, OTHER, false).await;
+    }
+    (bucket, store)
+}
+
+async fn audit_without(bucket: &Arc<MemoryBucket>, lane: Lane, unread: Lane) -> Result<()> {
+    let bucket = Arc::new(Without(bucket.clone(), Manifest::key(unread)));
+    let store = Store::new(bucket, SystemHost::shared());
+    let history = History::new(store.clone(), 1 << 20, None);
+    Takeover::audited(&store, &history, Manifest::load(&store, lane).await?).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_lanes_that_hold_one_shard_only_one_is_ever_taken() {
+    for (first, second) in [(LANE, OTHER), (OTHER, LANE)] {
+        let (bucket, store) = after_a_move(true).await;
+        audit_without(&bucket, first, second).await.unwrap();
+        assert!(audit_without(&bucket, second, first).await.unwrap_err().is_transient());
+        assert_damaged(&store, second, "lanes/01/manifest has a later claim").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_lanes_do_not_pass_each_other_by_at_once() {
+    let (bucket, _) = after_a_move(true).await;
+    let both =
+        tokio::join!(audit_without(&bucket, LANE, OTHER), audit_without(&bucket, OTHER, LANE));
+    assert!(both.0.is_err() || both.1.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lane_that_was_passed_by_gives_no_shard_that_the_other_still_holds() {
+    let (bucket, store) = after_a_move(true).await;
+    claim(&store, OTHER, 2, Lane(2), true).await;
+    audit_without(&bucket, LANE, OTHER).await.unwrap();
+    let giver = Manifest::load(&store, OTHER).await.unwrap();
+    assert!(matches!(check_passers_by(&store, &giver).await, Err(Error::Damaged { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lane_is_not_passed_by_while_its_log_has_a_commit_of_the_others_shards() {
+    let (bucket, store) = after_a_move(false).await;
+    assert!(slot(Epoch::default().next(5), 0, 0).create(&store, OTHER).await.unwrap());
+    assert!(audit_without(&bucket, LANE, OTHER).await.unwrap_err().is_transient());
+}
+
+#[tokio::test(start_paused = true)]
+async fn sound_lanes_may_pass_each_other_by_once_they_have_been_compared() {
+    let (bucket, store) = after_a_move(false).await;
+    audit_without(&bucket, LANE, OTHER).await.unwrap();
+    verdict(&store, OTHER).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    audit_without(&bucket, OTHER, LANE).await.unwrap();
 }

@@ -200,3 +200,27 @@ fn a_shard_that_could_not_be_listed_is_not_served_from_an_older_manifest() {
         assert!(lost.iter().all(|key| cluster.store.read(key).is_some()));
     });
 }
+
+#[test]
+fn an_older_manifest_is_not_served_once_a_segment_that_it_lacked_is_put_back() {
+    script(three_nodes, async |clients| {
+        let (cluster, older) = (&clients.cluster, outdate_a_manifest(&clients).await);
+        let segments = cluster.store.keys(&format!("{SEGMENTS}{}/", ledger().shard()));
+        let (stale, node) = (manifest(cluster).await, cluster.node(0));
+        assert!(older.counter < stale.counter);
+        node.wait(node.engine.commit(sale(&ledger(), Lsn(3)))).await.unwrap().unwrap();
+        sleep(ms(40_000)).await;
+        cluster.numbers().for_each(|node| cluster.kill(node));
+        cluster.store.tamper(&Manifest::key(Lane::FIRST), Some(stale.seal()));
+        let merged_away = cluster.store.read(&segments[0]);
+        cluster.store.tamper(&segments[0], None);
+        cluster.start_all().await;
+        sleep(ms(5000)).await;
+
+        cluster.store.tamper(&segments[0], merged_away);
+        let old = sequencer(cluster).await;
+        cluster.stop(old).await;
+        let answer = head(&clients, (old + 1) % 3).await;
+        assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+    });
+}

@@ -95,7 +95,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     stop.await;
     tracing::info!("stopping: handing lanes over and finishing the requests in flight");
     engine.stop().await;
-    tokio::join!(server.stop(), membership.leave());
+    server.stop().await;
+    membership.leave().await;
     Ok(())
 }
 

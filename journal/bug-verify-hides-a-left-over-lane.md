@@ -1,0 +1,8 @@
+# `verify` gave no cure for a left-over lane
+
+- **Found by:** an independent test of the operator's tools, by a model.
+- **How it showed:** After a copy was put back over a cluster with more lanes, it blamed the live manifest and advised a restore.
+- **Cause:** The bucket does not show which of two holders is wanted, and the advice was only for a stale manifest.
+- **Fix:** It names both cures, and so does the manual.
+- **Test:** `a_shard_that_two_lanes_hold_is_refused`.
+- **Cost:** None. It still names one left-over object in each run.
