@@ -3,9 +3,10 @@
 - **Found by:** an independent test of the operator's tools, by a model.
 - **How it showed:** `cat shop.db | fencepost import V -` saved pages that a crashed or running program had spilled into the file.
 - **Cause:** A pipe shows neither the `-journal` nor the lock, and nothing looked at the pages.
-- **Fix:** A database from a pipe must pass `integrity_check`. If that needs a function or a collation of the database's own program, it must pass `quick_check`, unless that needs one too.
+- **Fix:** A database from a pipe gets `integrity_check`, or `quick_check` if that needs a function or a collation of its own program. A flaw of its trees, or of an index on stored values in binary order, refuses it.
+- **A wrong first try:** Every flaw counted. An independent test of the fix, by a model, showed that this refused sound copies with an index on `round()` or on a replaced `lower()`, or with some FTS4 tables.
 - **How much it finds:** We piped files in the middle of 48 random transactions that inserted, deleted, lengthened rows or changed an indexed column. It refused all 47 that had changed a page. It refused none of 12 that changed only values without an index, at the same length.
 - **Why those stay open:** SQLite writes the header's counter only at the commit. So such a file is a sound database, which a program could have committed with just those rows changed. No check of the bytes can refuse the one and take the other.
 - **Not chosen:** Refusing every database from a pipe would end `export V - | import W -`, and imports of compressed backups.
 - **Test:** `tests/commands/test_piped_imports.py`. `test_half_a_transaction_is_not_imported_from_a_pipe` is expected to fail.
-- **Cost:** One more pass over a piped database; not measured. One that was damaged before, or whose index this SQLite works out differently, now needs its file's name.
+- **Cost:** One more pass over a piped database; not measured. One that was damaged before now needs its file's name.

@@ -5,6 +5,7 @@
 - **Cause:** A consumer's object takes one write a second, and each second was an open race. One node could lose it ten times in a row.
 - **First fix:** A node holds back by 80 ms for each second that its own last write is younger than 7 s, so the nodes go in a circle. Past seven nodes, even a perfect circle nears the lease's 10 s.
 - **Second fix:** The object names the node that wrote it last. For 3 s, others hand their saves to that node, so one writes for all. A node that gets no answer in 2.5 s tries the next writer, and then takes its place in the circle. A save that arrives after its sender has given up, or after a removal, is dropped.
+- **A gap in it:** That held only for saves that were handed over. An independent test of the fix, by a model, had a node's own save bring a removed consumer back after those 2.5 s. It now holds for all.
 - **Not chosen:** Handing saves to a sequencer, which would put every consumer behind a load balancer on the hubs. A longer lease, which delays every takeover.
 - **Test:** `crates/consumers/tests/turns.rs`, which also passed on 40 other seeds, and `python/tests/test_shared_saves.py`. With 32 workers on 16 real nodes, the longest gap between heartbeats fell from 12.3 s to 3.4 s.
 - **Still so:** More than seven nodes that cannot dial each other have only the circle.

@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 from test_sink import CURRENT_ROWS, TOTALS, BucketSink, Sink
 
@@ -135,10 +136,12 @@ def test_no_fraction_is_written_while_files_of_an_earlier_release_are_away(sink,
 
 
 def forget_tables(sink):
-    """Format 2 did not record which folders it had begun."""
+    """Format 2 did not record which folders it had begun, and rescued no values."""
     path = sink.folder / "checkpoint.json"
     checkpoint = json.loads(path.read_text())
     path.write_text(json.dumps({it: checkpoint[it] for it in ("cursors", "last_file", "files")}))
+    for file in sink.files():
+        pq.write_table(pq.read_table(file).drop(["rescued_before", "rescued_after"]), file)
 
 
 def test_a_target_of_an_earlier_release_gets_no_second_folder_for_a_table(sink, volume):
@@ -162,3 +165,18 @@ def test_a_target_of_an_earlier_release_keeps_each_spellings_rows_together(sink,
     assert sink.run(TOTALS) == [(f"{volume}-2", 5)]
     assert sink.run(TOTALS.replace("lake/sales", "lake/Sales")) == [(f"{volume}-1", 8)]
     assert "gave Sales and sales a folder each" in sink.once().stderr
+
+
+def test_a_fraction_rounds_no_integer_of_a_table_that_the_checkpoint_lacks(sink, volume):
+    go_on_from_format_3(sink, volume, "whole")
+    forget_tables(sink)
+    write(sink, volume, "INSERT INTO sales(code) VALUES (0.5)")
+    assert (str(LONG),) in sink.query("sales", "after.code")
+
+
+def test_files_in_another_folder_of_the_target_count_as_moved_away(sink, volume):
+    go_on_from_format_3(sink, volume, "fraction")
+    (sink.folder / "sales").rename(sink.folder / "archive")
+    sink.cluster.run("sql", volume, "DELETE FROM sales")
+    done = sink.once()
+    assert done.returncode == 1 and "put back" in done.stderr

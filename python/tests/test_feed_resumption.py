@@ -146,3 +146,14 @@ def test_no_other_volume_comes_inside_a_commit_after_a_break(end):
         while "b" not in got:
             got.append(next(feed).volume)
     assert got == ["a", "a", "b"]
+
+
+def test_a_bare_cursor_takes_the_checksum_that_the_next_stream_gives():
+    script = Script()
+    for checksum in b"", b"c" * 16:
+        at = pb.Cursor(volume="a", after=4, checksum=checksum)
+        script.steps += [pb.FeedMessage(started=[at]), CUT]
+    script.steps += [started("b"), part("b", 1, False)]
+    with follow(script) as feed:
+        next(feed)
+    assert script.requests[-1].cursors[0].checksum == b"c" * 16

@@ -46,12 +46,20 @@ def test_half_a_transaction_that_shows_in_the_pages_is_refused(commands, tmp_pat
         "INSERT INTO t VALUES ('a'), ('b')",
         "CREATE TABLE t(a CHECK (a > 0)); PRAGMA ignore_check_constraints = 1;"
         "INSERT INTO t VALUES (0)",
+        "CREATE INDEX i ON sales(abs(pence))",
+        "CREATE INDEX i ON sales(pence) WHERE abs(pence) > 4000",
+        "ALTER TABLE sales ADD COLUMN a AS (abs(pence)); CREATE INDEX i ON sales(a)",
+        "CREATE TABLE t(a COLLATE NOCASE PRIMARY KEY, b UNIQUE) WITHOUT ROWID;"
+        "INSERT INTO t VALUES ('a', 1), ('A', 2), ('b', 3)",
+        "CREATE VIRTUAL TABLE t USING fts4(pence, content=sales)",
         "CREATE VIRTUAL TABLE t USING fts5(a); INSERT INTO t VALUES ('green tea')",
     ],
 )
 def test_a_sound_database_passes_whatever_its_program_has_set_up(commands, tmp_path, script):
     with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
-        db.create_function("twice", 1, lambda it: 2 * it, deterministic=True)
-        db.create_collation("backwards", lambda one, other: (one < other) - (one > other))
+        for name in "twice", "abs":
+            db.create_function(name, 1, lambda it: 2 * it, deterministic=True)
+        for name in "backwards", "NOCASE":
+            db.create_collation(name, lambda one, other: (one < other) - (one > other))
         db.executescript(SALES + script)
     assert pipe(commands, path) == (0, "")

@@ -26,15 +26,15 @@ const HANDOVERS_MAX: usize = 2;
 struct Save {
     cursors: CheckedCursors,
     occasion: Occasion,
-    /// For one that another node has handed over, the removals that it had seen.
+    /// The consumer's, when a node first read it for this save.
     removals: Option<u64>,
     done: oneshot::Sender<Result<Share>>,
 }
 
 impl Save {
-    /// A node that has stopped waiting makes its save itself, and later ones after it.
-    fn is_void(&self, removals: u64) -> bool {
-        self.removals.is_some_and(|seen| seen != removals || self.done.is_closed())
+    /// One that nobody waits for, or that a removal has overtaken, could undo that removal.
+    fn is_void(&mut self, removals: u64) -> bool {
+        *self.removals.get_or_insert(removals) != removals || self.done.is_closed()
     }
 }
 
@@ -240,7 +240,7 @@ impl Consumers {
             };
             let merge = |record: &mut Record| {
                 batch.extend(self.take_waiting(key));
-                batch.retain(|save| !save.is_void(record.removals));
+                batch.retain_mut(|save| !save.is_void(record.removals));
                 let (before, now) = (record.clone(), self.now());
                 let apply = |save: &Save| record.save(&save.cursors, &save.occasion, now);
                 let merged = Vec::from_iter(batch.iter().map(apply));
@@ -280,7 +280,7 @@ impl Consumers {
         batch: &mut Vec<Save>,
     ) -> Option<Vec<Result<Share>>> {
         batch.extend(self.take_waiting(key));
-        batch.retain(|save| !save.is_void(removals));
+        batch.retain_mut(|save| !save.is_void(removals));
         let saves =
             batch.iter().map(|save| (save.cursors.clone(), save.occasion.clone())).collect();
         Handover { key: key.into(), removals, saves }.send(self.peers.as_deref()?, writer).await

@@ -14,7 +14,7 @@ use fencepost_consumers::{Consumers, Heartbeat, Peers};
 use fencepost_core::{Lsn, Share};
 use futures::future::join_all;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Each request takes 20 to 80 ms.
 struct Uneven(MemoryBucket, Arc<dyn Host>);
@@ -173,6 +173,24 @@ async fn a_save_that_is_handed_over_late_does_not_bring_a_removed_consumer_back(
     assert_eq!(cluster.asked_last.load(Relaxed), 1);
     assert_eq!(cluster.node(0).remove("audit").await, Ok(true));
     cluster.silent.send_replace([].into());
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.node(0).load("audit").await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_that_waits_for_a_silent_node_does_not_bring_a_removed_consumer_back() {
+    let cluster = Cluster::new(3);
+    let save =
+        |node, lsn| cluster.node(node).save("audit", [("a".parse().unwrap(), Lsn(lsn))].into());
+    save(1, 1).await.unwrap();
+    cluster.silent.send_replace([1].into());
+    let stop_and_remove = async {
+        sleep(Duration::from_millis(300)).await;
+        timeout(Duration::from_millis(100), save(0, 3)).await.unwrap_err();
+        assert_eq!(cluster.node(2).remove("audit").await, Ok(true));
+    };
+    let (awaited, ()) = tokio::join!(save(0, 2), stop_and_remove);
+    assert!(awaited.is_err_and(|error| error.is_transient()));
     sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster.node(0).load("audit").await, Ok(None));
 }

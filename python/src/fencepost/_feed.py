@@ -172,7 +172,10 @@ class Feed:
 
     def _start(self, message: pb.FeedMessage) -> None:
         for cursor in message.started:
-            self._cursors.setdefault(cursor.volume, Cursor(cursor.after, cursor.checksum.hex()))
+            given = Cursor(cursor.after, cursor.checksum.hex())
+            known = self._cursors.setdefault(cursor.volume, given)
+            if known == given and not known.checksum:
+                self._cursors[cursor.volume] = given
 
     def _resumption(self) -> pb.FollowRequest:
         """Every volume that existed at the start has a cursor, so any other is wanted from 0."""

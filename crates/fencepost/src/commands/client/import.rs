@@ -13,7 +13,7 @@ use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
 use tokio_util::io::StreamReader;
 
-use super::{Run, pages, progress_bar, sqlite_file};
+use super::{Run, pages, progress_bar, sqlite_file, torn};
 use crate::commands::output::Output;
 
 const VOLUME_BYTES_MAX: u64 = PAGES_MAX as u64 * PAGE_BYTES as u64;
@@ -36,7 +36,7 @@ impl Run for Args {
         let (source, piped) =
             Source::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let page_count = source.page_count(&path)?;
-        piped.into_iter().try_for_each(|piped| sqlite_file::check_piped(&piped, &source.start))?;
+        piped.into_iter().try_for_each(|piped| torn::check(&piped, &source.start))?;
         let mut sends = 1;
         let lsn = loop {
             match source.send(client, volume.as_str(), before, page_count).await? {

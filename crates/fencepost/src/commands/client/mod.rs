@@ -11,6 +11,7 @@ mod repeats;
 mod replica;
 mod sink;
 mod sqlite_file;
+mod torn;
 
 use fencepost::{At, Client, Lsn, Timestamp};
 

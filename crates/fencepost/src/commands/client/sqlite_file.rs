@@ -5,12 +5,9 @@ use std::{fs::File, io::ErrorKind, io::Read};
 
 use anyhow::{Result, bail};
 use fencepost::PAGE_BYTES;
-use rusqlite::{Connection, ErrorCode};
 use rustix::process::{Flock, FlockType, fcntl_getlk};
 
-use crate::commands::output::printable;
-
-const MAGIC: &[u8] = b"SQLite format 3\0";
+pub const MAGIC: &[u8] = b"SQLite format 3\0";
 /// Two header bytes that are 2 in WAL mode, and 1 with a rollback journal.
 const FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
 /// The header's count of pages is true only if the two change counters agree.
@@ -50,33 +47,6 @@ pub fn check(path: Option<&Path>, start: &[u8], size: u64) -> Result<()> {
     let sql = format!("PRAGMA page_size={PAGE_BYTES}; VACUUM INTO '{}'", copy.replace('\'', "''"));
     let (file, sql) = (shell_word(&name), shell_word(&sql));
     bail!("the SQLite database {name} {why}; import the copy that this makes: sqlite3 {file} {sql}")
-}
-
-/// Refuses a database from a pipe whose pages do not fit each other. No journal and no lock can be
-/// seen there, so nothing else shows that it was read in the middle of a transaction.
-pub fn check_piped(database: &Connection, start: &[u8]) -> Result<()> {
-    if !start.starts_with(MAGIC) {
-        return Ok(());
-    }
-    // A sound database may break them, if its program has set this too.
-    database.pragma_update(None, "ignore_check_constraints", true)?;
-    for check in ["integrity_check", "quick_check"] {
-        let flaw = match database.query_row(&format!("PRAGMA {check}(1)"), [], |row| row.get(0)) {
-            Ok::<String, _>(verdict) if verdict == "ok" => break,
-            Ok(flaw) => flaw,
-            Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) => {
-                error.to_string()
-            }
-            // It lacks a function, a collation or a module of the database's own program.
-            Err(_) => continue,
-        };
-        bail!(
-            "the SQLite database from the pipe is damaged, or was read in the middle of a \
-             transaction ({}); give `fencepost import` the file's name",
-            printable(flaw.lines().last().unwrap_or_default())
-        );
-    }
-    Ok(())
 }
 
 /// The least size at which a database with this start and `size` bytes so far could be whole.

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use fencepost::Value;
+use parquet::basic::Type as Physical;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::statistics::Statistics;
 use parquet::record::{Field, Row};
 
-use super::columns::{Kind, START_ANEW, Typed, number};
+use super::columns::{Columns, Kind, START_ANEW, Typed, number};
 
 /// A table's folder, and one of its columns.
 type Place = (String, String);
@@ -23,7 +24,10 @@ pub struct Audit {
     files: BTreeMap<u64, String>,
     /// How many more numbers are missing from `after` than from `before`.
     left_out: BTreeMap<Place, i64>,
-    longs: BTreeSet<Place>,
+    /// By whether they are of the key too. Each has the widest kind that a file gives it.
+    columns: BTreeMap<(Place, bool), Typed>,
+    /// The folders that have files of format 3 or later, which the checkpoint must know.
+    recorded: BTreeSet<String>,
 }
 
 impl Audit {
@@ -40,13 +44,22 @@ impl Audit {
         let mut has_rescued = false;
         for chunk in reader.metadata().row_groups().iter().flat_map(|group| group.columns()) {
             match (chunk.column_path().parts(), chunk.statistics()) {
-                ([_, column], Some(Statistics::Int64(range))) => {
-                    let mut ends = range.min_opt().into_iter().chain(range.max_opt());
-                    if ends.any(|end| !Kind::Real.holds(&Value::Integer(*end))) {
-                        self.longs.insert((folder.into(), column.clone()));
+                ([group, name], statistics) => {
+                    let place = ((folder.into(), name.to_ascii_lowercase()), group == "key");
+                    let column =
+                        self.columns.entry(place).or_insert(Typed::new(name, Kind::Integer));
+                    column.kind = column.kind.max(match chunk.column_type() {
+                        Physical::INT64 => Kind::Integer,
+                        Physical::DOUBLE => Kind::Real,
+                        _ => Kind::Text,
+                    });
+                    if let Some(Statistics::Int64(range)) = statistics {
+                        let mut ends = range.min_opt().into_iter().chain(range.max_opt());
+                        column.has_long |= ends.any(|end| !Kind::Real.holds(&Value::Integer(*end)));
                     }
                 }
                 ([name], statistics) if name.starts_with("rescued_") => {
+                    self.recorded.insert(folder.into());
                     let nulls = statistics.and_then(Statistics::null_count_opt);
                     has_rescued |= nulls != Some(chunk.num_values() as u64);
                 }
@@ -67,21 +80,36 @@ impl Audit {
         Ok(())
     }
 
-    /// Lets a column go on by today's rules. Fails if queries over its files are wrong already.
-    pub fn clear(&self, folder: &str, column: &mut Typed) -> Result<()> {
-        let (place, name) = ((folder.to_owned(), column.name.clone()), &column.name);
-        ensure!(
-            self.left_out.get(&place).is_none_or(|count| *count == 0),
-            "an earlier release wrote null for some numbers in the column {name} of {folder}, so \
-             sums over its files are wrong; {START_ANEW}"
-        );
-        column.has_long |= self.longs.contains(&place);
-        ensure!(
-            !column.has_long || column.kind != Kind::Real,
-            "an earlier release made the column {name} of {folder} a DOUBLE, so readers round the \
-             long integers of its older files; {START_ANEW}"
-        );
-        column.has_all_numbers = true;
+    /// Whether files have been moved to a folder that is none of these.
+    pub fn has_strays(&self, folders: &BTreeSet<String>) -> bool {
+        !self.recorded.is_subset(folders)
+    }
+
+    /// Lets a table go on by today's rules. Fails if queries over its files are wrong already.
+    pub fn clear(&self, folder: &str, Columns { key, row }: &mut Columns) -> Result<()> {
+        for ((_, name), count) in self.left_out.iter().filter(|((it, _), _)| it == folder) {
+            ensure!(
+                *count == 0,
+                "an earlier release wrote null for some numbers in the column {name} of {folder}, so \
+                 sums over its files are wrong; {START_ANEW}"
+            );
+        }
+        let longs =
+            self.columns.iter().filter(|(((it, _), _), seen)| it == folder && seen.has_long);
+        for ((_, is_key), seen @ Typed { name, kind, .. }) in longs {
+            ensure!(
+                *kind != Kind::Real,
+                "an earlier release made the column {name} of {folder} a DOUBLE, so readers round the \
+                 long integers of its other files; {START_ANEW}"
+            );
+            let known = if *is_key { &mut *key } else { &mut *row };
+            match known.iter_mut().find(|it| it.name.eq_ignore_ascii_case(name)) {
+                Some(column) => column.has_long = true,
+                // Format 2 recorded no columns.
+                None => known.push(seen.clone()),
+            }
+        }
+        key.iter_mut().chain(row).for_each(|column| column.has_all_numbers = true);
         Ok(())
     }
 }

@@ -164,8 +164,11 @@ impl Checkpoint {
         (!is_audited && !self.is_new()).then_some(self.last_file)
     }
 
-    /// Takes in an audit of all its files.
-    pub fn clear(&mut self, audit: &Audit) -> Result<()> {
+    /// Takes in an audit of all its files, unless some of them were in the wrong folder.
+    pub fn clear(&mut self, audit: &Audit) -> Result<bool> {
+        if audit.has_strays(&self.columns.keys().map(|table| folder_name(table)).collect()) {
+            return Ok(false);
+        }
         for folder in audit.folders() {
             let table = percent_decode_str(folder).decode_utf8_lossy();
             if folder_name(&table) == folder {
@@ -173,11 +176,10 @@ impl Checkpoint {
             }
         }
         self.joins_spellings = true;
-        for (table, Columns { key, row }) in &mut self.columns {
-            let folder = folder_name(table);
-            row.iter_mut().chain(key).try_for_each(|column| audit.clear(&folder, column))?;
+        for (table, columns) in &mut self.columns {
+            audit.clear(&folder_name(table), columns)?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Adds a run, and gives its epoch.

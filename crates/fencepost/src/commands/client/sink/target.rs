@@ -127,9 +127,12 @@ impl Target {
         loop {
             let mut next = self.checkpoint.clone();
             if let Some(last_file) = next.unaudited().filter(|_| self.role != Role::Guest)
-                && self.place.audit(&mut audit, last_file).await?
+                && !(self.place.audit(&mut audit, last_file).await? && next.clear(&audit)?)
             {
-                next.clear(&audit)?;
+                remark(format_args!(
+                    "Warning: files that an earlier release wrote have been moved away, so nothing \
+                 shows whether sums over them leave out fractions."
+                ));
             }
             self.epoch = next.join(self.role, now());
             if self.replace(next).await? {
@@ -192,10 +195,6 @@ impl Place {
         let lacking = (1..=last_file).filter(|number| !audit.has_file(*number));
         let lacking = lacking.map(|number| found.get_key_value(&number));
         let Some(lacking) = lacking.collect::<Option<Vec<_>>>() else {
-            remark(format_args!(
-                "Warning: files that an earlier release wrote have been moved away, so nothing \
-                 shows whether sums over them leave out fractions."
-            ));
             return Ok(false);
         };
         if !lacking.is_empty() {
