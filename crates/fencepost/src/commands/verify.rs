@@ -49,7 +49,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 fn remedy(object: &str, reason: &str) -> &'static str {
     if reason.contains("has a later claim") {
         "do not put back an older manifest alone. If a whole copy was put back over a cluster with \
-         more lanes, the lane with the later claim is left over: delete its folder under lanes/. \
+         more lanes, each lane that the copy lacks is left over: delete its folder under lanes/. \
          Otherwise restore the very last version of every manifest"
     } else if object.ends_with("/manifest") || reason.ends_with(MIXED_TIMES) {
         "do not put back an older manifest alone. Restore the very last version of every \

@@ -137,7 +137,7 @@ async fn a_shard_that_two_lanes_hold_is_refused() {
     shell.remove("lanes/00/").await;
     shell.overwrite(&copy).await;
     shell.is_refused("lanes/01/manifest has a later claim").await;
-    shell.fails(VERIFY, "the lane with the later claim is left over: delete its folder");
+    shell.fails(VERIFY, "each lane that the copy lacks is left over: delete its folder");
     shell.remove("lanes/01/").await;
     shell.ok(VERIFY);
     shell.remove("").await;
