@@ -46,6 +46,16 @@ impl Request {
         !(is_open && cannot_commit(&self.requests))
     }
 
+    /// The answer if it cannot run now. An earlier sending with the same baton may have been saved.
+    pub fn put_off(&self, why: Error) -> Failure {
+        let may_be_saved =
+            self.might_be_a_commit() && !self.only_selects() && !self.only_rolls_back();
+        match self.baton.commit_id().filter(|_| may_be_saved) {
+            Some(id) => Failure::unknown(id),
+            None => why.into(),
+        }
+    }
+
     /// Whether all that it does is to give its transaction up.
     pub fn only_rolls_back(&self) -> bool {
         only_roll_back(&self.requests)

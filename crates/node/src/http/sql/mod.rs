@@ -144,9 +144,16 @@ impl Sql {
                 request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
             let arrived_at = Instant::now();
             // Its token may have ended meanwhile.
-            caller.grant().may_read(&volume)?;
+            let lapse = match caller.grant().may_read(&volume) {
+                Err(lapse) if lapse.is_transient() => Some(lapse),
+                allowed => allowed.map(|()| None)?,
+            };
             (call.may_write, call.body) = (caller.grant().may_write(&volume), body.into());
-            Ok::<_, Failure>((self.decode(&call).await?, hold, arrived_at))
+            let decoded = self.decode(&call).await?;
+            match lapse {
+                Some(lapse) => Err(decoded.request.put_off(lapse)),
+                None => Ok::<_, Failure>((decoded, hold, arrived_at)),
+            }
         };
         let (decoded, _hold, arrived_at) = match read.await {
             Ok(read) => read,
