@@ -4,9 +4,14 @@
 
 **How it showed.** A sale that was sent again after its id had lapsed took a second tea. One commit from a clock 10 minutes ahead lapsed all of a volume's ids.
 
-**Fixed.** An id lasts 24 hours or 100,000 commits, where it lasted 10 minutes. It takes 12 bytes in sorted runs, where it took some 65, so a volume's take 1.3 MB at most. A node drops them by their count alone.
-Time only bounds what a cold node reads. No gap between two commits counts for more than 36 s, so a jump lapses nothing, and a quiet volume keeps the ids of 2,400 commits. The manual's recipe now also
+**Fixed.** No gap between two commits counts for more than 0.25 s, so a jump lapses nothing, and a quiet volume keeps the ids of 2,400 commits. The manual's recipe now also
 stores the id under a unique key, which is safe at any age.
+
+**Made rarer.** A node keeps the ids of a volume's last 100,000 commits, whatever their age, in 12 bytes each where they took some 65. A cold node reads the promised 10 minutes first, and then a day, newest first.
+It does that for four volumes at a time, and while half of its memory for ids is free. A sale waits for it until 2 s after the volume's first look-up. A full node drops these ids first.
+
+**Tried: to promise the day.** Then a cold node must read it all before a sale. With 30 cold shops of 100,000 commits each and a bucket of 20-80 ms, first sales took 4.5 s on a node of 16 GiB and 7.4 s on one of 4 GiB.
+A node of 1 GiB could not hold the ids, read them again and again, and still failed 21 of 240 later sales. So the day is no promise.
 
 **Tried and taken out.** A second argument gave the seconds since the first sending, and a sending that was older than the node's ids was refused. An independent test, by a model, made it sell twice in two ways:
 with one clock 20 s off, and with a first sending that waited in a paused node. An LSN in its place would be exact, but libSQL's JavaScript client would need a new function to learn one,
@@ -21,15 +26,16 @@ A filter of fixed size fills up, and then refuses new sales. Only the till knows
 
 | to look further back | why not |
 |---|---|
-| More than 100,000 commits | A cold node reads them before the volume's first sale with an id, and a request has 8.5 s. |
 | A hidden table in the volume | At some 50 bytes each, the ids of 4 sales a second fill a volume's 2 GiB in four months. The receipt is this table, with an owner who can empty it. |
-| Sorted runs of ids in the bucket | It would move the edge to weeks. It is a new stored structure on the path of each cold sale, with its own deletion, backup and check, and it must be written before retention may act. It was not built. |
+| Sorted runs of ids in the bucket | It would let a cold node promise a day or more. It is a new stored structure on the path of each cold sale, with its own deletion, backup and check, and it must be written before retention may act. It was not built. |
 
 On a real node whose clock was set 12 minutes ahead, the release sold twice and the fix did not.
-After 11 minutes and 38,400 other sales, the build with the short window sold twice. This one did not, also after a start with no disk, whose first look-up took 0.14 s from a bucket without delay.
+After 11 minutes and 38,400 other sales, a node that kept only 10 minutes sold twice, and one that kept them all did not.
+The last form was measured on the same 30 shops, in a debug build whose 10 minutes were cut to 2 s, so that nearly all commits were older. A cold node found an id from 20,000 commits back, in 2.1 s.
+With all 30 cold, first sales took 4.1 s on 16 GiB, against 3.2 s without ids. On 1 GiB, 9 to 24 of the 30 first sales got no answer in time, and 15 to 18 without the read of older ids. No later sale failed.
 
-**Tests.** `test_sql_old_ids.py`, and those in `ids.rs` and `ids/window.rs`. `an_id_is_found_however_late_it_is_sent_again` is expected to fail.
+**Tests.** `test_sql_old_ids.py`, and those in `ids.rs` and its folder. `an_id_is_found_however_late_it_is_sent_again` is expected to fail.
 
-**Cost.** A node's first look-up in a volume reads a day's commits, up to 100,000, where it read 10 minutes' worth. A node whose volumes' ids pass its budget, at most 20 million, reads them again and again.
+**Cost.** A node's first look-up in a quiet volume reads up to 2,400 commits, and may take 2 s. It reads up to 100,000 in the background.
 Under a retention of less than 10 minutes, a cold node refuses ids for up to 10 minutes.
 Those minutes are by the node's clock, so one that is ahead shortens them.

@@ -3,7 +3,10 @@
 //! An id is stored in its transaction's commit, so this is only an index of the volume's history,
 //! which any node can build. It is brought up to date when an id is looked for, and that is done in
 //! a turn: if another commit comes between the look and the transaction's own, that one is refused.
+//!
+//! The ids of a [short](SHORT) span are promised. Older ones are kept, and read, as far as a node can.
 
+mod earlier;
 mod table;
 mod window;
 
@@ -15,13 +18,15 @@ use fencepost_core::{Commit, CommitId, Error, Have, Head, Lsn, Result, Timestamp
 use fencepost_service::Transaction;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, Semaphore};
+use tokio::time::Instant;
 
-use crate::limits::{ID_COMMITS_KEPT, ID_DOUBT_TIME, node_bytes_max};
+use crate::limits::{ID_COMMITS_KEPT, ID_TIME_KEPT, node_bytes_max};
 use crate::source::Remote;
 use crate::sqlite::memory::Charge;
+use earlier::Reading;
 use table::{Key, Table};
-use window::{Seen, Window};
+use window::{LONG, SHORT, Seen, Window};
 
 /// A standby looks at a volume's last commits each time that it has taken this many.
 const STANDBY_COMMITS: u64 = 256;
@@ -36,6 +41,8 @@ pub struct Ids {
     indexes: Arc<Indexes>,
     /// What all of them take.
     bytes: Arc<AtomicUsize>,
+    /// Places for [`earlier`].
+    reads: Arc<Semaphore>,
 }
 
 /// What a transaction has passed to `fencepost_id`.
@@ -68,7 +75,12 @@ struct Index {
     lost: Option<Head>,
     /// The head at a standby's last look.
     looked_at: Lsn,
+    /// The sum of the short span's [gaps](window::Span::gap) between the commits that it has taken.
+    clock: u64,
     table: Table,
+    /// The ids from before the first commit that it took.
+    earlier: Table,
+    reading: Option<Reading>,
     charge: Charge,
     /// Its part of `all_bytes`, which is [`Ids::bytes`].
     bytes: usize,
@@ -80,18 +92,21 @@ impl Ids {
     pub fn start() -> Self {
         let indexes = Arc::default();
         tokio::spawn(sweep(Arc::downgrade(&indexes)));
-        Self { indexes, bytes: Arc::default() }
+        Self { indexes, bytes: Arc::default(), reads: Semaphore::new(earlier::AT_ONCE_MAX).into() }
     }
 
-    /// Once the indexes take a quarter of the memory for SQL, other volumes' are dropped. Those are
-    /// read again when they are needed.
+    /// Once the indexes take too much, they give up the ids that are not promised. If that is not
+    /// enough, other volumes' are dropped. Those are read again when they are needed.
     fn index(&self, volume: &VolumeName) -> Arc<AsyncMutex<Index>> {
-        let (mut indexes, bytes_max) = (self.indexes.lock(), node_bytes_max() / 4);
+        let (mut indexes, bytes_max) = (self.indexes.lock(), bytes_max());
+        let has_room = || self.bytes.load(Relaxed) <= bytes_max / 8 * 7;
         if self.bytes.load(Relaxed) > bytes_max {
-            indexes.retain(|name, index| {
-                let has_room = self.bytes.load(Relaxed) <= bytes_max / 8 * 7;
-                has_room || name == volume || Arc::strong_count(index) > 1
-            });
+            let idle = indexes.values().filter_map(|index| index.try_lock().ok());
+            idle.take_while(|_| !has_room()).for_each(|mut index| index.shed());
+        }
+        if self.bytes.load(Relaxed) > bytes_max {
+            indexes
+                .retain(|name, index| has_room() || name == volume || Arc::strong_count(index) > 1);
         }
         let new = || {
             let mut index = Index::default();
@@ -113,7 +128,7 @@ impl Ids {
         tokio::spawn(async move {
             let recent = remote.commits(Lsn(head.0 - STANDBY_COMMITS), head).await?;
             if recent.iter().any(|commit| commit.attributes.transaction().is_some()) {
-                index.catch_up(&remote, recent[recent.len() - 1].head).await?;
+                cover(index, &remote, recent[recent.len() - 1].head).await?;
             }
             Ok::<_, Error>(())
         });
@@ -139,7 +154,13 @@ impl Ids {
         let count = since.commits.partition_point(|commit| commit.lsn() <= since.durable);
         let (durable, provisional) = since.commits.split_at(count);
         index.extend(durable.iter().map(|commit| Seen::of(commit.head, &commit.attributes)));
-        let saved = index.table.find(Key::of(id.as_str())).filter(|lsn| *lsn <= since.durable);
+        if let Some(wait) = index.reading.as_ref().and_then(Reading::wait) {
+            let shared = OwnedMutexGuard::mutex(&index).clone();
+            drop(index);
+            wait.await;
+            index = shared.lock_owned().await;
+        }
+        let saved = index.find(Key::of(id.as_str())).filter(|lsn| *lsn <= since.durable);
         let has_it = |commit: &&Arc<Commit>| commit.attributes.transaction() == Some(id.as_str());
         let coming = || provisional.iter().find(has_it).map(|commit| commit.lsn());
         let found = saved.map(Found::Durable).or_else(|| coming().map(Found::Provisional));
@@ -156,7 +177,7 @@ impl Ids {
         id: &CommitId,
     ) -> Result<Option<Lsn>> {
         let index = cover(self.index(&remote.volume).lock_owned().await, remote, state).await?;
-        Ok(index.table.find(Key::of(id.as_str())))
+        Ok(index.find(Key::of(id.as_str())))
     }
 }
 
@@ -171,8 +192,14 @@ async fn cover(
     }
     // On a task of its own, so that the work is not lost if this request runs out of time.
     let remote = remote.clone();
-    let read = async move { index.catch_up(&remote, state).await.map(|()| index) };
+    let own = Arc::downgrade(OwnedMutexGuard::mutex(&index));
+    let read = async move { index.catch_up(own, remote, state).await.map(|()| index) };
     tokio::spawn(read).await.map_err(|why| Error::Unavailable(why.to_string()))?
+}
+
+/// What all indexes may take.
+fn bytes_max() -> usize {
+    node_bytes_max() / 4
 }
 
 async fn sweep(indexes: Weak<Indexes>) {
@@ -185,12 +212,24 @@ async fn sweep(indexes: Weak<Indexes>) {
 
 impl Index {
     /// Makes it cover a durable state.
-    async fn catch_up(&mut self, remote: &Remote, state: Head) -> Result<()> {
+    async fn catch_up(
+        &mut self,
+        own: Weak<AsyncMutex<Self>>,
+        remote: Remote,
+        state: Head,
+    ) -> Result<()> {
         // A bucket that is put back from a copy has another history.
         if self.through.lsn != Lsn::EMPTY && !remote.has_saved(self.through).await? {
-            (self.through, self.table, self.lost) = Default::default();
+            (self.through, self.table, self.earlier, self.reading, self.lost) = Default::default();
         }
-        let Window { seen, lost } = window::read(remote, self.through.lsn, state).await?;
+        // One that is in use is less than half an hour behind, and must have no hole.
+        let (is_new, began) = (self.through.lsn == Lsn::EMPTY, Instant::now());
+        let span = if is_new { SHORT } else { LONG };
+        let Window { seen, lost } = window::read(&remote, self.through.lsn, state, span).await?;
+        let floor = Lsn(state.lsn.0.saturating_sub(ID_COMMITS_KEPT));
+        if let Some(first) = seen.first().filter(|first| is_new && first.head.lsn > floor.next()) {
+            self.reading = Some(Reading::start(own, remote, (floor, first.head), began));
+        }
         self.lost = lost.or(self.lost);
         self.extend(seen);
         Ok(())
@@ -201,7 +240,7 @@ impl Index {
         self.lost.is_some_and(|last| {
             let age =
                 Duration::from_micros(now.max(self.through.time).0.saturating_sub(last.time.0));
-            age < ID_DOUBT_TIME && self.through.lsn.since(last.lsn) < ID_COMMITS_KEPT
+            age < ID_TIME_KEPT && self.through.lsn.since(last.lsn) < ID_COMMITS_KEPT
         })
     }
 
@@ -210,11 +249,28 @@ impl Index {
         // A turn's durable state may be behind what another look has brought.
         let known = self.through.lsn;
         for Seen { head, key } in commits.into_iter().filter(|seen| seen.head.lsn > known) {
+            self.clock += SHORT.gap(&self.through, &head);
             self.through = head;
-            key.into_iter().for_each(|key| self.table.insert(key, head.lsn));
+            key.into_iter().for_each(|key| self.table.insert(key, head.lsn, self.clock));
         }
         self.table.trim(self.through.lsn);
-        let bytes = self.table.bytes();
+        self.earlier.trim(self.through.lsn);
+        self.count_bytes();
+    }
+
+    fn find(&self, key: Key) -> Option<Lsn> {
+        self.table.find(key).or_else(|| self.earlier.find(key))
+    }
+
+    /// Drops the ids that are not promised.
+    fn shed(&mut self) {
+        (self.earlier, self.reading) = Default::default();
+        self.table.drop_before(self.clock.saturating_sub(SHORT.micros));
+        self.count_bytes();
+    }
+
+    fn count_bytes(&mut self) {
+        let bytes = self.table.bytes() + self.earlier.bytes();
         self.all_bytes.fetch_add(bytes, Relaxed);
         self.all_bytes.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
         self.charge = Charge::default();
@@ -244,7 +300,7 @@ mod tests {
                 key: Some(Key::of(id)),
             }]);
         }
-        index.table.find(Key::of("a"))
+        index.find(Key::of("a"))
     }
 
     /// The same for commits without ids, up to `last`.
@@ -254,7 +310,7 @@ mod tests {
             let time = Timestamp(start + (lsn - first) * ms * 1000);
             Seen { head: Head { lsn: Lsn(lsn), time, ..Head::default() }, key: None }
         }));
-        index.table.find(Key::of("a"))
+        index.find(Key::of("a"))
     }
 
     #[test]
@@ -273,7 +329,7 @@ mod tests {
         for lsn in 1..=150_000 {
             save(index, &lsn.to_string(), lsn..=lsn, 400);
         }
-        let find = |id: u64| index.table.find(Key::of(&id.to_string()));
+        let find = |id: u64| index.find(Key::of(&id.to_string()));
         assert!((50_001..=150_000).all(|lsn| find(lsn) == Some(Lsn(lsn))));
         assert!((150_001..200_000).all(|new| find(new).is_none()));
         assert!(index.bytes < 1_300_000);
@@ -321,6 +377,32 @@ mod tests {
         let index = &mut Index::default();
         save(index, "a", 1..=2, 100);
         assert_eq!(pass(index, 100_001, 100), Some(Lsn(2)));
+    }
+
+    #[tokio::test]
+    async fn a_full_node_gives_up_old_ids_before_any_volumes_index() {
+        let (ids, shop) = (Ids::start(), |n| format!("shop-{n}").parse().unwrap());
+        for n in 0..40 {
+            let index = ids.index(&shop(n));
+            let mut index = index.lock().await;
+            index.earlier.reserve(bytes_max() / 10);
+            save(&mut index, "b", 1..=10, 100);
+        }
+        for n in 0..40 {
+            assert_eq!(ids.index(&shop(n)).lock().await.through.lsn, Lsn(10));
+        }
+        assert!(ids.bytes.load(Relaxed) <= bytes_max());
+    }
+
+    #[test]
+    fn a_full_node_keeps_an_id_for_ten_minutes() {
+        let index = &mut Index::default();
+        save(index, "a", 1..=1, 100);
+        for (last, found) in [(6001, Some(Lsn(1))), (6002, None)] {
+            pass(index, last, 100);
+            index.shed();
+            assert_eq!(index.find(Key::of("a")), found);
+        }
     }
 
     #[tokio::test]

@@ -1,7 +1,10 @@
 """No index is made that a till with another version of SQLite would read wrongly."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
-from hrana import SELL, TEA, SqlError
+from hrana import SELL, SHOP, TEA, SqlError
 
 TABLE = "CREATE TABLE t(a, b AS (round(a, 2)), c AS (round(a, 2)) STORED)"
 
@@ -27,3 +30,15 @@ def test_other_indexes_are_made(till):
         CREATE TABLE pragma_index_info(a UNIQUE, b AS (round(a, 2)));
         EXPLAIN CREATE INDEX never ON t(b); VACUUM""")
     assert till.one("SELECT count(*) FROM sqlite_schema WHERE type = 'index'") == 4
+
+
+def test_a_shop_that_has_such_an_index_can_still_be_looked_after(cluster, volume, stream, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
+        file.executescript(f"{SHOP}; CREATE INDEX i ON stock(round(count, 2))")
+    cluster.run("import", volume, tmp_path / "shop.db")
+    till = stream().script(f"""{SELL}; VACUUM; REINDEX; ANALYZE; CREATE INDEX j ON stock(count);
+        CREATE INDEX IF NOT EXISTS i ON stock(round(count, 2)); ALTER TABLE stock ADD a;
+        ALTER TABLE stock DROP a; ALTER TABLE stock RENAME count TO n; ALTER TABLE stock RENAME TO s""")
+    assert till.one("PRAGMA integrity_check") == "ok"
+    cluster.run("restore", volume, "--lsn", "1")
+    assert till.one(TEA) == 10

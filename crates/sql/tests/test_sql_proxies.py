@@ -99,6 +99,8 @@ def test_a_commit_that_was_called_unsaved_is_not_saved_under_the_next_sequencer(
     with suppress(SqlError):
         late.run(SELL, "COMMIT")
     assert twin.one(TEA) == 10
+    assert len(cluster.keys("bans/")) == 1
+    cluster.run("verify")
 
 
 @pytest.mark.parametrize("refused", ["SELECT 1", float("nan")])

@@ -27,6 +27,8 @@ struct Run {
     first: Lsn,
     /// Its last commit with an id.
     last: Lsn,
+    /// The index's clock then.
+    clock: u64,
     /// Sorted. Each has the distance of its commit from `first`.
     keys: Vec<(Key, u16)>,
 }
@@ -37,15 +39,22 @@ pub struct Table(VecDeque<Run>);
 
 impl Table {
     /// `lsn` must be later than all before it.
-    pub fn insert(&mut self, key: Key, lsn: Lsn) {
+    pub fn insert(&mut self, key: Key, lsn: Lsn, clock: u64) {
         if self.0.back().is_none_or(|run| lsn.since(run.first) >= RUN_COMMITS) {
             self.0.back_mut().into_iter().for_each(|full| full.keys.shrink_to_fit());
-            self.0.push_back(Run { first: lsn, last: lsn, keys: Vec::new() });
+            self.0.push_back(Run { first: lsn, last: lsn, clock, keys: Vec::new() });
         }
         let run = self.0.back_mut().expect("there is one by now");
         let at = run.keys.partition_point(|(other, _)| *other < key);
         run.keys.insert(at, (key, lsn.since(run.first) as u16));
-        run.last = lsn;
+        (run.last, run.clock) = (lsn, clock);
+    }
+
+    /// All of `older` must be from before its own.
+    pub fn prepend(&mut self, mut older: Self) {
+        older.0.iter_mut().for_each(|run| run.keys.shrink_to_fit());
+        older.0.append(&mut self.0);
+        *self = older;
     }
 
     /// The last commit with the key. A node that had forgotten an id may have saved it again.
@@ -59,6 +68,11 @@ impl Table {
     /// Drops the ids that are too far behind `head`.
     pub fn trim(&mut self, head: Lsn) {
         while self.0.pop_front_if(|run| head.since(run.last) >= ID_COMMITS_KEPT).is_some() {}
+    }
+
+    /// Drops ids that came before a reading of the index's clock.
+    pub fn drop_before(&mut self, clock: u64) {
+        while self.0.pop_front_if(|run| run.clock < clock).is_some() {}
     }
 
     pub fn bytes(&self) -> usize {

@@ -3,17 +3,20 @@
 //! Commits are dated by their sequencers' clocks, and one of those may be far ahead. So a commit's
 //! age is the sum of the gaps between the later ones, and no gap counts for more than a little.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use fencepost_core::{Attributes, Error, Head, Lsn, Result, Timestamp};
 use fencepost_service::At;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Key;
-use crate::limits::{ID_COMMITS_KEPT, ID_GAP_MAX, ID_TIME_KEPT};
+use crate::limits::{ID_COMMITS_KEPT, ID_COMMITS_LEAST, ID_TIME_KEPT, ID_TIME_SOUGHT};
 use crate::source::Remote;
 
-const MICROS_KEPT: u64 = ID_TIME_KEPT.as_micros() as u64;
-const GAP_MICROS_MAX: u64 = ID_GAP_MAX.as_micros() as u64;
+/// How far back a sale must look, and how far it should.
+pub const SHORT: Span = Span::of(ID_TIME_KEPT);
+pub const LONG: Span = Span::of(ID_TIME_SOUGHT);
 /// This many runs of commits are read at once, each this long.
 const RUNS_AT_ONCE: usize = 8;
 const RUN_COMMITS: u64 = 512;
@@ -33,9 +36,28 @@ impl Seen {
     }
 }
 
-/// How much older a commit makes those before it.
-fn gap(before: &Head, next: &Head) -> u64 {
-    next.time.0.saturating_sub(before.time.0).min(GAP_MICROS_MAX)
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub micros: u64,
+    gap_max: u64,
+}
+
+impl Span {
+    const fn of(time: Duration) -> Self {
+        let micros = time.as_micros() as u64;
+        Self { micros, gap_max: micros / ID_COMMITS_LEAST }
+    }
+
+    /// What is left of it before these commits.
+    pub fn less(self, seen: &[Seen]) -> Self {
+        let age = seen.windows(2).map(|pair| self.gap(&pair[0].head, &pair[1].head)).sum();
+        Self { micros: self.micros.saturating_sub(age), ..self }
+    }
+
+    /// How much older a commit makes those before it.
+    pub fn gap(self, before: &Head, next: &Head) -> u64 {
+        next.time.0.saturating_sub(before.time.0).min(self.gap_max)
+    }
 }
 
 /// A volume's durable commits.
@@ -77,16 +99,15 @@ pub struct Window {
 }
 
 /// The commits after `known` whose ids count in `state`, and perhaps a few more.
-pub async fn read(history: &dyn History, known: Lsn, state: Head) -> Result<Window> {
+pub async fn read(history: &dyn History, known: Lsn, state: Head, span: Span) -> Result<Window> {
     let mut floor = known.max(Lsn(state.lsn.0.saturating_sub(ID_COMMITS_KEPT)));
     let (mut seen, mut upto, mut expired) = (Vec::<Seen>::new(), state.lsn, None);
     loop {
         let time = seen.first().map_or(state.time, |first| first.head.time);
-        let age: u64 = seen.windows(2).map(|pair| gap(&pair[0].head, &pair[1].head)).sum();
-        if upto <= floor || age >= MICROS_KEPT {
+        let lack = span.less(&seen).micros;
+        if upto <= floor || lack == 0 {
             break;
         }
-        let lack = MICROS_KEPT - age;
         let earlier = async {
             let by_time = history.at(Timestamp(time.0.saturating_sub(lack))).await;
             let by_time = match by_time {
@@ -94,7 +115,7 @@ pub async fn read(history: &dyn History, known: Lsn, state: Head) -> Result<Wind
                 Err(Error::Damaged { .. }) => upto,
                 lsn => lsn?,
             };
-            let after = by_time.0.min(upto.0.saturating_sub(lack / GAP_MICROS_MAX));
+            let after = by_time.0.min(upto.0.saturating_sub(lack / span.gap_max));
             let after = floor.max(Lsn(after.saturating_sub(SPARE_COMMITS)));
             read_all(history, after, upto).await.map(|earlier| (after, earlier))
         };
@@ -165,9 +186,9 @@ mod tests {
         }
 
         /// The first LSN that is read.
-        async fn start(&self) -> u64 {
+        async fn start(&self, span: Span) -> u64 {
             let last = self.0.len() as u64;
-            let seen = read(self, Lsn::EMPTY, self.state(last)).await.unwrap().seen;
+            let seen = read(self, Lsn::EMPTY, self.state(last), span).await.unwrap().seen;
             let first = seen[0].head.lsn.0;
             assert!(seen.iter().map(|seen| seen.head.lsn.0).eq(first..=last));
             first
@@ -191,10 +212,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_day_is_read_also_if_a_clock_has_jumped_ahead() {
-        for jump in [0, 864_000_000] {
-            let time = |lsn: u64| 14_400 * lsn + if lsn > 19_000 { jump } else { 0 };
-            let start = Times((1..=20_000).map(time).collect(), Lsn::EMPTY).start().await;
+    async fn a_span_is_read_also_if_a_clock_has_jumped_ahead() {
+        let spans = [(SHORT, 100), (LONG, 14_400)];
+        for ((span, ms), jump) in spans.into_iter().flat_map(|it| [(it, 0), (it, 864_000_000)]) {
+            let time = |lsn: u64| ms * lsn + if lsn > 19_000 { jump } else { 0 };
+            let start = Times((1..=20_000).map(time).collect(), Lsn::EMPTY).start(span).await;
             assert!((13_800..=14_001).contains(&start), "{start}");
         }
     }
@@ -202,10 +224,11 @@ mod tests {
     #[tokio::test]
     async fn a_quiet_volume_is_read_back_by_its_commits_as_far_as_they_are_kept() {
         let hourly = Vec::from_iter((1..=5000).map(|lsn| lsn * 3_600_000));
-        assert!((2500..=2600).contains(&Times(hourly.clone(), Lsn::EMPTY).start().await));
+        assert!((2500..=2600).contains(&Times(hourly.clone(), Lsn::EMPTY).start(SHORT).await));
         let times = Times(hourly, Lsn(4000));
-        assert_eq!(times.start().await, 4001);
-        let expired = async |known| read(&times, Lsn(known), times.state(5000)).await.unwrap();
+        assert_eq!(times.start(SHORT).await, 4001);
+        let expired =
+            async |known| read(&times, Lsn(known), times.state(5000), SHORT).await.unwrap();
         assert_eq!(expired(3999).await.lost, Some(times.state(4000)));
         assert_eq!(expired(4000).await.lost, None);
     }
@@ -235,7 +258,7 @@ mod tests {
         for (hole, lost) in [(1..=9, 10), (500..=1100, 1101), (2900..=3000, 3000), (1..=3000, 3000)]
         {
             let history = Damaged(Times((1..=3000).collect(), Lsn::EMPTY), hole.clone());
-            let window = read(&history, Lsn::EMPTY, history.0.state(3000)).await.unwrap();
+            let window = read(&history, Lsn::EMPTY, history.0.state(3000), SHORT).await.unwrap();
             let sound = (1..=3000).filter(|lsn| !hole.contains(lsn) || *lsn == 3000);
             assert!(window.seen.iter().map(|seen| seen.head.lsn.0).eq(sound));
             assert_eq!(window.lost, Some(history.0.state(lost)));
