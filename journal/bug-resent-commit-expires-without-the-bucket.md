@@ -11,4 +11,4 @@ The same mistake kept a refused request from ending its transaction at a holder 
 
 **Tests.** `test_a_saved_commit_is_not_called_expired_by_a_node_without_the_bucket` and `test_a_commit_that_a_reader_sends_again_expires_only_on_a_readers_stream`.
 
-**Cost.** Such a resend waits for the bucket, for up to 8.5 s.
+**Cost.** None. Such a node has since come to refuse all requests, so the resend mostly gets `UNAVAILABLE`.

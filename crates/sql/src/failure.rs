@@ -51,13 +51,18 @@ impl Failure {
         Self { message, ..Self::unknown(id) }
     }
 
-    /// The request made this commit, but its results cannot be had. To a client that gave no id,
-    /// every code but `OUTCOME_UNKNOWN` means that nothing was saved.
+    /// The request made this commit, but a replay of it writes other bytes. To a client that gave no
+    /// id, every code but `OUTCOME_UNKNOWN` means that nothing was saved.
+    pub(crate) fn replay_differs(commit: &Commit) -> Self {
+        match commit.attributes.transaction() {
+            Some(_) => Self::already_saved(commit.lsn()),
+            None => Self::results_lost(commit),
+        }
+    }
+
+    /// The request made this commit, but its results cannot be had.
     pub fn results_lost(commit: &Commit) -> Self {
         let lsn = commit.lsn();
-        if commit.attributes.transaction().is_some() {
-            return Self::already_saved(lsn);
-        }
         let message = format!(
             "the transaction was saved at LSN {lsn}, but its results were lost with the node that \
              ran it; do not run it again"

@@ -110,7 +110,7 @@ impl Replay {
     }
 
     fn differs(&self) -> Error {
-        Error::OutcomeUnknown { id: self.commit.id.clone() }
+        Error::Invalid(format!("the replay of {} differs", self.commit.id))
     }
 }
 

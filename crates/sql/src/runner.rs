@@ -181,9 +181,11 @@ impl Runner {
         let outcome = self.run_until(&request, deadline).await;
         METERS.count_request(&request, outcome.as_ref().err());
         match (outcome, &request.terms) {
-            (Ok(Reply { has_saved: false, .. }) | Err(_), Terms::Replay(commit)) => {
-                Err(Failure::results_lost(commit))
-            }
+            (
+                Ok(Reply { has_saved: false, .. }) | Err(Failure { error: Error::Invalid(_), .. }),
+                Terms::Replay(commit),
+            ) => Err(Failure::replay_differs(commit)),
+            (Err(_), Terms::Replay(commit)) => Err(Failure::results_lost(commit)),
             (outcome, _) => outcome,
         }
     }

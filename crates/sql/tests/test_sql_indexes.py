@@ -38,7 +38,8 @@ def test_a_shop_that_has_such_an_index_can_still_be_looked_after(cluster, volume
     cluster.run("import", volume, tmp_path / "shop.db")
     till = stream().script(f"""{SELL}; VACUUM; REINDEX; ANALYZE; CREATE INDEX j ON stock(count);
         CREATE INDEX IF NOT EXISTS i ON stock(round(count, 2)); ALTER TABLE stock ADD a;
-        ALTER TABLE stock DROP a; ALTER TABLE stock RENAME count TO n; ALTER TABLE stock RENAME TO s""")
+        ALTER TABLE stock DROP a; ALTER TABLE stock RENAME count TO n;
+        ALTER TABLE stock RENAME TO s""")
     assert till.one("PRAGMA integrity_check") == "ok"
     cluster.run("restore", volume, "--lsn", "1")
     assert till.one(TEA) == 10

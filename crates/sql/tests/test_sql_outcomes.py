@@ -171,10 +171,10 @@ def test_a_saved_commit_is_not_called_expired_by_a_node_without_the_bucket(start
     twin = fork(till)
     till.run("COMMIT")
     cluster.set_store_faults({"kind": "hang"})
-    # After 8 s of that, a node without tokens takes no changes.
+    # After 8 s of that, a node without tokens takes no requests.
     time.sleep(8.5)
     with ThreadPoolExecutor(1) as pool:
         again = pool.submit(twin.run, "COMMIT")
         wait([again], timeout=0.5)
         cluster.set_store_faults()
-    assert again.exception().code == "OUTCOME_UNKNOWN"
+    assert again.exception().code in ("UNAVAILABLE", "OUTCOME_UNKNOWN")

@@ -1,9 +1,10 @@
 """A proxy in front of a home cannot make a sale apply twice."""
 
 import socket
+import sqlite3
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream, sequencer
@@ -118,3 +119,19 @@ def test_a_transaction_that_a_refusal_has_ended_out_of_reach_is_never_saved(
         late.run(TEA)
         late.run("COMMIT")
     assert twin.one(TEA) == 10
+
+
+def test_a_saved_sale_whose_replay_lacks_its_pages_is_not_called_a_resend(
+    start_cluster, stream, volume, tmp_path
+):
+    with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
+        file.executescript(f"{SHOP}; CREATE TABLE ballast AS SELECT randomblob(20000000)")
+    cluster = start_cluster(nodes=1)
+    cluster.run("import", volume, tmp_path / "shop.db")
+    with Sidecar(cluster) as sidecar:
+        cluster.add_node("--advertise", sidecar.address)
+        stream(1, cluster).run("BEGIN", SELL, "ROLLBACK")
+        cluster.set_store_faults({"kind": "hang", "path": ".upload"})
+        sidecar.status = 502
+        with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* saved at LSN 2"):
+            stream(0, cluster).run("BEGIN", "SELECT fencepost_id('a')", SELL, "COMMIT")

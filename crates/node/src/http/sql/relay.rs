@@ -192,7 +192,10 @@ impl Sql {
             && let Relayed::Answered(answer) =
                 self.relay(homes, &home.address, call, purpose, began, deadline).await
         {
-            return answer.map_err(|_| Failure::results_lost(&commit));
+            return answer.map_err(|failure| match failure.error {
+                Error::Identical { .. } => failure,
+                _ => Failure::results_lost(&commit),
+            });
         }
         decoded.request.replay(commit);
         self.run(call.endpoint, decoded, began).await
