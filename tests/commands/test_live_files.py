@@ -204,17 +204,23 @@ def test_an_export_to_a_named_pipe_fails_if_its_reader_dies(commands, client, vo
 
 
 @pytest.mark.parametrize("mode", ["DELETE", "MEMORY"])
-def test_a_file_in_its_first_transaction_is_not_imported(commands, client, volume, tmp_path, mode):
+@pytest.mark.parametrize("size", [1, 400000], ids=["cached", "spilled"])
+def test_a_file_in_its_first_transaction_is_not_imported(
+    commands, client, volume, tmp_path, mode, size
+):
     def is_refused(path):
         with pytest.raises(fencepost.Invalid):
             client.import_file(volume, path)
         return commands.run("import", volume, path)[0] == 1
 
     with closing(sqlite3.connect(path := tmp_path / "live.db")) as db:
-        db.executescript(f"""PRAGMA journal_mode = {mode}; PRAGMA cache_size = 1;
-            BEGIN; CREATE TABLE t AS SELECT randomblob(400000) a""")
+        db.executescript(f"""PRAGMA journal_mode = {mode}; PRAGMA cache_size = 20;
+            BEGIN; CREATE TABLE t AS SELECT randomblob({size}) a""")
         assert is_refused(path)
         if mode == "DELETE":
             for suffix in "", "-journal":
                 shutil.copy(tmp_path / f"live.db{suffix}", tmp_path / f"shop.db{suffix}")
             assert is_refused(tmp_path / "shop.db")
+    (empty := tmp_path / "empty").touch()
+    assert client.import_file(volume, empty) == 1
+    assert empty.stat().st_size == 0

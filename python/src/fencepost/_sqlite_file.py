@@ -34,7 +34,7 @@ def check(path: Path) -> None:
     if not (is_blank or header.startswith(_MAGIC)):
         return
     if not (is_blank or header.startswith(_FIT)) or any(
-        _has_data(log, 1) for log in _journals(path)
+        _has_data(log, 1 if header else _JOURNAL_HEADER_BYTES) for log in _journals(path)
     ):
         raise Invalid(
             f"the SQLite database {path} is in WAL mode, has a live journal, or has pages of "
@@ -45,7 +45,7 @@ def check(path: Path) -> None:
     size = path.stat().st_size
     if not is_blank and (size < counted * PAGE_BYTES or size % PAGE_BYTES):
         raise Invalid(f"the SQLite database {path} is truncated: it ends after {size} bytes")
-    if _is_being_written(path):
+    if _is_being_written(path, is_empty=not header):
         raise Invalid(f"a program has {path} locked for writing; import it afterwards")
 
 
@@ -62,15 +62,16 @@ def check_replaceable(path: Path) -> None:
         )
 
 
-def _is_being_written(path: Path) -> bool:
+def _is_being_written(path: Path, is_empty: bool) -> bool:
     """With the journal modes MEMORY and OFF, only the lock tells of pages that are not committed.
 
     SQLite is asked, as the system would not tell of a lock that this very process holds.
+    An empty file has no state to import meanwhile, so a writer that has only begun counts too.
     """
     try:
-        uri = f"{path.resolve().as_uri()}?mode=ro"
+        uri = f"{path.resolve().as_uri()}?mode={'rw' if is_empty else 'ro'}"
         with closing(sqlite3.connect(uri, uri=True, timeout=0)) as db:
-            db.execute("PRAGMA schema_version")
+            db.execute("BEGIN IMMEDIATE" if is_empty else "PRAGMA schema_version")
     except sqlite3.DatabaseError as error:
         return "locked" in str(error)
     return False

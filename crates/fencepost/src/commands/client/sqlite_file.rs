@@ -25,8 +25,11 @@ const JOURNAL_HEADER_BYTES: u64 = 28;
 /// instead. The file has `size` bytes, and no `path` if it came from a pipe.
 pub fn check(path: Option<&Path>, start: &[u8], size: u64) -> Result<()> {
     let name = path.map_or("from the pipe".into(), Path::to_string_lossy);
-    let why = if let Some(journal) = path.filter(|_| may_be_database(start)).and_then(live_journal)
-    {
+    let journal = match start {
+        [] => path.and_then(journal_in_use),
+        _ => path.filter(|_| may_be_database(start)).and_then(live_journal),
+    };
+    let why = if let Some(journal) = journal {
         format!("has changes in {}, which the import would miss", journal.display())
     } else if !start.starts_with(MAGIC) {
         return Ok(());
@@ -97,7 +100,9 @@ pub fn stamp(start: &mut [u8], counter: u32, page_count: u32) {
 /// Whether the file may have pages of a transaction that is not committed. With the journal modes
 /// `MEMORY` and `OFF`, only the lock tells. This takes none, so it never fails the file's program.
 pub fn is_being_written(file: &File, start: &[u8]) -> bool {
-    let (start_byte, length) = (SHARED_LOCK_START, SHARED_LOCK_BYTES);
+    // An empty file has no state to import meanwhile, so the byte that reserves it counts too.
+    let reserved = u64::from(start.is_empty());
+    let (start_byte, length) = (SHARED_LOCK_START - reserved, SHARED_LOCK_BYTES + reserved);
     let reader = Flock { start: start_byte, length, ..FlockType::ReadLock.into() };
     // On a file system without locks, SQLite has none either.
     may_be_database(start) && fcntl_getlk(file, &reader).is_ok_and(|rival| rival.is_some())
