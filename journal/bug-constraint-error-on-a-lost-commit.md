@@ -10,11 +10,13 @@
 
 The script that first showed it takes any `sqlite3.Error` for right. `MemoryError` is not one, so that script now ends with it, and is no longer told "recorded already". A second model read the test that stands in its place, and agreed.
 
-A `ROLLBACK` fails with `SQLITE_NOMEM` in the same way, after it has rolled back. That is left out while a cursor is open: the error cleared the interrupt that stops the cursor, and an existing test caught it.
+**Tried and undone.** A `ROLLBACK` was made to fail with `SQLITE_NOMEM` in the same way. An independent test of that, by a model, found it worse than the bug.
+Django clears its `on_commit` hooks only after a rollback that succeeds, so a receipt went out at the next commit for a sale that had rolled back. And a `with` block turned Ctrl-C into
+`database is locked`, so a loop saved the cancelled sale. `test_an_exit_gets_out_of_a_block_whose_reads_are_lost` holds the second.
 
-**Still open.** Through other drivers, a connection that closes inside its transaction hears only on standard error. `sqlite3_close` ignores every result of the rollback.
+**Still open.** Through other drivers, an explicit transaction that rolls back and closes hears only on standard error. Its results came before the loss was known, and programs rely on ROLLBACK not failing.
 Working only on durable states would cure it, and hold a busy volume to one commit for each put. That case is expected to fail.
 
-**Cost.** A rollback can now fail, which release 0.3 ruled out. The next statement still gives the cause. "Out of memory" misleads, and Python's plain `sqlite3` raises `MemoryError`. In `fencepost.Connection` a constraint error inside a transaction may wait for one put.
+**Cost.** "Out of memory" misleads, and Python's plain `sqlite3` raises `MemoryError`. In `fencepost.Connection` a constraint error inside a transaction may wait for one put.
 
 **Test.** `crates/sqlite/tests/test_sqlite_lost_tips.py`.

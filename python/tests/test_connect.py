@@ -155,6 +155,12 @@ def test_a_read_counts_however_it_is_worded(connect, read, text_factory):
         assert db.text_factory is text_factory
 
 
+@pytest.mark.xfail(
+    sqlite3.sqlite_version_info >= (3, 54),
+    strict=True,
+    raises=sqlite3.OperationalError,
+    reason="this SQLite loads the schema for any query",
+)
 def test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers(extension, start_cluster):
     cluster = start_cluster(nodes=1)
     with closing(fencepost.connect("shop", cluster.urls, timeout=0.2)) as db:

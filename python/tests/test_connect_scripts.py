@@ -78,3 +78,13 @@ def test_without_autocommit_a_script_is_part_of_the_open_transaction(connect):
     db.executescript(SALE)
     db.rollback()
     assert total(db) == 27
+
+
+def test_a_cursor_that_is_used_again_raises_no_earlier_error(connect):
+    db = connect()
+    cursor = db.cursor()
+    for _ in range(2):
+        cursor.execute("SELECT count FROM stock").fetchone()
+    with pytest.raises(sqlite3.OperationalError, match="duplicate column"):
+        db.execute("ALTER TABLE stock ADD COLUMN count")
+    assert cursor.execute("SELECT sum(count) FROM stock").fetchall() == [(27,)]

@@ -60,7 +60,7 @@ class Extension:
         return results, self._db.execute("SELECT fencepost_lsn()").fetchone()[0]
 
     def _confirm(self, db: sqlite3.Connection) -> None:
-        """After a rollback, the next statement tells whether what was read has been lost."""
+        """No rollback can fail. The next statement tells whether what was read has been lost."""
         db.execute("SELECT max(number) FROM sales").fetchall()
 
     def _roll_back(self, error: sqlite3.Error | MemoryError) -> Failure:
@@ -72,10 +72,7 @@ class Extension:
                 cause = self._db.execute("SELECT fencepost_error()").fetchone()[0]
                 failure = Failure(failure.code, f"{error}: {cause}")
             try:
-                try:
-                    self._db.rollback()
-                except MemoryError:
-                    failure = Failure("SQLITE_NOMEM", f"the rollback failed, after {failure}")
+                self._db.rollback()
                 if failure.code.startswith(("SQLITE_CONSTRAINT", "SQLITE_NOMEM")):
                     self._confirm(self._db)
             except sqlite3.Error as later:

@@ -5,7 +5,6 @@ pub enum Kind {
     /// A `CREATE` or `DROP` with `IF [NOT] EXISTS`. It mostly finds nothing to do.
     IfNeeded,
     Vacuum,
-    Rollback,
     /// `PRAGMA integrity_check` or `quick_check`, or a query of one as a table.
     Check,
     /// The pragma that is running while `sqlite3_serialize` reads.
@@ -22,7 +21,6 @@ pub fn kind(sql: &str) -> Kind {
     let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
     match words.next() {
         Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
-        Some(verb) if is(verb, "rollback") => Kind::Rollback,
         _ if sql.starts_with("PRAGMA \"") && sql.ends_with("\".page_count") => Kind::Serialize,
         Some(verb) if is(verb, "select") || is(verb, "with") => {
             let sql = sql.to_ascii_lowercase();

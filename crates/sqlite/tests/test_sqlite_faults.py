@@ -181,11 +181,9 @@ def test_a_tip_that_is_lost_is_reported_and_leaves_no_trace(start_cluster, conne
     with ThreadPoolExecutor(1) as pool:
         pool.submit(lambda: connect(on=cluster).executescript(script)).result()
 
-    with fails("SQLITE_BUSY_SNAPSHOT") if end == "COMMIT" else pytest.raises(MemoryError):
+    with fails("SQLITE_BUSY_SNAPSHOT" if end == "COMMIT" else "SQLITE_IOERR_UNLOCK"):
         second.execute(end)
-    if end == "ROLLBACK":
-        with fails("SQLITE_IOERR_UNLOCK"):
-            one(second, "SELECT count(*) FROM kept")
+        one(second, "SELECT count(*) FROM kept")
     with pytest.raises(sqlite3.Error, match="no such table"):
         one(second, "SELECT x FROM lost")
     assert one(second, "SELECT x FROM real") == "real"

@@ -101,24 +101,38 @@ def test_the_packages_connection_raises_the_loss_itself(tip, end):
         getattr(db, end)()
 
 
-@pytest.mark.parametrize(
-    "end",
-    [
-        "rollback",
-        pytest.param(
-            "close",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="SQLite's close cannot fail"
-            ),
-        ),
-    ],
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="SQLite ignores what a rollback and a close return",
 )
-def test_another_driver_hears_of_the_loss_before_it_closes(tip, end):
-    with pytest.raises(MemoryError), tip.open() as db:
+def test_another_driver_hears_of_the_loss_before_it_closes(tip):
+    with fails("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_UNLOCK"), tip.open() as db:
         tip.follow(db)
         with suppress(sqlite3.IntegrityError):
             db.execute(REPEAT)
-        getattr(db, end)()
+        db.rollback()
+
+
+def test_an_exit_gets_out_of_a_block_whose_reads_are_lost(tip):
+    with tip.open(factory=fencepost.Connection) as db:
+        tip.follow(db)
+        with pytest.raises(KeyboardInterrupt), db:
+            tip.lose()
+            raise KeyboardInterrupt
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            db.rollback()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite rolls back by itself")
+def test_a_lost_commit_leaves_its_transaction_for_the_driver_to_end(tip):
+    """With `autocommit=False`, Python begins the next transaction only as it ends one."""
+    with tip.open() as db:
+        tip.follow(db)
+        tip.lose()
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            db.commit()
+        assert db.in_transaction
 
 
 @pytest.mark.parametrize(

@@ -112,7 +112,7 @@ class Connection(Guard):
 
     def close(self) -> None:
         try:
-            with suppress(sqlite3.Error, MemoryError):
+            with suppress(sqlite3.Error):
                 super().rollback()
             self._confirm()
         finally:
@@ -160,14 +160,10 @@ class Connection(Guard):
 
     def _end(self, how: Literal["commit", "rollback"]) -> None:
         """In Python 3.10 `rollback` leaves cursors that hold their snapshot and cannot be read."""
-        try:
-            if getattr(self, "autocommit", None) is False:
-                getattr(super(), how)()
-            elif self.in_transaction:
-                self._run(how.upper())
-        except MemoryError:
-            self._confirm()
-            raise
+        if getattr(self, "autocommit", None) is False:
+            getattr(super(), how)()
+        elif self.in_transaction:
+            self._run(how.upper())
 
     def _start_script(self, script: str) -> bool:
         """Commits, if `executescript` would. Returns whether it has reads to check or remember."""

@@ -53,7 +53,9 @@ class Statements(sqlite3.Cursor):
         was_unfinished = rows in rows._db._unfinished or rows._aside is not None
         rows._forget()
         if was_unfinished:
-            sqlite3.Cursor.execute(self, "")
+            # After an empty statement, Python 3.12 would raise the connection's last error.
+            with rows._db._asking():
+                sqlite3.Cursor.execute(self, "PRAGMA no_such_pragma")
         return rows
 
 

@@ -174,12 +174,9 @@ impl Connection {
     }
 
     /// Makes a statement that is failing and rolling back give `SQLITE_NOMEM` in place of its own
-    /// error, which may rest on lost commits. SQLite lets nothing else overrule that error, or fail
-    /// a ROLLBACK.
+    /// error, which may rest on lost commits. SQLite lets nothing else overrule that error.
     pub fn replace_statements_error(&self) {
-        // That error would clear the interrupt that stops an open cursor.
-        let is_lone_rollback = self.running().map(kind).eq([Kind::Rollback]);
-        if self.running().any(writes) || is_lone_rollback {
+        if self.running().any(writes) {
             _ = self.column("SELECT fencepost_fail()");
         }
     }

@@ -1,0 +1,8 @@
+# `fencepost_error()` fails in an outage with SQLite 3.54 (open)
+
+- **Found by:** The project's own tests, when a model ran them on a newer Python.
+- **How it showed:** On a connection that had not read its schema, `SELECT fencepost_error()` gave "disk I/O error" while no node answered. The cause was on standard error.
+- **Cause:** That SQLite loads the schema for a query of no table too. 3.40 does not; the versions between were not tried.
+- **Fix:** None tried. A pragma could give the cause, as pragmas of the extension load no schema.
+- **Test:** `test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers`, which is expected to fail from 3.54.
+- **Cost:** None.
