@@ -43,7 +43,7 @@ impl Suspects {
             let others = || slow.iter().filter(|(other, _)| other.address != hub.address);
             // A hub with a lane is later than an idle one, and most hubs may be idle.
             let busy = others().filter(|(other, _)| other.runs_any(lanes));
-            let usual = [median(others().map(|other| other.1)), median(busy.map(|other| other.1))];
+            let usual = [median(others().map(|other| other.1)), quick(busy.map(|other| other.1))];
             let usual = usual.into_iter().flatten().fold(0.0, f64::max);
             let looks = self.0.get(&hub.address).copied().unwrap_or(0);
             let stands_out = *share > SLOW_SHARE_MIN.max(usual * SLOW_FACTOR);
@@ -63,6 +63,13 @@ impl Suspects {
     pub fn has(&self, address: &str) -> bool {
         self.0.contains_key(address)
     }
+}
+
+/// The share that a third of these hubs keep to, as most of the few with lanes may be slow ones.
+fn quick(shares: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut shares = Vec::from_iter(shares);
+    shares.sort_by(f64::total_cmp);
+    shares.get(shares.len().checked_sub(1)? / 3).copied()
 }
 
 fn are_links_busy(lanes: &[LaneLoad]) -> bool {

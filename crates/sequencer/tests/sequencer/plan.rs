@@ -352,6 +352,17 @@ fn lanes_leave_starved_hubs_and_do_not_come_back() {
 }
 
 #[test]
+fn lanes_leave_starved_hubs_although_most_lanes_are_on_those() {
+    let (mut cluster, load) = (Cluster::new(10), trade(1000.0));
+    cluster.aims.lanes_min = 4;
+    cluster.changes(&load);
+    let starved = Vec::from_iter(cluster.homes.values().take(3).cloned());
+    cluster.starve(&starved);
+    cluster.changes(&load);
+    assert!(cluster.homes.len() == 4 && !cluster.uses_any(&starved));
+}
+
+#[test]
 fn with_no_idle_hub_the_others_take_on_the_shards_of_a_starved_one() {
     for lane in [Lane::FIRST, Lane(5), Lane(15)] {
         let mut cluster = Cluster::thin(2000.0);

@@ -63,10 +63,9 @@ fn half_the_bytes_by_delay() {
     squeeze(SMALL, Limit { bytes: 0.5, packets: 1e3, buffer: BY_DELAY }, 1.0, 0.8);
 }
 
-/// This misses the aim of 0.8: the link stands idle at times, while connections wait to retransmit.
 #[test]
 fn half_the_bytes_by_loss() {
-    squeeze(SMALL, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.65);
+    squeeze(SMALL, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.8);
 }
 
 #[test]
@@ -85,7 +84,8 @@ fn three_times_what_the_link_carries() {
     squeeze(shape, Limit { bytes: 1.0, packets: 1e3, buffer: BY_DELAY }, 3.0, 0.9);
 }
 
-/// With relays the ordinary shops alone would take about all of the link, so they lose sales too.
+/// With relays the ordinary shops alone would take about seven eighths of the link. A lane keeps half
+/// of it for them, which is 57% of their sales. To save them all it would have to starve the hot ones.
 #[test]
 fn three_times_what_the_link_carries_with_relays() {
     squeeze_shops(SMALL, Limit { bytes: 1.0, packets: 1e3, buffer: BY_DELAY }, 3.0, 0.9, 0.6);

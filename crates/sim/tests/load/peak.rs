@@ -14,6 +14,17 @@ fn holds(arguments: &str) {
     assert_eq!(run(arguments).misses(), [""; 0]);
 }
 
+/// For a `known` miss that only some seeds show. The `first` does, unless the engine's schedule has
+/// changed, and so others follow. Any other miss fails with other words.
+fn holds_on_every_seed(arguments: &str, first: u64, known: &str) {
+    for seed in first..first + 24 {
+        let report = run(&format!("{arguments} --seed {seed}"));
+        let misses = report.misses();
+        assert!(misses.iter().all(|miss| miss.starts_with(known)), "seed {seed}: {misses:?}");
+        assert!(misses.is_empty(), "the known miss, on seed {seed}: {misses:?}");
+    }
+}
+
 #[test]
 fn links_that_cannot_carry_the_trade_are_reported() {
     let report = run("steady --scale 0.01 --hub-mb-s 0.1 --warmup 1 --seconds 2");
@@ -49,15 +60,15 @@ fn steady_with_a_hub_whose_links_are_late() {
 }
 
 #[test]
-#[ignore = "missed on 1 seed of 5: two lanes stay, and one is full at its flushes"]
+#[should_panic(expected = "the known miss")]
 fn steady_on_thin_hubs() {
-    holds("steady --hub-mb-s 20");
+    holds_on_every_seed("steady --hub-mb-s 20", 2, "p99 of");
 }
 
 #[test]
-#[ignore = "missed on 3 seeds of 8: nothing shows a thin link's limit until it is full"]
+#[should_panic(expected = "the known miss")]
 fn rush_on_thin_hubs() {
-    holds("rush --hub-mb-s 20 --warmup 60 --seconds 5");
+    holds_on_every_seed("rush --hub-mb-s 20 --warmup 60 --seconds 5", 1, "the worst second's p99");
 }
 
 #[test]
@@ -66,15 +77,15 @@ fn power_loss_on_four_lanes() {
 }
 
 #[test]
-#[ignore = "missed on 2 seeds of 6: on one lane, a successor reads over 5 times the usual"]
+#[should_panic(expected = "the known miss")]
 fn cut_off() {
-    holds("cut-off --warmup 9");
+    holds_on_every_seed("cut-off --warmup 9", 2, "store reads");
 }
 
 #[test]
-#[ignore = "missed on 2 seeds of 6: on one lane, a successor reads over 5 times the usual"]
+#[should_panic(expected = "the known miss")]
 fn power_loss() {
-    holds("power-loss --warmup 9");
+    holds_on_every_seed("power-loss --warmup 9", 2, "store reads");
 }
 
 #[test]
