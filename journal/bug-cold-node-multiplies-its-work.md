@@ -7,6 +7,24 @@
   A miss that timed out in the node's own queue was `unavailable`, which sends clients to a node that must fetch the same. Feeds caught up beside all that.
 - **Fix:** Past 16 lone reads, a volume's misses wait for their chunks. A miss that has queued for 5 s while others were served is `overloaded`. A feed that is behind waits behind the queued misses.
 - **Tests:** `cold_start.rs` in the simulator. Of 400 misses, 272 read alone before.
-- **Cost:** A miss that would have been served between 5 and 8 s is refused. Feeds catch up later on a cold node. The effect on the benchmark is not measured:
-  three pairs of runs on a machine at load 80-90, with unoptimised nodes, had 63,000-87,000 refusals before and 69,000-89,000 after. They show no gain, and are too noisy to rule one out. A pair of release builds at load 106 had 230,000 and 219,000.
-- **What is left:** A cluster that starts empty at its peak still refuses what it has no processor for.
+- **Cost:** A miss that would have been served between 5 and 8 s is refused. Feeds catch up later on a cold node.
+- **What is left (open):** A cluster that starts empty at its peak still refuses what it has no processor for. `a_cold_node_refuses_nothing_however_many_volumes_are_wanted` is expected to fail.
+
+## Why each sale is refused
+
+`bench --scenario stampede --scale 1 --warmup 25 --seconds 2 --behind 12`, on 32 quiet cores, with counters added, and with [the fix on the sequencer](bug-cold-nodes-fill-the-sequencers-link.md).
+One run for each row, so differences of a tenth mean little. No answer was wrong, and no sale ended as `unavailable`.
+
+| build | sales that failed | 50,000 a second again, after the kill |
+|---|---|---|
+| as it is | 556,000 | 12 s |
+| without the fix above | 639,000 | 14 s |
+| with subscribers who return 16 s later | 476,000, and none while they caught up | 10 s |
+| clients stay with their first node for 1 s once all have failed, and a sibling that lacks pages is asked only once | 570,000 | 12 s |
+| the same, with a window of 192 volumes in place of 48 | 524,000 | 11 s |
+
+- For about 3 s no lane runs. The starts that wait for one fill their sessions' budgets, which refuse about 100,000.
+- For the next 7 s the nodes use 18-25 cores, beside the generator, to fetch some 19,000 small volumes and 1,500 chunks. Starts that wait for pages hold their session's later ones back, and the client sheds those: 450,000.
+- So catching up accounts for at most about a seventh of the refusals. Where it overlaps the cold start, it may add up to 2 s.
+
+The changes in the last two rows gained nothing, and were not kept. The fix above stays: without it clients also made 47,000 tries on spare nodes late in the run, against 1,700.

@@ -2,14 +2,15 @@
 
 - **Found by:** a reading of the project's record, by a model.
 
-Four of the simulator's tests were ignored because they miss on some seeds. They are now expected to fail. Each starts at a seed that shows its miss, and goes on through
-23 more in case the schedule has changed. Any other miss fails the test. No sale failed on any of these seeds.
+Four of the simulator's tests were ignored because they miss on one to three seeds of ten. They are now expected to fail, with the same targets.
+Naming a seed did not work: other changes to the engine moved the miss within minutes, and a search for it took many more. So each has a shorter workload that brings its miss out, and
+goes through seeds until one shows it. Any other miss fails the test. No sale failed in any of these runs.
 
-| test | seeds of 10 that miss | how, and why |
-|---|---|---|
-| `steady_on_thin_hubs` | 3 | A p99 of 165-1,017 ms against 150. The planner leaves one lane on a link that is four fifths full, until a queue stands in it. |
-| `rush_on_thin_hubs` | 1 | One second's p99 is 1,091 ms against 1,000. |
-| `cut_off`, `power_loss` | 3 each | 56-100 reads a second against 50-55. One takeover reads about 440 objects, and the limit allows 600 in all. In the worst run the new planner also adds lanes. |
+| test | the workload now | seeds that miss | how, and why |
+|---|---|---|---|
+| `steady_on_thin_hubs` | It measures from 6 s on, in place of 30. | 14 of 14 | The p99 of hot volumes is 0.5-1.1 s, against 150 ms. The planner leaves one lane on a link that is four fifths full, until a queue stands in it. |
+| `rush_on_thin_hubs` | 17 MB/s in place of 20, after 10 idle seconds. | 6 of 15 | One second's p99 is up to 1.3 s, against 1 s. |
+| `cut_off`, `power_loss` | A quarter of the trade, and 9 usual seconds in place of 5. | 14 of 14 each | 54-93 reads a second, against 45-55. A takeover alone reads about 400 objects, and the limit allows 600 in all. |
 
 No fix was tried, as these are misses of speed and cost.
 

@@ -9,3 +9,4 @@ mod full_links;
 mod growth;
 mod large;
 mod peak;
+mod short_cpu;

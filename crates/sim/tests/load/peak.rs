@@ -14,10 +14,9 @@ fn holds(arguments: &str) {
     assert_eq!(run(arguments).misses(), [""; 0]);
 }
 
-/// For a `known` miss that only some seeds show. The `first` does, unless the engine's schedule has
-/// changed, and so others follow. Any other miss fails with other words.
-fn holds_on_every_seed(arguments: &str, first: u64, known: &str) {
-    for seed in first..first + 24 {
+/// For a `known` miss, which a seed may not show on every schedule. Any other miss fails with other words.
+fn holds_on_every_seed(arguments: &str, known: &str) {
+    for seed in 1..=24 {
         let report = run(&format!("{arguments} --seed {seed}"));
         let misses = report.misses();
         assert!(misses.iter().all(|miss| miss.starts_with(known)), "seed {seed}: {misses:?}");
@@ -62,13 +61,13 @@ fn steady_with_a_hub_whose_links_are_late() {
 #[test]
 #[should_panic(expected = "the known miss")]
 fn steady_on_thin_hubs() {
-    holds_on_every_seed("steady --hub-mb-s 20", 2, "p99 of");
+    holds_on_every_seed("steady --hub-mb-s 20 --warmup 6 --seconds 7", "p99 of");
 }
 
 #[test]
 #[should_panic(expected = "the known miss")]
 fn rush_on_thin_hubs() {
-    holds_on_every_seed("rush --hub-mb-s 20 --warmup 60 --seconds 5", 1, "the worst second's p99");
+    holds_on_every_seed("rush --hub-mb-s 17 --warmup 10 --seconds 2", "the worst second's p99");
 }
 
 #[test]
@@ -79,13 +78,13 @@ fn power_loss_on_four_lanes() {
 #[test]
 #[should_panic(expected = "the known miss")]
 fn cut_off() {
-    holds_on_every_seed("cut-off --warmup 9", 2, "store reads");
+    holds_on_every_seed("cut-off --scale 0.01 --warmup 6 --seconds 9", "store reads");
 }
 
 #[test]
 #[should_panic(expected = "the known miss")]
 fn power_loss() {
-    holds_on_every_seed("power-loss --warmup 9", 2, "store reads");
+    holds_on_every_seed("power-loss --scale 0.01 --warmup 6 --seconds 9", "store reads");
 }
 
 #[test]
