@@ -84,7 +84,7 @@ def test_a_cursor_that_is_used_again_raises_no_earlier_error(connect):
     db = connect()
     cursor = db.cursor()
     for _ in range(2):
-        cursor.execute("SELECT count FROM stock").fetchone()
+        cursor.execute("SELECT count FROM stock LIMIT 1").fetchone()
     with pytest.raises(sqlite3.OperationalError, match="duplicate column"):
         db.execute("ALTER TABLE stock ADD COLUMN count")
     assert cursor.execute("SELECT sum(count) FROM stock").fetchall() == [(27,)]
