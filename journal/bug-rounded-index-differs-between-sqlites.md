@@ -11,6 +11,9 @@ shared by two of them.
 **Fix.** In part. `migrate` and a node's SQL refuse an index that calls `round` with digits, or `printf` with a real format, also through a virtual column or a `UNIQUE` constraint.
 One that a till makes through the extension, that is imported, or that turns a real into text, is still open.
 
+An independent test, by a model, found two faults in the node's check, and both are fixed. A text or a function was taken for a column of that name.
+And a kept `IF NOT EXISTS` that had once done nothing was not checked when SQLite compiled it again.
+
 **Tests.** `test_sql_indexes.py`. `tests/commands/test_migration_scripts.py` has the cases with `round` and `printf`, and an expected failure for a till's index.
 
 **Tried and left.** No version is the right one. If the extension replaced `round` by the node's, each index that a till

@@ -36,7 +36,10 @@ pub fn rounding(sql: &str, before: &[&str]) -> Option<String> {
     let own = table(sql);
     let declarations = before.iter().filter(|sql| table(sql) == own);
     let mut unused: HashMap<_, _> = declarations.flat_map(|sql| columns(sql)).collect();
-    let mut unread = vec![Vec::from_iter(tokens(sql).skip_while(|token| *token != "("))];
+    let words = Vec::from_iter(tokens(sql).skip_while(|token| *token != "("));
+    let lone = list(words.get(1..).unwrap_or_default()).into_iter().filter_map(lone_word);
+    let mut unread = Vec::from_iter(lone.filter_map(|word| unused.remove(&folded(word))));
+    unread.push(words);
     while let Some(words) = unread.pop() {
         if let Some(function) = rounding_call(&words) {
             return Some(format!(
@@ -44,10 +47,24 @@ pub fn rounding(sql: &str, before: &[&str]) -> Option<String> {
                  index a stored value, or a whole number"
             ));
         }
-        let names = words.iter().map(|word| unquoted(word).to_ascii_lowercase());
+        let is_name = |at: &usize| !words[*at].starts_with('\'') && words.get(at + 1) != Some(&"(");
+        let names = (0..words.len()).filter(is_name).map(|at| folded(words[at]));
         unread.extend(names.filter_map(|name| unused.remove(&name)));
     }
     None
+}
+
+fn folded(word: &str) -> String {
+    unquoted(word).to_ascii_lowercase()
+}
+
+/// The word that is a whole term of an index. It names a column, even if it is quoted as a text.
+fn lone_word<'a>(term: &[&'a str]) -> Option<&'a str> {
+    let mut words = term.iter().copied().filter(|word| !matches!(*word, "(" | ")"));
+    let (first, next) = (words.next()?, words.next());
+    let is_order =
+        |word: &str| ["COLLATE", "ASC", "DESC"].iter().any(|it| it.eq_ignore_ascii_case(word));
+    next.is_none_or(is_order).then_some(first)
 }
 
 /// The columns that a statement declares, each with its expression if it is virtual.

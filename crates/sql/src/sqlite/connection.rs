@@ -321,6 +321,10 @@ impl Connection {
         self.guard.is_stepping.set(false);
         // The first step compiles it again if the schema has changed.
         statement.cascades_from = self.guard.drops.take().or(statement.cascades_from.take());
+        let indexes = self.guard.traits.take().indexes;
+        if !indexes.is_empty() {
+            statement.traits.indexes = indexes;
+        }
         if code == sys::SQLITE_ROW {
             return self.check(sys::SQLITE_OK).map(|()| true);
         }

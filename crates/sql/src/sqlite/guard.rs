@@ -107,7 +107,8 @@ impl Guard {
         if matches!(action, sys::SQLITE_PRAGMA | sys::SQLITE_READ) && is_among(&CHECKS, first) {
             self.traits.borrow_mut().checks_integrity = true;
         }
-        if action == sys::SQLITE_CREATE_INDEX {
+        // VACUUM copies the indexes to another database.
+        if action == sys::SQLITE_CREATE_INDEX && database == Some("main") {
             self.traits.borrow_mut().indexes.extend(first.map(Into::into));
         }
         let refusal = match action {
