@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import lru_cache
+from itertools import dropwhile
 from typing import Any
 
 from .model import Findings, Model, Timeline
@@ -181,7 +182,11 @@ def exports_are_whole_databases(model: Model) -> Findings:
 
 
 def the_replica_has_only_true_states(model: Model) -> Findings:
-    for copy in model.of("replica"):
+    def is_blank(copy: Entry) -> bool:
+        return copy["integrity"] == "no such table: stock" and not copy["is_last"]
+
+    # Until its first copy is whole, it has the state at LSN 0.
+    for copy in dropwhile(is_blank, sorted(model.of("replica"), key=lambda copy: copy["t1"])):
         shop = shops_of(model)[copy["volume"]]
         sums = shop.sums[-1:] if copy["is_last"] else shop.sums[: shop.ceiling(copy["t1"]) + 1]
         if copy["integrity"] != "ok" or copy["sum"] not in sums:

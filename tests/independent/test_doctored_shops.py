@@ -111,6 +111,11 @@ def the_replica_is_torn(model):
 
 
 @caught_by(shop_checks.the_replica_has_only_true_states)
+def the_replica_stays_blank(model):
+    return replica(model, sum=None, integrity="no such table: stock", is_last=True)
+
+
+@caught_by(shop_checks.the_replica_has_only_true_states)
 def the_replica_stays_behind(model):
     return replica(model, is_last=True)
 
@@ -207,3 +212,10 @@ def test_doctored_records_are_caught(own_cluster, extension, tmp_path):
         entries = json.loads(text)
         added = doctor(Model(entries))
         assert any(check(Model([*entries, added] if added else entries))), doctor.__name__
+
+    entries = json.loads(text)
+    copied = replica(Model(entries), t1=1e18)
+    for blank_at, is_wrong in (0, False), (2e18, True):
+        blank = copied | {"sum": None, "integrity": "no such table: stock", "t1": blank_at}
+        model = Model([*entries, copied, blank])
+        assert any(shop_checks.the_replica_has_only_true_states(model)) == is_wrong
