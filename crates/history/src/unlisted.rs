@@ -10,7 +10,7 @@ use bytes::Bytes;
 use fencepost_bucket::Listed;
 use fencepost_core::{Error, Head, Lsn, Result, Shard, VolumeCommit, VolumeName};
 
-use crate::format::{Extent, Leaf, ObjectId, QuarantineBlock, Role, frame};
+use crate::format::{Block, Extent, Heads, Leaf, ObjectId, QuarantineBlock, Role, frame};
 use crate::state::{Change, Doubt};
 use crate::write::few_at_once;
 use crate::{Edit, History, ShardHistory};
@@ -145,9 +145,9 @@ impl History {
         few_at_once(checks.collect()).await.map(drop)
     }
 
-    /// The LSNs at which an object's blocks end.
+    /// The LSNs that an object has of its volumes.
     async fn lsns_in(&self, object: ObjectId) -> Result<Vec<(VolumeName, Lsn)>> {
-        let (at, bytes) = self.first_frame(object).await?;
+        let (at, bytes) = self.frame_after(Extent::start_of(object)).await?;
         if object.role == Role::Quarantine {
             let QuarantineBlock(commits) = frame::open(at, &bytes)?;
             return Ok(commits
@@ -155,16 +155,28 @@ impl History {
                 .map(|(volume, commit)| (volume, commit.lsn()))
                 .collect());
         }
-        let runs = frame::open::<Leaf>(at, &bytes)?.runs.into_iter();
-        let ends = runs.filter_map(|run| {
-            Some((run.volume, run.blocks.iter().map(|entry| entry.about.last.lsn).max()?))
-        });
-        Ok(ends.collect())
+        let (mut lsns, mut last) = (Vec::new(), at);
+        for run in frame::open::<Leaf>(at, &bytes)?.runs {
+            let end = run.blocks.iter().map(|entry| entry.about.last.lsn).max();
+            lsns.extend(end.map(|lsn| (run.volume, lsn)));
+            last = run.blocks.last().map_or(last, |entry| entry.extent);
+        }
+        // Retention leaves no block of a volume without pages, but only its head.
+        if object.role == Role::Old {
+            let (mut at, mut bytes) = self.frame_after(last).await?;
+            if bytes.first() != Some(&Heads::KIND) {
+                (at, bytes) = self.frame_after(at).await?;
+            }
+            let Heads(heads) = frame::open(at, &bytes)?;
+            lsns.extend(heads.into_iter().map(|(volume, head)| (volume, head.lsn)));
+        }
+        Ok(lsns)
     }
 
-    async fn first_frame(&self, object: ObjectId) -> Result<(Extent, Bytes)> {
+    async fn frame_after(&self, before: Extent) -> Result<(Extent, Bytes)> {
+        let object = before.object;
         let read = |len| async move {
-            let at = Extent::start_of(object).next(len);
+            let at = before.next(len);
             let bytes = self.store().get_range(&object.key(), at.range()).await?;
             Result::Ok((at, bytes.ok_or_else(|| object.missing())?))
         };

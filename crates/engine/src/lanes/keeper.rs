@@ -327,8 +327,9 @@ impl Keeper {
         self.lane.env.is_stopping() || (!is_selling && began.elapsed() > SAVE_PATIENCE)
     }
 
+    /// A merge deletes its inputs, which the right manifest may list if this one is stale.
     fn start_merge(&mut self, shard: Shard) {
-        if let Some(holding) = self.holding(shard) {
+        if let Some(holding) = self.holding(shard).filter(|held| !held.history.is_in_doubt()) {
             self.chores.merge(holding);
         }
     }

@@ -160,7 +160,8 @@ async fn messages_that_grow_when_they_are_decoded() {
             ("SaveCursors", empty(2), "too_large"),
         ] {
             let response = send(&link, method, message, true).await.unwrap().0.await.unwrap();
-            let status = tonic::Status::from_header_map(response.headers()).unwrap();
+            let status = tonic::Status::from_header_map(response.headers());
+            let status = status.unwrap_or_else(|| panic!("{method}: {response:?}"));
             assert_eq!(proto::error_of(&status).unwrap().code(), code, "{method}");
         }
         let reads = |count| format!(r#"{{"base": 0, "reads": [{}0]}}"#, "0,".repeat(count));

@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use fencepost_bucket::envelope::Stored;
-use fencepost_core::{Error, Lane, Lsn, Result, VolumeName};
+use fencepost_consumers::set_retention;
+use fencepost_core::{Changes, Error, Lane, Lsn, Proposal, Resize, Result, VolumeName};
 use fencepost_log::Manifest;
 use fencepost_service::{At, Follow, Service};
 use fencepost_sim::world::ms;
@@ -222,5 +223,65 @@ fn an_older_manifest_is_not_served_once_a_segment_that_it_lacked_is_put_back() {
         cluster.stop(old).await;
         let answer = head(&clients, (old + 1) % 3).await;
         assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+    });
+}
+
+#[test]
+fn retention_deletes_nothing_of_a_shard_whose_manifest_is_older_than_its_folder() {
+    script(three_nodes, async |clients| {
+        let (cluster, _) = (&clients.cluster, outdate_a_manifest(&clients).await);
+        assert!(clients.consume(None, &[shop()]).await);
+        let (stale, node) = (manifest(cluster).await, cluster.node(0));
+        node.wait(node.engine.commit(sale(&ledger(), Lsn(3)))).await.unwrap().unwrap();
+        sleep(ms(40_000)).await;
+        let (key, last) = (Manifest::key(Lane::FIRST), manifest(cluster).await);
+        let folder = format!("{SEGMENTS}{}/", ledger().shard());
+        let segments = cluster.store.keys(&folder);
+        cluster.numbers().for_each(|node| cluster.kill(node));
+        assert!(stale.counter < last.counter);
+        cluster.store.tamper(&key, Some(stale.seal()));
+        set_retention(&cluster.operator(), Some(ms(1000))).await.unwrap();
+        let held = folder.clone();
+        let listings = Trap::hold(cluster, move |request| request.key == held);
+        cluster.start_all().await;
+        sleep(ms(15_000)).await;
+        listings.release().await;
+        sleep(ms(300_000)).await;
+        let answer = head(&clients, 0).await;
+        assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+        assert_eq!(cluster.store.keys(&folder), segments);
+    });
+}
+
+#[test]
+fn an_older_manifest_is_refused_if_it_lacks_only_a_volume_that_was_deleted_and_has_expired() {
+    script(three_nodes, async |clients| {
+        let (cluster, older) = (&clients.cluster, outdate_a_manifest(&clients).await);
+        assert!(clients.consume(None, &[shop()]).await);
+        let (node, base) = (cluster.node(0), Lsn(3));
+        let deletion = Proposal {
+            changes: Changes::Inline(Vec::new()),
+            resize: Resize::Delete,
+            ..sale(&ledger(), base)
+        };
+        node.wait(node.engine.commit(deletion)).await.unwrap().unwrap();
+        sleep(ms(20_000)).await;
+        set_retention(&cluster.operator(), Some(ms(1000))).await.unwrap();
+        sleep(ms(300_000)).await;
+        let left = cluster.store.keys(&format!("{SEGMENTS}{}/", ledger().shard()));
+        assert!(matches!(&left[..], [only] if only.ends_with(".old")), "{left:?}");
+        cluster.numbers().for_each(|node| cluster.kill(node));
+        // With today's history for every other shard, this one has the only sign.
+        let (key, last) = (Manifest::key(Lane::FIRST), manifest(cluster).await);
+        let mut stale = last.clone();
+        stale.shards.insert(ledger().shard(), older.shards[&ledger().shard()].clone());
+        cluster.store.tamper(&key, Some(stale.seal()));
+        cluster.start_all().await;
+        let answer = head(&clients, 0).await;
+        assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+        cluster.store.tamper(&key, Some(last.seal()));
+        cluster.restart_cold().await;
+        let answer = head(&clients, 0).await;
+        assert_eq!(answer, Err(Error::NoSuchVolume { volume: ledger(), head: Lsn(4) }));
     });
 }
