@@ -28,3 +28,6 @@ One run for each row, so differences of a tenth mean little. No answer was wrong
 - So catching up accounts for at most about a seventh of the refusals. Where it overlaps the cold start, it may add up to 2 s.
 
 The changes in the last two rows gained nothing, and were not kept. The fix above stays: without it clients also made 47,000 tries on spare nodes late in the run, against 1,700.
+
+We also held feeds back until no miss had queued for 4 s. On a quiet host 438,000 sales failed, against 453,000 and 488,000 without that, and catching up took 22 s in place of 17-18. It was not kept.
+All three were back at 50,000 a second 10-11 s after the kill. In three further runs the host withheld CPU, and 819,000-975,000 failed, with the change or without.

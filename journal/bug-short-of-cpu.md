@@ -16,7 +16,7 @@
   We take that for the contended volume's backlog holding all 3,000 places, but did not check.
   A node does not refuse HTTP requests for want of CPU. We did not add that: a refusal costs about what a page does, so it would not stop such clients.
 - **Test:** `nodes_that_are_short_of_cpu_keep_selling_and_recover`, in the simulator, which passes on 15 seeds of 15 with no change to the engine. Nothing shows the last row but the benchmark.
-- **Not run:** 400 nodes, and SQL with each hub on two cores of its own. The stall at the peak did not show in five runs at scale 1, which had only 14 s each at the peak.
+- **Not run:** 400 nodes, and SQL with each hub on two cores of its own. We did not look for the stall at the peak.
 
 ## Other leads
 
