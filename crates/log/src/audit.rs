@@ -18,7 +18,7 @@ use fencepost_history::{History, MIXED_TIMES, ShardHistory};
 use futures::future::{join_all, try_join, try_join_all};
 use tokio::time::timeout;
 
-use crate::passing::{check_no_earlier_holder, notes, pass_by};
+use crate::passing::{check_no_earlier_holder, may_have_commits, notes, pass_by};
 use crate::{Epoch, Manifest, Position, Slot, walk::Walk};
 
 /// What the bucket holds beside one lane's manifest and log.
@@ -26,8 +26,9 @@ pub(crate) struct Audit<'a> {
     store: &'a Store,
     history: &'a History,
     lanes: Vec<Listed>,
-    /// A lane whose manifest is damaged fails by itself, and is left out.
     manifests: Vec<Manifest>,
+    /// The lanes whose manifests are damaged, or missing beside their epochs. Each fails by itself.
+    lost: Vec<(Lane, Error)>,
     /// The lanes whose manifests could not be read.
     pub unread: Vec<(Lane, Error)>,
 }
@@ -41,19 +42,26 @@ pub(crate) type Unchecked = BTreeMap<Shard, Error>;
 impl<'a> Audit<'a> {
     pub async fn begin(store: &'a Store, history: &'a History) -> Result<Self> {
         let lanes = store.list_soon("lanes/").await?;
-        let has_manifest = |lane: &Lane| {
-            lanes.binary_search_by(|object| object.key.cmp(&Manifest::key(*lane))).is_ok()
+        let (manifests, lost, unread) = Default::default();
+        let mut this = Self { store, history, lanes, manifests, lost, unread };
+        let is_used = |lane: &Lane| {
+            let key = Manifest::key(*lane);
+            this.lanes.binary_search_by(|object| object.key.cmp(&key)).is_ok()
+                || this.epochs(*lane).next().is_some()
         };
         let load = |lane| async move { (lane, Manifest::load(store, lane).await) };
-        let (mut manifests, mut unread) = (Vec::new(), Vec::new());
-        for (lane, loaded) in join_all(Lane::all().filter(has_manifest).map(load)).await {
+        for (lane, loaded) in join_all(Vec::from_iter(Lane::all().filter(is_used).map(load))).await
+        {
             match loaded {
-                Ok(manifest) => manifests.push(manifest),
-                Err(Error::Damaged { .. }) => {}
-                Err(error) => unread.push((lane, error)),
+                Ok(manifest) if manifest.is_stored() => this.manifests.push(manifest),
+                Ok(_) => {
+                    this.lost.push((lane, Error::damaged(Manifest::key(lane), "it is missing")))
+                }
+                Err(damage @ Error::Damaged { .. }) => this.lost.push((lane, damage)),
+                Err(error) => this.unread.push((lane, error)),
             }
         }
-        Ok(Self { store, history, lanes, manifests, unread })
+        Ok(this)
     }
 
     /// Lists what [`Audit::check`] needs. If the claims are wrong, that needs nothing.
@@ -91,9 +99,14 @@ impl<'a> Audit<'a> {
     }
 
     /// For a lane that has passed [`Audit::check`] and is about to be taken. It fails if the lane
-    /// cannot go on without a manifest that is unread.
+    /// cannot go on without a manifest that is unread or lost.
     pub async fn pass_unread_by(&self, lane: Lane, folders: &Folders) -> Result<()> {
         let shards = folders.0.keys().copied().collect();
+        for (other, damage) in self.lost.iter().filter(|(other, _)| *other != lane) {
+            if may_have_commits(self.store, *other, &shards, &self.lanes).await? {
+                return Err(damage.clone());
+            }
+        }
         for (other, error) in self.unread.iter().filter(|(other, _)| *other != lane) {
             if !pass_by(self.store, (lane, &shards), *other, &self.lanes).await? {
                 return Err(error.clone());

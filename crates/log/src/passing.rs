@@ -74,7 +74,7 @@ fn folder(of: Lane) -> String {
 }
 
 /// Whether any slot of `lane` has a commit of one of `shards`, or is too damaged to tell.
-async fn may_have_commits(
+pub(crate) async fn may_have_commits(
     store: &Store,
     lane: Lane,
     shards: &BTreeSet<Shard>,

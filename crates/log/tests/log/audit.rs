@@ -184,3 +184,22 @@ async fn sound_lanes_may_pass_each_other_by_once_they_have_been_compared() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     audit_without(&bucket, OTHER, LANE).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lane_whose_manifest_is_lost_keeps_only_those_away_whose_shards_its_log_has() {
+    for (is_cut_short, has_commit) in [(false, false), (false, true), (true, false), (true, true)] {
+        let ((store, _), epoch) = (lane_with([]).await, Epoch::default().next(5));
+        let first = if has_commit { slot(epoch, 0, 0) } else { fence(epoch, 0, 6, FenceKind::Run) };
+        assert!(first.create(&store, OTHER).await.unwrap());
+        if is_cut_short {
+            store.create(&Manifest::key(OTHER), "FPMF".into()).await.unwrap();
+        }
+        let history = History::new(store.clone(), 1 << 20, None);
+        let manifest = Manifest::load(&store, LANE).await.unwrap();
+        let blamed = match Takeover::audited(&store, &history, manifest).await {
+            Err(Error::Damaged { object, .. }) => Some(object),
+            audited => audited.map(|_| None).unwrap(),
+        };
+        assert_eq!(blamed, has_commit.then(|| Manifest::key(OTHER)));
+    }
+}
