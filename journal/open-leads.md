@@ -21,9 +21,11 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
 - After `fencepost_note` in a deferred transaction, `PRAGMA temp_store` and `wal_checkpoint` fail until it ends.
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
-- With a node killed every 2 s, short turns and a cache of 2 MiB, throughput once fell from 120 to 3 operations a second.
+- With a node killed every 2 s, short turns and a cache of 2 MiB, throughput once fell from 120 to 3 operations a second. Page sales alone did not repeat it.
+- On a bucket of 600-900 ms, the first sales with ids after a start of all nodes took about 8 s, against 3 s with 0.3. The machine was loaded.
 - A node counts no memory for an idle connection. Only its limit on open files bounds their number.
 
 ## Tests
 
-- Four of the simulator's load tests are ignored because they miss on some seeds, and `steady_with_starved_hubs` depends on its schedule.
+- Eight slow tests of the simulator and the models are ignored, and were not run for this release.
+- `messages_that_grow_when_they_are_decoded` once got an answer without a gRPC status, on a machine at over three times its capacity.
