@@ -192,7 +192,12 @@ impl Runner {
 
     async fn run_until(&self, request: &Arc<Request>, deadline: Instant) -> Result<Reply, Failure> {
         let remote = self.remote(&request.volume);
-        let (stream, open) = self.streams.resume(request, &remote, deadline).await?;
+        let (mut stream, mut open) = self.streams.resume(request, &remote, deadline).await?;
+        let is_in_turn = open.as_mut().and_then(Session::turn_ends_at).is_some();
+        let will_queue = request.will_write && request.may_write.is_ok() && !is_in_turn;
+        if let Some(ticket) = stream.ticket.as_mut().filter(|_| will_queue) {
+            timeout_at(deadline, ticket.renew(&remote)).await.map_err(|_| Failure::late())??;
+        }
         let (mut writes, mut rehearsals, mut may_inherit) = (request.will_write, 0, true);
         let next = |open, misses| Attempt {
             request: request.clone(),

@@ -48,6 +48,19 @@ impl Ticket {
         self.permit.covers(turn.tenure(), turn.state.lsn)
     }
 
+    /// Looks for a ban now if the sequencer has changed, so that no turn has to wait for that.
+    ///
+    /// A ban of an earlier tenure was stored before this one began, and this one knows its own recalls.
+    pub async fn renew(&mut self, remote: &Remote) -> Result<(), Failure> {
+        let Some(homes) = remote.service.homes() else { return Ok(()) };
+        let tenure = homes.permit(&remote.volume).await?.tenure;
+        if tenure > self.permit.tenure {
+            self.check(remote).await?;
+            self.permit.tenure = tenure;
+        }
+        Ok(())
+    }
+
     /// Must come between getting a turn that it does not cover, and committing in that.
     pub async fn check(self, remote: &Remote) -> Result<(), Failure> {
         match remote.service.homes() {
