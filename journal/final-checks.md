@@ -22,3 +22,14 @@ All 43 were run, on 209e3cd and 8ada3bf. One no longer compiled, and was mended.
 
 - `accept-a-provisional-base-of-another-tenure` fails a test of the sequencer. By reading, a base's checksum now hides it from the seeds.
 - `refuse-a-resend-at-once` failed none of the simulator's or the sequencer's tests. It now fails a new one, `a_resend_waits_for_a_turn_that_would_refuse_a_first_sending`.
+
+## Upgrades
+
+An independent test, by a model, followed the manual's steps from each of 0.1, 0.2 and 0.3 to 2b9b45d, on MinIO and on the stand-in: the upgrade, a copy, putting it back, and the way back.
+The buckets had 9,000 to 20,000 commits, three lanes, a retention, consumers, tokens, deleted volumes and killed nodes. Each opened whole, and the old and the new `verify` agreed.
+Each release's Python package, extension and commands got right answers from the new nodes while those were killed. It found five bugs, which have their own entries.
+
+## The record
+
+Another checked its record of clients' requests against the promises on 2b9b45d: 17 runs on 3, 4 and 14 nodes, with 126,603 commits and 1,077 faults. No commit was lost, and no read was wrong.
+It found sales that applied twice after [a resent `COMMIT`](bug-commit-sent-twice-called-unsaved.md) or [a lapsed id](bug-lapsed-id.md). It could not judge the limit of 10 s on 14 nodes, as its proxy stalled.
