@@ -4,7 +4,8 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## Possible losses and wrong answers
 
-- A stale bucket is served in part if it is started while the only key that shows it hangs: see [the audit](bug-audit-waits-for-everything.md).
+- A refused request whose node can reach neither the transaction's holder nor the sequencer for 1 s is still told that the transaction has ended. A `COMMIT` that the client then sends to the holder can be saved. By reading.
+- A stale bucket is served in part if it is started while the only key that shows it hangs, and two lanes can then serve one shard: see [the audit](bug-audit-waits-for-everything.md).
 - A node whose clock is minutes ahead may take an id for new, if retention has deleted its commit within 10 minutes. By reading.
 - A client that resumes inside a commit across the upgrade from 0.3 may drop the wrong rows of a table with a collation of its own. By reading.
 - `Sales` and `sales` stay apart in a sink's target that an earlier release began, with a warning.
@@ -29,3 +30,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 - Eight slow tests of the simulator and the models are ignored, and were not run for this release.
 - `messages_that_grow_when_they_are_decoded` once got an answer without a gRPC status, on a machine at over three times its capacity.
+- The four expected failures of `sim`'s `load` have shorter workloads than the ignored tests that they replaced, and no ceiling on their misses.
+- `test_a_reader_sees_no_unsaved_commit_whatever_its_words` needs its answer within the sequencer's lease of 300 ms, and failed once on a machine at over three times its capacity.
+- The outside check sets no limit on how long a new replica may stay empty. No test runs the manual's query for rescued values on an old sink's target.

@@ -144,14 +144,7 @@ def test_only_an_open_writer_is_shown_an_unsaved_commit(unsaved_rice, stream, st
 
 def test_a_reader_sees_no_unsaved_commit_whatever_its_words(unsaved_rice, stream):
     cluster, home = unsaved_rice
-    with ThreadPoolExecutor(1) as pool:
-        answer = pool.submit(stream(home, cluster).run, "BEGIN READONLY", ITEMS)
-        try:
-            assert answer.result(timeout=1)[1] == [("tea",)]
-        except FutureTimeout:
-            # The sequencer's lease of 300 ms ran out first, so the reader waits for the bucket.
-            cluster.set_store_faults()
-            assert answer.result()[1] in ([("tea",)], [("tea",), ("rice",)])
+    assert stream(home, cluster).run("BEGIN READONLY", ITEMS)[1] == [("tea",)]
 
 
 @pytest.mark.parametrize("has_rival", [False, True])

@@ -86,14 +86,16 @@ def test_serialize_outlasts_an_outage(start_cluster, connect, begin):
         assert_sound(copy)
 
 
-@pytest.mark.xfail(strict=True, reason="SQLite fills unread pages with zeros")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="SQLite fills unread pages with zeros"
+)
 def test_serialize_gives_no_zeros_after_its_token_has_expired(extension, guarded):
     guarded.run("sql", "shop", "CREATE TABLE t AS SELECT randomblob(50000)")
-    token = guarded.run("token", "--all", "--expires", "3s").strip()
+    token = guarded.run("token", "--all", "--expires", "8s").strip()
     place = uri("shop", guarded.urls[0], token=token, ca_file=guarded.env["FENCEPOST_CA_FILE"])
     with closing(sqlite3.connect(place, uri=True)) as db:
         db.executescript("BEGIN; SELECT * FROM sqlite_schema")
-        time.sleep(4)
+        time.sleep(9)
         with pytest.raises(sqlite3.OperationalError):
             db.serialize()
 

@@ -135,15 +135,14 @@ def test_a_lost_commit_leaves_its_transaction_for_the_driver_to_end(tip):
         assert db.in_transaction
 
 
-@pytest.mark.parametrize(
-    ("factory", "words"),
-    [(fencepost.Connection, "database is locked"), (sqlite3.Connection, "unable to serialize")],
-)
-def test_a_lost_state_is_not_serialized(tip, factory, words):
+@pytest.mark.parametrize("factory", [fencepost.Connection, sqlite3.Connection])
+def test_a_lost_state_is_not_serialized(tip, factory):
+    # Python gives its own error of `serialize` no code.
+    plain = pytest.raises(sqlite3.OperationalError, match="unable to serialize")
     with tip.open(factory=factory) as db:
         tip.follow(db)
         tip.lose()
-        with pytest.raises(sqlite3.OperationalError, match=words):
+        with plain if factory is sqlite3.Connection else fails("SQLITE_BUSY_SNAPSHOT"):
             db.serialize()
         with fails("SQLITE_BUSY_SNAPSHOT"):
             db.commit()

@@ -203,3 +203,13 @@ async fn a_lane_whose_manifest_is_lost_keeps_only_those_away_whose_shards_its_lo
         assert_eq!(blamed, has_commit.then(|| Manifest::key(OTHER)));
     }
 }
+
+/// Only a takeover reads the note, so it does not stop a sequencer that has the shard already.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two lanes serve the shard")]
+async fn a_lane_that_runs_with_a_shard_of_a_stale_one_is_not_passed_by() {
+    let (bucket, store) = after_a_move(true).await;
+    let taking = Takeover::begin(&store, Manifest::load(&store, OTHER).await.unwrap()).await;
+    taking.unwrap().finish("second").await.unwrap().unwrap();
+    assert!(audit_without(&bucket, LANE, OTHER).await.is_err(), "two lanes serve the shard");
+}
