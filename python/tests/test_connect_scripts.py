@@ -28,7 +28,15 @@ def total(db):
     return db.execute("SELECT sum(count) FROM stock").fetchone()[0]
 
 
-@pytest.mark.parametrize("script", [SALE, f"BEGIN; {SALE}; PRAGMA user_version = 1; COMMIT"])
+@pytest.mark.parametrize(
+    "script",
+    [
+        SALE,
+        f"BEGIN; {SALE}; PRAGMA user_version = 1; COMMIT",
+        f"BEGIN; CREATE TEMP TABLE t(n); INSERT INTO t VALUES (1); {SALE}; COMMIT",
+        f"CREATE TEMP TABLE t AS VALUES (1); {SALE}",
+    ],
+)
 def test_a_script_after_a_read_waits_for_its_turn(connect, script):
     db, till = connect(), connect()
     db.execute("PRAGMA user_version").fetchall()
@@ -58,6 +66,15 @@ def test_a_table_that_is_copied_within_the_volume_refuses_no_later_sale(connect)
     till.executescript(SALE)
     db.executescript(SALE)
     assert total(till) == 21
+
+
+def test_a_copy_inside_a_scripts_transaction_ends_with_it(connect):
+    db, till = connect(), connect()
+    db.executescript(f"BEGIN IMMEDIATE; CREATE TEMP TABLE old AS SELECT * FROM stock; {SALE}; END")
+    till.executescript(SALE)
+    with db:
+        db.execute("UPDATE stock SET count = ?", [total(db)])
+    assert total(till) == 63
 
 
 def test_a_backup_beside_an_unfinished_cursor_has_every_commit(connect):

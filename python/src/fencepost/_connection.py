@@ -195,8 +195,10 @@ class Connection(Guard):
         finally:
             # A statement that fails has undone its own changes, except with OR FAIL.
             try:
-                if self.in_transaction:
-                    self._check(self._opened(statement, writes=True))
+                written = list(self._opened(statement, writes=True)) if self.in_transaction else []
+                # A write to no volume has no turn, and a later one may need to wait for it.
+                if written or (is_alone and self.in_transaction):
+                    self._check(written)
             except BaseException:
                 self._end("rollback")
                 raise

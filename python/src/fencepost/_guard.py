@@ -97,7 +97,7 @@ class Guard(sqlite3.Connection):
         else:
             self._catch_up()
             self._drop_own(sql)
-            if makes_copy(sql):
+            if makes_copy(sql) and not self.in_transaction:
                 self._read(sql)
         return frozenset()
 
@@ -170,7 +170,9 @@ class Guard(sqlite3.Connection):
             if opcode == b"Transaction" and database in volumes and (is_write or not writes):
                 yield volumes[database]
             # A virtual or temporary table may hold what was read from the volume.
-            elif opcode == b"VOpen" or (opcode == b"Transaction" and not self.in_transaction):
+            elif opcode == b"VOpen" or (
+                opcode == b"Transaction" and not (is_write or self.in_transaction)
+            ):
                 yield "main"
 
     def _volumes(self) -> dict[int, str]:
