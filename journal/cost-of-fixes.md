@@ -1,18 +1,17 @@
 # What the fixes of 0.4 cost at the peak
 
-`fencepost bench --scale 1 --warmup 30 --seconds 20`, on one machine of 32 cores, with release 0.3 (e419d5b) and 49f06d7 in turn. Later fixes are not in it.
-The host withheld CPU during the last two pairs, so only the first shows the peak. All six runs exited with 0.
+`fencepost bench --scale 1 --warmup 30 --seconds 20`, on one machine of 32 cores, with release 0.3 (e419d5b) and b9fb0eb in turn. No answer was wrong.
 
-| pair | CPU withheld, s | release | commits a second | refused | p50, ms | p99, ms |
-|---|---|---|---|---|---|---|
-| 1 | 6 | 0.3 | 59,946 | 0 | 51.6 | 83.5 |
-| 1 | 6 | fixed | 59,994 | 0 | 50.8 | 80.2 |
-| 2 | 884 | 0.3 | 40,864 | 383,344 | 309 | |
-| 2 | 834 | fixed | 41,291 | 371,947 | 300 | |
-| 3 | 494 | 0.3 | 44,726 | 299,501 | 258 | |
-| 3 | 528 | fixed | 48,645 | 226,840 | 222 | |
+| pair | release | CPU withheld, s | commits a second | failed | p50, ms | p99, ms | nodes' CPU for 1,000 commits, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.3 | 177 | 60,362 | 602 | 60.2 | 3,545 | 0.251 |
+| 1 | fixed | at most 55 | 60,022 | 0 | 52.5 | 83.9 | 0.270 |
+| 2 | 0.3 | 25 | 59,860 | 0 | 51.3 | 81.9 | 0.270 |
+| 2 | fixed | 53 | 59,979 | 0 | 53.4 | 85.9 | 0.266 |
+| 3 | 0.3 | 16 | 59,948 | 0 | 51.1 | 80.6 | 0.270 |
+| 3 | fixed | 22 | 59,930 | 0 | 51.4 | 81.0 | 0.271 |
 
-No pair shows a cost for page commits. Every refusal was `overloaded`. Each `bug-NAME.md` has the other costs of its fix.
+These show no cost for page commits. The first run's failures came while the host withheld CPU. Each `bug-NAME.md` has the other costs of its fix.
 
 ## SQL over HTTP
 
