@@ -3,6 +3,7 @@
 - **Found by:** The project's own tests, when a model ran them on a newer Python.
 - **How it showed:** On a connection that had not read its schema, `SELECT fencepost_error()` gave "disk I/O error" while no node answered. The cause was on standard error.
 - **Cause:** That SQLite loads the schema for a query of no table too. 3.40 does not; the versions between were not tried.
-- **Fix:** None tried. A pragma could give the cause, as pragmas of the extension load no schema.
-- **Test:** `test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers`, which is expected to fail from 3.54.
+- **Fix:** `PRAGMA fencepost_error` gives the cause, and loads no schema. The function stays as it is: SQLite fails the query before it calls any.
+- **Test:** `test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers`, whose case with the function is expected to fail from 3.54.
+- **Attempts and wrong guesses:** After a failure, the schema was loaded from the state that the connection saw when it opened. That worked with one table. With 100 it failed as before, since only the first page is at hand. It was undone.
 - **Cost:** None.

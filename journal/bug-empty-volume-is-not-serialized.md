@@ -8,8 +8,8 @@
 
 **Fix.** `fencepost.connect` gives a blank database.
 
-**Still open** for other drivers. Committing that page would let a read bring a deleted volume back, which is the worse bug.
+For other drivers, the extension shows a blank page under a lock that only `sqlite3_serialize` uses. That takes SQLite 3.39, and a call outside a transaction. Nothing is committed: that would let a read bring a deleted volume back.
 
 **Cost.** None but for that case.
 
-**Test.** `test_an_empty_volume_can_be_serialized` in `python/tests/test_connect_paths.py`; its plain case is expected to fail.
+**Test.** `test_an_empty_volume_can_be_serialized` in `python/tests/test_connect_paths.py`, and `test_the_blank_page_of_a_copy_is_never_seen_again`.

@@ -11,6 +11,9 @@
 **Still open.** With `isolation_level=None`, or a plain `sqlite3.connect`, a read and a later write are two transactions, exactly as on a local file, where the same program turned 10 + 100 - 1 into 9 in both modes. So it is no fault of Fencepost. The extension cannot tell
 that one depends on the other, and refusing would fail every autocommit program on a busy volume, Django included. Its test is marked as expected to fail.
 
+That was tried in the extension: a write was refused if the lock before it had only read, and the volume had moved since. The lost update was refused. So were sound programs, in five cases of
+`test_sqlite_transactions.py`, such as busy writers that read and then write something else. Both kinds make the same calls, so it was undone.
+
 **Rejected.** Putting a blob in a transaction: programs that rely on its being saved at `close` would lose it.
 
 **Cost.** Such programs now get `database is locked` where they lost an update, and also where the write did not depend on the read. A Python call for each row fetched singly; not measured.

@@ -20,6 +20,15 @@ The first version threw at any failed commit, and crashed Node when a statement 
 - Refusing a statement once it has been seen to end by a reset would also stop drivers that do check the reset, and would miss the first sale.
 - Running the statement again at the reset may give another id than the one already returned.
 
+**Still open: rows that are left early.** On Node 24.16, `node:sqlite` throws from `.get()`, `.run()` and an `.iterate()` that is left early. better-sqlite3 12.11 throws from the first two.
+For the third it builds a result after the reset, and V8 clears the exception then. Python's plain `sqlite3` drops the code in `close`. The manual's recipe for Node now covers `.iterate()`.
+No cure for all drivers exists, for the reasons above. Two more for this one were tried in code, and undone:
+
+- Throwing from a V8 interrupt. The loop ended without an error, and the next `console.log` threw.
+- Rejecting a promise as well. The loop still ended without an error, and Node then exited, also where the program had caught the error of a `.get()`.
+
+`test_a_commit_that_fails_at_a_reset_fails_that_call` is expected to fail. So is `test_a_lost_sale_whose_rows_are_left_early_throws` without the recipe, from Node 24.
+
 **Cost.** The extension knows six of V8's symbols, and uses them only after a commit has failed. A pragma after each transaction in the recipe, with no round trip.
 
 **Test.** `test_get_gives_no_receipt_for_a_lost_sale` and the two after it in `crates/sqlite/tests/test_sqlite_node.py`, and the first three in `crates/sqlite/tests/test_sqlite_dropped_errors.py`.

@@ -20,7 +20,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - When 30 shops of 100,000 commits turned cold at once on a node of 1 GiB, about half of their first sales with ids got no answer in time. That was a debug build on a loaded machine.
 - Workers that use over seven nodes which cannot dial each other lose their volumes.
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
-- After `fencepost_note` in a deferred transaction, `PRAGMA temp_store` and `wal_checkpoint` fail until it ends.
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
 - With a node killed every 2 s, short turns and a cache of 2 MiB, throughput once fell from 120 to 3 operations a second. Page sales alone did not repeat it.
 - On a bucket of 600-900 ms, the first sales with ids after a start of all nodes took about 8 s, against 3 s with 0.3. The machine was loaded.

@@ -155,17 +155,25 @@ def test_a_read_counts_however_it_is_worded(connect, read, text_factory):
         assert db.text_factory is text_factory
 
 
-@pytest.mark.xfail(
+LOADS_THE_SCHEMA = pytest.mark.xfail(
     sqlite3.sqlite_version_info >= (3, 54),
     strict=True,
     raises=sqlite3.OperationalError,
     reason="this SQLite loads the schema for any query",
 )
-def test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers(extension, start_cluster):
+
+
+@pytest.mark.parametrize(
+    "question",
+    ["PRAGMA fencepost_error", pytest.param("SELECT fencepost_error()", marks=LOADS_THE_SCHEMA)],
+)
+def test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers(
+    extension, start_cluster, question
+):
     cluster = start_cluster(nodes=1)
     with closing(fencepost.connect("shop", cluster.urls, timeout=0.2)) as db:
         cluster.nodes[0].kill()
         with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
             db.execute("CREATE TABLE stock(count)")
-        [(cause,)] = db.execute("SELECT fencepost_error()")
+        [(cause,)] = db.execute(question)
         assert cluster.urls[0] in cause

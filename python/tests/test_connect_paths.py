@@ -423,15 +423,7 @@ def test_a_checked_script_keeps_the_rows_before_a_failure(connect):
     assert connect().execute("SELECT count(*) FROM stock").fetchall() == [(4,)]
 
 
-@pytest.mark.parametrize(
-    "factory",
-    [
-        fencepost.Connection,
-        pytest.param(
-            sqlite3.Connection, marks=pytest.mark.xfail(strict=True, reason="it has no page")
-        ),
-    ],
-)
+@pytest.mark.parametrize("factory", [fencepost.Connection, sqlite3.Connection])
 def test_an_empty_volume_can_be_serialized(extension, cluster, volume, factory):
     uri = fencepost.sqlite_uri(volume, cluster.urls)
     with closing(sqlite3.connect(uri, uri=True, factory=factory)) as db:

@@ -3,7 +3,7 @@
 use fencepost_client::{PAGE_BYTES, Page, PageNo};
 use fencepost_dbfile::Schema;
 use fencepost_dbfile::header::{
-    self, CHANGE_COUNTER, SCHEMA_COOKIE, number, translate, usable_bytes,
+    self, CHANGE_COUNTER, HEADER_BYTES, SCHEMA_COOKIE, number, translate, usable_bytes,
 };
 
 use crate::{
@@ -19,12 +19,21 @@ pub fn is_commit(first: &[u8], before: &State) -> bool {
     before.first.as_deref().map(counter) != Some(counter(first))
 }
 
-/// A first page whose cookie and change counter are no real one's. Its database has a second page,
-/// so that a backup cannot take it for the whole.
-pub fn decoy() -> Page {
+/// The only page of a database that holds nothing.
+pub fn blank() -> Page {
     // The magic text, the page size, a rollback journal, no reserved bytes, and the fixed fractions.
     let mut page = b"SQLite format 3\0\x10\0\x01\x01\0\x40\x20\x20".to_vec();
     page.resize(PAGE_BYTES, 0);
+    // The schema's root is a table's leaf without cells, whose content starts at the page's end.
+    page[HEADER_BYTES..][..7].copy_from_slice(&[13, 0, 0, 0, 0, 0x10, 0]);
+    page.into()
+}
+
+/// A first page whose cookie and change counter are no real one's. Its database has a second page,
+/// so that a backup cannot take it for the whole.
+pub fn decoy() -> Page {
+    let mut page = blank().to_vec();
+    page[HEADER_BYTES..].fill(0);
     for at in [CHANGE_COUNTER, SCHEMA_COOKIE] {
         page[at..][..4].fill(0xFF);
     }

@@ -7,6 +7,10 @@ use crate::{
     lens::other_page_size,
 };
 
+/// The pragmas that the extension runs in the middle of a call to the volume. None reads a page.
+pub const OWN: [&str; 5] =
+    ["busy_timeout", "cache_spill", "locking_mode", "mmap_size", "temp_store"];
+
 /// Refuses `PRAGMA name = value`, answers it, or with `None` leaves it to SQLite.
 pub fn intercept(name: &str, value: &str) -> Result<Option<&'static str>> {
     match (name.to_lowercase().as_str(), value.to_lowercase().as_str()) {

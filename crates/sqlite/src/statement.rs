@@ -5,6 +5,8 @@ pub enum Kind {
     /// A `CREATE` or `DROP` with `IF [NOT] EXISTS`. It mostly finds nothing to do.
     IfNeeded,
     Vacuum,
+    /// `BEGIN` or `SAVEPOINT`.
+    Begin,
     /// `PRAGMA integrity_check` or `quick_check`, or a query of one as a table.
     Check,
     /// The pragma that is running while `sqlite3_serialize` reads.
@@ -21,6 +23,7 @@ pub fn kind(sql: &str) -> Kind {
     let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
     match words.next() {
         Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
+        Some(verb) if is(verb, "begin") || is(verb, "savepoint") => Kind::Begin,
         _ if sql.starts_with("PRAGMA \"") && sql.ends_with("\".page_count") => Kind::Serialize,
         Some(verb) if is(verb, "select") || is(verb, "with") => {
             let sql = sql.to_ascii_lowercase();

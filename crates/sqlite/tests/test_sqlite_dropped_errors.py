@@ -31,6 +31,16 @@ def test_a_commit_that_fails_at_a_reset_fails_the_next_statement(overtaken, capf
     assert tea(overtaken) == 9
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the driver drops the code of the reset"
+)
+def test_a_commit_that_fails_at_a_reset_fails_that_call(overtaken):
+    sale = overtaken.execute("INSERT INTO stock VALUES ('a', overtake()), ('b', 1) RETURNING item")
+    assert sale.fetchone() == ("a",)
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        sale.close()
+
+
 def test_a_commit_whose_failure_was_reported_fails_nothing_more(overtaken):
     with fails("SQLITE_BUSY_SNAPSHOT"):
         overtaken.execute("INSERT INTO stock VALUES ('a', overtake()) RETURNING item").fetchall()
@@ -86,9 +96,6 @@ def test_serialize_outlasts_an_outage(start_cluster, connect, begin):
         assert_sound(copy)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="SQLite fills unread pages with zeros"
-)
 def test_serialize_gives_no_zeros_after_its_token_has_expired(extension, guarded):
     guarded.run("sql", "shop", "CREATE TABLE t AS SELECT randomblob(50000)")
     token = guarded.run("token", "--all", "--expires", "8s").strip()
@@ -98,6 +105,15 @@ def test_serialize_gives_no_zeros_after_its_token_has_expired(extension, guarded
         time.sleep(9)
         with pytest.raises(sqlite3.OperationalError):
             db.serialize()
+
+
+def test_serialize_keeps_no_page_past_a_commit(shop):
+    shop.execute("INSERT INTO stock VALUES ('jam', 1), ('oil', 1)")
+    with closing(shop.execute("SELECT * FROM stock")):
+        shop.serialize()
+        sell(shop)
+        shop.execute("PRAGMA shrink_memory")
+        assert tea(shop) == 9
 
 
 @pytest.fixture

@@ -97,7 +97,6 @@ def test_a_cached_statement_keeps_no_schema_after_a_deletion(
     assert one(connect(1), "SELECT item FROM sales") == "tea"
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.Error, reason="SQLite cannot start a backup again")
 def test_a_backup_inside_a_savepoint_fills_an_empty_volume(connect):
     db = connect()
     db.executescript("VACUUM; SAVEPOINT trial")
@@ -105,3 +104,16 @@ def test_a_backup_inside_a_savepoint_fills_an_empty_volume(connect):
         file.execute("CREATE TABLE stock AS SELECT 'tea' item, 10 count")
         file.backup(db)
     assert tea(db) == 10
+
+
+@pytest.mark.parametrize("is_filled", [False, True])
+def test_the_blank_page_of_a_copy_is_never_seen_again(connect, is_filled):
+    db, other = connect(), connect(1)
+    db.serialize()
+    assert (one(db, "SELECT fencepost_head()"), one(db, "PRAGMA page_count")) == (0, 0)
+    db.serialize()
+    if is_filled:
+        other.execute("CREATE TABLE jobs(x)")
+    db.executescript("SAVEPOINT a; CREATE TABLE t(x); ROLLBACK TO a; CREATE TABLE u(x); RELEASE a")
+    assert one(other, "SELECT count(*) FROM sqlite_schema") == 1 + is_filled
+    assert one(other, "PRAGMA integrity_check") == "ok"

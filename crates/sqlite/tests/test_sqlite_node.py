@@ -61,6 +61,20 @@ def test_a_lost_sale_that_is_run_to_its_end_throws_once(node, call):
     assert node(program, turn=0.01).split() == ["SQLITE_BUSY_SNAPSHOT", "1"]
 
 
+@pytest.mark.parametrize("guard", [manuals_guard, str])
+def test_a_lost_sale_whose_rows_are_left_early_throws(node, request, guard):
+    if guard is str and int(node("console.log(parseInt(process.versions.node))")) >= 24:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="the driver clears the error"))
+    program = """
+    db.function("overtake", sellElsewhere);
+    const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
+    try { for (const row of sale.iterate()) break; } catch (error) { console.log(error.code); }
+    try { db.exec("SELECT * FROM stock"); } catch (error) { console.log(error.code); }
+    """
+    next_statement = ["SQLITE_IOERR_UNLOCK"] if guard is str else []
+    assert node(guard() + program, turn=0.01).split() == ["SQLITE_BUSY_SNAPSHOT", *next_statement]
+
+
 @pytest.mark.parametrize("end", ["", "db.close()", "rows = null; gc(); gc()"])
 def test_a_lost_sale_whose_rows_are_abandoned_crashes_nothing(node, end):
     program = f"""

@@ -1,5 +1,7 @@
 """A note ends with its transaction, however that began and ended."""
 
+import sqlite3
+
 import pytest
 from volumes import sell
 
@@ -42,3 +44,17 @@ def test_nor_does_it_after_a_write_to_a_temporary_table(cluster, volume, shop):
     cursor.close()
     with fencepost.Client(cluster.urls[0]) as client:
         assert [event.note for event in client.log(volume, after=2)] == [""]
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError, reason="the note holds a lock")
+@pytest.mark.parametrize("pragma", ["temp_store = MEMORY", "wal_checkpoint"])
+def test_a_note_keeps_no_pragma_from_running(shop, pragma):
+    shop.executescript(f"BEGIN; {NOTE}; PRAGMA {pragma}; COMMIT")
+
+
+def test_a_note_outlasts_the_savepoint_that_it_was_set_in(cluster, volume, shop):
+    shop.executescript(f"BEGIN; SAVEPOINT inside; {NOTE}; RELEASE inside")
+    sell(shop)
+    shop.execute("COMMIT")
+    with fencepost.Client(cluster.urls[0]) as client:
+        assert [event.note for event in client.log(volume, after=1)] == ["refund"]

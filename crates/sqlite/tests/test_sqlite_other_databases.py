@@ -116,20 +116,27 @@ def test_a_commit_that_fails_for_a_temporary_file_is_not_saved(connect, shop):
 
 
 @pytest.mark.parametrize(
-    "read",
-    [
-        "SELECT count FROM stock",
-        pytest.param(
-            "PRAGMA shop.user_version",
-            marks=pytest.mark.xfail(strict=True, reason="SQLite tells nothing of the first page"),
-        ),
-    ],
+    "read", ["SELECT count FROM stock", "PRAGMA shop.user_version", "PRAGMA shop.table_info(stock)"]
 )
 def test_exclusive_mode_set_inside_a_read_gives_no_stale_read(shop, attached, read):
     attached.executescript("BEGIN; SELECT * FROM stock; PRAGMA locking_mode = EXCLUSIVE; COMMIT")
     shop.executescript("UPDATE stock SET count = 9; PRAGMA user_version = 9")
     with fails("SQLITE_ERROR"):
         one(attached, read)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="SQLite tells nothing of the first page"
+)
+@pytest.mark.parametrize("read", ["PRAGMA shop.user_version", "SELECT 1 FROM shop.sqlite_schema"])
+def test_nor_does_exclusive_mode_keep_the_first_page_stale(shop, attached, read):
+    attached.execute("BEGIN")
+    attached.execute(read).fetchall()
+    attached.execute("PRAGMA locking_mode = EXCLUSIVE").fetchall()
+    attached.execute("COMMIT")
+    shop.executescript("CREATE TABLE jobs(x); PRAGMA user_version = 9")
+    with fails("SQLITE_ERROR"):
+        attached.execute(read).fetchall()
 
 
 @pytest.mark.parametrize("verdict", [sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE])

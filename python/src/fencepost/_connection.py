@@ -161,13 +161,22 @@ class Connection(Guard):
     def _end(self, how: Literal["commit", "rollback"]) -> None:
         """In Python 3.10 `rollback` leaves cursors that hold their snapshot and cannot be read."""
         if getattr(self, "autocommit", None) is False:
+            if how == "rollback":
+                self._resume()
             getattr(super(), how)()
         elif self.in_transaction:
             self._run(how.upper())
 
+    def _resume(self) -> None:
+        """With `autocommit=False`, Python begins no transaction after a failure has ended one."""
+        if not self.in_transaction:
+            self._run("BEGIN")
+
     def _start_script(self, script: str) -> bool:
         """Commits, if `executescript` would. Returns whether it has reads to check or remember."""
-        if getattr(self, "autocommit", None) is not False:
+        if getattr(self, "autocommit", None) is False:
+            self._resume()
+        else:
             super().commit()
             self._end_reads(goes_on=True)
         self._catch_up()

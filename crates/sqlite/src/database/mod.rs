@@ -1,8 +1,10 @@
 //! One connection's view of a volume, from SQLite's first lock to its unlock.
 
+mod autocommit;
 mod others;
 mod pages;
 mod reruns;
+mod serialize;
 mod untold;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -29,7 +31,9 @@ use crate::{
     statement::Kind,
     turn::Turn,
 };
+use autocommit::Autocommit;
 use reruns::Reruns;
+use serialize::Serialized;
 use untold::Untold;
 
 /// The turn taken in case a transaction goes on to write. It is short because that is a guess.
@@ -79,7 +83,9 @@ pub struct Database {
     roots: Option<BTreeSet<PageNo>>,
     /// The LSN of the connection's commit, until a statement or a backup reads again.
     committed: Option<Lsn>,
+    autocommit: Autocommit,
     reruns: Reruns,
+    serialized: Serialized,
     note: Note,
     untold: Untold,
     pub last_error: Option<String>,
@@ -116,7 +122,9 @@ impl Database {
             turn_is_spare: false,
             roots: None,
             committed: None,
+            autocommit: Autocommit::default(),
             reruns: Reruns::default(),
+            serialized: Serialized::default(),
             note: Note::default(),
             untold: Untold::default(),
             last_error: None,
@@ -168,12 +176,13 @@ impl Database {
         if self.connection.is_shared {
             return Err(pragma::shared_cache());
         }
-        let may_go_stale = self.remote.options.at == At::Head && !self.connection.is_main();
+        let may_go_stale = self.may_go_stale();
         if may_go_stale {
             self.connection.check_unlocking()?;
         }
         self.phase = self.begin()?;
-        self.show().inspect_err(|_| self.phase = Phase::Unlocked)?;
+        let shown = self.lock_to_serialize().and_then(|()| self.show());
+        shown.inspect_err(|_| self.phase = Phase::Unlocked)?;
         self.committed.take_if(|_| !self.connection.is_idle());
         self.roots = None;
         let connection = &self.connection;
@@ -183,6 +192,11 @@ impl Database {
             connection.announce_pages();
         }
         Ok(())
+    }
+
+    /// Whether exclusive locking mode could keep the volume at an old state without its hearing.
+    fn may_go_stale(&self) -> bool {
+        self.remote.options.at == At::Head && !self.connection.is_main()
     }
 
     /// SQLite keeps its cache only for the very state that it last saw, and its schema for as long
@@ -273,7 +287,11 @@ impl Database {
         if self.claim.is_some() {
             return Ok(());
         }
-        if std::mem::take(&mut self.sqlite_is_mistaken) && self.connection.is_in_transaction() {
+        // A backup cannot start again, and need not: it commits before any `ROLLBACK TO` can come.
+        if std::mem::take(&mut self.sqlite_is_mistaken)
+            && self.connection.is_in_transaction()
+            && !self.connection.is_idle()
+        {
             return Err(Fault::again());
         }
         self.connection.allow_unlocking();
@@ -411,6 +429,9 @@ impl Database {
         self.unlock_writing();
         self.phase = Phase::Unlocked;
         self.durable.end_read_ahead();
+        if std::mem::take(&mut self.serialized).is_blank {
+            (self.sqlite_is_stale, self.sqlite_has_pages) = (true, None);
+        }
         // SQLite keeps its lock until no statement reads any database.
         if std::mem::take(&mut self.has_early_statements) {
             self.connection.expire_statements();
@@ -453,6 +474,7 @@ impl Database {
     }
 
     fn end_turn(&mut self, end: impl FnOnce(&mut Self, Turn) -> Result<Durable>) -> Result<()> {
+        self.serialized.pages = Vec::new();
         let result = match std::mem::replace(&mut self.phase, Phase::Reading) {
             Phase::Turn(turn) => end(self, *turn),
             Phase::Failed(fault) => Err(fault),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use fencepost_client::{At, PAGE_BYTES, Page, PageNo, limits::PAGES_MAX};
+use fencepost_client::{PAGE_BYTES, Page, PageNo, limits::PAGES_MAX};
 use fencepost_dbfile::{file::File, header, root_page};
 use libsqlite3_sys as sys;
 
@@ -12,7 +12,6 @@ use crate::{
     fault::{Fault, Result},
     lens, pragma,
     state::Durable,
-    statement::Kind,
 };
 
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -33,10 +32,18 @@ impl Database {
         checked.inspect_err(|fault| self.read_failed(fault))
     }
 
+    /// A pragma may read only the first page, of whose use SQLite tells nothing.
+    pub fn check_pragma(&self) -> Result<()> {
+        if matches!(self.phase, Phase::Unlocked) || !self.may_go_stale() {
+            return Ok(());
+        }
+        self.connection.check_unlocking()
+    }
+
     fn is_attached_root(&mut self, page: PageNo) -> Result<bool> {
         if self.roots.is_none() {
             let mut roots = BTreeSet::new();
-            if self.remote.options.at == At::Head && !self.connection.is_main() {
+            if self.may_go_stale() {
                 for page in self.first_pages() {
                     let node = self.stored_page(page)?.and_then(|data| node(page, data));
                     if let Some(leaf) = node.filter(|node| node.is_leaf) {
@@ -57,6 +64,9 @@ impl Database {
         if page == 0 && self.shows_decoy() {
             return Ok(Some(lens::decoy()));
         }
+        if page == 0 && self.serialized.is_blank {
+            return Ok(Some(lens::blank()));
+        }
         if page > 0 {
             self.end_guess()?;
             // Only a backup reads with no statement running.
@@ -74,6 +84,7 @@ impl Database {
             Phase::Unlocked => return Ok(None),
             _ if page >= page_count => return Ok(None),
             _ if page == 0 => return Ok(self.state().first.clone()),
+            _ if let Some(data) = self.serialized.pages.get(page as usize) => data.clone(),
             Phase::Reading => {
                 let read = self.durable.read(&mut self.remote, &mut self.ahead, page);
                 read.or_else(|fault| self.insist(page, fault))?
@@ -90,23 +101,6 @@ impl Database {
             },
         };
         Ok(Some(data))
-    }
-
-    /// `sqlite3_serialize` takes zeros for a page that it cannot read, and succeeds. So for it a
-    /// read outlasts the timeout and the turn.
-    fn insist(&mut self, page: PageNo, mut fault: Fault) -> Result<Page> {
-        if !self.connection.is_running(Kind::Serialize) {
-            return Err(fault);
-        }
-        let mut may_pass = fault.may_pass || fault.is_lost();
-        while may_pass && !self.connection.is_interrupted() {
-            let saved = self.await_tip();
-            match saved.and_then(|()| self.durable.read(&mut self.remote, &mut self.ahead, page)) {
-                Ok(data) => return Ok(data),
-                Err(next) => (may_pass, fault) = (next.may_pass, next),
-            }
-        }
-        Err(self.fail(fault))
     }
 }
 
@@ -159,6 +153,9 @@ impl File for Database {
     fn size(&mut self) -> Result<u64> {
         if self.shows_decoy() {
             return Ok(lens::DECOY_PAGES * PAGE);
+        }
+        if self.serialized.is_blank {
+            return Ok(PAGE);
         }
         Ok(u64::from(self.draft.page_count(self.shown.head.page_count)) * PAGE)
     }

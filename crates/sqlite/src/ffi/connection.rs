@@ -58,6 +58,21 @@ impl Connection {
         self.running().next().is_none()
     }
 
+    /// Whether the transaction is a single running statement.
+    pub fn is_one_statement(&self) -> bool {
+        !self.is_in_transaction() && self.running().count() == 1
+    }
+
+    pub fn is_running_text(&self, sql: &str) -> bool {
+        self.running()
+            .any(|statement| unsafe { text((api().sqlite3_sql)(statement)) } == Some(sql.into()))
+    }
+
+    /// Whether a `BEGIN` or a `SAVEPOINT` is running, or is kept to run again.
+    pub fn has_begin(&self) -> bool {
+        self.statements().any(|statement| kind(statement) == Kind::Begin)
+    }
+
     pub fn is_writing_blob(&self) -> bool {
         self.running().any(|statement| writes(statement) && kind(statement) == Kind::Blob)
     }

@@ -11,7 +11,7 @@ use std::{
 
 use libsqlite3_sys as sys;
 
-use super::api;
+use super::callers::{is_in_reset, symbol};
 use crate::fault::Fault;
 
 /// An isolate, or a `Local` or `MaybeLocal`. V8 passes each as one pointer, null for none.
@@ -54,27 +54,10 @@ pub fn throw_at_reset(fault: &Fault) -> Option<()> {
     Some(())
 }
 
-/// Whether `sqlite3_reset` is on the stack. SQLite has no call that tells.
-fn is_in_reset() -> bool {
-    type Visit = unsafe extern "C" fn(*mut c_void, &mut bool) -> c_int;
-    unsafe extern "C" {
-        fn _Unwind_Backtrace(visit: Visit, is_found: &mut bool) -> c_int;
-        fn _Unwind_GetRegionStart(frame: *mut c_void) -> *const ();
-    }
-    unsafe extern "C" fn visit(frame: *mut c_void, is_found: &mut bool) -> c_int {
-        *is_found = unsafe { _Unwind_GetRegionStart(frame) } == api().sqlite3_reset as *const ();
-        // Anything but 0 ends the walk.
-        (*is_found).into()
-    }
-    let mut is_found = false;
-    unsafe { _Unwind_Backtrace(visit, &mut is_found) };
-    is_found
-}
-
 fn some(handle: Handle) -> Option<Handle> {
     (!handle.is_null()).then_some(handle)
 }
 
 unsafe fn find<F>(name: &CStr) -> Option<F> {
-    unsafe { some(libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr())).map(|at| transmute_copy(&at)) }
+    some(symbol(name)).map(|at| unsafe { transmute_copy(&at) })
 }

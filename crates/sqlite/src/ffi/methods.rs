@@ -20,6 +20,7 @@ impl Reporting for Database {
             return fault.code;
         }
         self.drop_deferred();
+        self.note_failure(&fault);
         let code = if self.should_rerun(&fault) {
             // SQLite answers this code by rolling back and running the statement again.
             sys::SQLITE_SCHEMA
@@ -57,7 +58,8 @@ unsafe extern "C" fn lock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int
         sys::SQLITE_LOCK_RESERVED => Database::lock_to_write,
         _ => Database::lock_to_commit,
     };
-    unsafe { call(handle, lock) }
+    let writes = level != sys::SQLITE_LOCK_SHARED;
+    unsafe { call(handle, |db: &mut Database| db.check_autocommit(writes).and_then(|()| lock(db))) }
 }
 
 unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {
@@ -126,10 +128,18 @@ unsafe extern "C" fn control(
 unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char) -> c_int {
     unsafe {
         let name = text(*words.add(1)).unwrap_or_default().to_lowercase();
+        if name == "fencepost_error" {
+            *words = give(file::<Database>(handle).last_error.as_deref().unwrap_or_default());
+            return sys::SQLITE_OK;
+        }
         let outcome = match (name.as_str(), text(*words.add(2))) {
             ("fencepost_confirm", _) => confirm(file(handle)).map(|()| Some("ok")),
-            // The only step of `sqlite3_serialize` that can fail.
-            ("page_count", _) => file::<Database>(handle).confirm_tip().map(|()| None),
+            _ if !pragma::OWN.contains(&name.as_str())
+                && let Err(fault) = file::<Database>(handle).check_pragma() =>
+            {
+                Err(fault)
+            }
+            ("page_count", _) => file::<Database>(handle).prepare_page_count().map(|()| None),
             ("integrity_check" | "quick_check", _) if api().checks_virtual_tables() => {
                 file::<Database>(handle).connection.clone().refresh_full_text().map(|()| None)
             }

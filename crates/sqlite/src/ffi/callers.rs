@@ -1,0 +1,43 @@
+//! Who is calling, where SQLite has no call that tells.
+
+use std::ffi::{CStr, c_int, c_ulong, c_void};
+
+use super::api;
+
+pub fn is_in_reset() -> bool {
+    is_on_stack(api().sqlite3_reset as *const ())
+}
+
+/// Never true before SQLite 3.39, which does not show an extension that function.
+pub fn is_in_serialize() -> bool {
+    api().sqlite3_serialize.is_some_and(|function| is_on_stack(function as *const ()))
+}
+
+/// Whether the process is a Python whose `sqlite3` has the `autocommit` attribute.
+pub fn has_python_autocommit() -> bool {
+    const SINCE: c_ulong = 0x030C_0000;
+    unsafe { symbol(c"Py_Version").cast::<c_ulong>().as_ref() }.is_some_and(|at| *at >= SINCE)
+}
+
+/// Null if the process has none of that name.
+pub(super) fn symbol(name: &CStr) -> *mut c_void {
+    unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }
+}
+
+fn is_on_stack(function: *const ()) -> bool {
+    type Wanted = Option<*const ()>;
+    type Visit = unsafe extern "C" fn(*mut c_void, *mut c_void) -> c_int;
+    unsafe extern "C" {
+        fn _Unwind_Backtrace(visit: Visit, wanted: *mut c_void) -> c_int;
+        fn _Unwind_GetRegionStart(frame: *mut c_void) -> *const ();
+    }
+    unsafe extern "C" fn visit(frame: *mut c_void, wanted: *mut c_void) -> c_int {
+        let (start, wanted) =
+            unsafe { (_Unwind_GetRegionStart(frame), &mut *wanted.cast::<Wanted>()) };
+        // Anything but 0 ends the walk.
+        wanted.take_if(|function| *function == start).is_some().into()
+    }
+    let mut wanted: Wanted = Some(function);
+    unsafe { _Unwind_Backtrace(visit, (&raw mut wanted).cast()) };
+    wanted.is_none()
+}

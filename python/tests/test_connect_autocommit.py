@@ -1,0 +1,133 @@
+"""With `autocommit=False`, Python begins a transaction only as it ends one without an error."""
+
+import sqlite3
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+
+import pytest
+
+import fencepost
+
+pytestmark = pytest.mark.skipif(sys.version_info < (3, 12), reason="`autocommit` is new in 3.12")
+
+DEBIT = "UPDATE accounts SET balance = balance - 1 WHERE name = 'a'"
+CREDIT = "UPDATE accounts SET balance = balance + 1 WHERE name = 'b'"
+
+
+@pytest.fixture
+def connect(extension, cluster, volume):
+    """A plain connection, whose turns are easily lost."""
+    with ExitStack() as stack:
+
+        def connect(**more):
+            uri = fencepost.sqlite_uri(volume, cluster.urls) + "&turn=0.01"
+            return stack.enter_context(closing(sqlite3.connect(uri, uri=True, **more)))
+
+        connect().executescript(
+            "CREATE TABLE accounts(name, balance); INSERT INTO accounts VALUES ('a', 5), ('b', 5);"
+            "CREATE TABLE visits(x)"
+        )
+        yield connect
+
+
+@pytest.fixture
+def overtake(connect):
+    db = connect(check_same_thread=False, isolation_level=None)
+
+    def overtake():
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(db.execute, "INSERT INTO visits VALUES (1)").result()
+
+    return overtake
+
+
+def balances(db):
+    return [balance for (balance,) in db.execute("SELECT balance FROM accounts")]
+
+
+def lose_a_commit(db, overtake):
+    db.execute(DEBIT)
+    overtake()
+    with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+        db.commit()
+
+
+def test_half_a_transaction_is_not_saved_after_a_lost_commit(connect, overtake):
+    db = connect(autocommit=False)
+    for moved in range(2):
+        lose_a_commit(db, overtake)
+        assert balances(db) == [5 - moved, 5 + moved]
+        with pytest.raises(sqlite3.OperationalError):
+            db.execute(DEBIT)
+        assert "autocommit" in db.execute("SELECT fencepost_error()").fetchone()[0]
+        db.autocommit = False
+        db.execute(DEBIT)
+        db.execute(CREDIT)
+        db.commit()
+    assert balances(connect()) == [3, 7]
+
+
+def test_nor_after_an_outage_has_ended_it(extension, start_cluster):
+    cluster = start_cluster(nodes=1, latency="0")
+    cluster.run("sql", "bank", "CREATE TABLE accounts AS SELECT 'a' name, 5 balance")
+    uri = fencepost.sqlite_uri("bank", cluster.urls)
+    with closing(sqlite3.connect(uri + "&timeout=2", uri=True, autocommit=False)) as db:
+        db.execute(CREDIT)
+        db.commit()
+        cluster.nodes[0].kill()
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+            db.execute(CREDIT)
+        cluster.nodes[0].start()
+        with closing(sqlite3.connect(uri, uri=True)) as other:
+            other.executescript("CREATE TABLE visits(x)")
+            with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
+                db.execute(DEBIT)
+            assert balances(other) == [5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite does not know the mode")
+def test_nor_if_the_mode_was_set_late(connect, overtake):
+    db = connect()
+    balances(db)
+    db.autocommit = False
+    lose_a_commit(db, overtake)
+    with suppress(sqlite3.OperationalError):
+        db.execute(DEBIT)
+    assert balances(connect()) == [5, 5]
+
+
+@pytest.mark.parametrize(
+    ("mode", "begin"),
+    [
+        ({}, lambda _: None),
+        ({"isolation_level": None}, lambda db: db.execute("BEGIN")),
+        ({"isolation_level": None}, lambda db: db.executescript("BEGIN IMMEDIATE")),
+        ({"isolation_level": None}, lambda db: db.execute("SAVEPOINT sale")),
+    ],
+)
+def test_other_modes_may_write_alone_after_a_lost_commit(connect, overtake, mode, begin):
+    db = connect(**mode)
+    begin(db)
+    lose_a_commit(db, overtake)
+    db.executescript(CREDIT)
+    assert balances(connect()) == [5, 6]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("end", ["commit", "rollback", "block"])
+def test_the_packages_connection_goes_on_in_a_transaction(connect, overtake, end, is_late):
+    db = connect(factory=fencepost.Connection, autocommit=is_late)
+    balances(db)
+    db.autocommit = False
+    if end == "block":
+        with pytest.raises(sqlite3.OperationalError, match="database is locked"), db:
+            db.execute(DEBIT)
+            overtake()
+    else:
+        lose_a_commit(db, overtake)
+    if end == "rollback":
+        db.rollback()
+    db.executescript(DEBIT)
+    db.rollback()
+    assert balances(connect()) == [5, 5]
