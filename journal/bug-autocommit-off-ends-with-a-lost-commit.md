@@ -8,7 +8,7 @@
   the first lock comes inside a transaction, with no `BEGIN` among the statements, and none comes outside one but for `COMMIT`. In the default mode, Python loads the schema before it begins.
   `fencepost.connect` was affected too, against what this entry said. Its `rollback()` and its blocks raised "cannot rollback", and a script was saved statement by statement. It now begins the transaction for both.
 - **Test:** `python/tests/test_connect_autocommit.py`, on Python 3.12.
-- **Still open:** A connection that was used before the mode was set lacks the marks: `test_nor_if_the_mode_was_set_late`. And plain `sqlite3` does not go on by itself:
+- **Still open:** A connection lacks the marks if it starts with a `SAVEPOINT`, or was used before the mode was set: `test_nor_if_the_mode_was_set_late`. And plain `sqlite3` does not go on by itself:
   `test_a_lost_commit_leaves_its_transaction_for_the_driver_to_end`. Both are expected to fail.
 - **Attempts and wrong guesses:** A lost `COMMIT` was made to give plain `SQLITE_BUSY`, the only code after which SQLite keeps the transaction. It did stay open. But the manual promises `SQLITE_BUSY_SNAPSHOT`, and says that
   a statement may be tried again after the plain code: this one never succeeded. A program that does not roll back also runs its next lone statements inside the dead transaction. That was undone.
