@@ -1,10 +1,10 @@
-//! Retention drops nothing that is younger than the setting, whatever a node's clock says.
+//! Nodes whose clocks are wrong. Retention still drops nothing that is younger than the setting.
 
 use std::time::Duration;
 
 use fencepost_consumers::set_retention;
 use fencepost_core::Lsn;
-use fencepost_service::Service;
+use fencepost_service::{At, Service};
 use fencepost_sim::world::{Kind, ms};
 use fencepost_sim::{Clients, Setup, compact_briskly, sale, script};
 use tokio::time::sleep;
@@ -87,4 +87,23 @@ fn a_longer_retention_stops_a_pass_that_is_writing_or_concluding() {
             assert!(is_kept(&clients).await);
         });
     }
+}
+
+/// No time has passed for the sequencer, so it still trusts its lease.
+#[test]
+#[should_panic(expected = "an old head passes for the current one")]
+fn a_deposed_sequencer_whose_clock_stood_still_gives_no_old_head() {
+    script(three_nodes, async |clients| {
+        let (cluster, (old, others)) = (&clients.cluster, open_shop(&clients).await);
+        cluster.process(old).pause_with_its_clock();
+        let sold = sell(&clients, others[0]).await;
+        // Its peers would otherwise tell it of its successor.
+        others.iter().for_each(|peer| cluster.wires.cut(old, *peer));
+        cluster.process(old).resume();
+        let node = cluster.node(old);
+        let head = node.wait(node.engine.head(&shop(), At::Head)).await.unwrap();
+        let is_old = head.is_ok_and(|head| head.lsn < sold);
+        others.iter().for_each(|peer| cluster.wires.mend(old, *peer));
+        assert!(!is_old, "an old head passes for the current one");
+    });
 }
