@@ -140,7 +140,8 @@ impl Client {
 
     async fn restore_in_turn(&self, volume: &str, lsn: Lsn) -> Result<Lsn> {
         let turn = self.begin(volume, &[], Some(self.nodes.timeout.min(RESTORE_TURN_MAX))).await?;
-        let (base, tries) = (turn.base(), Tries::new(DURABLE_PATIENCE));
+        let (mut base, tries) = (turn.base(), Tries::new(DURABLE_PATIENCE));
+        base.lsn.0 += base.tip.map_or(0, |tip| u64::from(tip.position));
         // A restore compares durable states.
         while let head = self.latest(volume).await?.lsn
             && head < base.lsn

@@ -1,6 +1,7 @@
 //! Snapshots, imports, and the past.
 
 use fencepost::{Commit, ErrorKind};
+use fencepost_proto::{RestoreRequest, error_of, fencepost_client::FencepostClient};
 use futures::TryStreamExt;
 
 use super::*;
@@ -52,6 +53,70 @@ async fn a_restore_gets_in_on_a_volume_that_always_has_a_commit_on_its_way() {
         lsn = restore => lsn,
     };
     assert!(operator.diff("v", Lsn(1), restored).await.unwrap().pages.is_empty());
+}
+
+/// A node runs its waiting writers in one turn, each on top of commits that have no LSN yet.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_passes_over_no_earlier_commit_of_its_turn() {
+    let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), 2);
+    let cluster =
+        Cluster::start(Options { latency: Latency::even(120, 120), ..options }).await.unwrap();
+    let (here, elsewhere) = (client(&cluster, 0), client(&cluster, 1));
+    let rpc = FencepostClient::connect(cluster.node(0).url()).await.unwrap();
+    here.commit(Commit::new("v", Lsn(0)).unwrap().page_count(2)).await.unwrap();
+    let sell_or_restore = async || {
+        let turn = here.begin("v", &[], Some(PATIENCE)).await.unwrap();
+        let (base, tip) = (turn.base().lsn, turn.base().tip.unwrap());
+        if tip.position == 0 {
+            let sale = Commit::new("v", base).unwrap().write(1, filled(base.0 as u8));
+            turn.commit(sale, None).await.unwrap();
+            return None;
+        }
+        let (volume, id, tip) = ("v".into(), "undo".into(), Some(tip.into()));
+        let request = RestoreRequest { volume, id, lsn: 1, base: base.0, tip };
+        Some(rpc.clone().restore(request).await)
+    };
+    let answer = loop {
+        // Both queue behind this turn, and so mostly get the next one together.
+        let ahead = elsewhere.begin("v", &[], Some(PATIENCE)).await.unwrap();
+        let leave = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            drop(ahead)
+        };
+        let (first, second, ()) = tokio::join!(sell_or_restore(), sell_or_restore(), leave);
+        if let Some(answer) = first.or(second) {
+            break answer;
+        }
+    };
+    let refusal = error_of(&answer.expect_err("it knew nothing of the sale"));
+    assert!(matches!(refusal, Some(ErrorKind::Conflict { .. })), "{refusal:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_gets_in_among_the_turns_of_its_own_node() {
+    let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), 1);
+    let cluster =
+        Cluster::start(Options { latency: Latency::even(60, 80), ..options }).await.unwrap();
+    let (till, operator) = (client(&cluster, 0), client(&cluster, 0));
+    till.commit(Commit::new("v", Lsn(0)).unwrap().page_count(1000)).await.unwrap();
+    let sell = async || loop {
+        let turn = till.begin("v", &[], Some(PATIENCE)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let sale = Commit::new("v", turn.base().lsn).unwrap();
+        drop(turn.commit(sale.write(rand::random_range(0..1000), filled(1)), None).await);
+    };
+    let restores = async {
+        for _ in 0..5 {
+            let before = operator.head("v").await.unwrap().lsn;
+            until(async || operator.head("v").await.unwrap().lsn.since(before) > 20).await;
+            let restored = operator.restore("v", Lsn(1)).await.unwrap();
+            assert!(operator.diff("v", Lsn(1), restored).await.unwrap().pages.is_empty());
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all((0..16).map(|_| sell())) => unreachable!("tills never stop"),
+        () = restores => {}
+    };
 }
 
 async fn an_export_outlives_its_node(store: StoreKind) {

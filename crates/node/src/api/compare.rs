@@ -69,6 +69,8 @@ impl Caller {
 
 async fn restore(service: &Arc<dyn Service>, request: Restore) -> Result<Lsn> {
     let Restore { volume, lsn, id, base, tip } = request;
+    // The writes rest on `base` alone, so what the turn has committed on top of that is a conflict.
+    let tip = tip.map(|tip| Tip { position: 0, ..tip });
     let note = format!("{}{lsn}", Origin::RESTORE_NOTE);
     let head = match service.head(&volume, At::Head).await {
         Err(Error::NoSuchVolume { head, .. }) if head != Lsn::EMPTY => head,
