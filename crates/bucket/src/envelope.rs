@@ -99,6 +99,11 @@ impl<'a> Envelope<'a> {
     }
 }
 
+/// The format version that an object was written with.
+pub fn version(key: &str, bytes: &[u8]) -> Result<u16> {
+    Ok(Envelope::of(key, bytes)?.version)
+}
+
 /// Refuses an object that a later release wrote.
 pub fn check_version(key: &str, version: u16) -> Result<()> {
     if version <= FORMAT_VERSION {

@@ -37,6 +37,7 @@ pub use read::upload_stretches;
 pub use state::{Edit, ShardHistory, stored_history};
 pub use tuning::Tuning;
 pub use unlisted::{MIXED_TIMES, Reach};
+pub use verify::Verified;
 pub use write::Horizon;
 
 /// One node's access to compacted history, with its caches and budgets. Clones share them.

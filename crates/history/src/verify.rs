@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::fetch::Claim;
 use crate::format::{
-    Block, Cut, Cuts, Entry, Extent, Heads, Leaf, Ledger, LogBlock, ObjectId, Row, RowBlock, Run,
-    Section, fold, frame,
+    Block, Cut, Cuts, Entry, Extent, Heads, Leaf, Ledger, LogBlock, ObjectId, Role, Row, RowBlock,
+    Run, Section, fold, frame,
 };
 use crate::read::{Visit, upload_stretches};
 use crate::state::Segment;
@@ -35,6 +35,15 @@ struct Account {
     chain: Vec<Row>,
 }
 
+/// What a check has found whole, so that one of a later history of the shard need not read it again.
+#[derive(Default)]
+pub struct Verified {
+    /// The objects whose frames are whole.
+    sizes: BTreeMap<ObjectId, u64>,
+    /// The oldest segments, each with the heads at its end.
+    segments: Vec<(Segment, Heads)>,
+}
+
 struct Audit<'a> {
     history: &'a History,
     segment: &'a Segment,
@@ -47,11 +56,29 @@ struct Audit<'a> {
 impl History {
     /// Reads everything that `shard` refers to, and returns its catalog if all is whole.
     pub async fn verify(&self, shard: &ShardHistory) -> Result<Vec<(VolumeName, Head)>> {
-        let objects = self.objects(shard).await?;
+        self.verify_rest(shard, &mut Verified::default()).await
+    }
+
+    /// The same without what is in `done`. It adds to that, also if it fails.
+    pub async fn verify_rest(
+        &self,
+        shard: &ShardHistory,
+        done: &mut Verified,
+    ) -> Result<Vec<(VolumeName, Head)>> {
+        let Verified { sizes, segments } = done;
+        let mut objects = Vec::from_iter(self.objects(shard).await?);
+        objects.retain(|object| !sizes.contains_key(object));
+        // A merge may soon delete these, which should not cut the reading of the others short.
+        objects.sort_by_key(|object| object.role == Role::Young);
         let checks: Vec<_> = objects.into_iter().map(|object| self.check_frames(object)).collect();
-        let sizes = &stream::iter(checks).buffered(OBJECTS_AT_ONCE).try_collect().await?;
-        let mut heads = Heads::default();
-        for (position, segment) in shard.segments.iter().enumerate() {
+        let mut checks = stream::iter(checks).buffered(OBJECTS_AT_ONCE);
+        while let Some((object, size)) = checks.try_next().await? {
+            sizes.insert(object, size);
+        }
+        let same = segments.iter().zip(&shard.segments).take_while(|((old, _), new)| old == *new);
+        segments.truncate(same.count());
+        let mut heads = Heads(segments.last().map(|(_, it)| it.0.clone()).unwrap_or_default());
+        for (position, segment) in shard.segments.iter().enumerate().skip(segments.len()) {
             let ledger = self.ledger(segment).await?;
             heads.0.extend(ledger.oldest.0.clone());
             heads.0.retain(|_, head| head.lsn != Lsn::EMPTY);
@@ -62,6 +89,7 @@ impl History {
             if self.heads(&shard.segments[..=position]).await?.0 != heads.0 {
                 return Err(segment.id().damaged("its heads are not those of its commits"));
             }
+            segments.push((segment.clone(), Heads(heads.0.clone())));
         }
         for (key, (volume, commit)) in self.quarantined(shard).await? {
             let head = heads.0.entry(volume.clone()).or_default();

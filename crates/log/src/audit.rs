@@ -18,6 +18,7 @@ use fencepost_history::{History, MIXED_TIMES, ShardHistory};
 use futures::future::{join_all, try_join, try_join_all};
 use tokio::time::timeout;
 
+use crate::giving::may_have_given;
 use crate::passing::{check_no_earlier_holder, may_have_commits, notes, pass_by};
 use crate::{Epoch, Manifest, Position, Slot, walk::Walk};
 
@@ -82,13 +83,7 @@ impl<'a> Audit<'a> {
         folders: &Folders,
         walk: &Walk,
     ) -> Result<Unchecked> {
-        let verdict = async {
-            self.check_stored(manifest).await?;
-            let shards = self.check_claims(manifest)?;
-            check_no_earlier_holder(manifest, &self.manifests)?;
-            Ok(try_join(self.check_log(walk), self.check_segments(shards, folders, walk)).await?.1)
-        };
-        match verdict.await {
+        match self.verdict(manifest, folders, walk).await {
             Err(Error::Damaged { .. })
                 if Manifest::load(self.store, manifest.lane).await? != *manifest =>
             {
@@ -98,10 +93,29 @@ impl<'a> Audit<'a> {
         }
     }
 
+    /// The same, but what a running sequencer has done meanwhile can pass for damage. `manifest` may
+    /// be a later one than the folders were listed for, if no shard has come or gone.
+    pub async fn verdict(
+        &self,
+        manifest: &Manifest,
+        folders: &Folders,
+        walk: &Walk,
+    ) -> Result<Unchecked> {
+        self.check_stored(manifest).await?;
+        let shards = self.check_claims(manifest)?;
+        check_no_earlier_holder(manifest, &self.manifests)?;
+        Ok(try_join(self.check_log(walk), self.check_segments(shards, folders, walk)).await?.1)
+    }
+
     /// For a lane that has passed [`Audit::check`] and is about to be taken. It fails if the lane
     /// cannot go on without a manifest that is unread or lost.
-    pub async fn pass_unread_by(&self, lane: Lane, folders: &Folders) -> Result<()> {
-        let shards = folders.0.keys().copied().collect();
+    pub async fn pass_unread_by(&self, manifest: &Manifest, folders: &Folders) -> Result<()> {
+        let (lane, shards) = (manifest.lane, folders.0.keys().copied().collect());
+        for (other, error) in self.lost.iter().chain(&self.unread).filter(|(it, _)| *it != lane) {
+            if may_have_given(self.store, manifest, *other, &self.lanes).await? {
+                return Err(error.clone());
+            }
+        }
         for (other, damage) in self.lost.iter().filter(|(other, _)| *other != lane) {
             if may_have_commits(self.store, *other, &shards, &self.lanes).await? {
                 return Err(damage.clone());

@@ -9,6 +9,7 @@
 mod audit;
 mod batch;
 mod collect;
+mod giving;
 mod manifest;
 pub mod overlap;
 mod passing;
@@ -20,6 +21,7 @@ mod walk;
 pub use batch::{Batch, PackedBatch};
 pub use collect::collect_epoch;
 pub use fencepost_history::MIXED_TIMES;
+pub use giving::give_notice;
 pub use manifest::{Claim, Manifest, Save};
 pub use passing::check_passers_by;
 pub use slot::{Content, Epoch, Fence, FenceKind, Position, Slot};

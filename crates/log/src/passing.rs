@@ -1,9 +1,10 @@
 //! Lets a lane be taken while another lane's manifest cannot be read.
 //!
-//! That manifest could show that one of the lane's shards has moved on. If the shard has commits
-//! there, they are in its folder, which the audit lists, or in that lane's slots. If it has none,
-//! either lane may serve it, but not both. So one of any two lanes must read the other's manifest,
-//! and a lane that *passes* another *by* leaves a note in that one's folder, which binds it to do so.
+//! That manifest could show that one of the lane's shards has moved on. A [notice](crate::giving)
+//! shows that too, but a partial copy of a bucket may lack it. If the shard has commits there, they
+//! are in its folder, which the audit lists, or in that lane's slots. If it has none, either lane
+//! may serve it, but not both. So one of any two lanes must read the other's manifest, and a lane
+//! that *passes* another *by* leaves a note in that one's folder, which binds it to do so.
 
 use std::collections::BTreeSet;
 

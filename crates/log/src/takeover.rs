@@ -64,7 +64,7 @@ impl Takeover {
             this.read_log().await?;
         }
         this.unchecked.extend(audit.check(&manifest, &folders, &this.walk).await?.into_keys());
-        audit.pass_unread_by(manifest.lane, &folders).await?;
+        audit.pass_unread_by(&manifest, &folders).await?;
         this.with_stored_manifest().await
     }
 

@@ -4,11 +4,12 @@
 //! last slot, the last segments and its manifest. The receiver needs two, to read that manifest and
 //! to write its own. All else is done before the shard closes, or beside those.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use fencepost_core::{Lane, Shard};
-use fencepost_log::{Claim, Content, Fence, FenceKind, Manifest, Slot};
-use futures::future::join;
+use fencepost_log::{Claim, Content, Fence, FenceKind, Manifest, Slot, give_notice};
+use futures::future::{join, try_join_all};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::doubts::close_if_in_doubt;
@@ -94,6 +95,12 @@ impl Keeper {
             return Ok(());
         }
         self.shorten_tail().await?;
+        let receivers = BTreeSet::from_iter(moves.values().copied()).into_iter();
+        let notices = receivers.map(|to| give_notice(&self.lane.env.store, &self.manifest, to));
+        if let Err(error) = try_join_all(notices).await {
+            tracing::warn!(lane = %here, "its shards stay for now: {error}");
+            return Ok(());
+        }
         self.lane.drained(self.close(moves.keys().copied(), None)).await;
         self.start_flush().hurry();
         let written = Flush::written(&mut self.flush).await;

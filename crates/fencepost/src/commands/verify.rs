@@ -33,8 +33,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                     .result(|| json!({"whole": false, "object": object, "reason": reason}), "")?;
             }
             anyhow::anyhow!(
-                "the object {object} is damaged: {reason}. If nodes are running, stop them and \
-                 verify again, as compaction removes objects. Otherwise, {}",
+                "the object {object} is damaged: {reason}; {}",
                 remedy(&object, &reason)
             )
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fencepost_bucket::{Bucket, BucketError, Condition, Listed, Object, Pace, Version};
 use fencepost_core::Shard;
 use fencepost_history::History;
-use fencepost_log::{Claim, check_passers_by, verify};
+use fencepost_log::{Claim, check_passers_by, give_notice, verify};
 
 use super::*;
 
@@ -204,12 +204,38 @@ async fn a_lane_whose_manifest_is_lost_keeps_only_those_away_whose_shards_its_lo
     }
 }
 
-/// Only a takeover reads the note, so it does not stop a sequencer that has the shard already.
+/// Only a takeover reads a note, so that would not stop a sequencer that has the shard already.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two lanes serve the shard")]
 async fn a_lane_that_runs_with_a_shard_of_a_stale_one_is_not_passed_by() {
     let (bucket, store) = after_a_move(true).await;
+    give_notice(&store, &Manifest::load(&store, LANE).await.unwrap(), OTHER).await.unwrap();
     let taking = Takeover::begin(&store, Manifest::load(&store, OTHER).await.unwrap()).await;
     taking.unwrap().finish("second").await.unwrap().unwrap();
     assert!(audit_without(&bucket, LANE, OTHER).await.is_err(), "two lanes serve the shard");
+    store.delete(&[Manifest::key(OTHER)]).await.unwrap();
+    assert!(audit_without(&bucket, LANE, Lane(2)).await.is_err(), "nor if its manifest is lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_has_its_gifts_passes_by_and_only_the_last_notice_stays() {
+    let (bucket, store) = after_a_move(false).await;
+    for _ in 0..3 {
+        give_notice(&store, &Manifest::load(&store, LANE).await.unwrap(), OTHER).await.unwrap();
+        assert!(audit_without(&bucket, LANE, OTHER).await.unwrap_err().is_transient());
+        claim(&store, LANE, 1, OTHER, false).await;
+        audit_without(&bucket, LANE, OTHER).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(store.list("lanes/01/given/").await.unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_of_a_release_that_left_no_notices_passes_no_lane_by() {
+    let ((bucket, store), key) = (after_a_move(true).await, Manifest::key(LANE));
+    let stored = store.get(&key).await.unwrap().unwrap();
+    let mut bytes = stored.bytes[..stored.bytes.len() - 8].to_vec();
+    bytes[4..6].copy_from_slice(&3u16.to_le_bytes());
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    drop(store.put(&key, bytes.into(), Condition::Is(stored.version)).await.unwrap());
+    assert!(audit_without(&bucket, LANE, OTHER).await.unwrap_err().is_transient());
 }

@@ -30,5 +30,6 @@ mod stage;
 mod takeovers;
 mod throttling;
 mod uploads;
+mod verifying;
 mod warming;
 mod writers;

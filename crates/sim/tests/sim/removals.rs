@@ -285,3 +285,48 @@ fn an_older_manifest_is_refused_if_it_lacks_only_a_volume_that_was_deleted_and_h
         assert_eq!(answer, Err(Error::NoSuchVolume { volume: ledger(), head: Lsn(4) }));
     });
 }
+
+#[test]
+fn a_manifest_from_before_a_move_is_not_served_while_the_receivers_hangs() {
+    for stops_all in [false, true] {
+        script(three_nodes, async move |clients| {
+            let cluster = &clients.cluster;
+            open_shop(&clients).await;
+            sleep(ms(15_000)).await;
+            let older = manifest(cluster).await;
+            set_min_lanes(cluster, 2).await;
+            sleep(ms(15_000)).await;
+            let receiver = Manifest::load(&cluster.operator(), Lane(1)).await.unwrap();
+            let (shard, ..) = receiver.held().next().unwrap();
+            let mut names = (0..).map(|n| format!("ledger-{n}").parse::<VolumeName>().unwrap());
+            let moved = names.find(|name| name.shard() == shard).unwrap();
+
+            // The receiver's node goes on alone, and the others start afresh without it.
+            let apart = cluster.number_of(&receiver.sequencer.unwrap()).unwrap();
+            let others = Vec::from_iter(cluster.numbers().filter(|node| *node != apart));
+            assert_ne!(sequencer(cluster).await, apart);
+            others.iter().for_each(|node| cluster.kill(*node));
+            let process = cluster.process(apart);
+            if stops_all {
+                cluster.kill(apart)
+            } else {
+                process.pause()
+            }
+            let key = Manifest::key(Lane::FIRST);
+            let right = cluster.store.read(&key);
+            cluster.store.tamper(&key, Some(older.seal()));
+            let trap = Trap::hold(cluster, |request| request.key == "lanes/01/manifest");
+            others.iter().for_each(|node| cluster.launch(*node));
+            sleep(ms(30_000)).await;
+            let node = cluster.node(others[0]);
+            let sold = node.wait(node.engine.commit(sale(&moved, Lsn(0)))).await.unwrap();
+            assert!(sold.is_err(), "the first lane serves a shard that it has given away");
+
+            cluster.store.tamper(&key, right);
+            trap.release().await;
+            cluster.restart_cold().await;
+            sell(&clients, 0).await;
+            verify(cluster).await;
+        });
+    }
+}
