@@ -3,6 +3,7 @@
 import sqlite3
 import subprocess
 from contextlib import closing
+from random import Random
 
 import pytest
 
@@ -63,3 +64,24 @@ def test_a_sound_database_passes_whatever_its_program_has_set_up(commands, tmp_p
             db.create_collation(name, lambda one, other: (one < other) - (one > other))
         db.executescript(SALES + script)
     assert pipe(commands, path) == (0, "")
+
+
+@pytest.mark.parametrize("kind", ["", "WITHOUT ROWID"])
+def test_a_new_database_in_its_first_transaction_is_refused(commands, tmp_path, kind):
+    with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
+        script = SALES.replace("CREATE TABLE", "BEGIN; CREATE TABLE")
+        db.executescript(script.replace("receipt);", f"receipt) {kind};"))
+        code, errors = pipe(commands, path)
+        assert code == 1 and "middle of a transaction" in errors
+        assert commands.run("head", commands.volume)[0] == 1
+        db.commit()
+    assert pipe(commands, path) == (0, "")
+
+
+def test_other_pages_that_start_with_zeros_pass(commands, tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
+        db.executescript(SALES)
+    noise = b"".join(bytes([byte]) * 4096 for byte in range(256)) + Random(1).randbytes(8 << 20)
+    for pages in b"", noise, path.read_bytes():
+        (image := tmp_path / "image").write_bytes(bytes(4096) + pages)
+        assert pipe(commands, image) == (0, "")

@@ -36,7 +36,7 @@ impl Run for Args {
         let (source, piped) =
             Source::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let page_count = source.page_count(&path)?;
-        piped.into_iter().try_for_each(|piped| torn::check(&piped, &source.start))?;
+        piped.into_iter().try_for_each(|piped| torn::check(&piped, &source.file, &source.start))?;
         let mut sends = 1;
         let lsn = loop {
             match source.send(client, volume.as_str(), before, page_count).await? {

@@ -3,9 +3,10 @@
 //! A pipe shows no journal and no lock. SQLite's own check also finds fault with sound databases whose
 //! program has other functions, collations or modules. So only the flaws count that none can explain.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fs::File, os::unix::fs::FileExt};
 
 use anyhow::{Result, bail};
+use fencepost::PAGE_BYTES;
 use rusqlite::{Connection, ErrorCode, Row};
 
 use super::sqlite_file::MAGIC;
@@ -14,11 +15,16 @@ use crate::commands::output::printable;
 /// How the check begins a flaw of the trees, and what it puts before the name of an index.
 const OF_PAGES: &str = "*** in database";
 const OF_INDEX: [&str; 2] = [" missing from index ", "wrong # of entries in index "];
+/// The first byte of a leaf of an index, and of a table.
+const LEAF_KINDS: [u8; 2] = [10, 13];
 
 /// Refuses a database from a pipe whose pages do not fit each other.
-pub fn check(database: &Connection, start: &[u8]) -> Result<()> {
+pub fn check(database: &Connection, file: &File, start: &[u8]) -> Result<()> {
     if !start.starts_with(MAGIC) {
-        return Ok(());
+        return match is_in_first_transaction(file)? {
+            true => refuse("it has no header"),
+            false => Ok(()),
+        };
     }
     for pragma in ["integrity_check", "quick_check"] {
         let flaw = match first_flaw(database, pragma) {
@@ -30,13 +36,44 @@ pub fn check(database: &Connection, start: &[u8]) -> Result<()> {
             // This check cannot run without something of the database's own program.
             Err(_) => continue,
         };
-        bail!(
-            "the SQLite database from the pipe is damaged, or was read in the middle of a \
-             transaction ({}); give `fencepost import` the file's name",
-            printable(flaw.lines().last().unwrap_or_default())
-        );
+        return refuse(flaw.lines().last().unwrap_or_default());
     }
     Ok(())
+}
+
+fn refuse(flaw: &str) -> Result<()> {
+    bail!(
+        "the SQLite database from the pipe is damaged, or was read in the middle of a transaction \
+         ({}); give `fencepost import` the file's name",
+        printable(flaw)
+    )
+}
+
+/// A new database's first page is zeros until its first commit, and others are written before that.
+fn is_in_first_transaction(file: &File) -> Result<bool> {
+    let mut page = [0; PAGE_BYTES];
+    for number in 0..file.metadata()?.len() / PAGE_BYTES as u64 {
+        file.read_exact_at(&mut page, number * PAGE_BYTES as u64)?;
+        // After a header, they are the pages of a database within something else, such as a disk.
+        if (number == 0 && page != [0; PAGE_BYTES]) || page.starts_with(MAGIC) {
+            break;
+        }
+        if is_leaf(&page) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether it has the header of a table's or an index's leaf, and a place of its own for each cell.
+fn is_leaf(page: &[u8; PAGE_BYTES]) -> bool {
+    let number = |at: usize| usize::from(u16::from_be_bytes([page[at], page[at + 1]]));
+    let (count, content) = (number(3), number(5));
+    if !LEAF_KINDS.contains(&page[0]) || !(8 + 2 * count..PAGE_BYTES).contains(&content) {
+        return false;
+    }
+    let cells = BTreeSet::from_iter((0..count).map(|cell| number(8 + 2 * cell)));
+    cells.len() == count && cells.first() == Some(&content) && cells.last() < Some(&PAGE_BYTES)
 }
 
 fn first_flaw(database: &Connection, pragma: &str) -> rusqlite::Result<Option<String>> {
