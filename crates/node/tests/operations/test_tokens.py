@@ -80,6 +80,27 @@ def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_clus
     assert post(cluster.nodes[1], COMMITS, {"base": 1}, other) == 200
 
 
+@pytest.mark.parametrize("cure", ["restore", "delete"])
+def test_a_damaged_list_of_revoked_tokens_is_cured_as_the_manual_says(start_cluster, cure):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    leaked = cluster.run("token", "--volume", "shop", "--write").strip()
+    other = cluster.run("token", "--all", "--write").strip()
+    cluster.run("token", "--revoke", leaked)
+    node.stop()
+    whole = cluster.s3("GET", "revoked")
+    cluster.s3("PUT", "revoked", whole[:-1])
+    with pytest.raises(pytest.fail.Exception, match="revoked is damaged"):
+        node.start()
+    if cure == "restore":
+        cluster.s3("PUT", "revoked", whole)
+    else:
+        cluster.s3("DELETE", "revoked")
+        cluster.run("token", "--revoke", leaked)
+    node.start()
+    assert [post(node, COMMITS, COMMIT, token) for token in ("", leaked, other)] == [401, 401, 200]
+
+
 @pytest.mark.parametrize("unread", [["guarded"], ["revoked"], ["guarded", "revoked"]])
 def test_nothing_commits_without_a_token_once_one_is_issued(start_cluster, unread):
     cluster = start_cluster(nodes=1)
