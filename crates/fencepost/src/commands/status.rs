@@ -132,7 +132,8 @@ fn lag(title: &str, lag: &Lag) -> String {
     }
     let rows = lag.furthest.iter().take(ROWS_MAX).map(|each| {
         let worst = each.worst_volume.as_ref().map_or("-", |volume| volume.as_str());
-        let (commits, seconds) = (each.commits.to_string(), each.seconds.to_string());
+        let commits = if each.diverged { "diverged".into() } else { each.commits.to_string() };
+        let seconds = each.seconds.to_string();
         [printable(&each.name), each.volumes.to_string(), commits, worst.into(), seconds]
     });
     let rows = table(["NAME", "VOLUMES", "COMMITS BEHIND", "MOST IN", "SECONDS BEHIND"], rows);

@@ -184,6 +184,10 @@ async fn a_consumer_that_is_past_the_head_does_not_look_up_to_date() {
     shell.ok("fencepost consumers | grep diverged && fencepost consumers audit | grep diverged");
     let shown = shell.json("fencepost consumers").remove(0);
     assert_eq!(shown["consumers"][0]["positions"][0]["diverged"], true);
+    shell.ok("fencepost status | grep 'audit.*diverged'");
+    let metrics = format!("curl -sf --noproxy '*' {}/metrics", shell.cluster.node(0).url());
+    shell
+        .ok(&format!(r#"{metrics} | grep -x 'fencepost_consumer_diverged{{consumer="audit"}} 1'"#));
 }
 
 /// Nothing of the lost history is then left anywhere.

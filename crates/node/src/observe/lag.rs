@@ -23,6 +23,8 @@ pub async fn of_subscribers(
     // The cursors are read after the heads, so that a subscriber that keeps up shows no lag.
     let all = all.iter().map(|each| (each.name.clone(), Arc::new(each.cursors.lock().clone())));
     let mut measured = measure(&*service, backlog, all.collect()).await;
+    // For that reason, a cursor past a head means nothing here.
+    measured.iter_mut().for_each(|each| each.diverged = false);
     measured.sort_by_key(|each| Reverse(each.commits));
     Ok(shorten(measured, SUBSCRIBERS_SHOWN_MAX))
 }
@@ -35,7 +37,7 @@ pub async fn of_consumers(service: Arc<dyn Service>, consumers: Consumers) -> Re
     let backlog = Backlog::new(&*service, volumes, now).await?;
     let mut measured = measure(&*service, backlog, all).await;
     // One that has stopped in a quiet volume is few commits behind.
-    measured.sort_by_key(|each| Reverse((each.seconds, each.commits)));
+    measured.sort_by_key(|each| Reverse((each.diverged, each.seconds, each.commits)));
     Ok(shorten(measured, CONSUMERS_SHOWN_MAX))
 }
 
@@ -53,6 +55,7 @@ fn behind(name: &str, cursors: &Cursors, backlog: &Backlog) -> Behind {
         volumes: cursors.len(),
         commits: lags.clone().map(|(lag, _)| lag).sum(),
         seconds: seconds.max().unwrap_or(0),
+        diverged: cursors.iter().any(|(volume, &after)| after > backlog.head(volume)),
         worst_volume: lags.max().filter(|(lag, _)| *lag > 0).map(|(_, volume)| volume.clone()),
     }
 }

@@ -57,6 +57,9 @@ pub struct Behind {
     pub seconds: u64,
     /// The volume with the most of them.
     pub worst_volume: Option<VolumeName>,
+    /// Whether a consumer has a cursor past its volume's head, as after a bucket is put back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub diverged: bool,
 }
 
 /// One second. All but the first two fields count this node alone.

@@ -77,7 +77,7 @@ function drawLanes(lanes) {
 
 function drawLag(id, heading, lag) {
   const shown = lag.furthest.slice(0, ROWS_MAX);
-  const rows = shown.map((each) => [each.name, count(each.volumes), count(each.commits), each.worst_volume ?? "–", count(each.seconds ?? 0)]);
+  const rows = shown.map((each) => [each.name, count(each.volumes), each.diverged ? "diverged" : count(each.commits), each.worst_volume ?? "–", count(each.seconds ?? 0)]);
   const more = lag.count > shown.length ? `And ${count(lag.count - shown.length)} more.` : undefined;
   table(id, [heading, "#Volumes", "#Commits behind", "Most in", "#Seconds behind"], rows, lag.error ? `Unknown: ${lag.error}` : more);
 }
