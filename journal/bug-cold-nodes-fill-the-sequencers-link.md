@@ -9,6 +9,6 @@
 - **Fix:** Once the answers since the last compaction have cost more than there is to compact, and over 4 MiB, large ones wait. The lane compacts at once, and they are then next to empty.
   If it cannot, ten a second are answered after 2 s, and the rest are `overloaded` after 5 s. A feed then asks again.
 - **Result:** No sale fails on those 6 seeds. On hubs of 90 MB/s the answers fell from 589 to 44 MB, and the slowest sales from 8.5 to 4.8 s, of which the restart takes over 1 s.
-- **Tests:** `stampede` in the simulator's `peak.rs`, which failed before, and the sequencer's `locates.rs`.
+- **Tests:** `stampede` in the simulator's `peak.rs`, which failed before, and the sequencer's `locates.rs`, whose two tests fail if no answer waits.
 - **Wrong guesses:** [Three on the cold node itself](bug-cold-node-multiplies-its-work.md).
 - **Cost:** In such a crowd a miss waits for a compaction, which is not paced, and a lane may compact once a second. Commits take the same path as before.

@@ -7,6 +7,7 @@
 - **A wrong first try:** Every flaw counted. An independent test of the fix, by a model, showed that this refused sound copies with an index on `round()` or on a replaced `lower()`, or with some FTS4 tables.
 - **How much it finds:** We piped files in the middle of 48 random transactions that inserted, deleted, lengthened rows or changed an indexed column. It refused all 47 that had changed a page. It refused none of 12 that changed only values without an index, at the same length.
 - **Why those stay open:** SQLite writes the header's counter only at the commit. So such a file is a sound database, which a program could have committed with just those rows changed. No check of the bytes can refuse the one and take the other.
+- **A redirected file is no pipe:** With `import V - < shop.db` the command finds the file's name, and checks its journal and its lock (`test_a_file_on_standard_input_is_checked_like_one_that_is_named`). A real pipe carries only bytes. Its writer may have ended, or have read them from another machine.
 - **Not chosen:** Refusing every database from a pipe would end `export V - | import W -`, and imports of compressed backups.
 - **Test:** `tests/commands/test_piped_imports.py`. `test_half_a_transaction_is_not_imported_from_a_pipe` is expected to fail.
 - **Cost:** One more pass over a piped database; not measured. One that was damaged before now needs its file's name.

@@ -5,13 +5,13 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 ## Possible losses and wrong answers
 
 - A refused request whose node can reach neither the transaction's holder nor the sequencer for 1 s is still told that the transaction has ended. A `COMMIT` that the client then sends to the holder can be saved. By reading.
-- A stale bucket is served in part if it is started while the only key that shows it hangs, and two lanes can then serve one shard: see [the audit](bug-audit-waits-for-everything.md).
+- If a stale manifest shows only in a shard's folder that hangs, the lane's other shards are served, and the right manifest can then not be put back alone: see [the audit](bug-audit-waits-for-everything.md).
+- If the manifests of both a giver and a running receiver are put back, two lanes may serve one shard until the receiver next writes its own. By reading.
 - A node whose clock is minutes ahead may take an id for new, if retention has deleted its commit within 10 minutes. By reading.
 - A client that resumes inside a commit across the upgrade from 0.3 may drop the wrong rows of a table with a collation of its own. By reading.
 - `Sales` and `sales` stay apart in a sink's target that an earlier release began, with a warning.
 - A bucket that ignores a condition only between two probes can lose commits.
 - A guest whose clocks stop in a pause can give an old head for 300 ms.
-- The status and the metrics show no lag for a cursor that is past the head.
 - drizzle-kit exits with 0 after its `ALTER COLUMN` is refused. Python's `libsql` sends integers past 32 bits as doubles. Both are the tools' own doing.
 
 ## Possible stalls
