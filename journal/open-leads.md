@@ -11,7 +11,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - A client that resumes inside a commit across the upgrade from 0.3 may drop the wrong rows of a table with a collation of its own. By reading.
 - `Sales` and `sales` stay apart in a sink's target that an earlier release began, with a warning.
 - A bucket that ignores a condition only between two probes can lose commits.
-- A guest whose clocks stop in a pause can give an old head for 300 ms.
 - drizzle-kit exits with 0 after its `ALTER COLUMN` is refused. Python's `libsql` sends integers past 32 bits as doubles. Both are the tools' own doing.
 
 ## Possible stalls
