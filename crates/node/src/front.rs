@@ -109,10 +109,13 @@ pub async fn answer(front: Option<&Front>, request: Request, client: &Arc<Client
         request.map(|body| Body::new(http::Lingering(body, client.clone())))
     };
     let event_source = http::EventSource::behind(&request);
-    let refuse = http::refuser(request.uri().path());
+    let (uri, mut unread) = (request.uri().clone(), Body::empty());
     let routed = match front {
         Some(front) => front.route(request, client, is_grpc).await,
-        None => Err(Error::Unavailable("this node is waiting for its object store".into())),
+        None => {
+            unread = request.into_body();
+            Err(Error::Unavailable("this node is waiting for its object store".into()))
+        }
     };
     let code = match &routed {
         Ok(response) => response.extensions().get().map(|http::Refusal(error)| error.code()),
@@ -121,10 +124,11 @@ pub async fn answer(front: Option<&Front>, request: Request, client: &Arc<Client
     if let Some((front, code)) = front.zip(code) {
         front.node.observer.failed(code);
     }
-    let mut response = routed.unwrap_or_else(|error| match is_grpc {
-        true => status_of(error).into_http::<Body>(),
-        false => refuse(error),
-    });
+    let mut response = match routed {
+        Ok(response) => response,
+        Err(error) if is_grpc => status_of(error).into_http::<Body>(),
+        Err(error) => http::refuse_at(uri.path(), unread, error).await,
+    };
     if let Some(event_source) = event_source {
         response = event_source.adapt(response);
     }

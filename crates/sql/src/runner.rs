@@ -168,11 +168,16 @@ impl Runner {
         }
     }
 
-    /// Sees to it that a transaction which another node holds can never commit. The work goes on if
-    /// the result is dropped.
-    pub fn forbid(&self, volume: &VolumeName, number: Number) -> impl Future + use<> {
+    /// Sees to it that a transaction which another node holds can never commit, and says whether
+    /// that is done. The work goes on if the result is dropped.
+    pub fn forbid(
+        &self,
+        volume: &VolumeName,
+        number: Number,
+    ) -> impl Future<Output = bool> + use<> {
         let remote = self.remote(volume);
-        tokio::spawn(async move { gone::recall(number, &remote).await })
+        let recall = tokio::spawn(async move { gone::recall(number, &remote).await });
+        recall.map(|recalled| matches!(recalled, Ok(Ok(_))))
     }
 
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.

@@ -60,6 +60,15 @@ impl Baton {
         &mut settings.total_changes
     }
 
+    /// A baton of the same transaction, under which its stream is never held again.
+    #[must_use]
+    pub fn spent(mut self) -> Self {
+        if let Self::Held { number, .. } = &mut self {
+            *number = number.step(-1);
+        }
+        self
+    }
+
     /// The id under which any request with this baton commits, if its stream is held.
     pub fn commit_id(&self) -> Option<CommitId> {
         let Self::Held { number, .. } = self else { return None };
@@ -85,8 +94,8 @@ impl Number {
         CommitId::from_random(self.0 & !u128::from(u16::MAX))
     }
 
-    fn next(self) -> Self {
-        Self(self.0 & !u128::from(u16::MAX) | u128::from((self.0 as u16).wrapping_add(1)))
+    fn step(self, by: i16) -> Self {
+        Self(self.0 & !u128::from(u16::MAX) | u128::from((self.0 as u16).wrapping_add_signed(by)))
     }
 }
 

@@ -76,7 +76,8 @@ pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
 pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
     let stays_inside = |sql: &&str| {
         let queries = ["SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
-        queries.iter().chain(&["BEGIN", "SAVEPOINT", "ROLLBACK"]).any(|it| starts(sql, &[it]))
+        let others = ["CREATE", "ALTER", "DROP", "BEGIN", "SAVEPOINT", "ROLLBACK"];
+        queries.iter().chain(&others).any(|it| starts(sql, &[it]))
     };
     statements(requests).is_some_and(|all| all.len() <= 1 && all.iter().all(stays_inside))
 }

@@ -1,48 +1,12 @@
 """A proxy in front of a home cannot make a sale apply twice."""
 
-import socket
 import sqlite3
-import threading
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 
 import pytest
 from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream, sequencer
-
-
-class Sidecar(ExitStack):
-    """Passes bytes on to the cluster's last node. While it has a `status`, it gives that in the
-    place of the node's answer to SQL that another node has passed on."""
-
-    def __init__(self, cluster):
-        super().__init__()
-        self.cluster, self.status, self.replaced = cluster, None, 0
-        self.listener = self.enter_context(socket.create_server(("127.0.0.1", 0)))
-        self.callback(self.listener.shutdown, socket.SHUT_RDWR)
-        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
-        threading.Thread(target=self.accept, daemon=True).start()
-
-    def accept(self):
-        with suppress(OSError):
-            while True:
-                near = self.enter_context(self.listener.accept()[0])
-                far, has_sql = self.enter_context(socket.socket()), threading.Event()
-                far.connect_ex(("127.0.0.1", self.cluster.nodes[-1].port))
-                for way in (near, far, has_sql), (far, near, has_sql):
-                    threading.Thread(target=self.pump, args=way, daemon=True).start()
-
-    def pump(self, source, target, has_sql):
-        with suppress(OSError):
-            while data := source.recv(1 << 16):
-                if data.startswith(b"POST /peer/sql"):
-                    has_sql.set()
-                if data.startswith(b"HTTP/1.1 200") and has_sql.is_set() and self.status:
-                    self.replaced += 1
-                    target.sendall(b"HTTP/1.1 %d No\r\nContent-Length: 0\r\n\r\n" % self.status)
-                    break
-                target.sendall(data)
-        with suppress(OSError):
-            target.shutdown(socket.SHUT_RDWR)
+from sidecar import Sidecar
 
 
 @pytest.mark.parametrize("status", [502, 408])

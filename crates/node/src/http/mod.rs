@@ -22,7 +22,7 @@ use fencepost_core::Error;
 pub use error::{Answer, Refusal};
 pub use event_source::EventSource;
 pub use linger::Lingering;
-pub use sql::{Sql, refuser};
+pub use sql::{Sql, refuse_at};
 
 /// The LSN of the snapshot that an answer shows.
 const LSN_HEADER: &str = "fencepost-lsn";

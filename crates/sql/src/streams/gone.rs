@@ -40,7 +40,7 @@ impl Ticket {
     }
 
     pub fn next(self) -> Self {
-        Self { number: self.number.next(), ..self }
+        Self { number: self.number.step(1), ..self }
     }
 
     /// Says whether a turn's sequencer would know of a recall.

@@ -155,7 +155,7 @@ impl Stream {
                     failures.push(format!("{:#}", anyhow::Error::from(error)));
                     continue;
                 }
-                response => answer(response).await,
+                response => answer(response, &mut self.baton).await,
             };
             if answer.as_ref().is_err_and(|refusal| may_pass(&refusal.code)) {
                 // Of all the streams that meet one failure, only the first moves on.
@@ -182,7 +182,12 @@ fn up_to_error(result: hrana::BatchResult) -> (Vec<StmtResult>, Option<hrana::Er
 
 /// Once a request may have left, only a node can say that it saved nothing. A proxy may answer in
 /// the place of a node that has done the work, unless it turns the request itself down.
-async fn answer(response: reqwest::Result<Response>) -> Result<PipelineRespBody, Refusal> {
+///
+/// A refusal that has another `baton` for the client comes with the status 200.
+async fn answer(
+    response: reqwest::Result<Response>,
+    baton: &mut Option<String>,
+) -> Result<PipelineRespBody, Refusal> {
     let unknown = |cause: &str| Refusal {
         code: "outcome_unknown".into(),
         message: format!(
@@ -193,20 +198,26 @@ async fn answer(response: reqwest::Result<Response>) -> Result<PipelineRespBody,
     let response = response.map_err(lost)?;
     let (status, body) = (response.status(), response.bytes().await.map_err(lost)?);
     let foreign = format!("{status} is no node's answer; check --node");
-    if status.is_success() {
+    let Outline { error: code, message, baton: spent } =
+        serde_json::from_slice(&body).unwrap_or_default();
+    if status.is_success() && code.is_none() {
         return serde_json::from_slice(&body).map_err(|_| unknown(&foreign));
     }
-    let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-    let (code, message) = (body["error"].as_str(), body["message"].as_str());
-    match (status.as_u16(), code) {
+    match (status.as_u16(), code.as_deref()) {
+        (200, _) if spent.is_some() => *baton = spent,
         (500, Some("damaged")) | (503, Some("unavailable")) | (504, Some("outcome_unknown")) => {}
         // Proxies also give these two when a connection times out or ends.
         (408 | 499, _) => return Err(unknown(&foreign)),
         (400..500, _) => {}
         _ => return Err(unknown(&foreign)),
     }
-    Err(Refusal {
-        code: code.unwrap_or("invalid").into(),
-        message: message.unwrap_or(&foreign).into(),
-    })
+    Err(Refusal { code: code.unwrap_or("invalid".into()), message: message.unwrap_or(foreign) })
+}
+
+/// What tells a refusal from an answer.
+#[derive(Default, serde::Deserialize)]
+struct Outline {
+    error: Option<String>,
+    message: Option<String>,
+    baton: Option<String>,
 }

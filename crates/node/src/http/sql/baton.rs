@@ -6,6 +6,9 @@ use fencepost_sql::Baton;
 
 use crate::access::Keys;
 
+/// Starts a spent baton. Base64 has no such sign.
+const SPENT: char = '~';
+
 /// `holder` is the address of the node that holds the stream, if one does.
 pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
     let total_changes = *baton.total_changes();
@@ -14,7 +17,21 @@ pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
     BASE64_URL_SAFE_NO_PAD.encode(keys.seal(content))
 }
 
+/// A baton that can only roll the transaction back, if one is open. That takes nothing from anyone
+/// but the client, so it needs no key.
+pub fn spend(text: &str) -> Option<String> {
+    let (baton, _) = postcard::take_from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()?;
+    matches!(baton, Baton::Held { is_open: true, .. }).then(|| format!("{SPENT}{text}"))
+}
+
 pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
+    match text.strip_prefix(SPENT) {
+        Some(text) => unseal(keys, text).map(|(baton, _)| (baton.spent(), None)),
+        None => unseal(keys, text),
+    }
+}
+
+fn unseal(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
     let sealed = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
     let decode = |content| {
         let ((mut baton, holder), rest): ((Baton, _), _) =

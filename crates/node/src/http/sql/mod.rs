@@ -5,6 +5,7 @@ mod cursor;
 mod escapes;
 mod refused;
 mod relay;
+mod unended;
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -33,6 +34,7 @@ use crate::api::Caller;
 use crate::bounds::{Budgets, Hold, SMALL_BYTES_MAX, Shares, Ticket};
 use crate::{Parts, PeerNetwork};
 use refused::Searched;
+use unended::{refuse_unended, refuse_unread};
 
 /// Names the node that ran a request.
 const HOME_HEADER: &str = "fencepost-home";
@@ -84,6 +86,13 @@ struct Decoded {
     request: Request,
     holder: Option<String>,
     _ticket: Ticket,
+}
+
+/// Why a call has no answer.
+enum Refused {
+    Ended(Failure),
+    /// Another node may still have its transaction, and be able to commit that.
+    Unended(Failure),
 }
 
 pub fn router(sql: Arc<Sql>) -> Router {
@@ -158,11 +167,20 @@ impl Sql {
         let (decoded, _hold, arrived_at) = match read.await {
             Ok(read) => read,
             Err(failure) => {
-                self.end_stream(call, searched).await;
-                return Err(failure);
+                return match self.end_stream(call.clone(), searched.clone()).await {
+                    true => Err(failure),
+                    false => Ok(refuse_unended(endpoint, searched, call.body, failure).await),
+                };
             }
         };
-        let answered = self.route(call, decoded, arrived_at).await?;
+        let body = call.body.clone();
+        let answered = match self.route(call, decoded, arrived_at).await {
+            Ok(answered) => answered,
+            Err(Refused::Ended(failure)) => return Err(failure),
+            Err(Refused::Unended(failure)) => {
+                return Ok(refuse_unended(endpoint, searched, body, failure).await);
+            }
+        };
         let (length, has_only_read) =
             (answered.body.len(), answered.lsn.is_some() && !answered.has_saved);
         let body = match (length > SMALL_BYTES_MAX).then(|| caller.client().transfer(length)) {
@@ -195,17 +213,25 @@ impl Sql {
         call: Call,
         decoded: Decoded,
         began: Instant,
-    ) -> Result<Answered, Failure> {
+    ) -> Result<Answered, Refused> {
+        let mut is_ended = true;
         match (self.service.homes(), &decoded.holder) {
-            (Some(homes), None) => return self.run_at_home(homes, call, decoded, began).await,
+            (Some(homes), None) => {
+                return self.run_at_home(homes, call, decoded, began).await.map_err(Refused::Ended);
+            }
             (Some(homes), Some(holder)) if *holder != self.address => {
                 if let Some(answer) = self.ask_holder(homes, holder, &call, &decoded, began).await {
-                    return answer;
+                    return answer.map_err(Refused::Ended);
+                }
+                let request = &decoded.request;
+                if !request.may_commit() && !request.only_rolls_back() {
+                    is_ended = self.forbid_commit(&call, request.baton).await;
                 }
             }
             _ => {}
         }
-        self.run(call.endpoint, decoded, began).await
+        let refused = if is_ended { Refused::Ended } else { Refused::Unended };
+        self.run(call.endpoint, decoded, began).await.map_err(refused)
     }
 
     async fn decode(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
@@ -322,23 +348,28 @@ async fn off_thread_if<T: Send + 'static>(
     }
 }
 
-/// How to refuse a request for `path` that does not reach its route.
-pub fn refuser(path: &str) -> fn(Error) -> Response {
+/// Refuses a request for `path` that does not reach its route.
+pub async fn refuse_at(path: &str, body: Body, error: Error) -> Response {
     match path.strip_prefix("/v1/volumes/").and_then(|rest| rest.split('/').nth(1)) {
-        Some("sql" | "v2" | "v3") => |error| refuse(error.into()),
-        _ => |error| Refusal(error).into_response(),
+        Some("sql" | "v2" | "v3") => refuse_unread(path.trim_end_matches('/'), body, error).await,
+        _ => Refusal(error).into_response(),
     }
 }
 
+fn refuse(failure: Failure) -> Response {
+    let body = error_body(&failure);
+    let (mut parts, _) = Refusal(failure.error).into_response().into_parts();
+    parts.headers.remove(header::CONTENT_LENGTH);
+    (parts, Json(body)).into_response()
+}
+
 /// An error as on every route, with the `code` that libSQL's clients show.
-fn refuse(Failure { error, code, message }: Failure) -> Response {
+fn error_body(Failure { error, code, message }: &Failure) -> serde_json::Value {
     let mut body = match error {
         // Some clients show only `error`, and a conflict would be run again.
         Error::Identical { lsn, .. } => serde_json::json!({"error": "already_saved", "lsn": lsn}),
-        _ => error::body(&error),
+        _ => error::body(error),
     };
-    (body["code"], body["message"]) = (code.into(), message.into());
-    let (mut parts, _) = Refusal(error).into_response().into_parts();
-    parts.headers.remove(header::CONTENT_LENGTH);
-    (parts, Json(body)).into_response()
+    (body["code"], body["message"]) = (code.as_str().into(), message.as_str().into());
+    body
 }

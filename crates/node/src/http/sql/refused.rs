@@ -15,7 +15,7 @@ const KEY: &[u8] = b"\"baton\"";
 /// The key, its value and the spaces between them.
 const FIELD_BYTES_MAX: usize = 1024;
 /// How long a refusal waits for the part of the body that has the baton.
-const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
+pub const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A request's body. Its clones share what has been read of it.
 #[derive(Clone)]

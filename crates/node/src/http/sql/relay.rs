@@ -97,41 +97,35 @@ impl Sql {
             permit = timeout_at(deadline, homes.permit(&call.volume)).await.ok()?.ok();
         }
         match self.relay(homes, holder, call, Purpose::Resume(permit), began, deadline).await {
-            Relayed::Answered(answer) => return Some(answer),
+            Relayed::Answered(answer) => Some(answer),
             Relayed::Silent if request.may_commit() && permit.is_none() => {
-                return Some(Err(Failure::unknown(request.id.clone())));
+                Some(Err(Failure::unknown(request.id.clone())))
             }
-            _ if !request.may_commit() && !request.only_rolls_back() => {
-                self.forbid_commit(call, request.baton).await
-            }
-            _ => {}
+            _ => None,
         }
-        None
     }
 
-    /// Ends the stream of a call that was refused before it came there.
-    pub(super) async fn end_stream(&self, call: Call, body: Searched) {
+    /// Ends the stream of a call that was refused before it came there. With `false`, its transaction
+    /// may still be able to commit.
+    pub(super) async fn end_stream(&self, call: Call, body: Searched) -> bool {
         let baton = body.baton().await.map(|text| baton::open(&self.keys, &text));
-        let Some(Ok((baton, Some(holder)))) = baton else { return };
+        let Some(Ok((baton, Some(holder)))) = baton else { return true };
         let Some(homes) = self.service.homes().filter(|_| holder != self.address) else {
-            return self.runner.end(&call.volume, baton);
+            self.runner.end(&call.volume, baton);
+            return true;
         };
         let (call, now) = (Call { body: Bytes::new(), ..call }, Instant::now());
         let (purpose, deadline) = (Purpose::End(baton), now + END_TIME_MAX);
         let relayed = self.relay(homes, &holder, &call, purpose, now, deadline).await;
-        if !matches!(relayed, Relayed::Answered(_)) {
-            self.forbid_commit(&call, baton).await;
-        }
+        matches!(relayed, Relayed::Answered(_)) || self.forbid_commit(&call, baton).await
     }
 
     /// A holder that this node cannot reach may still have the transaction, and others may reach it.
-    async fn forbid_commit(&self, call: &Call, baton: Baton) {
-        if let Baton::Held { number, is_open: true, .. } = baton
-            && !only_reads(&call.may_write)
-        {
-            // The call is refused either way.
-            drop(timeout(END_TIME_MAX, self.runner.forbid(&call.volume, number)).await);
-        }
+    /// With `false`, it may still be able to commit.
+    pub(super) async fn forbid_commit(&self, call: &Call, baton: Baton) -> bool {
+        let Baton::Held { number, is_open: true, .. } = baton else { return true };
+        only_reads(&call.may_write)
+            || timeout(END_TIME_MAX, self.runner.forbid(&call.volume, number)).await == Ok(true)
     }
 
     /// Runs a call at its volume's home, which may be this node. If a home fails, the call is

@@ -1,0 +1,124 @@
+"""A node that can reach nobody refuses a statement, and the rest of its transaction is not saved."""
+
+import json
+import multiprocessing
+import socket
+import subprocess
+import time
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.error import HTTPError
+from urllib.request import Request
+
+import libsql
+import pytest
+from hrana import HTTP, ITEMS, RICE, SELL, SHOP, TEA, SqlError
+from sidecar import Sidecar
+
+
+class Balancer(BaseHTTPRequestHandler):
+    """Passes each request to its server's `port`."""
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        url = f"http://127.0.0.1:{self.server.port.value}{self.path}"
+        try:
+            answer = HTTP.open(Request(url, body), timeout=30)
+        except HTTPError as error:
+            answer = error
+        with answer:
+            self.send_response(answer.status)
+            self.end_headers()
+            self.wfile.write(answer.read())
+
+
+def is_listening(node):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", node.port)) == 0
+
+
+@pytest.fixture(params=["running", "starting"])
+def chain(request, start_cluster, stream):
+    """A balancer's URL, a way to lead it to a node that is cut off, and a stream past it."""
+    cluster = start_cluster(nodes=1)
+    with Sidecar(cluster) as sidecar:
+        cluster.add_node("--advertise", sidecar.address)
+        direct = stream(1, cluster).script(SHOP)
+    other, holder = cluster.nodes
+
+    @contextmanager
+    def cut_off():
+        cluster.set_store_faults({"kind": "slow_down"})
+        if request.param == "starting":
+            other.kill()
+            other._spawn()
+            while not is_listening(other):
+                time.sleep(0.01)
+        balancer.port.value = other.port
+        yield
+        other.kill()
+        cluster.set_store_faults()
+        balancer.port.value = holder.port
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Balancer) as balancer:
+        # No thread runs while libSQL's client waits.
+        forks = multiprocessing.get_context("fork")
+        balancer.port = forks.Value("i", holder.port)
+        process = forks.Process(target=balancer.serve_forever)
+        process.start()
+        yield f"http://127.0.0.1:{balancer.server_port}", cut_off, direct
+        process.kill()
+        process.join()
+
+
+@pytest.mark.parametrize("refused", [SELL, "DROP TABLE stock", float("nan")])
+def test_the_baton_of_a_refusal_can_only_roll_back(chain, stream, refused):
+    till = stream()
+    till.node, cut_off, direct = chain
+    till.run("BEGIN", TEA)
+    request = {"type": "execute", "stmt": {"sql": refused}}
+    body = {"baton": till.baton, "requests": [request]}
+    with cut_off():
+        try:
+            answer = json.loads(till.post("v3/pipeline", json.dumps(body).encode()))
+            assert [result["type"] for result in answer["results"]] == ["error"]
+            body = answer
+        except SqlError:
+            pass
+    till.baton = body["baton"]
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        till.run(RICE, "COMMIT")
+    assert direct.run(ITEMS, TEA) == [[("tea",)], [(10,)]]
+    till.baton = body["baton"]
+    till.run("ROLLBACK")
+    till.run(SELL)
+    assert direct.one(TEA) == 9
+
+
+@pytest.mark.parametrize("way", ["execute", "executescript"])
+def test_the_python_client_cannot_commit_the_rest(chain, volume, way):
+    url, cut_off, direct = chain
+    db = libsql.connect(f"{url}/v1/volumes/{volume}/sql/")
+    db.execute("BEGIN")
+    db.execute(TEA).fetchall()
+    with cut_off(), pytest.raises(ValueError, match=r"STREAM_EXPIRED|UNAVAILABLE"):
+        getattr(db.cursor(), way)(SELL)
+    with pytest.raises(ValueError, match="STREAM_EXPIRED"):
+        db.execute(RICE)
+        db.commit()
+    db.rollback()
+    db.execute(SELL)
+    db.commit()
+    assert direct.run(ITEMS, TEA) == [[("tea",)], [(9,)]]
+
+
+def test_the_shell_tells_the_cause(chain, binary, volume):
+    url, cut_off, _ = chain
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen([binary, "sql", volume, "--node", url], text=True, **pipes) as shell:
+        print(f"BEGIN; {TEA};", file=shell.stdin, flush=True)
+        assert shell.stdout.readline()
+        with cut_off():
+            _, printed = shell.communicate(f"{SELL};")
+    assert shell.returncode == 1
+    assert "roll its transaction back" in printed or "waiting for its object store" in printed
