@@ -183,12 +183,25 @@ def test_a_shop_whose_schema_is_malformed_stops_no_other(shop, tmp_path):
     assert "-bad  failed: malformed" in printed
 
 
+def test_a_till_can_keep_an_index_that_rounds_and_make_none(shop, cluster, extension, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "old.db")) as db:
+        db.executescript("CREATE TABLE sales(pounds); CREATE INDEX old ON sales(round(pounds, 1))")
+    assert shop.run("import", f"{shop.volume}-old", tmp_path / "old.db")[0] == 0
+    with closing(fencepost.connect(f"{shop.volume}-old", cluster.urls)) as till:
+        with pytest.raises(sqlite3.OperationalError, match=r"round\(\) rounds"):
+            till.executescript("CREATE INDEX new ON sales(round(pounds, 2))")
+        till.executescript("""INSERT INTO sales VALUES (2.675); ALTER TABLE sales RENAME TO s;
+            CREATE INDEX plain ON s(pounds); VACUUM""")
+        indexes = till.execute("SELECT name FROM pragma_index_list('s') ORDER BY 1").fetchall()
+    assert indexes == [("old",), ("plain",)]
+
+
 @pytest.mark.skipif(
     sqlite3.sqlite_version_info >= (3, 43), reason="needs a till with an old SQLite"
 )
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="versions round halves differently")
-def test_a_node_finds_a_row_by_a_rounded_value_that_a_till_has_indexed(shop, cluster, extension):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="versions print reals differently")
+def test_a_node_finds_a_row_by_the_text_of_a_real_that_a_till_has_indexed(shop, cluster, extension):
     with closing(fencepost.connect(shop.volume, cluster.urls)) as till:
-        till.executescript("""CREATE TABLE sales(pounds); INSERT INTO sales VALUES (2.675);
-            CREATE INDEX rounded ON sales(round(pounds, 2))""")
-    assert shop.values("SELECT pounds FROM sales WHERE round(pounds, 2) = round(2.675, 2)")
+        till.executescript("""CREATE TABLE sales(pounds); INSERT INTO sales VALUES (0.1 + 0.2);
+            CREATE INDEX shown ON sales(pounds || '')""")
+    assert shop.values("SELECT pounds FROM sales WHERE pounds || '' = (0.1 + 0.2) || ''")

@@ -8,6 +8,7 @@ mod draft;
 pub mod file;
 pub mod header;
 pub mod index;
+pub mod rounding;
 mod schema;
 pub mod words;
 

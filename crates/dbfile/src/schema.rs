@@ -10,7 +10,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use fencepost_core::{Page, PageNo};
+use fencepost_core::{PAGE_BYTES, Page, PageNo};
 
 use crate::btree::{Cell, Node, pointer, varint};
 use crate::header::{self, HEADER_BYTES};
@@ -25,6 +25,18 @@ pub struct Schema {
     pages: BTreeMap<PageNo, Page>,
     /// Set if the pages are no table that can be walked.
     is_garbled: bool,
+    /// What the header says of the pages' size, and of texts.
+    usable: usize,
+    encoding: u32,
+}
+
+/// A row of the schema table. A text that it lacks is empty.
+pub(crate) struct Entry {
+    pub kind: String,
+    pub name: String,
+    pub table: String,
+    pub root: Option<PageNo>,
+    pub sql: String,
 }
 
 /// A b-tree that is walked.
@@ -55,10 +67,47 @@ impl Schema {
             return Ok(Self { is_garbled: true, ..Self::default() });
         };
         let mut walk = Walk { read, usable, pages: BTreeMap::new() };
-        match walk.trees() {
+        let encoding = header::number(&first, header::TEXT_ENCODING) & 3;
+        match walk.trees(|_| {}) {
             Err(Halt::Unread(error)) => Err(error),
-            walked => Ok(Self { pages: walk.pages, is_garbled: walked.is_err() }),
+            walked => Ok(Self { pages: walk.pages, is_garbled: walked.is_err(), usable, encoding }),
         }
+    }
+
+    /// The rows that can be read.
+    pub(crate) fn entries(&self) -> Vec<Entry> {
+        let read = |page| {
+            let whole =
+                |kept: &Page| [&vec![0; PAGE_BYTES - kept.len()], &kept[..]].concat().into();
+            Ok::<_, ()>(self.pages.get(&page).map(whole))
+        };
+        let mut walk = Walk { read, usable: self.usable, pages: BTreeMap::new() };
+        let mut entries = Vec::new();
+        _ = walk.trees(|row| entries.extend(self.entry(row)));
+        entries
+    }
+
+    fn entry(&self, row: Cell<'_>) -> Option<Entry> {
+        let mut types = row.local;
+        let mut values = row.local.get(usize::try_from(varint(&mut types)?).ok()?..)?;
+        let mut next = || {
+            let length = match usize::try_from(varint(&mut types)?).ok()? {
+                long @ 12.. => (long - 12) / 2,
+                short => [0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0][short],
+            };
+            values.split_off(..length).map(|bytes| self.text(bytes))
+        };
+        let [kind, name, table, _, sql] = [next()?, next()?, next()?, next()?, next()?];
+        Some(Entry { kind, name, table, root: root_page(row), sql })
+    }
+
+    fn text(&self, bytes: &[u8]) -> String {
+        let unit = match self.encoding {
+            2 => u16::from_le_bytes,
+            3 => u16::from_be_bytes,
+            _ => return String::from_utf8_lossy(bytes).into(),
+        };
+        String::from_utf16_lossy(&Vec::from_iter(bytes.as_chunks().0.iter().copied().map(unit)))
     }
 
     /// Whether what SQLite parsed from this schema holds for `next` too.
@@ -91,7 +140,8 @@ pub fn root_page(row: Cell<'_>) -> Option<PageNo> {
 }
 
 impl<E, R: FnMut(PageNo) -> Result<Option<Page>, E>> Walk<R> {
-    fn trees(&mut self) -> Result<(), Halt<E>> {
+    /// `note` gets each row of the schema table, with all of its record.
+    fn trees(&mut self, mut note: impl FnMut(Cell<'_>)) -> Result<(), Halt<E>> {
         let mut unread = vec![(0, Tree::Schema)];
         while let Some((page, tree)) = unread.pop() {
             let node = Node::parse(page, self.keep(page)?, self.usable);
@@ -103,8 +153,10 @@ impl<E, R: FnMut(PageNo) -> Result<Option<Page>, E>> Walk<R> {
             for index in 0..node.cells {
                 let cell = node.cell(index).ok_or(Halt::Garbled)?;
                 let record = self.record(cell)?;
-                if tree == Tree::Schema && makes_settings(&record) {
-                    let root = root_page(Cell { local: &record, ..cell });
+                if tree == Tree::Schema {
+                    let row = Cell { local: &record, ..cell };
+                    note(row);
+                    let root = makes_settings(&record).then(|| root_page(row)).flatten();
                     unread.extend(root.map(|root| (root, Tree::Settings)));
                 }
             }
@@ -141,7 +193,6 @@ fn makes_settings(record: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use fencepost_core::PAGE_BYTES;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;

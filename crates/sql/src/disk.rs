@@ -10,6 +10,7 @@ use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Write};
 use fencepost_dbfile::file::{File, Reporting};
 use fencepost_dbfile::header::{self, Format, SCHEMA_COOKIE};
+use fencepost_dbfile::rounding::{self, Rounding};
 use fencepost_dbfile::{Draft, Schema};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -39,6 +40,10 @@ pub struct Disk {
     first: Option<Page>,
     /// What SQLite has parsed its schema from, if that is known.
     schema: Option<(Schema, Charge)>,
+    /// The indexes of the shown state that round.
+    pub rounding: Vec<Rounding>,
+    /// The roots of those that the open transaction has found sound.
+    pub sound: Vec<PageNo>,
     /// `None` until it has shown a state.
     format: Option<Format>,
     /// Whether SQLite's own cache may hold pages of another state.
@@ -80,6 +85,8 @@ impl Disk {
             shown: Default::default(),
             first: None,
             schema: None,
+            rounding: Vec::new(),
+            sound: Vec::new(),
             format: None,
             is_stale: false,
             draft: Draft::default(),
@@ -126,6 +133,10 @@ impl Disk {
         }
         let (last, next) = (self.schema.take(), self.read_schema()?);
         let survives = last.is_some_and(|(last, _)| last.survives(&next.0));
+        if !survives {
+            self.rounding = rounding::indexes(&next.0);
+        }
+        self.sound.clear();
         self.schema = Some(next);
         Ok(if survives { Holds::Schema } else { Holds::Format })
     }
@@ -161,16 +172,21 @@ impl Disk {
     /// Takes the draft. The caller must then say what state it [`made`](Self::made).
     pub fn take_changes(&mut self) -> Result<Option<Changed>, Failure> {
         let Some(first) = self.draft.get(0).cloned() else { return Ok(None) };
+        let cookie = |first: &Page| header::number(first, SCHEMA_COOKIE);
+        if self.first.as_ref().map(cookie) != Some(cookie(&first)) {
+            self.schema = None;
+            let after = rounding::indexes(&self.read_schema()?.0);
+            if let Some(why) = rounding::refusal(&self.rounding, &after) {
+                return Err(Error::Invalid(why).into());
+            }
+            self.rounding = after;
+        }
         let draft = std::mem::take(&mut self.draft);
         let is_unknown =
             |page: &PageNo| *page < self.shown.page_count && !self.known.contains_key(page);
         for pages in Vec::from_iter(draft.pages().filter(is_unknown)).chunks(READ_PAGES) {
             let contents = self.fetch_all(pages)?;
             self.learn(pages.iter().copied().zip(contents));
-        }
-        let cookie = |first: &Page| header::number(first, SCHEMA_COOKIE);
-        if self.first.as_ref().map(cookie) != Some(cookie(&first)) {
-            self.schema = None;
         }
         self.first = Some(first);
         let page_count = draft.page_count(self.shown.page_count);

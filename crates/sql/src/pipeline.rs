@@ -348,6 +348,7 @@ impl Pipeline<'_> {
         if statement.traits.checks_integrity {
             self.session.connection.refresh_full_text()?;
         }
+        self.session.connection.check_rounding(statement)?;
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         while self.session.connection.step(statement)? {
             if wants_rows {
@@ -358,9 +359,6 @@ impl Pipeline<'_> {
                 }
                 rows.push(hrana::Row { values });
             }
-        }
-        for index in &statement.traits.indexes {
-            self.session.connection.check_index(index).map_err(Stop::into_failure)?;
         }
         self.session.is_read_only |= statement.begins_read_only;
         let (changes, total) = self.session.connection.changes();

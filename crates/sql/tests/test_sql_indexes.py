@@ -15,6 +15,10 @@ TABLE = "CREATE TABLE t(a, b AS (round(a, 2)), c AS (round(a, 2)) STORED)"
         "CREATE INDEX i ON stock(ROUND(count, 2))",
         f"{TABLE}; CREATE INDEX i ON t(a, ('b') DESC)",
         "CREATE UNIQUE INDEX i ON stock(item) WHERE printf('%.2f', count) > '1'",
+        "CREATE INDEX i ON stock(printf(('%.2f'), count))",
+        "CREATE INDEX i ON stock(format('%.2' || 'f', count))",
+        "CREATE INDEX i ON stock(printf(item, count))",
+        "CREATE TABLE t(a, c AS (b + 1) UNIQUE, b AS (round(a, 2)))",
         f"{TABLE}; CREATE INDEX main.i ON t(b)",
         f"{TABLE}; ALTER TABLE t RENAME b TO d; ALTER TABLE t RENAME TO u; CREATE INDEX i ON U(d)",
         'CREATE TABLE "t t"(a, "b b" AS (round(a, 2)), UNIQUE (a, "b b"))',
@@ -26,15 +30,10 @@ def test_an_index_that_rounds_is_refused_with_its_whole_request(till, sql):
     assert (till.one(TEA), till.one("SELECT count(*) FROM sqlite_schema")) == (10, 2)
 
 
-def test_a_statement_that_once_did_nothing_is_refused_when_it_makes_the_index(
-    cluster, volume, stream, tmp_path
-):
+def test_a_statement_that_once_did_nothing_is_refused_when_it_makes_the_index(till):
     make = "CREATE INDEX IF NOT EXISTS i ON stock(round(count, 2))"
-    with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
-        file.executescript(f"{SHOP}; {make}")
-    cluster.run("import", volume, tmp_path / "shop.db")
     with pytest.raises(SqlError, match=r"INVALID.* rounds"):
-        stream().run(make, "DROP INDEX i", make)
+        till.run("CREATE INDEX i ON stock(count)", make, "DROP INDEX i", make)
 
 
 def test_a_text_or_a_function_is_no_column_of_that_name(till):
@@ -46,8 +45,9 @@ def test_a_text_or_a_function_is_no_column_of_that_name(till):
 def test_other_indexes_are_made(till):
     till.script(f"""{TABLE}; CREATE INDEX stored ON t(c); CREATE INDEX whole ON t(round(a));
         CREATE TABLE pragma_index_info(a UNIQUE, b AS (round(a, 2)));
+        CREATE INDEX padded ON t(printf(('%05d of 100%%f'), a), format("%s", a), round(a, (0)));
         EXPLAIN CREATE INDEX never ON t(b); VACUUM""")
-    assert till.one("SELECT count(*) FROM sqlite_schema WHERE type = 'index'") == 4
+    assert till.one("SELECT count(*) FROM sqlite_schema WHERE type = 'index'") == 5
 
 
 def test_a_shop_that_has_such_an_index_can_still_be_looked_after(cluster, volume, stream, tmp_path):
@@ -61,3 +61,45 @@ def test_a_shop_that_has_such_an_index_can_still_be_looked_after(cluster, volume
     assert till.one("PRAGMA integrity_check") == "ok"
     cluster.run("restore", volume, "--lsn", "1")
     assert till.one(TEA) == 10
+
+
+@pytest.fixture(params=["UTF-8", "UTF-16be"])
+def misrounded(request, cluster, volume, stream, tmp_path):
+    """A stream on a shop whose indexes were filled by an SQLite that rounds 2.675 to 9."""
+    with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
+        file.create_function("round", 2, lambda *_: 9.0, deterministic=True)
+        file.executescript(f"""PRAGMA encoding = '{request.param}';
+            CREATE TABLE sales(pounds, till); CREATE INDEX rounded ON sales(round(pounds, 2));
+            CREATE INDEX by_till ON sales(till); INSERT INTO sales VALUES (2.675, 1);
+            CREATE TABLE prices(a, b AS (round(a, 2)) UNIQUE); INSERT INTO prices VALUES (2.675);
+            CREATE TABLE voids(a); CREATE TRIGGER void AFTER INSERT ON voids
+            BEGIN DELETE FROM sales WHERE round(pounds, 2) = round(new.a, 2); END""")
+    cluster.run("import", volume, tmp_path / "shop.db")
+    return stream()
+
+
+FIND = "SELECT count(*) FROM sales WHERE round(pounds, 2) = round(2.675, 2)"
+
+
+def test_no_answer_comes_from_an_index_that_another_sqlite_has_rounded(misrounded):
+    for statements in (
+        [FIND],
+        ["SELECT a FROM prices WHERE b = round(2.675, 2)"],
+        ["INSERT OR IGNORE INTO prices VALUES (2.675)"],
+        ["UPDATE sales SET till = 2 WHERE round(pounds, 2) = round(2.675, 2)"],
+        ["INSERT INTO voids VALUES (2.675)"],
+        ["BEGIN", "SAVEPOINT s", "REINDEX", FIND, "ROLLBACK TO s", FIND],
+        ["ALTER TABLE prices RENAME TO p", "SELECT a FROM p WHERE b = 1"],
+    ):
+        with pytest.raises(SqlError, match=r"SQLITE_CORRUPT_INDEX.* rounds"):
+            misrounded.run(*statements)
+        misrounded.send({"type": "close"})
+
+
+def test_other_statements_go_on_beside_such_an_index_and_can_mend_it(misrounded):
+    misrounded.run("INSERT INTO sales VALUES (1, 2)")
+    assert misrounded.one("SELECT pounds FROM sales WHERE till = 1") == 2.675
+    assert misrounded.one(FIND.replace("sales", "sales NOT INDEXED")) == 1
+    assert misrounded.one("PRAGMA integrity_check(1)") != "ok"
+    misrounded.run("ANALYZE", "VACUUM", "REINDEX", "DROP TABLE prices")
+    assert misrounded.one(FIND) == 1

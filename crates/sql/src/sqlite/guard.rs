@@ -50,8 +50,6 @@ const IGNORED: [&str; 9] = [
 #[derive(Default)]
 pub struct Traits {
     pub checks_integrity: bool,
-    /// Those that it makes, also for a `UNIQUE` constraint.
-    pub indexes: Vec<String>,
     /// Whether it would change a setting of its stream. It was compiled to do nothing.
     pub(super) sets: bool,
     pub(super) savepoint: Option<savepoints::Change>,
@@ -106,10 +104,6 @@ impl Guard {
         self.drops.note(action, first);
         if matches!(action, sys::SQLITE_PRAGMA | sys::SQLITE_READ) && is_among(&CHECKS, first) {
             self.traits.borrow_mut().checks_integrity = true;
-        }
-        // VACUUM copies the indexes to another database.
-        if action == sys::SQLITE_CREATE_INDEX && database == Some("main") {
-            self.traits.borrow_mut().indexes.extend(first.map(Into::into));
         }
         let refusal = match action {
             // VACUUM attaches a nameless database in memory while it runs.

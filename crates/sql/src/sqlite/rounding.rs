@@ -1,31 +1,103 @@
-//! Refuses an index that a till with another version of SQLite would read wrongly.
+//! Keeps a statement from searching an index that another version of SQLite has rounded otherwise.
+//!
+//! No new index may [round](fencepost_dbfile::rounding), but an import or an earlier release may have
+//! brought one. SQLite cannot be told to keep an index up and never read it, so it is checked first.
 
-use fencepost_core::Error;
-use fencepost_dbfile::index;
+use std::collections::{BTreeSet, HashMap};
+use std::ffi::c_int;
 
-use super::Connection;
+use fencepost_core::PageNo;
+use fencepost_dbfile::words::starts_with;
+use libsqlite3_sys as sys;
+
+use super::{Connection, Statement, text};
 use crate::failure::Stop;
 use crate::hrana::Value;
 
-/// The statements of an index and of its table. A constraint's index has none, so one is made up.
-const STATEMENTS: &str = r#"SELECT coalesce(i.sql, format('CREATE INDEX i ON "%w"(%s)', t.name,
-        (SELECT group_concat(format('"%w"', name)) FROM temp.pragma_index_info(i.name)))), t.sql
-    FROM main.sqlite_schema i JOIN main.sqlite_schema t ON t.name = i.tbl_name AND t.type = 'table'
-    WHERE i.name = ? AND i.type = 'index' AND (i.sql NOTNULL OR t.sql LIKE '%AS%(%')"#;
+/// The instructions that look for entries with the cursor in their first operand.
+const SEARCHES: [&str; 10] = ["SeekGE", "SeekGT", "SeekLE", "SeekLT", "Rewind", "Last", "Found", "NotFound", "NoConflict", "IfNoHope"];
 
 impl Connection {
-    /// The index has been made, so a refusal ends the whole request.
-    pub fn check_index(&mut self, name: &str) -> Result<(), Stop> {
-        let Some(mut query) = self.prepare(STATEMENTS)?.0 else { return Ok(()) };
-        self.bind(&mut query, 0, &Value::Text { value: name.into() })?;
-        while self.step(&mut query)? {
-            if let (Ok(Value::Text { value: own }), Ok(Value::Text { value: table })) =
-                (query.value(0), query.value(1))
-                && let Some(why) = index::rounding(&own, &[&table])
-            {
-                return Err(Error::Invalid(format!("{why}, for {name}; nothing was saved")).into());
+    /// Must come between a statement's values and its first step.
+    pub fn check_rounding(&mut self, statement: &mut Statement) -> Result<(), Stop> {
+        if self.disk().rounding.is_empty() || statement.is_explain() {
+            return Ok(());
+        }
+        // Pragmas, `DROP TABLE` and `ANALYZE` look after the shop.
+        let sql = unsafe { text(sys::sqlite3_sql(statement.raw)) }.unwrap_or_default();
+        if !statement.is_reusable || starts_with(&sql, &["ANALYZE"]) {
+            return Ok(());
+        }
+        let mut searched = BTreeSet::new();
+        self.check(unsafe { find_searches(statement.raw, &mut searched) })?;
+        self.keeping_deferral(|this| {
+            searched.into_iter().try_for_each(|root| this.check_tree(root))
+        })?
+    }
+
+    fn check_tree(&mut self, root: PageNo) -> Result<(), Stop> {
+        if self.disk().sound.contains(&root) {
+            return Ok(());
+        }
+        let list = format!(
+            "SELECT name, quote(tbl_name) FROM main.sqlite_schema \
+             WHERE type = 'index' AND rootpage = {root} + 1"
+        );
+        if let [name, table] = &self.texts(&list)?[..]
+            && self.disk().rounding.iter().any(|index| index.is(name, root))
+        {
+            let (faults, own) = (
+                self.texts(&format!("PRAGMA main.integrity_check({table})"))?,
+                format!("index {name} "),
+            );
+            if faults.iter().any(|fault| format!("{fault} ").contains(&own)) {
+                let message = format!(
+                    "the index {name} rounds, and the SQLite that filled it did that otherwise, so \
+                     the statement would miss rows; drop it, and index a stored value"
+                );
+                return Err(Stop::statement("SQLITE_CORRUPT_INDEX", message));
             }
         }
+        self.disk().sound.push(root);
         Ok(())
+    }
+
+    /// All texts in a query's rows.
+    fn texts(&mut self, sql: &str) -> Result<Vec<String>, Stop> {
+        let mut texts = Vec::new();
+        let Some(mut query) = self.prepare(sql)?.0 else { return Ok(texts) };
+        while self.step(&mut query)? {
+            for column in 0..query.column_count() {
+                if let Ok(Value::Text { value }) = query.value(column) {
+                    texts.push(value.to_string());
+                }
+            }
+        }
+        Ok(texts)
+    }
+}
+
+/// Adds the roots of the trees that a statement or its triggers search. Gives SQLite's result code.
+unsafe fn find_searches(raw: *mut sys::sqlite3_stmt, roots: &mut BTreeSet<PageNo>) -> c_int {
+    let mut cursors = HashMap::new();
+    unsafe {
+        let code = sys::sqlite3_stmt_explain(raw, 1);
+        if code != sys::SQLITE_OK {
+            return code;
+        }
+        while sys::sqlite3_step(raw) == sys::SQLITE_ROW {
+            let [cursor, root] = [2, 3].map(|column| sys::sqlite3_column_int(raw, column) as u32);
+            match &*text(sys::sqlite3_column_text(raw, 1).cast()).unwrap_or_default() {
+                "OpenRead" | "OpenWrite" | "ReopenIdx" => {
+                    cursors.insert(cursor, root.saturating_sub(1));
+                }
+                name if SEARCHES.contains(&name) => roots.extend(cursors.get(&cursor)),
+                _ => {}
+            }
+        }
+        match sys::sqlite3_reset(raw) {
+            sys::SQLITE_OK => sys::sqlite3_stmt_explain(raw, 0),
+            code => code,
+        }
     }
 }

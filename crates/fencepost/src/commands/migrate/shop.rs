@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost::Client;
 use fencepost_aside::{Job, Stop, build_index};
-use fencepost_dbfile::{index, words::tokens};
+use fencepost_dbfile::{index, rounding, words::tokens};
 use fencepost_sql::hrana::{self, Stmt, StmtResult, Value};
 use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
@@ -179,7 +179,7 @@ impl Shop<'_> {
         for sql in statements.iter().filter(|sql| index::table(sql).is_some()) {
             if !index::is_index(sql) {
                 before.push(sql);
-            } else if let Some(why) = index::rounding(sql, &before) {
+            } else if let Some(why) = rounding::refusal_of(sql, &before) {
                 bail!("{why}, in: {}", excerpt(sql));
             }
         }
