@@ -2,7 +2,6 @@
 
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -17,14 +16,18 @@ class Relay(grpc.GenericRpcHandler):
     def __init__(self, channel):
         self._channel = channel
         self.on_request = lambda method, request: None
+        self.time_allowed_s = {}
 
     def service(self, details):
+        method = details.method.rpartition("/")[2]
+
         def seen(requests):
             for request in requests:
-                self.on_request(details.method.rpartition("/")[2], request)
+                self.on_request(method, request)
                 yield request
 
         def relay(requests, context):
+            self.time_allowed_s[method] = context.time_remaining()
             context.send_initial_metadata(())
             return self._channel.stream_stream(details.method)(seen(requests))
 
@@ -43,13 +46,13 @@ def relay(cluster):
         server.stop(0).wait()
 
 
-def test_a_large_commit_has_time_for_a_slow_link(relay, client, volume, monkeypatch):
+def test_a_large_commit_has_time_for_a_slow_link(relay, client, volume):
     client.transact(volume, lambda tx: tx.write(0, b"a"))
-    relay.on_request = lambda method, _: time.sleep(2.5 * (method == "Commit"))
-    monkeypatch.setattr(_nodes, "_ANSWER_TIME_MAX_S", 2.0)
     writes = [fencepost.Write(page=page, data=b"b" * 4096, offset=0) for page in range(7000)]
-    with fencepost.Client(relay.url, timeout=5) as distant:
+    with fencepost.Client(relay.url) as distant:
         assert distant.commit(volume, base=1, writes=writes) == 2
+    # Its 29 MB may come at 250 kB/s.
+    assert relay.time_allowed_s["Commit"] > 116
 
 
 def test_forked_children_wait_for_turns_under_numbers_of_their_own(

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from concurrent.futures import TimeoutError as FutureTimeout
 from contextlib import nullcontext, suppress
 from http.client import HTTPException
@@ -142,9 +142,33 @@ def test_only_an_open_writer_is_shown_an_unsaved_commit(unsaved_rice, stream, st
         cluster.nodes[home].kill()
 
 
-def test_a_reader_sees_no_unsaved_commit_whatever_its_words(unsaved_rice, stream):
-    cluster, home = unsaved_rice
-    assert stream(home, cluster).run("BEGIN READONLY", ITEMS)[1] == [("tea",)]
+def test_a_reader_sees_no_unsaved_commit_whatever_its_words(start_cluster, stream):
+    cluster = start_cluster(nodes=1)
+    till = stream(on=cluster).script(SHOP)
+
+    def newest():
+        look = stream(on=cluster)
+        [(count,)] = look.run("BEGIN IMMEDIATE", TEA)[1]
+        with pytest.raises(SqlError, match="infinite"):
+            look.run("SELECT 9e999")
+        return count
+
+    # A reader that misses the sequencer's lease waits for the bucket, and so shows nothing.
+    with ThreadPoolExecutor(2) as pool:
+        for _ in range(30):
+            saved = till.one(TEA)
+            cluster.set_store_faults({"kind": "hang", "path": "/lanes/"})
+            sale = pool.submit(till.run, SELL)
+            while newest() == saved:
+                assert not sale.done()
+            answer = pool.submit(stream(on=cluster).run, "BEGIN READONLY", TEA)
+            is_early = wait([answer], timeout=0.5).done
+            cluster.set_store_faults()
+            sale.result()
+            if is_early:
+                assert answer.result()[1] == [(saved,)]
+                return
+    pytest.fail("a reader waits for an unsaved commit")
 
 
 @pytest.mark.parametrize("has_rival", [False, True])

@@ -2,7 +2,7 @@
 
 import json
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -172,9 +172,13 @@ def test_a_saved_commit_is_not_called_expired_by_a_node_without_the_bucket(start
     till.run("COMMIT")
     cluster.set_store_faults({"kind": "hang"})
     # After 8 s of that, a node without tokens takes no requests.
-    time.sleep(8.5)
-    with ThreadPoolExecutor(1) as pool:
-        again = pool.submit(twin.run, "COMMIT")
-        wait([again], timeout=0.5)
-        cluster.set_store_faults()
-    assert again.exception().code in ("UNAVAILABLE", "OUTCOME_UNKNOWN")
+    for _ in range(10):
+        time.sleep(1)
+        with pytest.raises(SqlError, match="UNAVAILABLE") as refusal:
+            stream(on=cluster).run(TEA)
+        if "cannot read its object store" in str(refusal.value):
+            break
+    else:
+        pytest.fail("the node takes requests")
+    with pytest.raises(SqlError, match="OUTCOME_UNKNOWN"):
+        twin.run("COMMIT")
