@@ -7,7 +7,7 @@
 **Cause.** Those errors came before the baton was read, so nothing ended the stream.
 
 **Fix.** Each body is searched for its baton as it arrives. If it is refused, the node ends that stream, here or at its holder. If the holder cannot be reached, the sequencer
-is told to refuse the transaction's commit, and that is [banned](bug-commit-sent-twice-called-unsaved.md). A node that reaches neither holder nor sequencer cannot do that, so the manual still says to roll back.
+is told to refuse the transaction's commit, and that is [banned](bug-commit-sent-twice-called-unsaved.md). A node that reaches neither holder nor sequencer cannot do that, and [spends the baton](bug-cut-off-node-leaves-a-transaction-open.md).
 
 **Test.** `test_a_request_that_is_refused_unread_ends_its_transaction`.
 

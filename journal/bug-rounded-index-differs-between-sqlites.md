@@ -8,15 +8,19 @@ could not delete them.
 **Cause.** SQLite assumes that an indexed function never changes. Its versions round halves differently, and a volume is
 shared by two of them.
 
-**Fix.** In part. `migrate` and a node's SQL refuse an index that calls `round` with digits, or `printf` with a real format, also through a virtual column or a `UNIQUE` constraint.
-One that a till makes through the extension, that is imported, or that turns a real into text, is still open.
+**Fix.** In part. No commit of a node's SQL may add an index that calls `round` with digits, or `printf` with a real format, also through a virtual column or a `UNIQUE` constraint. `migrate` asks before its first step.
+One module, `dbfile::rounding`, finds them in the schema's pages. A call passes only if its places or its format are written out, as a second reader got past the first check with `printf(('%.2f'), a)`.
 
-An independent test, by a model, found two faults in the node's check, and both are fixed. A text or a function was taken for a column of that name.
-And a kept `IF NOT EXISTS` that had once done nothing was not checked when SQLite compiled it again.
+Imports are not refused, since an export of any release must load. So a volume may still have such an index. A node then looks at each statement's plan, and checks the table before the index is searched.
+If the index is wrong for the node's SQLite, the statement fails with `SQLITE_CORRUPT_INDEX`.
 
-**Tests.** `test_sql_indexes.py`. `tests/commands/test_migration_scripts.py` has the cases with `round` and `printf`, and an expected failure for a till's index.
+**Still open.** A till may miss rows in such an index that another version has written to. And an index on the text of a real, such as `x || ''`, differs between versions too. Nothing in a schema tells that from `lower(name)`.
+
+**Tests.** `test_sql_indexes.py`. `tests/commands/test_migration_scripts.py` has the cases for `migrate`, and an expected failure for the text of a real.
 
 **Tried and left.** No version is the right one. If the extension replaced `round` by the node's, each index that a till
-has made would be wrong instead, and a conversion to text is no function that could be replaced.
+has made would be wrong instead, and a conversion to text is no function that could be replaced. SQLite has no way to keep an index up and hide it from its planner.
+Checking every index on an expression as above would cost ordinary searches a pass over their table.
 
-**Cost.** A dump or a rebuild that has such an index is refused over HTTP, even where all clients use one SQLite. Each new index costs a look at the schema.
+**Cost.** A dump that has such an index is refused, even where all clients use one SQLite. In an open transaction the refusal comes at `COMMIT`. A change of schema costs a pass over its statements.
+On a shop that has such an index, a node keeps no prepared statements, and a transaction that searches the index first reads the whole table, within its 5 s.
