@@ -15,7 +15,18 @@ use crate::failure::Stop;
 use crate::hrana::Value;
 
 /// The instructions that look for entries with the cursor in their first operand.
-const SEARCHES: [&str; 10] = ["SeekGE", "SeekGT", "SeekLE", "SeekLT", "Rewind", "Last", "Found", "NotFound", "NoConflict", "IfNoHope"];
+const SEARCHES: [&str; 10] = [
+    "SeekGE",
+    "SeekGT",
+    "SeekLE",
+    "SeekLT",
+    "Rewind",
+    "Last",
+    "Found",
+    "NotFound",
+    "NoConflict",
+    "IfNoHope",
+];
 
 impl Connection {
     /// Must come between a statement's values and its first step.
