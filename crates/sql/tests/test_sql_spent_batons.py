@@ -1,4 +1,4 @@
-"""A node that can reach nobody refuses a statement, and the rest of its transaction is not saved."""
+"""A node that reaches nobody refuses a statement, and the rest is not saved."""
 
 import json
 import multiprocessing
