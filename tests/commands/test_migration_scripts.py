@@ -188,8 +188,9 @@ def test_a_till_can_keep_an_index_that_rounds_and_make_none(shop, cluster, exten
         db.executescript("CREATE TABLE sales(pounds); CREATE INDEX old ON sales(round(pounds, 1))")
     assert shop.run("import", f"{shop.volume}-old", tmp_path / "old.db")[0] == 0
     with closing(fencepost.connect(f"{shop.volume}-old", cluster.urls)) as till:
-        with pytest.raises(sqlite3.OperationalError, match=r"round\(\) rounds"):
+        with pytest.raises(sqlite3.OperationalError):
             till.executescript("CREATE INDEX new ON sales(round(pounds, 2))")
+        assert "round() rounds" in till.execute("SELECT fencepost_error()").fetchone()[0]
         till.executescript("""INSERT INTO sales VALUES (2.675); ALTER TABLE sales RENAME TO s;
             CREATE INDEX plain ON s(pounds); VACUUM""")
         indexes = till.execute("SELECT name FROM pragma_index_list('s') ORDER BY 1").fetchall()
