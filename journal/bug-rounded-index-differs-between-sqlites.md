@@ -8,7 +8,7 @@ could not delete them.
 **Cause.** SQLite assumes that an indexed function never changes. Its versions round halves differently, and a volume is
 shared by two of them.
 
-**Fix.** In part. No commit of a node's SQL may add an index that calls `round` with digits, or `printf` with a real format, also through a virtual column or a `UNIQUE` constraint. `migrate` asks before its first step.
+**Fix.** In part. No commit of a node's SQL or of the extension may add an index that calls `round` with digits, or `printf` with a real format, also through a virtual column or a `UNIQUE` constraint. `migrate` asks before its first step.
 One module, `dbfile::rounding`, finds them in the schema's pages. A call passes only if its places or its format are written out, as a second reader got past the first check with `printf(('%.2f'), a)`.
 
 Imports are not refused, since an export of any release must load. So a volume may still have such an index. A node then looks at each statement's plan, and checks the table before the index is searched.
@@ -16,7 +16,7 @@ If the index is wrong for the node's SQLite, the statement fails with `SQLITE_CO
 
 **Still open.** A till may miss rows in such an index that another version has written to. And an index on the text of a real, such as `x || ''`, differs between versions too. Nothing in a schema tells that from `lower(name)`.
 
-**Tests.** `test_sql_indexes.py`. `tests/commands/test_migration_scripts.py` has the cases for `migrate`, and an expected failure for the text of a real.
+**Tests.** `test_sql_indexes.py`. `tests/commands/test_migration_scripts.py` has the cases for `migrate` and the extension, and an expected failure for the text of a real.
 
 **Tried and left.** No version is the right one. If the extension replaced `round` by the node's, each index that a till
 has made would be wrong instead, and a conversion to text is no function that could be replaced. SQLite has no way to keep an index up and hide it from its planner.

@@ -4,7 +4,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## Possible losses and wrong answers
 
-- A refused request whose node can reach neither the transaction's holder nor the sequencer for 1 s is still told that the transaction has ended. A `COMMIT` that the client then sends to the holder can be saved. By reading.
 - If a stale manifest shows only in a shard's folder that hangs, the lane's other shards are served, and the right manifest can then not be put back alone: see [the audit](bug-audit-waits-for-everything.md).
 - If the manifests of both a giver and a running receiver are put back, two lanes may serve one shard until the receiver next writes its own. By reading.
 - A node whose clock is minutes ahead may take an id for new, if retention has deleted its commit within 10 minutes. By reading.
@@ -12,6 +11,7 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - `Sales` and `sales` stay apart in a sink's target that an earlier release began, with a warning.
 - A bucket that ignores a condition only between two probes can lose commits.
 - drizzle-kit exits with 0 after its `ALTER COLUMN` is refused. Python's `libsql` sends integers past 32 bits as doubles. Both are the tools' own doing.
+- Go's client has not been run against this release. By its source, it shows only the `error` of a failed request, which is `invalid` for an expired stream.
 
 ## Possible stalls
 
@@ -29,5 +29,4 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - Eight slow tests of the simulator and the models are ignored, and were not run for this release.
 - `messages_that_grow_when_they_are_decoded` once got an answer without a gRPC status, on a machine at over three times its capacity.
 - The four expected failures of `sim`'s `load` have shorter workloads than the ignored tests that they replaced, and no ceiling on their misses.
-- `test_a_reader_sees_no_unsaved_commit_whatever_its_words` needs its answer within the sequencer's lease of 300 ms, and failed once on a machine at over three times its capacity.
 - The outside check sets no limit on how long a new replica may stay empty. No test runs the manual's query for rescued values on an old sink's target.
