@@ -22,6 +22,8 @@ use crate::{Heartbeat, cell::Cell, turn::Turn};
 const REQUESTS_MAX: usize = 80;
 /// The second is for the node that has taken the place of a first one that is silent.
 const HANDOVERS_MAX: usize = 2;
+/// The cursors that a node remembers to have defended, in some 50 bytes each.
+const DEFENDED_MAX: usize = 1 << 20;
 
 struct Save {
     cursors: CheckedCursors,
@@ -297,8 +299,15 @@ impl Consumers {
             .filter_map(|volume| Some((volume.clone(), record.cursors.get(volume)?.lsn)))
             .collect();
         let lost = self.defence.defend(&self.store, &new).await?;
+        let has_grown = !new.is_empty();
         volumes.extend(new.into_keys().filter(|volume| !lost.contains_key(volume)));
-        self.defended.lock().insert(key.into(), Defended { removals: record.removals, volumes });
+        let mut all = self.defended.lock();
+        if has_grown
+            && all.values().fold(volumes.len(), |sum, it| sum + it.volumes.len()) > DEFENDED_MAX
+        {
+            all.clear();
+        }
+        all.insert(key.into(), Defended { removals: record.removals, volumes });
         Ok(lost)
     }
 
@@ -322,4 +331,27 @@ fn too_slow() -> Error {
          this consumer at once; try again"
             .into(),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_bucket::{MemoryBucket, VirtualHost};
+    use fencepost_core::Lsn;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_forgets_the_volumes_of_consumers_that_come_and_go() {
+        let store = Store::new(Arc::new(MemoryBucket::default()), Arc::new(VirtualHost::new(0)));
+        let consumers = Consumers::new(store);
+        for job in 0..12 {
+            let cursor = |shop| (format!("shop-{shop}").parse().unwrap(), Lsn(1));
+            consumers
+                .save(&format!("job-{job}"), (0..100_000).map(cursor).collect())
+                .await
+                .unwrap();
+            let kept: usize = consumers.defended.lock().values().map(|it| it.volumes.len()).sum();
+            assert!((100_000..=DEFENDED_MAX).contains(&kept), "{kept} after job {job}");
+        }
+    }
 }
