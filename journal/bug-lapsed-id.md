@@ -38,4 +38,4 @@ With all 30 cold, first sales took 4.1 s on 16 GiB, against 3.2 s without ids. O
 
 **Cost.** A node's first look-up in a quiet volume reads up to 2,400 commits, and may take 2 s. It reads up to 100,000 in the background.
 Under a retention of less than 10 minutes, a cold node refuses ids for up to 10 minutes.
-Those minutes are by the node's clock, so one that is ahead shortens them.
+[A clock that is ahead](bug-clock-ahead-takes-an-id-for-new.md) shortens them by 5 s at most.

@@ -12,7 +12,7 @@ mod window;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use fencepost_core::{Commit, CommitId, Error, Have, Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_service::Transaction;
@@ -43,6 +43,8 @@ pub struct Ids {
     bytes: Arc<AtomicUsize>,
     /// Places for [`earlier`].
     reads: Arc<Semaphore>,
+    /// The time of day as commits are dated. The node's own may be far ahead of that.
+    date: Arc<dyn Fn() -> Timestamp + Send + Sync>,
 }
 
 /// What a transaction has passed to `fencepost_id`.
@@ -89,10 +91,11 @@ struct Index {
 }
 
 impl Ids {
-    pub fn start() -> Self {
+    pub fn start(date: impl Fn() -> Timestamp + Send + Sync + 'static) -> Self {
         let indexes = Arc::default();
         tokio::spawn(sweep(Arc::downgrade(&indexes)));
-        Self { indexes, bytes: Arc::default(), reads: Semaphore::new(earlier::AT_ONCE_MAX).into() }
+        let reads = Semaphore::new(earlier::AT_ONCE_MAX).into();
+        Self { indexes, bytes: Arc::default(), reads, date: Arc::new(date) }
     }
 
     /// Once the indexes take too much, they give up the ids that are not promised. If that is not
@@ -164,8 +167,7 @@ impl Ids {
         let has_it = |commit: &&Arc<Commit>| commit.attributes.transaction() == Some(id.as_str());
         let coming = || provisional.iter().find(has_it).map(|commit| commit.lsn());
         let found = saved.map(Found::Durable).or_else(|| coming().map(Found::Provisional));
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let now = Timestamp(now.as_micros() as u64);
+        let now = (self.date)();
         Ok(found.or_else(|| (!is_checked && index.is_in_doubt(now)).then_some(Found::Unknown)))
     }
 
@@ -381,7 +383,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_full_node_gives_up_old_ids_before_any_volumes_index() {
-        let (ids, shop) = (Ids::start(), |n| format!("shop-{n}").parse().unwrap());
+        let (ids, shop) =
+            (Ids::start(Timestamp::default), |n| format!("shop-{n}").parse().unwrap());
         for n in 0..40 {
             let index = ids.index(&shop(n));
             let mut index = index.lock().await;
@@ -407,7 +410,7 @@ mod tests {
 
     #[tokio::test]
     async fn many_volumes_ids_stay_within_their_part_of_the_memory() {
-        let (ids, bytes_max) = (Ids::start(), node_bytes_max() / 4);
+        let (ids, bytes_max) = (Ids::start(Timestamp::default), node_bytes_max() / 4);
         for shop in 0..40 {
             let index = ids.index(&format!("shop-{shop}").parse().unwrap());
             assert!(ids.bytes.load(Relaxed) <= bytes_max);

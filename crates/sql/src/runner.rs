@@ -5,7 +5,7 @@ mod settling;
 
 use std::{pin::Pin, sync::Arc};
 
-use fencepost_core::{CommitId, Error, Lsn, VolumeName};
+use fencepost_core::{CommitId, Error, Lsn, Timestamp, VolumeName};
 use fencepost_service::Service;
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -140,7 +140,11 @@ struct Ran {
 
 impl Runner {
     /// Must be called on the runtime of `service`, and before the process first uses SQLite.
-    pub fn new(service: Arc<dyn Service>) -> Self {
+    /// `date` gives the time that a commit would get now.
+    pub fn new(
+        service: Arc<dyn Service>,
+        date: impl Fn() -> Timestamp + Send + Sync + 'static,
+    ) -> Self {
         crate::sqlite::initialize();
         Self {
             service,
@@ -151,7 +155,7 @@ impl Runner {
             }),
             rehearsal_threads: Threads::new("sql-rehearsal", give_way),
             volumes: Volumes::start(),
-            ids: Ids::start(),
+            ids: Ids::start(date),
             streams: Streams::default(),
         }
     }

@@ -3,6 +3,7 @@
 import random
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from hrana import SELL, SHOP, TEA, SqlError, Stream
@@ -15,9 +16,14 @@ def sale(id):
     return "BEGIN IMMEDIATE", f"SELECT fencepost_id({id})", SELL, "COMMIT"
 
 
-def restart(node):
+def restart(node, through=()):
     node.stop()
-    node.start()
+    node.start(through)
+
+
+def with_clock_ahead(minutes):
+    [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    return "env", f"LD_PRELOAD={library}", f"FAKETIME=+{minutes}m", "DONT_FAKE_MONOTONIC=1"
 
 
 def test_a_sale_whose_commit_has_expired_does_not_apply_again(start_cluster):
@@ -33,10 +39,12 @@ def test_a_sale_whose_commit_has_expired_does_not_apply_again(start_cluster):
             till.run("REPLACE INTO t VALUES (1, randomblob(1000))")
             time.sleep(0.3)
             client.snapshot("shop", 2)
-    restart(node)
-    with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):
-        till.run(*sale("'a'"))
-    assert till.one(TEA) == 9
+    for through in (), with_clock_ahead(12):
+        restart(node, through)
+        with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):
+            till.run(*sale("'a'"))
+        assert till.one(TEA) == 9
+    assert "ahead of the object store's" in node.log.read_text()
 
 
 def test_a_cold_node_finds_an_id_without_the_pages_of_later_commits(start_cluster):

@@ -118,8 +118,9 @@ impl Sql {
     pub fn new(parts: &Parts, budgets: &Budgets) -> Arc<Self> {
         let Parts { service, address, keys, tls, membership, .. } = parts;
         fencepost_sql::limits::set_memory(budgets.sql);
+        let store = parts.store.clone();
         Arc::new(Self {
-            runner: Runner::new(service.clone()),
+            runner: Runner::new(service.clone(), move || store.date(store.host().uptime())),
             service: service.clone(),
             requests: Shares::new(budgets.sql_requests),
             address: address.clone(),
