@@ -6,7 +6,7 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 - If a stale manifest shows only in a shard's folder that hangs, the lane's other shards are served, and the right manifest can then not be put back alone: see [the audit](bug-audit-waits-for-everything.md).
 - If the manifests of both a giver and a running receiver are put back, two lanes may serve one shard until the receiver next writes its own. By reading.
-- A node whose clock is minutes ahead may take an id for new, if retention has deleted its commit within 10 minutes. By reading.
+- An id may be taken for new if a sequencer whose clock was minutes behind dated its commit, and retention has deleted that within 10 minutes. By reading.
 - A client that resumes inside a commit across the upgrade from 0.3 may drop the wrong rows of a table with a collation of its own. By reading.
 - `Sales` and `sales` stay apart in a sink's target that an earlier release began, with a warning.
 - A bucket that ignores a condition only between two probes can lose commits.
