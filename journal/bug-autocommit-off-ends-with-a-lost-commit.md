@@ -7,6 +7,8 @@
 - **Fix:** The extension refuses such a connection's writes outside a transaction, once a failure has ended one. It knows the mode by its marks, and only in Python 3.12 or later:
   the first lock comes inside a transaction, with no `BEGIN` among the statements, and none comes outside one but for `COMMIT`. In the default mode, Python loads the schema before it begins.
   `fencepost.connect` was affected too, against what this entry said. Its `rollback()` and its blocks raised "cannot rollback", and a script was saved statement by statement. It now begins the transaction for both.
+  A later tester found that a change of the schema or the header was still saved at once, and so were a blob and a released savepoint. It now begins one for these too.
+  It does not for every statement, since programs run `COMMIT` and then `BEGIN IMMEDIATE`, `VACUUM` or `PRAGMA foreign_keys`.
 - **Test:** `python/tests/test_connect_autocommit.py`, on Python 3.12.
 - **Still open:** A connection lacks the marks if it starts with a `SAVEPOINT`, or was used before the mode was set: `test_nor_if_the_mode_was_set_late`. And plain `sqlite3` does not go on by itself:
   `test_a_lost_commit_leaves_its_transaction_for_the_driver_to_end`. Both are expected to fail.

@@ -131,3 +131,28 @@ def test_the_packages_connection_goes_on_in_a_transaction(connect, overtake, end
     db.executescript(DEBIT)
     db.rollback()
     assert balances(connect()) == [5, 5]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda db: db.execute("DROP TABLE visits"),
+        lambda db: db.execute("PRAGMA user_version = 2"),
+        lambda db: [db.execute(sql) for sql in ("SAVEPOINT a", DEBIT, "RELEASE a")],
+        lambda db: rename(db.blobopen("accounts", "name", 1)),
+    ],
+)
+def test_whatever_it_changes_next_can_be_rolled_back(connect, overtake, change):
+    db, other = connect(factory=fencepost.Connection), connect()
+    balances(db)
+    db.autocommit = False
+    lose_a_commit(db, overtake)
+    head = other.execute("SELECT fencepost_head()").fetchall()
+    change(db)
+    db.rollback()
+    assert other.execute("SELECT fencepost_head()").fetchall() == head
+
+
+def rename(blob):
+    with blob:
+        blob.write(b"c")

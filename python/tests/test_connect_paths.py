@@ -520,3 +520,32 @@ def test_an_authorizer_need_not_allow_the_checks(connect):
         assert oil(db) == 10
         with pytest.raises(sqlite3.DatabaseError, match="not authorized"):
             db.execute("PRAGMA table_info(stock)")
+
+
+@pytest.mark.parametrize("isolation_level", ["IMMEDIATE", None])
+def test_an_open_blob_keeps_only_itself_in_the_past(connect, sell_elsewhere, isolation_level):
+    db, other = connect(isolation_level=isolation_level), connect()
+    other.executescript("UPDATE stock SET label = CAST('abcd' AS BLOB)")
+    with db.blobopen("stock", "label", 1, readonly=True) as label:
+        read = label.read
+        assert read(1) == b"a"
+        other.executescript("UPDATE stock SET label = x'00', count = 9")
+        assert oil(db) == 9
+        assert (label.tell(), read(2), len(label), label[0]) == (1, b"bc", 4, ord("a"))
+        db.rollback()
+        with refused():
+            restock(db)
+    with pytest.raises(sqlite3.ProgrammingError, match="closed blob"):
+        read()
+    restock(db)
+    assert oil(other) == 50
+
+
+def test_a_blob_whose_row_has_changed_fails_only_itself(connect, sell_elsewhere):
+    db = connect()
+    with db.blobopen("stock", "label", 1, readonly=True) as label:
+        restock(db)
+        sell_elsewhere()
+        assert oil(db) == 49
+        with pytest.raises(sqlite3.OperationalError):
+            label.read()

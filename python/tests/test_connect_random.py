@@ -20,10 +20,13 @@ INSERT INTO stock VALUES (1, 0), (2, 0), (3, 0);
 """
 CONTROLS = ["BEGIN", "BEGIN IMMEDIATE", "COMMIT", "ROLLBACK", "SAVEPOINT a", "RELEASE a"]
 CONTROLS += ["ROLLBACK TO a"]
+UNDONE = "the transaction of this `with connection:` block was rolled back"
 
 
 class File(sqlite3.Connection):
     """A local file with the manual's blocks."""
+
+    is_undone = False
 
     def __init__(self, *arguments, **named):
         super().__init__(*arguments, **named)
@@ -37,24 +40,53 @@ class File(sqlite3.Connection):
             self.execute("BEGIN IMMEDIATE")
 
     def __exit__(self, kind, *_):
-        if self.blocks.pop():
+        is_inner = self.blocks.pop()
+        if self.is_undone:
+            self.is_undone = is_inner
+            if not kind:
+                raise sqlite3.OperationalError(UNDONE)
+            return
+        if is_inner:
             with suppress(sqlite3.OperationalError):
                 if kind:
                     self.execute("ROLLBACK TO block")
                 self.execute("RELEASE block")
                 return
+        self.is_undone = is_inner
         try:
             if not kind:
                 self.commit()
+                self.is_undone = False
         finally:
             self.rollback()
+        if not self.is_undone:
+            self.blocks = [False] * len(self.blocks)
+
+    def take(self, what, action, *, is_script):
+        """Does one step of the program, and gives its outcome."""
+        if what.startswith("end of with"):
+            return outcome(action, self)
+        if self.is_undone and what != "rollback":
+            return UNDONE
+        if is_script and (failure := self.take("commit", File.commit, is_script=False)) != "done":
+            return failure
+        had_transaction = self.in_transaction
+        result = outcome(action, self)
+        if result == "done" and what.lower() == "rollback":
+            self.is_undone = self.blocks[-1:] == [True]
+        elif had_transaction and not self.in_transaction:
+            if result == "done":
+                self.blocks = [False] * len(self.blocks)
+            else:
+                self.is_undone = bool(self.blocks)
+        return result
 
 
 def outcome(action, db):
     try:
         action(db)
     except sqlite3.Error as error:
-        return str(error)
+        return UNDONE if UNDONE in str(error) else str(error)
     return "done"
 
 
@@ -90,11 +122,12 @@ class Program:
         if result.startswith("database is locked"):
             assert self.may_be_refused
             if is_script:
-                self.model.commit()
+                self.model.take("commit", File.commit, is_script=False)
+            self.model.is_undone = bool(self.model.blocks) and self.model.in_transaction
             self.model.rollback()
             self.held, result = None, "refused"
         else:
-            assert result == outcome(action, self.model)
+            assert result == self.model.take(what, action, is_script=is_script)
         is_covered = self.db.isolation_level is not None and self.depth
         if had_transaction and not self.db.in_transaction and not is_covered:
             self.held = None

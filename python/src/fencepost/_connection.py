@@ -5,11 +5,13 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import Any, Literal, cast
 
+from ._blobs import Blob, ReadBlob
 from ._blocks import Blocks
-from ._cursors import Blob, Cursor, guarded
+from ._cursors import Cursor, guarded
 from ._guard import Guard, StaleError
-from ._statements import kind, makes_copy, quoted, split
+from ._statements import kind, makes_copy, only_asks, quoted, rolls_back, split
 
+_ABORT_ROLLBACK = 516
 _BUSY_SNAPSHOT = 517
 _SAVEPOINT = "fencepost_block"
 
@@ -28,6 +30,10 @@ class Connection(Guard):
         self._owner = Blocks()
         # For each open `with` block, whether it is a savepoint in the one around it.
         self._blocks: list[bool] = []
+        # Whether the blocks have a transaction that the program has not ended.
+        self._is_held = False
+        # Whether it was rolled back under them. They then save nothing more.
+        self._is_undone = False
 
     def __enter__(self) -> "Connection":
         self._owner.enter()
@@ -40,7 +46,8 @@ class Connection(Guard):
 
     def __exit__(self, *exception: Any) -> Literal[False]:
         try:
-            self._end_block(exception[1])
+            with self._lock:
+                self._end_block(exception[1])
         finally:
             self._owner.leave()
         return False
@@ -63,14 +70,16 @@ class Connection(Guard):
         return cast(sqlite3.Cursor, self.cursor().executescript(script))
 
     def blobopen(self, *place: Any, readonly: bool = False, name: str = "main") -> Any:
-        with self._call():
+        with self._lock, self._call("SELECT" if readonly else ""):
             self._catch_up()
+            if not readonly:
+                self._resume()
             volumes = [own for own in self._volumes().values() if own.lower() == name.lower()]
             if readonly and not self._commits_by_itself():
                 self._remember(frozenset(map(self._look, volumes)))
             blob = cast(Any, super()).blobopen(*place, readonly=readonly, name=name)
             if readonly:
-                return blob
+                return ReadBlob(self, blob, frozenset(map(self._look, volumes)))
             try:
                 self._check(volumes)
             except BaseException:
@@ -99,15 +108,18 @@ class Connection(Guard):
     def commit(self) -> None:
         had_transaction = self.in_transaction
         with self._call():
-            super().commit()
+            self._commit()
         # With `autocommit=False`, the next one has begun already.
         if had_transaction:
             self._end_reads(goes_on=bool(self._blocks))
 
     def rollback(self) -> None:
         self._end_reads(goes_on=False)
-        if getattr(self, "autocommit", None) is not True:
-            self._end("rollback")
+        if getattr(self, "autocommit", None) is not True or not self.in_transaction:
+            with self._lock:
+                self._give_up()
+                self._end("rollback")
+                self._hold()
         self._confirm()
 
     def close(self) -> None:
@@ -119,6 +131,8 @@ class Connection(Guard):
             super().close()
 
     def _begin_block(self) -> None:
+        if self._was_undone():
+            raise _undone()
         is_inner = bool(self._blocks) and self.in_transaction
         if is_inner:
             self._run(f"SAVEPOINT {_SAVEPOINT}")
@@ -126,18 +140,55 @@ class Connection(Guard):
             with self._call():
                 self._begin()
         self._blocks.append(is_inner)
+        self._hold()
 
     def _end_block(self, failure: BaseException | None) -> None:
-        if self._blocks.pop() and self._end_savepoint(undo=failure is not None):
+        is_undone, is_inner = self._was_undone(), self._blocks.pop()
+        if is_inner and not is_undone and self._end_savepoint(undo=failure is not None):
             return
         self._end_reads(goes_on=bool(self._blocks))
-        if failure is None:
-            with self._call():
-                self._commit_or_roll_back()
-        else:
+        self._is_held = self._is_undone = False
+        try:
+            if failure is None and not is_undone:
+                with self._call():
+                    self._commit_or_roll_back()
+                self._let_go()
+                is_inner = False
+                return
             self._end("rollback")
-            if isinstance(failure, Exception):
-                self._confirm()
+        finally:
+            # An inner block that found no savepoint has undone the outer one's work too.
+            self._is_undone = is_inner
+            self._hold()
+        if failure is None or isinstance(failure, Exception):
+            self._confirm()
+        if failure is None:
+            raise _undone()
+
+    def _hold(self) -> None:
+        self._is_held = bool(self._blocks) and self.in_transaction
+
+    def _let_go(self) -> None:
+        """The program has ended the transaction, and so the savepoints of all blocks."""
+        self._blocks[:] = [False] * len(self._blocks)
+        self._hold()
+
+    def _give_up(self) -> None:
+        """The program rolls back. An inner block does not speak for the one around it."""
+        self._is_held, self._is_undone = False, self._blocks[-1:] == [True]
+
+    def _was_undone(self) -> bool:
+        """Any call into SQLite may roll back, even the closing of a blob."""
+        with self._lock:
+            if self._is_held and not self.in_transaction:
+                self._is_undone = True
+            return self._is_undone
+
+    def _commit(self) -> None:
+        with self._lock:
+            super().commit()
+            if getattr(self, "autocommit", None) is not True:
+                self._let_go()
 
     def _end_savepoint(self, undo: bool) -> bool:
         """Returns whether it was still there: the block may have ended the whole transaction."""
@@ -167,17 +218,12 @@ class Connection(Guard):
         elif self.in_transaction:
             self._run(how.upper())
 
-    def _resume(self) -> None:
-        """With `autocommit=False`, Python begins no transaction after a failure has ended one."""
-        if not self.in_transaction:
-            self._run("BEGIN")
-
     def _start_script(self, script: str) -> bool:
         """Commits, if `executescript` would. Returns whether it has reads to check or remember."""
         if getattr(self, "autocommit", None) is False:
             self._resume()
         else:
-            super().commit()
+            self._commit()
             self._end_reads(goes_on=True)
         self._catch_up()
         return bool(self._pending()) or makes_copy(script)
@@ -215,22 +261,34 @@ class Connection(Guard):
                 self._commit_or_roll_back()
 
     @contextmanager
-    def _call(self) -> Iterator[None]:
+    def _call(self, sql: str = "") -> Iterator[None]:
         """Goes around whatever may write or end a transaction."""
+        if self._was_undone() and not only_asks(sql):
+            raise _undone()
         had_transaction = self.in_transaction
         if not had_transaction and self._commits_by_itself():
             self._end_reads(goes_on=False)
         try:
             yield
+            if had_transaction and not self.in_transaction and kind(sql) == "other":
+                if rolls_back(sql):
+                    self._give_up()
+                if not self._is_undone:
+                    self._let_go()
         except StaleError:
+            self._is_undone |= self._is_held
             self._end("rollback")
-            self.rollback()
+            self._end_reads(goes_on=False)
+            self._confirm()
             raise _refusal() from None
         except (sqlite3.IntegrityError, MemoryError):
             # A constraint's error gets out only if the commits that it rests on are saved.
             self._confirm()
             raise
         finally:
+            with self._lock:
+                if self._blocks and not self._was_undone():
+                    self._hold()
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=bool(self._blocks))
 
@@ -243,6 +301,15 @@ class Connection(Guard):
                 raise
         except sqlite3.DatabaseError:
             pass  # The connection is closed, or its authorizer refuses. The next statement fails.
+
+
+def _undone() -> sqlite3.OperationalError:
+    error = sqlite3.OperationalError(
+        "the transaction of this `with connection:` block was rolled back, so the block saves "
+        "nothing more; run the outermost block again, or call `rollback()` in it to start afresh"
+    )
+    error.sqlite_errorcode, error.sqlite_errorname = _ABORT_ROLLBACK, "SQLITE_ABORT_ROLLBACK"
+    return error
 
 
 def _refusal() -> sqlite3.OperationalError:

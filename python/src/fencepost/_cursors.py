@@ -1,14 +1,11 @@
-"""Cursors and blobs that tell their `Connection` what they read and write."""
+"""Cursors that tell their `Connection` what they read and write."""
 
 import functools
 import sqlite3
-from typing import TYPE_CHECKING, Any, cast
+from typing import Any, cast
 
 from ._fetching import Replayed, Rows, own_fetches
 from ._statements import kind
-
-if TYPE_CHECKING:
-    from ._connection import Connection
 
 
 class Statements(sqlite3.Cursor):
@@ -17,7 +14,7 @@ class Statements(sqlite3.Cursor):
     def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
         rows = self._start()
         db = rows._db
-        with db._lock, db._call():
+        with db._lock, db._call(sql):
             facts = db._before(sql)
             result = super().execute(sql, *more, **named)
             if self.description is not None:
@@ -35,7 +32,7 @@ class Statements(sqlite3.Cursor):
 
     def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
-        with db._call():
+        with db._call(sql):
             db._before(sql)
             return super().executemany(sql, *more, **named)
 
@@ -72,33 +69,3 @@ def guarded(factory: type) -> type:
         return factory
     fetches = own_fetches(factory)
     return type(factory.__name__, (Statements, factory, Replayed if fetches else Rows), fetches)
-
-
-class Blob:
-    """A blob that is open for writing. `sqlite3.Blob` drops the error of the commit at its end."""
-
-    def __init__(self, db: "Connection", blob: Any) -> None:
-        self._db, self._blob = db, blob
-
-    def close(self) -> None:
-        self._blob.close()
-        if not self._db.in_transaction:
-            self._db._confirm()
-
-    def __enter__(self) -> "Blob":
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._blob, name)
-
-    def __len__(self) -> int:
-        return len(self._blob)
-
-    def __getitem__(self, key: int | slice) -> Any:
-        return self._blob[key]
-
-    def __setitem__(self, key: int | slice, value: Any) -> None:
-        self._blob[key] = value

@@ -12,9 +12,10 @@ from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any, NamedTuple
 from weakref import WeakSet
 
-from ._statements import kind, makes_copy, mark, quoted, unbound
+from ._statements import defines, kind, makes_copy, mark, quoted, unbound
 
 if TYPE_CHECKING:
+    from ._blobs import ReadBlob
     from ._fetching import Rows
 
 _VERSION = "data_version"
@@ -43,10 +44,10 @@ class Guard(sqlite3.Connection):
         self._unchecked: set[Fact] = set()
         # The open transaction's own reads, which SQLite keeps true until it ends.
         self._inside: set[Fact] = set()
-        # Cursors with rows left, which keep the whole connection at their snapshot.
-        self._unfinished: WeakSet[Rows] = WeakSet()
+        # Cursors with rows left, and open blobs, which keep the whole connection at their snapshot.
+        self._unfinished: WeakSet[Rows | ReadBlob] = WeakSet()
         # Those whose snapshot was ended. SQLite itself would refuse writes while they have rows.
-        self._overtaken: WeakSet[Rows] = WeakSet()
+        self._overtaken: WeakSet[Rows | ReadBlob] = WeakSet()
         # One thread may set aside the rows that another is fetching.
         self._lock = threading.RLock()
         self._is_asking = threading.Event()
@@ -97,13 +98,26 @@ class Guard(sqlite3.Connection):
         else:
             self._catch_up()
             self._drop_own(sql)
+            if not self.in_transaction and defines(sql):
+                self._resume()
             if makes_copy(sql) and not self.in_transaction:
                 self._read(sql)
         return frozenset()
 
     def _begin(self) -> None:
         self._catch_up()
-        self._run("BEGIN IMMEDIATE")
+        try:
+            self._run("BEGIN IMMEDIATE")
+        except BaseException as error:
+            # A signal that came during the wait raises its exception once the turn is ours.
+            if self.in_transaction and not isinstance(error, sqlite3.Error):
+                self._run("ROLLBACK")
+            raise
+
+    def _resume(self) -> None:
+        """With `autocommit=False`, Python begins no transaction after a failure has ended one."""
+        if getattr(self, "autocommit", None) is False and not self.in_transaction:
+            self._run("BEGIN")
 
     def _before_query(self, sql: str) -> Facts:
         # A query of no table must not ask for the head: that changes what `fencepost_lsn()` gives.

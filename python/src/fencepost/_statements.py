@@ -12,6 +12,12 @@ _WRITE = re.compile(r"\s*(WITH\b.*\b)?(INSERT|UPDATE|DELETE|REPLACE)\b(?!\s*\()"
 _PARAMETER = re.compile(rf"({_QUOTED_OR_COMMENT.pattern})|\?\d*|[:@]\w+|(?<![\w$])\$\w+", re.DOTALL)
 _QUERY = re.compile(r"\s*(SELECT\b|VALUES\b|WITH\b|PRAGMA\b(?!.*(=|fencepost_)))", re.I | re.DOTALL)
 _MARK = re.compile(r"\s*PRAGMA\s+(?:main\s*\.\s*)?(user_version|application_id)[\s;]*", re.I)
+_REPORT = re.compile(r"\s*PRAGMA\b[^=]*\bfencepost_(error|confirm)\b", re.I)
+_ROLLBACK = re.compile(r"\s*ROLLBACK\b(?!.*\bTO\b)", re.I | re.DOTALL)
+_DEFINITION = re.compile(
+    r"\s*(CREATE|DROP|ALTER|ANALYZE|REINDEX|SAVEPOINT|PRAGMA\b.*\b(user_version|application_id))\b",
+    re.I | re.DOTALL,
+)
 _COPY = re.compile(
     r"\bCREATE\s+(TEMP(ORARY)?\s+TABLE\b|TABLE\s+(IF\s+NOT\s+EXISTS\s+)?temp\s*\.)[^(;]*\bAS\b",
     re.I,
@@ -30,6 +36,25 @@ def kind(sql: str) -> Literal["write", "query", "other"]:
     if _WRITE.match(words):
         return "write"
     return "query" if _QUERY.match(words) else "other"
+
+
+def only_asks(sql: str) -> bool:
+    """Whether it is a query, or asks the extension about a failure."""
+    return kind(sql) == "query" or _starts(_REPORT, sql)
+
+
+def rolls_back(sql: str) -> bool:
+    """Whether it undoes a whole transaction."""
+    return _starts(_ROLLBACK, sql)
+
+
+def defines(sql: str) -> bool:
+    """Whether it changes the schema or the header, or makes a savepoint."""
+    return kind(sql) == "other" and _starts(_DEFINITION, sql)
+
+
+def _starts(pattern: re.Pattern[str], sql: str) -> bool:
+    return pattern.match(_QUOTED_OR_COMMENT.sub(" ", sql)) is not None
 
 
 def makes_copy(sql: str) -> bool:

@@ -1,0 +1,179 @@
+"""A `with` block on `fencepost.connect` saves all or nothing, whatever ends its transaction."""
+
+import signal
+import sqlite3
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, nullcontext, suppress
+
+import pytest
+
+import fencepost
+
+MODES = [{}, {"isolation_level": None}]
+if sys.version_info >= (3, 12):
+    MODES += [{"autocommit": False}, {"autocommit": True}]
+CLASH = "INSERT OR ROLLBACK INTO ledger VALUES ('first')"
+
+
+@pytest.fixture
+def connect(extension, cluster, volume):
+    with ExitStack() as stack:
+
+        def connect(autocommit=None, **more):
+            db = fencepost.connect(volume, cluster.urls, check_same_thread=False, **more)
+            if autocommit is not None:
+                db.autocommit = autocommit
+            return stack.enter_context(closing(db))
+
+        connect().executescript("CREATE TABLE ledger(side UNIQUE); CREATE TABLE visits(x)")
+        connect().executescript("INSERT INTO ledger VALUES ('first')")
+        yield connect
+
+
+def book(db, side):
+    db.execute("INSERT INTO ledger VALUES (?)", [side])
+
+
+def sides(db):
+    return [side for (side,) in db.execute("SELECT side FROM ledger WHERE rowid > 1")]
+
+
+def undone():
+    return pytest.raises(sqlite3.OperationalError, match="block was rolled back")
+
+
+def fill_up(db):
+    db.execute("PRAGMA max_page_count = 10")
+    db.execute("INSERT INTO visits VALUES (zeroblob(99999))")
+
+
+def fail_in_a_fetch(db):
+    db.execute("SELECT scarce(rowid) FROM ledger ORDER BY rowid").fetchall()
+
+
+def scarce(row):
+    if row > 1:
+        raise MemoryError
+
+
+FAILURES = {"clash": lambda db: db.execute(CLASH), "full": fill_up, "fetch": fail_in_a_fetch}
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+@pytest.mark.parametrize("failure", FAILURES)
+@pytest.mark.parametrize("is_inner", [False, True])
+def test_a_block_saves_nothing_after_its_transaction_is_rolled_back(
+    connect, mode, failure, is_inner
+):
+    db = connect(**mode)
+    db.create_function("scarce", 1, scarce)
+    with undone(), db:
+        book(db, "debit")
+        with pytest.raises((sqlite3.Error, MemoryError)), db if is_inner else nullcontext():
+            FAILURES[failure](db)
+        for go_on in (
+            lambda: book(db, "credit"),
+            lambda: db.executemany("INSERT INTO ledger VALUES (?)", [["credit"]]),
+            lambda: db.executescript("INSERT INTO ledger VALUES ('credit')"),
+            lambda: db.execute("DROP TABLE ledger"),
+            lambda: db.blobopen("ledger", "side", 1),
+            db.__enter__,
+            db.commit,
+        ):
+            with undone():
+                go_on()
+        assert sides(db) == []
+        db.execute("PRAGMA fencepost_error").fetchall()
+    with db:
+        book(db, "next")
+    assert sides(connect()) == ["next"]
+
+
+def test_nor_after_a_lost_turn(connect):
+    db, other = connect(turn=0.01), connect()
+    with undone(), db:
+        book(db, "debit")
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(other.executescript, "INSERT INTO visits VALUES (1)").result()
+        with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+            db.commit()
+        book(db, "credit")
+    assert sides(other) == []
+
+
+def test_nor_after_a_write_is_refused_for_a_stale_read(connect):
+    db, other = connect(), connect()
+    sides(db)
+    other.executescript("INSERT INTO visits VALUES (1)")
+    with undone(), db:
+        db.execute("DROP TABLE visits")
+        with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+            book(db, "debit")
+        book(db, "credit")
+    assert sides(other) == []
+
+
+@pytest.mark.parametrize("undo", [lambda db: db.rollback(), lambda db: db.execute("ROLLBACK")])
+def test_nor_after_an_inner_block_has_rolled_it_back(connect, undo):
+    db = connect()
+    with undone(), db:
+        book(db, "debit")
+        with undone(), db:
+            undo(db)
+        book(db, "credit")
+    assert sides(connect()) == []
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+def test_a_block_may_roll_back_and_start_afresh(connect, mode):
+    db = connect(**mode)
+    with db:
+        book(db, "debit")
+        with pytest.raises(sqlite3.IntegrityError):
+            db.execute(CLASH)
+        db.rollback()
+        book(db, "again")
+    assert sides(connect()) == ["again"]
+
+
+def test_a_block_that_has_committed_outlives_the_failure_of_an_inner_one(connect):
+    with connect() as db:
+        book(db, "debit")
+        db.commit()
+        with suppress(sqlite3.IntegrityError), db:
+            book(db, "lost")
+            db.execute(CLASH)
+        book(db, "credit")
+    assert sides(connect()) == ["debit", "credit"]
+
+
+@pytest.mark.parametrize("begin", [lambda db: db.__enter__(), lambda db: book(db, "debit")])
+def test_a_signal_during_the_wait_for_a_turn_leaves_no_transaction(connect, begin):
+    def too_late(*_):
+        raise TimeoutError
+
+    def interrupt():
+        """Once the main thread waits in SQLite."""
+        while sys._current_frames()[main].f_locals.get("sql") != "BEGIN IMMEDIATE":
+            time.sleep(0.01)
+        time.sleep(0.1)
+        signal.pthread_kill(main, signal.SIGUSR1)
+        other.commit()
+
+    db, other, main = connect(), connect(), threading.get_ident()
+    before = signal.signal(signal.SIGUSR1, too_late)
+    try:
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(book, other, "other").result()
+            pool.submit(interrupt)
+            with pytest.raises(TimeoutError):
+                begin(db)
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert not db.in_transaction
+    with db:
+        book(db, "next")
+    assert sides(other) == ["other", "next"]
