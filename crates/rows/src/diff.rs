@@ -1,11 +1,11 @@
 //! The rows in which one table differs before and after a commit.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::{cmp::Ordering, ops::Range, sync::Arc};
 
 use fencepost_core::limits::ROW_BYTES_MAX;
 use fencepost_core::rows::{Record, Row};
 use fencepost_core::{Error, Result};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use crate::layout::Order;
 use crate::marks::Marks;
@@ -16,6 +16,9 @@ use crate::walk::{Next, Walk};
 
 /// The memory for the keys of a table whose order is unknown.
 const KEYS_BYTES_MAX: usize = 32 << 20;
+
+/// Every key of a new tree, with the step that has inserted it, if that is being noted.
+type Keys = FxHashMap<Vec<u8>, Option<usize>>;
 
 /// Which changes one pass through a table gives.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,14 +34,17 @@ pub struct Diff<'a> {
     new: Tree<'a>,
     marks: &'a Marks,
     pass: Pass,
+    /// The steps whose changes it gives. Each takes a row of one tree, or of both.
+    steps: Range<usize>,
+    next_step: usize,
     /// Whether the same bytes are the same row in both.
     is_same_layout: bool,
     /// The second of two changes that one step has found.
     queued: Option<Row>,
     /// Whether the writer's order is not known.
     infers_order: bool,
-    /// Every key of the new tree, once they have been needed for lack of an order.
-    new_keys: Option<FxHashSet<Vec<u8>>>,
+    /// Once they have been needed for lack of an order.
+    new_keys: Option<Keys>,
 }
 
 struct Tree<'a> {
@@ -53,12 +59,15 @@ struct Tree<'a> {
 type Taken = (Arc<str>, Record, Record);
 
 /// The passes that give a table's changes. A key is always deleted before it is inserted again.
+///
+/// A client that is cut off inside a commit drops as many rows as it has had. So every release must
+/// give a commit's rows in the same order.
 pub async fn passes<'a>(
     pages: &mut Pages<'_>,
     tables: [Option<&'a Table>; 2],
     marks: &'a Marks,
 ) -> Result<Vec<Diff<'a>>> {
-    let whole = |tables| Diff::new(tables, marks, Pass::All);
+    let whole = |tables| Diff::new(tables, marks);
     let [Some(old), Some(new)] = tables else { return Ok(vec![whole(tables)]) };
     let (order, is_unknown) = (&old.layout.order, matches!(old.layout.order, Order::Unknown(_)));
     let marks = if is_unknown { &Marks::All } else { marks };
@@ -69,16 +78,19 @@ pub async fn passes<'a>(
     }
     let infers_order =
         is_unknown || (order.is_doubtful() && !Box::pin(whole(tables).keeps_order(pages)).await?);
+    let pass = |pass, steps| Diff { infers_order, pass, steps, marks, ..whole(tables) };
     // An order that is not known may also have changed, which moves keys.
-    let passes = match infers_order || old.layout.has_loose_keys() || new.layout.has_loose_keys() {
-        true => &[Pass::Deletes, Pass::InsertsAndUpdates][..],
-        false => &[Pass::All],
+    let first_move = match infers_order {
+        true => Box::pin(pass(Pass::All, 0..usize::MAX).first_move(pages)).await?,
+        false => (old.layout.has_loose_keys() || new.layout.has_loose_keys()).then_some(0),
     };
-    Ok(passes.iter().map(|pass| Diff { infers_order, ..Diff::new(tables, marks, *pass) }).collect())
+    let Some(step) = first_move else { return Ok(vec![pass(Pass::All, 0..usize::MAX)]) };
+    let rest = [Pass::Deletes, Pass::InsertsAndUpdates].map(|it| pass(it, step..usize::MAX));
+    Ok((step > 0).then(|| pass(Pass::All, 0..step)).into_iter().chain(rest).collect())
 }
 
 impl<'a> Diff<'a> {
-    fn new([old, new]: [Option<&'a Table>; 2], marks: &'a Marks, pass: Pass) -> Self {
+    fn new([old, new]: [Option<&'a Table>; 2], marks: &'a Marks) -> Self {
         let is_same = |(old, new): (&Table, &Table)| {
             Arc::ptr_eq(&old.layout, &new.layout) || old.layout == new.layout
         };
@@ -88,7 +100,9 @@ impl<'a> Diff<'a> {
             old,
             new,
             marks,
-            pass,
+            pass: Pass::All,
+            steps: 0..usize::MAX,
+            next_step: 0,
             is_same_layout,
             queued: None,
             infers_order: false,
@@ -118,17 +132,42 @@ impl<'a> Diff<'a> {
         Ok(true)
     }
 
+    /// The first step that inserts a key which a later step deletes.
+    async fn first_move(mut self, pages: &mut Pages<'_>) -> Result<Option<usize>> {
+        let fields = self.new.table.expect("both trees are there").layout.order.fields();
+        let mut first = None;
+        while let Some(order) = self.reach_difference(pages).await? {
+            let step = self.next_step;
+            self.take(pages, order).await?;
+            let tree = if order.is_le() { &self.old } else { &self.new };
+            let key = tree.last.as_ref().and_then(|(_, record)| Fields::prefix(record, fields));
+            match (order, self.new_keys.as_mut().zip(key).and_then(|(all, key)| all.get_mut(&key)))
+            {
+                (Ordering::Greater, Some(inserted)) => *inserted = Some(step),
+                (Ordering::Less, Some(inserted)) => {
+                    first = first.into_iter().chain(*inserted).min()
+                }
+                _ => {}
+            }
+        }
+        Ok(first)
+    }
+
     /// The next row of each tree whose row does not sort after the other's.
     async fn take(&mut self, pages: &mut Pages<'_>, order: Ordering) -> Result<[Option<Taken>; 2]> {
+        self.next_step += 1;
         let old = if order.is_le() { Some(self.old.take(pages).await?) } else { None };
         let new = if order.is_ge() { Some(self.new.take(pages).await?) } else { None };
         Ok([old, new])
     }
 
     pub async fn next(&mut self, pages: &mut Pages<'_>) -> Result<Option<Row>> {
-        while self.queued.is_none() {
+        while self.queued.is_none() && self.next_step < self.steps.end {
             let Some(order) = self.reach_difference(pages).await? else { break };
             let [old, new] = self.take(pages, order).await?;
+            if self.next_step <= self.steps.start {
+                continue;
+            }
             let (delete, other) = changes(old, new);
             self.queued = other.filter(|_| self.pass != Pass::Deletes);
             if delete.is_some() && self.pass != Pass::InsertsAndUpdates {
@@ -204,7 +243,7 @@ impl<'a> Diff<'a> {
 async fn infer_order(
     pages: &mut Pages<'_>,
     table: &Table,
-    new_keys: &mut Option<FxHashSet<Vec<u8>>>,
+    new_keys: &mut Option<Keys>,
     records: [&[u8]; 2],
 ) -> Result<Option<Ordering>> {
     let fields = table.layout.order.fields();
@@ -218,12 +257,12 @@ async fn infer_order(
         Some(keys) => keys,
         None => new_keys.insert(all_keys(pages, table).await?),
     };
-    Ok(Some(if keys.contains(&old) { Ordering::Greater } else { Ordering::Less }))
+    Ok(Some(if keys.contains_key(&old) { Ordering::Greater } else { Ordering::Less }))
 }
 
-async fn all_keys(pages: &mut Pages<'_>, table: &Table) -> Result<FxHashSet<Vec<u8>>> {
+async fn all_keys(pages: &mut Pages<'_>, table: &Table) -> Result<Keys> {
     let (mut walk, mut keys, mut bytes) =
-        (Walk::new(Side::New, Some(table.root), false), FxHashSet::default(), 0);
+        (Walk::new(Side::New, Some(table.root), false), Keys::default(), 0);
     let fields = table.layout.order.fields();
     while walk.reach_row(pages, drop).await? {
         let record = pages.key(Side::New, walk.cell(pages)?, fields).await?;
@@ -237,7 +276,7 @@ async fn all_keys(pages: &mut Pages<'_>, table: &Table) -> Result<FxHashSet<Vec<
                 table.name
             )));
         }
-        keys.insert(key);
+        keys.insert(key, None);
         walk.advance();
     }
     Ok(keys)

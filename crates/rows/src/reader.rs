@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use async_stream::try_stream;
 use fencepost_core::rows::{Origin, Rows};
-use fencepost_core::{Attributes, Changes, Commit, Error, Head, PAGE_BYTES, Result};
+use fencepost_core::{Attributes, Changes, Commit, Error, Head, PAGE_BYTES, Result, Write};
 use fencepost_dbfile::header::{CHANGE_COUNTER, number};
 use futures::Stream;
 
@@ -196,7 +196,15 @@ async fn old_schema(pages: &mut Pages<'_>, tables: &Tables) -> Result<Arc<Schema
     }
 }
 
-/// What the commit records. Those of formats 1 and 2 record nothing, and are told as they were then.
+/// An import of formats 1 and 2 wrote every page whole, but for zeros past the old end.
+fn may_import(commit: &Commit) -> bool {
+    let kept = commit.page_count_before.min(commit.head.page_count);
+    let pages = commit.changes.pages();
+    (0..kept).all(|page| pages.contains(page))
+        && commit.changes.inline().iter().all(Write::is_whole)
+}
+
+/// What the commit records. Those of formats 1 and 2 record nothing, so theirs is inferred.
 async fn origin(pages: &mut Pages<'_>, commit: &Commit) -> Result<Option<Origin>> {
     if commit.attributes.is_snapshot() {
         return Ok(Some(Origin::Snapshot));
@@ -204,7 +212,7 @@ async fn origin(pages: &mut Pages<'_>, commit: &Commit) -> Result<Option<Origin>
     if commit.attributes.has_origin() {
         return Ok(commit.attributes.origin());
     }
-    let by_note = commit.origin_by_note();
+    let by_note = commit.origin_by_note().filter(|it| *it != Origin::Import || may_import(commit));
     if by_note.is_some() || !commit.replaces_every_page() {
         return Ok(by_note);
     }

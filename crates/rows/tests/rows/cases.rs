@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use fencepost_core::rows::{Op, Origin, Row};
-use fencepost_core::{Attributes, Commit, Error, Head, Proposal, Resize};
+use fencepost_core::{Attributes, Changes, Commit, Error, Head, Proposal, Resize, Write};
 use fencepost_rows::{Reader, Tables};
 
 use crate::rig::{Rig, text};
@@ -218,7 +218,6 @@ fn imports_and_restores_of_earlier_formats_are_marked() {
     assert_eq!(origin("CREATE TABLE t(x)", ""), None);
     assert_eq!(origin("INSERT INTO t VALUES (1)", "restore of LSN one"), None);
     assert_eq!(origin("", "restore of LSN 1"), Some(Origin::Restore));
-    assert_eq!(origin("", "import"), Some(Origin::Import));
     // One request of SQL can bring several transactions in one commit.
     let two = "INSERT INTO t VALUES (2); INSERT INTO t VALUES (3)";
     assert_eq!(origin(two, "nightly"), None);
@@ -227,6 +226,12 @@ fn imports_and_restores_of_earlier_formats_are_marked() {
         let upload = rig.volume.commit(&rig.bytes(), true);
         assert_eq!(rig.check(&upload)[0].origin, origin);
     }
+    // Only its note tells an import of the file's next transaction.
+    let next = Commit::clone(&rig.commit("INSERT INTO t VALUES (4)"));
+    let pages = (0..).zip(rig.volume.states.last().unwrap().clone());
+    let changes = Changes::Inline(pages.map(|(page, data)| Write::whole(page, data)).collect());
+    let import = Commit { attributes: Attributes::with_note("import"), changes, ..next };
+    assert_eq!(rig.check(&import)[0].origin, Some(Origin::Import));
 }
 
 #[test]

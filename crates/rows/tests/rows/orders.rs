@@ -1,6 +1,6 @@
 //! Keys whose order only their writer knows, and values that differ in nothing but their bits.
 
-use fencepost_core::rows::Op;
+use fencepost_core::rows::{Op, Row};
 
 use crate::rig::Rig;
 
@@ -63,4 +63,23 @@ fn a_zero_that_changes_its_sign_is_an_update() {
     let mut rig = Rig::new("");
     rig.run("CREATE TABLE t(x); INSERT INTO t VALUES (-0.0)");
     assert_eq!(rig.run("UPDATE t SET x = 0.0").len(), 1);
+}
+
+/// A client that is cut off inside a commit drops as many rows as it has had, also from a node of 0.3.
+#[test]
+fn rows_in_an_unknown_order_come_as_they_did_in_0_3_until_a_key_moves() {
+    let mut rig = Rig::new("");
+    rig.db.create_collation("own", str::cmp).unwrap();
+    rig.run("CREATE TABLE t(k TEXT COLLATE own PRIMARY KEY, x) WITHOUT ROWID");
+    rig.run("INSERT INTO t VALUES ('b', 0), ('c', 0), ('d', 0), ('y', 0), ('z', 0)");
+    let ops = |rows: Vec<Row>| Vec::from_iter(rows.iter().map(Row::op));
+    let rows = rig.run(
+        "INSERT INTO t VALUES ('a', 0); UPDATE t SET x = 1 WHERE k = 'b'; DELETE FROM t WHERE k = 'c'",
+    );
+    assert_eq!(ops(rows), [Op::Insert, Op::Update, Op::Delete]);
+    rig.db.create_collation("own", |a, b| a.replace('z', "x").cmp(&b.replace('z', "x"))).unwrap();
+    let rows = rig.run(
+        "DELETE FROM t; INSERT INTO t VALUES ('a', 1), ('d', 1), ('y', 0), ('z', 0), ('b', 1)",
+    );
+    assert_eq!(ops(rows), [Op::Update, Op::Update, Op::Delete, Op::Insert]);
 }

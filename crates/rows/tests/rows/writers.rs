@@ -73,13 +73,28 @@ fn a_column_that_was_cut_from_a_statement_comes_back_with_its_values() {
     rig.run("ALTER TABLE t ADD COLUMN z");
 }
 
-/// Formats 1 and 2 record nothing else, and an import may change as little.
+fn origin_with_the_note_of_an_import(sql: &str, is_uploaded: bool) -> Option<Origin> {
+    let mut rig = Rig::new("");
+    rig.run("CREATE TABLE t(x); CREATE TABLE u(x)");
+    rig.db.execute_batch(sql).unwrap();
+    let sale = Commit::clone(&rig.volume.commit(&rig.bytes(), is_uploaded));
+    rig.check(&Commit { attributes: Attributes::with_note("import"), ..sale })[0].origin
+}
+
+const EVERY_PAGE: &str = "BEGIN; INSERT INTO t VALUES (1); INSERT INTO u VALUES (1); COMMIT";
+
+#[test]
+fn an_old_sale_may_have_the_note_of_an_import() {
+    let large = "INSERT INTO t VALUES (randomblob(40000))";
+    for (sql, is_uploaded) in [(EVERY_PAGE, false), (large, false), (large, true)] {
+        assert_eq!(origin_with_the_note_of_an_import(sql, is_uploaded), None, "{sql}");
+    }
+}
+
+/// Formats 1 and 2 store the same for an import of the file that the sale leaves.
 #[test]
 #[should_panic(expected = "a sale passes for an import")]
-fn an_old_sale_may_have_the_note_of_an_import() {
-    let mut rig = Rig::new("");
-    rig.run("CREATE TABLE t(x)");
-    let sale = Commit::clone(&rig.commit("INSERT INTO t VALUES (1)"));
-    let sale = Commit { attributes: Attributes::with_note("import"), ..sale };
-    assert!(rig.check(&sale)[0].origin.is_none(), "a sale passes for an import");
+fn so_may_an_old_sale_that_writes_every_page() {
+    let origin = origin_with_the_note_of_an_import(EVERY_PAGE, true);
+    assert!(origin.is_none(), "a sale passes for an import");
 }
