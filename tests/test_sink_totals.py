@@ -1,12 +1,13 @@
 """The manual's queries over the sink's files, where shops disagree or values stray from types."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
-from test_sink import CURRENT_ROWS, TOTALS, BucketSink, Sink
+from test_sink import CURRENT_ROWS, MANUAL, TOTALS, BucketSink, Sink
 
 LONG = 2**60 + 1
 OLD_TARGETS = Path(__file__).parent / "targets-of-format-3"
@@ -121,6 +122,16 @@ def test_a_target_whose_files_give_wrong_answers_already_is_refused(sink, volume
     assert (sink.folder / "checkpoint.json").read_text() == before
 
 
+@pytest.mark.parametrize(("name", "pence"), [("fraction", 5.25), ("text", 12)])
+def test_the_manuals_sum_has_the_numbers_that_an_earlier_release_left_out(sink, name, pence):
+    shutil.copytree(OLD_TARGETS / name / "lake", sink.folder)
+    assert total(sink) == 5
+    [after] = re.findall(r"Over the old files, sum `(.*?)`", MANUAL)
+    rescuing = TOTALS.replace("after.pence", after)
+    rescuing = rescuing.replace("before.pence", after.replace("after", "before"))
+    assert [found for _, found in sink.run(rescuing)] == [pence]
+
+
 def test_no_fraction_is_written_while_files_of_an_earlier_release_are_away(sink, volume, tmp_path):
     go_on_from_format_3(sink, volume, "whole")
     place = sink.files()[0]
@@ -154,17 +165,50 @@ def test_a_target_of_an_earlier_release_gets_no_second_folder_for_a_table(sink, 
     assert sorted(totals) == [(f"{volume}-1", 8), (f"{volume}-2", 5)]
 
 
-def test_a_target_of_an_earlier_release_keeps_each_spellings_rows_together(sink, volume, tmp_path):
-    create = "CREATE TABLE {}(pence INT); INSERT INTO sales VALUES (5)".format
-    write(sink, f"{volume}-1", create("Sales"))
+def split_a_table(sink, volume, away, columns="pence INT"):
+    """Leaves the folders `Sales` and `sales`, each with one shop's rows."""
+    create = "CREATE TABLE {}({}); INSERT INTO sales(pence) VALUES (5)".format
+    write(sink, f"{volume}-1", create("Sales", "pence INT"))
     forget_tables(sink)
-    (sink.folder / "Sales").rename(tmp_path / "away")
-    write(sink, f"{volume}-2", create("sales"))
-    (tmp_path / "away").rename(sink.folder / "Sales")
-    write(sink, f"{volume}-1", "UPDATE sales SET pence = 8")
-    assert sink.run(TOTALS) == [(f"{volume}-2", 5)]
-    assert sink.run(TOTALS.replace("lake/sales", "lake/Sales")) == [(f"{volume}-1", 8)]
-    assert "gave Sales and sales a folder each" in sink.once().stderr
+    (sink.folder / "Sales").rename(away)
+    write(sink, f"{volume}-2", create("sales", columns))
+    away.rename(sink.folder / "Sales")
+
+
+def move_files(sink, source, folder):
+    for file in (sink.folder / source).iterdir():
+        file.rename(sink.folder / folder / file.name)
+
+
+@pytest.mark.parametrize(("emptied", "kept"), [("Sales", "sales"), ("sales", "Sales")])
+def test_a_table_with_two_folders_goes_on_once_they_are_one(sink, volume, tmp_path, emptied, kept):
+    split_a_table(sink, volume, tmp_path / "away", "pence REAL, till TEXT")
+    sink.cluster.run("sql", f"{volume}-1", "UPDATE sales SET pence = 8")
+    before = (sink.folder / "checkpoint.json").read_text()
+    done = sink.once()
+    assert done.returncode == 1 and "move the files of Sales to sales" in done.stderr
+    assert (sink.folder / "checkpoint.json").read_text() == before
+    move_files(sink, emptied, kept)
+    assert sink.once().returncode == 0
+    newest = pq.read_table(sink.files()[-1])["after"].to_pylist()
+    assert repr(newest) == "[{'pence': 8.0, 'till': None}]"
+    write(sink, f"{volume}-2", "UPDATE sales SET pence = 7")
+    totals = sink.run(TOTALS.replace("lake/sales", f"lake/{kept}"))
+    assert sorted(totals) == [(f"{volume}-1", 8), (f"{volume}-2", 7)]
+    assert {file.parent.name for file in sink.files()} == {kept}
+
+
+def test_no_second_spelling_is_written_while_old_files_are_away(sink, volume, tmp_path):
+    go_on_from_format_3(sink, volume, "whole")
+    place = sink.files()[0]
+    away = place.rename(tmp_path / "away")
+    create = "CREATE TABLE Sales(pence INT); INSERT INTO sales VALUES (2)"
+    sink.cluster.run("sql", f"{volume}-2", create)
+    done = sink.once()
+    assert done.returncode == 1 and "put back" in done.stderr and not sink.files()
+    away.rename(place)
+    assert sink.once().returncode == 0
+    assert total(sink) == 7
 
 
 def test_a_fraction_rounds_no_integer_of_a_table_that_the_checkpoint_lacks(sink, volume):

@@ -80,9 +80,9 @@ impl Audit {
         Ok(())
     }
 
-    /// Whether files have been moved to a folder that is none of these.
+    /// Whether files have been moved to a folder that is none of these, in any letter case.
     pub fn has_strays(&self, folders: &BTreeSet<String>) -> bool {
-        !self.recorded.is_subset(folders)
+        self.recorded.iter().any(|seen| !folders.iter().any(|it| it.eq_ignore_ascii_case(seen)))
     }
 
     /// Lets a table go on by today's rules. Fails if queries over its files are wrong already.

@@ -117,6 +117,7 @@ impl Lot {
             let shapes = || self.files.iter().rev().filter_map(|file| file.shape.as_ref());
             let staged = shapes().map(|it| &*it.table).find(|it| it.eq_ignore_ascii_case(&name));
             let table = target.checkpoint().spelling(&name).or(staged).unwrap_or(&name).to_owned();
+            target.checkpoint().check_spelling(&name, &table)?;
             let before = match shapes().find(|shape| shape.table == table) {
                 Some(last) => last.after.clone(),
                 None => target.checkpoint().columns(&table),

@@ -3,12 +3,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use fencepost::{Cursor, Lsn, Timestamp, VolumeName};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
-use super::{audit::Audit, columns::Columns};
+use super::audit::Audit;
+use super::columns::{Columns, START_ANEW};
 
 pub const CHECKPOINT: &str = "checkpoint.json";
 /// The folder in which files wait for their checkpoint.
@@ -143,18 +144,53 @@ impl Checkpoint {
     }
 
     /// The name under which it has this table. To SQLite, the case of letters makes no difference.
-    pub fn spelling<'a>(&'a self, table: &'a str) -> Option<&'a str> {
-        if self.columns.contains_key(table) || (!self.joins_spellings && !self.is_new()) {
-            return Some(table);
-        }
+    pub fn spelling(&self, table: &str) -> Option<&str> {
         self.columns.keys().map(String::as_str).find(|name| name.eq_ignore_ascii_case(table))
     }
 
+    /// Fails unless the rows of the table `name` may go to the folder of `table`.
+    pub fn check_spelling(&self, name: &str, table: &str) -> Result<()> {
+        ensure!(
+            name == table || self.joins_spellings || self.is_new(),
+            "{table} is also spelt {name}, to which an earlier release may have given its own \
+             folder; put back the files that were moved away, so that the next start can read \
+             them, or {START_ANEW}"
+        );
+        Ok(())
+    }
+
+    /// Fails if a table has two folders, as a query over either would leave volumes out.
+    pub fn check_spellings(&self) -> Result<()> {
+        self.split_table().map_or(Ok(()), |[one, other]| self.check_spelling(&one, &other))
+    }
+
     /// Two spellings of one table, to each of which an earlier release gave a folder.
-    pub fn split_table(&self) -> Option<[&str; 2]> {
+    fn split_table(&self) -> Option<[String; 2]> {
         let mut seen = BTreeMap::new();
-        let mut names = self.columns.keys().map(String::as_str);
-        names.find_map(|name| Some([seen.insert(name.to_ascii_lowercase(), name)?, name]))
+        self.columns.keys().find_map(|name| {
+            Some([seen.insert(name.to_ascii_lowercase(), name)?.clone(), name.clone()])
+        })
+    }
+
+    /// Leaves each table the one spelling whose folder has its files.
+    fn join_spellings(&mut self, audit: &Audit) -> Result<()> {
+        while let Some([one, other]) = self.split_table() {
+            let has_files = |table| audit.folders().contains(&*folder_name(table));
+            let (kept, emptied) = match (has_files(&one), has_files(&other)) {
+                (true, true) => bail!(
+                    "an earlier release gave one table two folders, so a query over either leaves \
+                     volumes out; move the files of {} to {}, and start the sink again",
+                    folder_name(&one),
+                    folder_name(&other)
+                ),
+                (true, false) => (one, other),
+                (false, _) => (other, one),
+            };
+            let columns = self.columns.remove(&emptied).unwrap_or_default();
+            self.columns.entry(kept).or_default().absorb(columns)?;
+        }
+        self.joins_spellings = true;
+        Ok(())
     }
 
     /// The number of its last file, if an earlier release wrote some that have had no audit.
@@ -175,7 +211,7 @@ impl Checkpoint {
                 self.columns.entry(table.into()).or_default();
             }
         }
-        self.joins_spellings = true;
+        self.join_spellings(audit)?;
         for (table, columns) in &mut self.columns {
             audit.clear(&folder_name(table), columns)?;
         }

@@ -44,6 +44,29 @@ pub enum Kind {
     Blob,
 }
 
+impl Columns {
+    /// Takes in those of files that have been moved to this table's folder.
+    pub fn absorb(&mut self, other: Self) -> Result<()> {
+        for (known, columns) in [(&mut self.key, other.key), (&mut self.row, other.row)] {
+            for column in columns {
+                let same = known.iter_mut().find(|it| it.name.eq_ignore_ascii_case(&column.name));
+                let Some(same) = same else {
+                    known.push(column);
+                    continue;
+                };
+                ensure!(
+                    (same.kind == Kind::Blob) == (column.kind == Kind::Blob),
+                    "the column {} is a BLOB under only one of its table's spellings, so readers \
+                     cannot join their files; {START_ANEW}",
+                    column.name
+                );
+                same.kind = same.kind.max(column.kind);
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Adds the columns of these records that are new, and widens those that need it.
 pub fn learn<'a>(
     known: &mut Vec<Typed>,

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::{Checkpoint, Move, Role, Staged, Step, TAKEN, parse_path, pending_path};
 use super::{audit::Audit, bucket::Bucket, folder::Folder};
-use crate::commands::output::{printable, remark};
+use crate::commands::output::remark;
 
 /// Spreads out the runs that lost a race for the checkpoint.
 const LOSER_SPREAD: Duration = Duration::from_millis(100);
@@ -66,11 +66,6 @@ impl Target {
         target.read().await?;
         ensure!(role != Role::Guest || !target.checkpoint.is_new(), "no sink has written to it");
         target.join().await?;
-        if let Some([one, other]) = target.checkpoint.split_table().map(|it| it.map(printable)) {
-            remark(format_args!(
-                "Warning: an earlier release gave {one} and {other} a folder each; query both."
-            ));
-        }
         if let Place::Bucket(bucket) = &mut target.place {
             // Under this name, a later run deletes what a crash leaves of it.
             bucket.prove(&pending_path(target.epoch, "trial")).await?;
@@ -129,6 +124,7 @@ impl Target {
             if let Some(last_file) = next.unaudited().filter(|_| self.role != Role::Guest)
                 && !(self.place.audit(&mut audit, last_file).await? && next.clear(&audit)?)
             {
+                next.check_spellings()?;
                 remark(format_args!(
                     "Warning: files that an earlier release wrote have been moved away, so nothing \
                  shows whether sums over them leave out fractions."
