@@ -10,8 +10,10 @@
 
 **Test.** `test_an_import_by_a_client_of_0_2_is_no_sale` in `python/tests/test_origins.py`. It sends those messages, and does not run that release.
 
-**Still open.** With a note of its own, such an import is the same on the wire as any large commit (`test_nor_is_one_with_a_note_of_its_own`). Stored commits of 0.1 and 0.2 have only their note and shape to go by (`an_old_sale_may_have_the_note_of_an_import`). Both tests are expected to fail.
+**Still open.** With a note of its own, such an import has no origin. `test_nor_is_one_with_a_note_of_its_own` is expected to fail.
 
 **Cost.** Any other streamed commit of that form, with that note, counts as an import too.
 
-**Why no rule is right.** That client streams any commit of over 32 MiB with the same messages as an import, so a bulk load of sales and a file can be equal byte for byte. Below that size only its imports are streamed, but other gRPC programs may stream anything. A guess there would mark their sales as imports, which consumers skip, so we did not build it.
+**Why no fix is possible.** We recorded what the released Python clients send for one file of 34 MB, with one id and note: `import_file` of 0.2, and a plain `commit` of its pages by 0.3.
+Both are the same 19 messages, byte for byte. The first is an import, and 0.3 promises that the second has no origin, so any mark or refusal is wrong for one of them.
+The Python clients stream no smaller commit, but the contract lets any gRPC program do so. A guess there would mark its sales as imports, which consumers skip.

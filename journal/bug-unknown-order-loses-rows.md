@@ -6,7 +6,7 @@
 
 **Cause.** The decoder assumed that both trees of such a table were in one order, so a moved key was inserted and then deleted. It also took a collation's name for its definition, and so searched for written pages in the wrong order.
 
-**Fix.** In an unknown order all deletes come first. For `NOCASE` and `RTRIM`, a page that no search finds is looked up in the table's inner pages. A first pass checks the order of the changed keys, and treats it as unknown if it is another.
+**Fix.** In an unknown order, deletes come first [once a key moves](bug-resumed-commit-in-another-order.md). For `NOCASE` and `RTRIM`, a page that no search finds is looked up in the table's inner pages. A first pass checks the order of the changed keys, and treats it as unknown if it is another.
 
 **Test.** `crates/rows/tests/rows/orders.rs`.
 

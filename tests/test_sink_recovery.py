@@ -1,5 +1,6 @@
 """`fencepost sink` when it is stopped, moved, slow or silenced, and after retention and skips."""
 
+import json
 import socket
 import subprocess
 import threading
@@ -143,6 +144,32 @@ def test_a_file_that_was_moved_away_is_not_written_again(lone, binary, tmp_path)
     assert bucket.once().returncode == 0
     if file in bucket.paths():
         raise FileExistsError(file)
+
+
+def test_a_file_that_was_moved_away_leaves_the_bucket_as_before_its_copy(lone, binary, tmp_path):
+    """So no next start can both write a file that is due and leave out one that was moved."""
+
+    def objects():
+        return {path: bucket.s3.open_input_stream(path).read() for path in bucket.paths()}
+
+    def is_committed():
+        checkpoint = f"{bucket.prefix}/checkpoint.json"
+        # A read fails if the checkpoint is replaced under it.
+        with suppress(OSError, ValueError):
+            return json.loads(bucket.s3.open_input_stream(checkpoint).read())["files"]
+
+    bucket = BucketSink(lone.cluster, binary, "shop", tmp_path)
+    sell(bucket, "shop", 1)
+    copy = {"client": "sink", "path": "/sales/"}
+    bucket.cluster.set_store_faults(copy | {"kind": "outage"})
+    with bucket.start("--every", "0") as process:
+        until(is_committed, process)
+        before = objects()
+        bucket.cluster.set_store_faults(copy | {"kind": "lose_reply"})
+        until(bucket.files, process)
+    [file] = bucket.files()
+    bucket.s3.delete_file(file)
+    assert file not in before and objects() == before
 
 
 def test_a_file_may_be_moved_away_while_the_rest_of_its_batch_is_on_its_way(lone, binary, tmp_path):
