@@ -16,6 +16,8 @@ from fencepost.v1 import fencepost_pb2 as pb
 
 HTTP = build_opener(ProxyHandler({}))
 MANY = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 5000)"
+# How long a client may keep a full node waiting in a transfer.
+PATIENCE_S = 5
 
 
 @pytest.fixture
@@ -122,22 +124,36 @@ def test_a_sink_that_runs_once_writes_a_deleted_volumes_rows(cluster, client, vo
         assert list((tmp_path / target / "t").glob("*.parquet"))
 
 
-def test_a_steady_reader_is_not_closed_for_the_commits_that_wait_their_turn(small, tmp_path):
-    for shop in "shop-1", "shop-2":
-        rows = f"CREATE TABLE t(x); {MANY} INSERT INTO t SELECT zeroblob(4000) FROM r"
-        load(small, shop, tmp_path / shop, rows)
+def read_beside_exports(node):
+    """Gives what went wrong, and how long the reader can have kept the node waiting."""
     with ExitStack() as stack:
 
         def get(path):
-            link = stack.enter_context(socket.create_connection(("127.0.0.1", small.nodes[0].port)))
+            link = stack.enter_context(socket.create_connection(("127.0.0.1", node.port)))
             link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
             link.sendall(f"GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n".encode())
             return stack.enter_context(link.makefile("rb"))
 
         feed = get("/v1/feed?prefix=shop-&snapshot=true")
-        for _ in range(7):
-            feed.read(2 << 20)
+        # The node closes nobody until it is full, so these pauses may be longer.
+        for _ in range(PATIENCE_S + 2):
+            feed.read(1 << 20)
             time.sleep(1)
-        exports = (get("/v1/volumes/shop-1/export").readline() for _ in range(10))
-        assert any(b" 429 " in status for status in exports), "the node is full"
-        assert len(feed.read(30 << 20)) == 30 << 20
+        began = time.monotonic()
+        # More than the sockets hold, so the node sees it.
+        feed.read(8 << 20)
+        exports = [get("/v1/volumes/shop-1/export") for _ in range(10)]
+        statuses = [export.readline() for export in exports]
+        waited_s = time.monotonic() - began
+        if len(feed.read(30 << 20)) < 30 << 20:
+            return "the feed was closed", waited_s
+        return None if any(b" 429 " in it for it in statuses) else "the node had room", waited_s
+
+
+def test_a_steady_reader_is_not_closed_for_the_commits_that_wait_their_turn(small, tmp_path):
+    for shop in "shop-1", "shop-2":
+        rows = f"CREATE TABLE t(x); {MANY} INSERT INTO t SELECT zeroblob(4000) FROM r"
+        load(small, shop, tmp_path / shop, rows)
+    # A reader that the machine has held up was not steady, and its trial shows nothing.
+    trials = (read_beside_exports(small.nodes[0]) for _ in range(5))
+    assert next(wrong for wrong, waited_s in trials if waited_s < PATIENCE_S) is None

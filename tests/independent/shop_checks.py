@@ -183,9 +183,9 @@ def exports_are_whole_databases(model: Model) -> Findings:
 
 def the_replica_has_only_true_states(model: Model) -> Findings:
     def is_blank(copy: Entry) -> bool:
-        return copy["integrity"] == "no such table: stock" and not copy["is_last"]
+        return copy["integrity"] == "no such table: stock" and not copy["was_announced"]
 
-    # Until its first copy is whole, it has the state at LSN 0.
+    # Until its first copy is whole, which it then announces, it has the state at LSN 0.
     for copy in dropwhile(is_blank, sorted(model.of("replica"), key=lambda copy: copy["t1"])):
         shop = shops_of(model)[copy["volume"]]
         sums = shop.sums[-1:] if copy["is_last"] else shop.sums[: shop.ceiling(copy["t1"]) + 1]

@@ -235,9 +235,13 @@ def export(wire: Wire, node: str, shop: str, lsn: int | None) -> Entry:
 
 def read_replica(wire: Wire, file: Path, is_last: bool = False) -> None:
     if file.exists() or is_last:
+        # Each life of the command prints a line once the file has a state of the volume.
+        was_announced = any(out.stat().st_size for out in file.parent.glob("replica-*.out"))
         t0 = time.monotonic()
         with closing(sqlite3.connect(file, timeout=RECOVERY_S, isolation_level=None)) as db:
             seen = fingerprint(db) | {"t0": t0, "t1": time.monotonic()}
+        assert was_announced or not is_last, "the replica has never printed its LSN"
+        seen["was_announced"] = was_announced
         wire.journal.add("replica", volume=wire.target.shops[0], is_last=is_last, **seen)
 
 

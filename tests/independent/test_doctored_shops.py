@@ -34,6 +34,7 @@ def feed(model, detail):
 
 def replica(model, **fields):
     true = {"sum": busy(model).sums[2], "integrity": "ok", "is_last": False, "t1": float("inf")}
+    true["was_announced"] = True
     return {"kind": "replica", "volume": model.run["shops"][0], **true, **fields}
 
 
@@ -113,6 +114,11 @@ def the_replica_is_torn(model):
 @caught_by(shop_checks.the_replica_has_only_true_states)
 def the_replica_stays_blank(model):
     return replica(model, sum=None, integrity="no such table: stock", is_last=True)
+
+
+@caught_by(shop_checks.the_replica_has_only_true_states)
+def the_replica_is_blank_after_its_first_line(model):
+    return replica(model, sum=None, integrity="no such table: stock")
 
 
 @caught_by(shop_checks.the_replica_has_only_true_states)
@@ -217,5 +223,5 @@ def test_doctored_records_are_caught(own_cluster, extension, tmp_path):
     copied = replica(Model(entries), t1=1e18)
     for blank_at, is_wrong in (0, False), (2e18, True):
         blank = copied | {"sum": None, "integrity": "no such table: stock", "t1": blank_at}
-        model = Model([*entries, copied, blank])
+        model = Model([*entries, copied, blank | {"was_announced": False}])
         assert any(shop_checks.the_replica_has_only_true_states(model)) == is_wrong
