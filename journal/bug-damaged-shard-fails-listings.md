@@ -1,9 +1,11 @@
-# One damaged shard failed every listing (partly open)
+# One damaged shard failed every listing, and every feed by prefix
 
 - **Found by:** a reading of the code, by a model.
 - **How it showed:** `migrate --prefix` migrated no shop, and no feed by prefix started.
 - **Cause:** A listing asks every shard, and a damaged one cannot say which volumes it has.
-- **Fix:** A listing over gRPC can ask to be `partial`, and then gets the other shards with the damage. `migrate` does, migrates those shops, and fails with `damaged`. Every other listing still fails, as its caller would take it for whole.
-- **Test:** `a_damaged_shard_keeps_no_other_shop_from_its_migration`. Expected to fail: `a_damaged_shard_keeps_no_other_shop_from_a_feed_by_prefix`.
-- **Open:** A feed by prefix still ends with `damaged`, and loses nothing. No fix was written. A trouble needs a volume's name, and the heartbeat of a feed that is behind is the same on the wire as that of a current one. So a feed that went on would pass for whole with every released client. A cure needs a new event, in each client. Feeds of named volumes, and of shares without that shard, go on.
-- **Cost:** Two fields in the gRPC contract.
+- **Fix for listings:** One can ask to be `partial`, and then gets the other shards with the damage. `migrate` and `volumes` do, and fail with `damaged` after their work.
+- **Fix for feeds:** One that asks to be `partial` becomes the feed of a share without the damaged shards. It keeps their cursors, and reports the damage as a trouble without a volume. When a shard is damaged or mended it ends as `unavailable`, and its client follows on as usual. The Rust and Python clients always ask, and give the damage as an error after which the feed can be read on. So a program that stops at errors stops as before.
+- **Saves:** One failed for a single cursor in a damaged shard. Such a cursor is now stored unchecked if it has a checksum, which the next feed checks.
+- **Still refused:** Requests that do not ask, as released clients would take the answer for whole. A start from the heads, which the shard cannot give: that includes a snapshot, and `sink --once`. A reconnection inside a commit without `interleave`.
+- **Test:** `tests/test_damaged_shards.py`, `a_damaged_shard_keeps_no_other_shop_from_a_feed_by_prefix` and `a_damaged_shard_keeps_no_other_shop_from_its_migration`.
+- **Cost:** Three fields in the gRPC contract, and a parameter over HTTP. Each such feed asks each damaged shard one question every 2 s.

@@ -13,6 +13,7 @@ pub struct Error {
     kind: ErrorKind,
     doubt: Option<Box<Doubt>>,
     trouble: Option<Box<Trouble>>,
+    is_partial: bool,
     /// The one of a feed's volumes that it is about, if `kind` does not say.
     volume: Option<Box<VolumeName>>,
 }
@@ -78,6 +79,15 @@ impl Error {
         self.trouble.as_deref()
     }
 
+    /// Whether a feed by prefix goes on without the volumes of a damaged shard. Read on for the others.
+    pub fn is_partial(&self) -> bool {
+        self.is_partial
+    }
+
+    pub(crate) fn partial(damage: ErrorKind) -> Self {
+        Self { is_partial: true, ..damage.into() }
+    }
+
     pub(crate) fn unknown(id: CommitId, last_failure: ErrorKind, commit: Option<Commit>) -> Self {
         let doubt = Some(Box::new(Doubt { last_failure, commit }));
         Self { doubt, ..ErrorKind::OutcomeUnknown { id }.into() }
@@ -110,7 +120,7 @@ impl From<ErrorKind> for Error {
             }
             kind => (kind, None),
         };
-        Self { kind, doubt: None, trouble: None, volume }
+        Self { kind, doubt: None, trouble: None, is_partial: false, volume }
     }
 }
 

@@ -170,6 +170,7 @@ impl Client {
     pub async fn follow(&self, Follow(mut request): Follow) -> Result<Feed> {
         request.prefix_from_head &= request.consumer.is_empty();
         request.rows.iter_mut().for_each(|rows| rows.report_troubles = true);
+        request.partial = true;
         let tries = tries_for(&self.nodes, &request);
         let mut stream =
             self.nodes.ask_within(tries, |this| Stream::open(this, request.clone())).await?;
@@ -196,7 +197,8 @@ impl Feed {
     /// [`ErrorKind::Diverged`], or [`ErrorKind::NoSuchLsn`] while the history is shorter.
     ///
     /// In a feed of several volumes' rows, an error with a [`trouble`](crate::Error::trouble) stops only
-    /// that volume. It comes once, and the next call goes on with the others.
+    /// that volume. It comes once, and the next call goes on with the others. So does an error that
+    /// [is partial](crate::Error::is_partial), which comes once for each connection.
     pub async fn next(&mut self) -> Result<Option<Event>> {
         loop {
             match &mut self.state {
@@ -208,6 +210,11 @@ impl Feed {
                 State::Open(stream) => {
                     let node = stream.node;
                     let mut event = stream.events.next().map(decode);
+                    if let Some(Ok(proto::Event { volume, trouble: Some(damage), .. })) = &event
+                        && volume.is_empty()
+                    {
+                        return Err(crate::Error::partial(damage.clone().into()));
+                    }
                     // A new stream does not know that a commit is open, and may begin with others.
                     if let Some(Ok(event)) = &event
                         && self.request.rows.as_ref().is_some_and(|rows| !rows.interleave)
@@ -318,6 +325,9 @@ impl Feed {
             consumer: String::new(),
             start_at_head: false,
             share: self.request.share,
+            // All else would wait, without a word, for a commit that cannot end.
+            partial: !self.cursors.is_inside_commit()
+                || self.request.rows.as_ref().is_some_and(|rows| rows.interleave),
         };
         let nodes = self.client.nodes.clone();
         let mut tries = self.tries.take().unwrap_or_else(|| tries_for(&nodes, &request));

@@ -209,7 +209,7 @@ impl Service for Engine {
     }
 
     async fn follow(&self, request: Follow) -> Result<Feed> {
-        in_time(self.edge.follow(request)).await
+        in_time(self.edge.follow_partly(request)).await
     }
 
     fn homes(&self) -> Option<&dyn Homes> {

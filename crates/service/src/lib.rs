@@ -221,6 +221,8 @@ pub struct Follow {
     pub share: Option<fencepost_core::Share>,
     /// Whether commits come as [`FeedItem::Portion`], so that each volume goes at its own pace.
     pub in_portions: bool,
+    /// Whether a feed with a prefix leaves damaged shards out, and gives [`FeedItem::Damage`].
+    pub partial: bool,
 }
 
 /// The next commits of one volume, as in [`FeedItem::Commits`].
@@ -259,4 +261,7 @@ pub enum FeedItem {
     Heartbeat,
     /// A sign of life from a feed that has commits still to deliver. It moves no cursor.
     CatchingUp,
+    /// With [`Follow::partial`], right after the start: the volumes of a damaged shard are left out.
+    /// Such a feed has no [`FeedItem::Heartbeat`], and ends as unavailable once a shard is mended.
+    Damage(fencepost_core::Error),
 }

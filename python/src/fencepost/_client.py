@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from . import _commit, _saver, _session, _sqlite_file
-from ._errors import Error, Invalid, NoSuchVolume, OutcomeUnknown, Unreachable
+from ._errors import Error, Invalid, NoSuchVolume, OutcomeUnknown, Unreachable, from_failure
 from ._feed import DETAILS, Detail, Feed, Trouble
 from ._nodes import Node, Nodes
 from ._snapshot import Snapshot
@@ -130,15 +130,21 @@ class Client:
         state = state_of(self._nodes.call("Head", request, pb.VolumeState))
         return Snapshot(self._nodes, volume, state)
 
-    def volumes(self, prefix: str = "") -> Iterator[tuple[str, State]]:
-        """The volumes whose names start with `prefix`, in name order."""
-        request = pb.ListRequest(prefix=prefix, limit=_LIST_LIMIT)
+    def volumes(self, prefix: str = "", *, partial: bool = False) -> Iterator[tuple[str, State]]:
+        """The volumes whose names start with `prefix`, in name order.
+
+        While a shard is damaged it raises `Damaged`: with `partial`, after the others' volumes.
+        """
+        request, damage = pb.ListRequest(prefix=prefix, limit=_LIST_LIMIT, partial=partial), None
         while True:
             reply = self._nodes.call("List", request, pb.ListReply)
             yield from ((volume.name, state_of(volume.state)) for volume in reply.volumes)
+            damage = reply.damage if reply.HasField("damage") else damage
             if not reply.HasField("next"):
-                return
+                break
             request.after = reply.next
+        if damage:
+            raise from_failure(damage)
 
     def log(self, volume: str, after: int = 0) -> Iterator[Event]:
         """The commits after an LSN, up to the head, without their bytes."""

@@ -40,12 +40,20 @@ class Trouble:
     error: Error
 
 
+def _noted(report: pb.Event, what_waits: str) -> Error:
+    error = from_failure(report.trouble)
+    # What `add_note` does, which Python 3.10 lacks.
+    vars(error)["__notes__"] = [f"{what_waits}. Read on for the others."]
+    return error
+
+
 class Feed:
     """An iterator of commits: each volume's in LSN order, each once, none left out.
 
     When its node fails it goes on from its cursors on another, and it never stops trying.
     If the history is no longer the one that it has delivered, it raises `Diverged` or `NoSuchLsn`.
     It ends when it is closed, or when it has no prefix and all its volumes are deleted.
+    With a prefix, it raises `Damaged` for a damaged shard, and can be read on for the other shards.
 
     A worker's feed gains and loses volumes between two events. One that it gains starts from the
     consumer's saved cursor, so a commit that a dead worker had handled may come again.
@@ -60,6 +68,7 @@ class Feed:
     ) -> None:
         self._nodes = nodes
         self._request = request
+        request.partial = True
         self._cursors: dict[str, Cursor] = {}
         self._share = request.share if request.HasField("share") else None
         # The share of the last stream that started.
@@ -128,9 +137,11 @@ class Feed:
             if self._on_trouble is None:
                 raise item.error
             self._on_trouble(item)
+        if isinstance(item, Error):
+            raise item
         return item
 
-    def _next_item(self) -> Event | Trouble:
+    def _next_item(self) -> Event | Trouble | Error:
         if self._closed:
             raise StopIteration
         try:
@@ -186,6 +197,8 @@ class Feed:
             cursors=cursor_messages(dict.fromkeys(named) | self._cursors),
             consumer=self._request.consumer if is_worker else None,
             share=self._share,
+            # All else would wait, without a word, for a commit that cannot end.
+            partial=not self._begun or self._request.rows.interleave,
             prefix=self._request.prefix if self._request.HasField("prefix") else None,
             detail=self._request.detail,
             rows=self._request.rows if self._request.HasField("rows") else None,
@@ -198,7 +211,7 @@ class Feed:
                 cursor.snapshot = self._snapshots[cursor.volume]
         return request
 
-    def _follow(self, connected: bool) -> Iterator[Event | Trouble]:
+    def _follow(self, connected: bool) -> Iterator[Event | Trouble | Error]:
         patience = Patience(math.inf)
         node = self._stream.node
         while not self._closed:
@@ -226,7 +239,7 @@ class Feed:
                     node, connected = self._nodes.current, False
         self._stream.close()
 
-    def _receive(self) -> Iterator[Event | Trouble]:
+    def _receive(self) -> Iterator[Event | Trouble | Error]:
         # Large commits in the making. If the stream breaks, they come again from their start.
         partial: dict[str, pb.Event] = {}
         self._check_share()
@@ -236,6 +249,9 @@ class Feed:
             self._check_share()
             self._start(message)
             for part in message.events:
+                if part.HasField("trouble") and not part.volume:
+                    yield _noted(part, "Only that shard's volumes wait")
+                    continue
                 # A new stream does not know that a commit is open, and may begin with others.
                 if (
                     self._begun
@@ -291,9 +307,7 @@ class Feed:
         if report.volume in self._snapshots:
             self._snapshots[report.volume] = 0
         if report.volume not in self._troubles:
-            error = from_failure(report.trouble)
-            # What `add_note` does, which Python 3.10 lacks.
-            vars(error)["__notes__"] = [f"Only {report.volume} waits. Read on for the others."]
+            error = _noted(report, f"Only {report.volume} waits")
             trouble = Trouble(report.volume, self._cursors.get(report.volume, 0), error)
             self._troubles[report.volume] = trouble
             yield trouble

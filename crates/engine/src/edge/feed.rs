@@ -111,7 +111,7 @@ impl Edge {
         feed.add(request.cursors).await?;
         match request.prefix {
             Some(prefix) => {
-                feed.shards.extend(Shard::all());
+                feed.shards.extend(request.share.unwrap_or(Share::ALL).shards());
                 feed.add_prefix(&prefix, request.prefix_from_head).await?;
             }
             // A deleted volume does not keep others from being followed, but is nothing to follow.

@@ -11,6 +11,7 @@ mod foresight;
 mod homes;
 mod listings;
 mod misses;
+mod partial;
 mod peeks;
 mod portions;
 mod preview;

@@ -1,12 +1,14 @@
 //! Named consumers.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fencepost_consumers::{Backlog, CheckedCursors, Heartbeat, Roll};
-use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Share, VolumeName};
+use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Shard, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
-use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, Node, feed::check_cursors, new_id, since};
@@ -137,17 +139,23 @@ impl Caller {
     async fn check_save(&self, name: &str, mut cursors: CheckedCursors) -> Result<CheckedCursors> {
         self.grant().may_steer(name)?;
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
-        let heads = self.service().heads(cursors.keys().cloned().collect());
+        let heads = self.heads_or_damage(&cursors);
         let (heads, saved) = try_join(heads, self.node().consumers.load(name)).await?;
         let saved = saved.unwrap_or_default();
         let mut checks = Vec::new();
         for (volume, cursor) in &mut cursors {
-            let head = heads[volume];
+            let moves = cursor.lsn > saved.get(volume).map_or(Lsn::EMPTY, |at| at.lsn);
+            let head = match &heads[&volume.shard()] {
+                Ok(heads) => heads[volume],
+                // The feed that starts there checks it, and the other volumes must not wait for that.
+                Err(_) if !moves || cursor.checksum.is_some() => continue,
+                Err(damage) => return Err(damage.clone()),
+            };
             if cursor.lsn > head.lsn {
                 return Err(Error::NoSuchLsn { lsn: cursor.lsn, head: head.lsn });
             }
             let is_at_head = cursor.lsn == head.lsn && head.lsn > Lsn::EMPTY;
-            if is_at_head || cursor.lsn > saved.get(volume).map_or(Lsn::EMPTY, |at| at.lsn) {
+            if is_at_head || moves {
                 checks.push(async move {
                     self.checked(volume, *cursor, head).await.map(|checked| *cursor = checked)
                 });
@@ -155,6 +163,21 @@ impl Caller {
         }
         stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
         Ok(cursors)
+    }
+
+    async fn heads_or_damage(
+        &self,
+        cursors: &CheckedCursors,
+    ) -> Result<BTreeMap<Shard, Result<BTreeMap<VolumeName, Head>>>> {
+        let mut by_shard = BTreeMap::<_, BTreeSet<_>>::new();
+        for volume in cursors.keys() {
+            by_shard.entry(volume.shard()).or_default().insert(volume.clone());
+        }
+        let ask = async |(shard, volumes)| match self.service().heads(volumes).await {
+            Err(error) if !matches!(error, Error::Damaged { .. }) => Err(error),
+            heads => Ok((shard, heads)),
+        };
+        Ok(try_join_all(by_shard.into_iter().map(ask)).await?.into_iter().collect())
     }
 
     /// The cursor with the history's checksum, unless it has another.

@@ -179,7 +179,8 @@ impl Delivery {
                 let content = Content::Numbers(Vec::new());
                 Step::Part(Part { volume, commit, content, rows: None, more: true })
             }
-            Some(Ok(Item::Trouble(volume, error))) => Step::Trouble(volume, error),
+            Some(Ok(Item::Trouble(volume, error))) => Step::Trouble(Some(volume), error),
+            Some(Ok(Item::Plain(FeedItem::Damage(error)))) => Step::Trouble(None, error),
             Some(Ok(Item::Plain(FeedItem::Portion(_)))) => unreachable!("portions become rows"),
             Some(Ok(Item::Plain(FeedItem::Started(cursors)))) => Step::Started(cursors),
             Some(Ok(Item::Plain(FeedItem::Heartbeat | FeedItem::CatchingUp))) => Step::Heartbeat,

@@ -35,7 +35,8 @@ pub enum Step {
     Started(Vec<(VolumeName, Cursor)>),
     Part(Part),
     /// The volume's next commit has no readable rows. It waits, and the others go on.
-    Trouble(VolumeName, Error),
+    /// Without a name, all volumes of a damaged shard wait.
+    Trouble(Option<VolumeName>, Error),
     Heartbeat,
     /// The last step.
     Failed(Error),

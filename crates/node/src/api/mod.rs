@@ -167,23 +167,23 @@ impl Caller {
     }
 
     /// With a `limit` of 0, as many as one answer holds.
-    pub async fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Listing> {
-        let (listing, damage) = self.list_partly(prefix, after, limit).await?;
-        damage.map_or(Ok(listing), Err)
-    }
-
-    /// The same without the volumes of damaged shards. If there are any, it gives one's damage too.
-    pub async fn list_partly(
+    ///
+    /// With `partial`, it leaves out the volumes of damaged shards, and gives one's damage too.
+    pub async fn list(
         &self,
         prefix: &str,
         after: &str,
         limit: usize,
+        partial: bool,
     ) -> Result<(Listing, Option<Error>)> {
         check_name_part("prefix", prefix).and(check_name_part("after", after))?;
         let (prefix, limit) = (self.grant().narrow(prefix)?, entries(limit));
         let (mut volumes, damage) = self
             .answer(limit * ENTRY_BYTES, self.service().list_partly(prefix, after, limit + 1))
             .await?;
+        if let Some(damage) = damage.clone().filter(|_| !partial) {
+            return Err(damage);
+        }
         volumes.retain(|(name, _)| self.grant().covers(name));
         let next = (volumes.len() > limit).then(|| volumes[limit - 1].0.clone());
         volumes.truncate(limit);

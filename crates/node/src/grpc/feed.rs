@@ -31,6 +31,7 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
         prefix_from_head: request.prefix_from_head,
         start_at_head: request.start_at_head,
         share: request.share.map(Share),
+        partial: request.partial,
         ..Follow::default()
     };
     let consumer = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
@@ -74,7 +75,7 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
                 rows: part.rows.as_ref().map(|part| (&part.rows).into()),
                 ..without_rows(&part)
             }),
-            Step::Trouble(volume, error) => events.push(trouble(&volume, error)),
+            Step::Trouble(volume, error) => events.push(trouble(volume, error)),
             Step::Heartbeat => heartbeat = true,
             Step::Failed(error) => failure = Some(status_of(error)),
         }
@@ -94,9 +95,9 @@ pub fn encoded_event(part: &Part) -> Vec<u8> {
     event
 }
 
-pub fn trouble(volume: &VolumeName, error: Error) -> proto::Event {
-    let trouble = Some(error.into());
-    proto::Event { volume: volume.as_str().into(), trouble, ..Default::default() }
+pub fn trouble(volume: Option<VolumeName>, error: Error) -> proto::Event {
+    let volume = volume.map(|name| name.to_string()).unwrap_or_default();
+    proto::Event { volume, trouble: Some(error.into()), ..Default::default() }
 }
 
 fn without_rows(part: &Part) -> proto::Event {

@@ -176,7 +176,7 @@ impl Outbox {
                     0
                 }
                 Poll::Ready(Some(Step::Trouble(volume, error))) => {
-                    let event = trouble(&volume, error).encode_to_vec();
+                    let event = trouble(volume, error).encode_to_vec();
                     let bytes = event.len();
                     share.events.push(self.batch.events.len() as u32);
                     self.batch.events.push(event.into());

@@ -103,10 +103,7 @@ impl Fencepost for Face {
     async fn list(&self, request: Request<proto::ListRequest>) -> Reply<proto::ListReply> {
         serve(request, async |caller, request| {
             let (prefix, after, limit) = (&request.prefix, &request.after, request.limit as usize);
-            let (listing, damage) = match request.partial {
-                true => caller.list_partly(prefix, after, limit).await?,
-                false => (caller.list(prefix, after, limit).await?, None),
-            };
+            let (listing, damage) = caller.list(prefix, after, limit, request.partial).await?;
             let volumes = listing.volumes.into_iter().map(|(name, head)| {
                 proto::list_reply::Volume { name: name.to_string(), state: Some(head.into()) }
             });

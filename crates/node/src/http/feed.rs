@@ -90,6 +90,7 @@ pub async fn many(
         prefix_from_head: params.flag("from_head")?,
         start_at_head: params.flag("start_at_head")?,
         share: params.optional("share")?,
+        partial: params.flag("partial")?,
         ..Follow::default()
     };
     let consumer: Option<String> = params.optional("consumer")?;

@@ -25,6 +25,8 @@ pub struct Volumes {
     volumes: Vec<State>,
     #[serde(skip_serializing_if = "Option::is_none")]
     next: Option<VolumeName>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    damage: Option<serde_json::Value>,
 }
 
 #[derive(Serialize)]
@@ -52,11 +54,15 @@ pub async fn list(
 ) -> Answer<Json<Volumes>> {
     let (prefix, after): (String, String) =
         (params.or_default("prefix")?, params.or_default("after")?);
-    let limit = params.or_default("limit")?;
+    let (limit, partial) = (params.or_default("limit")?, params.flag("partial")?);
     params.finish()?;
-    let listing = caller.list(&prefix, &after, limit).await?;
+    let (listing, damage) = caller.list(&prefix, &after, limit, partial).await?;
     let volumes = listing.volumes.iter().map(|(name, head)| state(name, head)).collect();
-    Ok(Json(Volumes { volumes, next: listing.next }))
+    Ok(Json(Volumes {
+        volumes,
+        next: listing.next,
+        damage: damage.as_ref().map(super::error::body),
+    }))
 }
 
 pub async fn head(Extension(caller): Extension<Caller>, mut params: Params) -> Answer<Json<State>> {

@@ -113,6 +113,7 @@ impl Follower {
                 }
             }
             FeedItem::Portion(_) => unreachable!("no portions were asked for"),
+            FeedItem::Damage(_) => unreachable!("it asks for a whole feed"),
             FeedItem::CatchingUp => trace::count("feed: catching up"),
             FeedItem::Heartbeat => {
                 trace::count("feed: heartbeat");

@@ -4,9 +4,9 @@ use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
 use fencepost_bucket::envelope::Stored;
-use fencepost_core::{Changes, Commit, Error, Lane, Proposal, Share, VolumeName};
+use fencepost_core::{Changes, Commit, Error, Lane, Lsn, Proposal, Share, VolumeName};
 use fencepost_log::{Content, Slot};
-use fencepost_service::{At, Follow, Service};
+use fencepost_service::{At, FeedItem, Follow, Service};
 use fencepost_sim::world::{Kind, Request, ms};
 use fencepost_sim::{Clients, Cluster, Setup, compact_briskly, script};
 use futures::StreamExt;
@@ -247,20 +247,38 @@ fn a_damaged_shard_does_not_end_the_feed_of_a_share_without_it() {
     );
 }
 
-/// A feed can report a trouble only for a volume that it can name.
 #[test]
-#[should_panic(expected = "no shop can be followed by its prefix")]
 fn a_damaged_shard_keeps_no_other_shop_from_a_feed_by_prefix() {
     script(
         || Setup::nodes(1),
         async |clients| {
             crash_before_a_flush(&clients).await;
-            remove(&clients.cluster, ".young");
+            let segments = remove(&clients.cluster, ".young");
             clients.cluster.restart_cold().await;
             let (node, prefix) = (clients.cluster.node(0), Some(String::new()));
-            let request = Follow { prefix, in_portions: true, ..Follow::default() };
-            let feed = node.wait(node.engine.follow(request)).await.unwrap();
-            assert!(feed.is_ok(), "no shop can be followed by its prefix");
+            let follow = async |request| node.wait(node.engine.follow(request)).await.unwrap();
+            let cursors = vec![(shop(), Some(Lsn(1).into()))];
+            let request = Follow { prefix, cursors, partial: true, ..Follow::default() };
+            for refused in [
+                Follow { partial: false, ..request.clone() },
+                Follow { prefix_from_head: true, ..request.clone() },
+                Follow { cursors: vec![(shop(), None)], ..request.clone() },
+            ] {
+                assert!(matches!(follow(refused).await, Err(Error::Damaged { .. })));
+            }
+            let mut feed = follow(request).await.unwrap();
+            let mut next = async || node.wait(feed.next()).await.unwrap().unwrap().unwrap();
+            let started = next().await;
+            assert!(matches!(started, FeedItem::Started(at) if at == [(shop(), Lsn(1).into())]));
+            assert!(matches!(next().await, FeedItem::Damage(Error::Damaged { .. })));
+            for _ in 0..5 {
+                assert!(matches!(next().await, FeedItem::CatchingUp));
+            }
+            let sale = fencepost_sim::sale(&neighbour(), Lsn::EMPTY);
+            node.call("commit", node.engine.commit(sale)).await.unwrap().unwrap();
+            while !matches!(next().await, FeedItem::Commits(name, _) if name == neighbour()) {}
+            put_back(&clients.cluster, segments);
+            clients.cluster.restart_cold().await;
         },
     );
 }

@@ -381,7 +381,7 @@ class Cursor(_message.Message):
     def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., checksum: _Optional[bytes] = ..., snapshot: _Optional[int] = ...) -> None: ...
 
 class FollowRequest(_message.Message):
-    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "rows", "consumer", "start_at_head", "share")
+    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "rows", "consumer", "start_at_head", "share", "partial")
     CURSORS_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FROM_HEAD_FIELD_NUMBER: _ClassVar[int]
@@ -390,6 +390,7 @@ class FollowRequest(_message.Message):
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
     START_AT_HEAD_FIELD_NUMBER: _ClassVar[int]
     SHARE_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
     cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
     prefix: str
     prefix_from_head: bool
@@ -398,7 +399,8 @@ class FollowRequest(_message.Message):
     consumer: str
     start_at_head: bool
     share: int
-    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ...) -> None: ...
+    partial: bool
+    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ..., partial: bool = ...) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows", "trouble")

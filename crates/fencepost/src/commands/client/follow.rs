@@ -234,10 +234,16 @@ fn bear(error: fencepost::Error, repeats: &mut Repeats) -> Result<()> {
                 printable(&trouble.to_string())
             ));
         }
+        None if error.is_partial() => warn_of_damage(&error),
         None if error.kind().is_transient() => warn(&error),
         None => return Err(error.into()),
     }
     Ok(())
+}
+
+pub fn warn_of_damage(error: &fencepost::Error) {
+    let cause = printable(&error.to_string());
+    remark(format_args!("Warning: {cause}; that shard's volumes wait, and the others go on"));
 }
 
 pub fn warn(error: &impl std::fmt::Display) {

@@ -23,13 +23,16 @@ pub struct Volumes {
 
 impl Run for Volumes {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
-        let volumes = client.list(self.prefix.as_deref().unwrap_or_default()).await?;
+        let (volumes, damage) =
+            client.list_partly(self.prefix.as_deref().unwrap_or_default()).await?;
         let states = volumes.iter().map(|(name, head)| state(name.as_str(), head));
         let rows = volumes.iter().map(|(name, head)| {
             [name.to_string(), head.lsn.to_string(), size(head), head.time.to_string()]
         });
         let text = table(["VOLUME", "HEAD", "SIZE", "LAST COMMIT"], rows);
-        Ok(out.result(|| json!({"volumes": states.collect::<Value>()}), text)?)
+        out.result(|| json!({"volumes": states.collect::<Value>()}), text)?;
+        out.flush()?;
+        damage.map_or(Ok(()), |damage| Err(damage.into()))
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{Args, RETRY_AFTER, batch::Batch, checkpoint::Step, follow_heads, target::Target};
-use crate::commands::client::follow::warn;
+use crate::commands::client::follow::{warn, warn_of_damage};
 use crate::commands::output::{Output, printable, remark};
 
 /// While a volume waits, the sink looks this often whether an operator has moved its cursor.
@@ -198,6 +198,7 @@ impl Sink<'_> {
                         discarded.await.with_context(|| self.args.cannot_write())?;
                         self.note_trouble(trouble, pass);
                     }
+                    None if error.is_partial() && !self.args.once => warn_of_damage(&error),
                     None if error.kind().is_transient() && !self.args.once => warn(&error),
                     None => {
                         self.step(pass).await?;
