@@ -20,7 +20,7 @@ use crate::{Heartbeat, cell::Cell, turn::Turn};
 
 /// Of a node's requests to the bucket. Reads of pages keep some connections, and the log keeps more.
 const REQUESTS_MAX: usize = 80;
-/// The second is for the node that has taken the place of a first one that is silent.
+/// The second is for the node that has taken the place of a silent first one, and for the hub.
 const HANDOVERS_MAX: usize = 2;
 /// The cursors that a node remembers to have defended, in some 50 bytes each.
 const DEFENDED_MAX: usize = 1 << 20;
@@ -235,10 +235,16 @@ impl Consumers {
         let (own, mut silent) = (self.peers.as_ref().map(|peers| peers.address()), Vec::new());
         let (cell, merged) = loop {
             let other_writer = |record: &Record, age| {
+                let may_try = age < RECENT && silent.len() < HANDOVERS_MAX;
                 let is_other =
                     |it: &String| own.is_some_and(|own| own != it) && !silent.contains(it);
-                let may_try = age < RECENT && silent.len() < HANDOVERS_MAX;
-                record.writer.clone().filter(|writer| may_try && is_other(writer))
+                let writer = record.writer.clone().filter(|it| may_try && is_other(it))?;
+                let hub = self.peers.as_ref()?.hub(&key.strip_prefix(FOLDER)?.parse().ok()?);
+                if hub.as_deref() == own {
+                    return None;
+                }
+                let hub = hub.filter(|it| !silent.is_empty() && *it != writer && is_other(it));
+                Some(Vec::from_iter([writer].into_iter().chain(hub)))
             };
             let merge = |record: &mut Record| {
                 batch.extend(self.take_waiting(key));
@@ -254,9 +260,9 @@ impl Consumers {
             let mut cell = Cell::read(&self.store, key.into()).await?;
             match cell.update_in_turn(turn, other_writer, merge).await? {
                 Ok(merged) => break (cell, merged),
-                Err(writer) => match self.hand_over(key, cell.value(), &writer, batch).await {
+                Err(writers) => match self.hand_over(key, cell.value(), &writers, batch).await {
                     Some(verdicts) => return Ok(verdicts),
-                    None => silent.push(writer),
+                    None => silent.extend(writers),
                 },
             }
         };
@@ -278,14 +284,14 @@ impl Consumers {
         &self,
         key: &str,
         &Record { removals, .. }: &Record,
-        writer: &str,
+        writers: &[String],
         batch: &mut Vec<Save>,
     ) -> Option<Vec<Result<Share>>> {
         batch.extend(self.take_waiting(key));
         batch.retain_mut(|save| !save.is_void(removals));
         let saves =
             batch.iter().map(|save| (save.cursors.clone(), save.occasion.clone())).collect();
-        Handover { key: key.into(), removals, saves }.send(self.peers.as_deref()?, writer).await
+        Handover { key: key.into(), removals, saves }.send(self.peers.as_deref()?, writers).await
     }
 
     /// Defends the batch's cursors, as `record` has them. Gives those that retention has passed.

@@ -11,7 +11,7 @@ use fencepost_bucket::{
     VirtualHost,
 };
 use fencepost_consumers::{Consumers, Heartbeat, Peers};
-use fencepost_core::{Lsn, Share};
+use fencepost_core::{Lsn, Share, VolumeName};
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -63,6 +63,7 @@ struct Cluster {
     /// Those that no question reaches until this changes.
     silent: watch::Sender<BTreeSet<usize>>,
     asked_last: AtomicUsize,
+    hub: OnceLock<usize>,
 }
 
 struct Link(Arc<Cluster>, String);
@@ -73,9 +74,15 @@ impl Peers for Link {
         &self.1
     }
 
+    fn hub(&self, _: &VolumeName) -> Option<String> {
+        self.0.hub.get().map(usize::to_string)
+    }
+
     async fn ask(&self, address: &str, question: Bytes) -> Option<Bytes> {
         let (cluster, number) = (self.0.clone(), address.parse().unwrap());
-        cluster.asked_last.store(number, Relaxed);
+        if cluster.hub.get() != Some(&number) {
+            cluster.asked_last.store(number, Relaxed);
+        }
         // The question stays on its way after its sender has given up.
         let answer = tokio::spawn(async move {
             cluster.silent.subscribe().wait_for(|it| !it.contains(&number)).await.unwrap();
@@ -88,8 +95,8 @@ impl Peers for Link {
 impl Cluster {
     fn new(node_count: usize) -> Arc<Self> {
         let bucket = Arc::new(Uneven(MemoryBucket::default(), Arc::new(VirtualHost::new(0))));
-        let (nodes, silent, asked_last) = Default::default();
-        let cluster = Arc::new(Self { bucket, nodes, silent, asked_last });
+        let (nodes, silent, asked_last, hub) = Default::default();
+        let cluster = Arc::new(Self { bucket, nodes, silent, asked_last, hub });
         let link = |number: usize| Arc::new(Link(cluster.clone(), number.to_string()));
         let node = |number| Consumers::new(cluster.store()).among(link(number));
         cluster.nodes.get_or_init(|| (0..node_count).map(node).collect());
@@ -136,6 +143,36 @@ async fn workers_keep_their_shares_through_up_to_seven_nodes_that_cannot_reach_e
         cluster.silent.send_replace((0..node_count).collect());
         cluster.work(2 * node_count, 600, |worker, _| worker).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_keep_their_shares_through_any_number_of_nodes_that_reach_only_a_hub() {
+    for node_count in [2, 8, 12, 33, 64] {
+        // The hub has a worker of its own, or none.
+        for hub in [0, node_count] {
+            let cluster = Cluster::new(node_count + 1);
+            cluster.hub.set(hub).unwrap();
+            cluster.silent.send_replace((0..=node_count).filter(|it| *it != hub).collect());
+            cluster.work(node_count, 180, |worker, _| worker).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_keep_their_shares_when_the_hub_is_silent() {
+    let cluster = Cluster::new(33);
+    cluster.hub.set(32).unwrap();
+    cluster.silent.send_replace([32].into());
+    let fail = async {
+        sleep(Duration::from_secs(50)).await;
+        for _ in 0..8 {
+            sleep(Duration::from_millis(20_300)).await;
+            cluster.silent.send_replace([32, cluster.asked_last.load(Relaxed)].into());
+        }
+    };
+    let is_silent = |node| cluster.silent.borrow().contains(&node);
+    let route = |worker, _| (worker + usize::from(is_silent(worker))) % 32;
+    tokio::join!(cluster.work(32, 240, route), fail);
 }
 
 #[tokio::test(start_paused = true)]

@@ -49,8 +49,9 @@ pub struct Front {
 impl Front {
     pub fn new(parts: Parts, budgets: &Budgets, stopping: CancellationToken) -> Self {
         let Parts { service, store, address, keys, tls, membership, .. } = &parts;
-        let peers =
+        let network =
             peer::PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
+        let peers = peer::Savers { network, service: service.clone() };
         let consumers = Consumers::new(store.clone()).among(Arc::new(peers));
         let observer = Observer::new(service.clone(), store.clone(), consumers, tls.clone());
         let node = Arc::new(Node::new(service.clone(), observer, budgets, stopping));

@@ -13,6 +13,7 @@ pub use answer::answer;
 pub use beats::patience;
 pub use dial::{PeerNetwork, Unanswered};
 pub use membership::Membership;
+pub use saves::Savers;
 
 /// Every route of peers starts with this.
 pub const ROUTES: &str = "/peer/";
