@@ -7,8 +7,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - If a stale manifest shows only in a shard's folder that hangs, the lane's other shards are served, and the right manifest can then not be put back alone: see [the audit](bug-audit-waits-for-everything.md).
 - If the manifests of both a giver and a running receiver are put back, two lanes may serve one shard until the receiver next writes its own. By reading.
 - An id may be taken for new if a sequencer whose clock was minutes behind dated its commit, and retention has deleted that within 10 minutes. By reading.
-- A client that resumes inside a commit across the upgrade from 0.3 may drop the wrong rows of a table with a collation of its own. By reading.
-- `Sales` and `sales` stay apart in a sink's target that an earlier release began, with a warning.
 - A bucket that ignores a condition only between two probes can lose commits.
 - drizzle-kit exits with 0 after its `ALTER COLUMN` is refused. Python's `libsql` sends integers past 32 bits as doubles. Both are the tools' own doing.
 - Go's client has not been run against this release. By its source, it shows only the `error` of a failed request, which is `invalid` for an expired stream.
@@ -17,7 +15,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 - Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, one stall at the peak, and one listing without an answer.
 - When 30 shops of 100,000 commits turned cold at once on a node of 1 GiB, about half of their first sales with ids got no answer in time. That was a debug build on a loaded machine.
-- Workers that use over seven nodes which cannot dial each other lose their volumes.
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
 - With a node killed every 2 s, short turns and a cache of 2 MiB, throughput once fell from 120 to 3 operations a second. Page sales alone did not repeat it.
@@ -29,4 +26,3 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - Eight slow tests of the simulator and the models are ignored, and were not run for this release.
 - `messages_that_grow_when_they_are_decoded` once got an answer without a gRPC status, on a machine at over three times its capacity.
 - The four expected failures of `sim`'s `load` have shorter workloads than the ignored tests that they replaced, and no ceiling on their misses.
-- The outside check sets no limit on how long a new replica may stay empty. No test runs the manual's query for rescued values on an old sink's target.
