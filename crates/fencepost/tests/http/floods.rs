@@ -148,26 +148,30 @@ async fn answers_that_are_never_read() {
 
 #[tokio::test]
 async fn messages_that_grow_when_they_are_decoded() {
+    // While this thread makes them it answers no ping, and a node would close its connection.
+    let empty = |field: u8| framed(&[field << 3 | 2, 0].repeat(31 * MIB));
+    let list = proto::ListRequest { after: "a".repeat(60 * MIB), ..Default::default() };
+    let calls = empty(1);
+    let reads = |count| format!(r#"{{"base": 0, "reads": [{}0]}}"#, "0,".repeat(count));
+    let [most, too_many, enough] = [31 * MIB, MIB, MIB - 1].map(reads);
+    let refused = [
+        ("List", framed(&list.encode_to_vec()), "invalid"),
+        ("Commit", empty(6), "too_large"),
+        ("Follow", calls.clone(), "too_large"),
+        ("SaveCursors", empty(2), "too_large"),
+    ];
     survive(async |address, site| {
         let link = connect(address, 1 << 16).await;
-        let empty = |field: u8| framed(&[field << 3 | 2, 0].repeat(31 * MIB));
-        let session = send(&link, "Session", empty(1), false).await;
-        let list = proto::ListRequest { after: "a".repeat(60 * MIB), ..Default::default() };
-        for (method, message, code) in [
-            ("List", framed(&list.encode_to_vec()), "invalid"),
-            ("Commit", empty(6), "too_large"),
-            ("Follow", empty(1), "too_large"),
-            ("SaveCursors", empty(2), "too_large"),
-        ] {
+        let session = send(&link, "Session", calls, false).await;
+        for (method, message, code) in refused {
             let response = send(&link, method, message, true).await.unwrap().0.await.unwrap();
             let status = tonic::Status::from_header_map(response.headers());
             let status = status.unwrap_or_else(|| panic!("{method}: {response:?}"));
             assert_eq!(proto::error_of(&status).unwrap().code(), code, "{method}");
         }
-        let reads = |count| format!(r#"{{"base": 0, "reads": [{}0]}}"#, "0,".repeat(count));
-        site.commit(0, "v", reads(31 * MIB)).await.refused(413, "too_large");
-        site.commit(0, "v", reads(MIB)).await.refused(413, "too_large");
-        site.commit(0, "v", reads(MIB - 1)).await.lsn();
+        site.commit(0, "v", most).await.refused(413, "too_large");
+        site.commit(0, "v", too_many).await.refused(413, "too_large");
+        site.commit(0, "v", enough).await.lsn();
         site.get(0, &format!("/v1/volumes?after={}", "a".repeat(2000)))
             .await
             .refused(400, "invalid");
