@@ -1,4 +1,4 @@
-# A column that was cut from a statement comes back unseen (open)
+# A column that was cut from a statement comes back unseen (open in part)
 
 **Found by** a review of earlier records, by a model.
 
@@ -10,4 +10,11 @@
 
 **A refusal is no cure.** A node's SQL already refuses the pragma. In the extension, a dump with a virtual table and SQLite's own recipe for changing a constraint need it. And a file that was cut elsewhere can be imported: SQLite's check calls it sound.
 
-**Test.** `a_column_that_was_cut_from_a_statement_comes_back_with_its_values` in `crates/rows/tests/rows/writers.rs` is expected to fail.
+**Second attempt, kept.** When a table's statement changes, a feed reads its first 8 pages. If a record there is longer than the old statement, the table is compared whole. A cut leaves its values in all rows of that time, so this finds it
+unless every row at the table's start is newer than the cut. The choice depends only on the two states, as a feed that resumes needs.
+
+**The rest cannot be fixed at that price.** Two volumes can differ only in one long record, in any leaf, and take the same `ADD COLUMN`. A feed that starts there must read every leaf to tell them apart.
+
+**Cost.** Up to 8 more pages are read for each altered table.
+
+**Tests.** `a_column_that_was_cut_from_a_statement_comes_back_with_its_values` in `crates/rows/tests/rows/writers.rs`, which failed before. `a_column_that_was_cut_comes_back_in_rows_far_from_the_start` is expected to fail.

@@ -84,7 +84,7 @@ fn only_adds_nulls(change: &SchemaChange) -> bool {
 fn alter(old: &Table, new: &Table, change: &SchemaChange) -> Option<(Table, SchemaChange)> {
     let (before, after) = (old.layout.columns(), new.layout.columns());
     let sources = sources(before, after);
-    let layout = old.layout.reshaped(&new.layout, &sources)?;
+    let layout = old.layout.reshaped(&new.layout, &sources, new.was_cut)?;
     let mut change = change.clone();
     change.renamed_from = (old.name != new.name).then(|| old.name.to_string());
     for (number, (Column { name, .. }, source)) in after.iter().zip(&sources).enumerate() {

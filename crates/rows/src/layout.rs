@@ -42,8 +42,8 @@ pub struct Layout {
     columns: Arc<[Column]>,
     /// One for each column.
     places: Vec<Place>,
-    /// How many fields a record has at most.
-    fields: usize,
+    /// How many fields a record has at most, unless a column was cut from the statement.
+    pub fields: usize,
     /// The columns of the primary key, if there is one.
     key: Vec<usize>,
     key_columns: Arc<[Column]>,
@@ -172,8 +172,14 @@ impl Layout {
     }
 
     /// Reads this table's records as rows with the columns of `new`. Each is taken from its source,
-    /// or else has its default. `None` if the rows would not keep their keys.
-    pub fn reshaped(&self, new: &Arc<Self>, sources: &[Option<usize>]) -> Option<Arc<Self>> {
+    /// or else has its default. `None` if the rows would not keep their keys. With `is_cut`, records may
+    /// have more fields than this layout.
+    pub fn reshaped(
+        &self,
+        new: &Arc<Self>,
+        sources: &[Option<usize>],
+        is_cut: bool,
+    ) -> Option<Arc<Self>> {
         let rowid_name = |layout: &Self| layout.key_columns_and_rowid.last().cloned();
         let keeps_keys =
             new.key.iter().map(|column| sources[*column]).eq(self.key.iter().copied().map(Some))
@@ -183,7 +189,9 @@ impl Layout {
         {
             (Some(source), _) => self.places[*source].clone(),
             // No old record reaches this far, as after `ADD COLUMN`.
-            (None, place @ Place::Field { index, .. }) if *index >= self.fields => place.clone(),
+            (None, place @ Place::Field { index, .. }) if *index >= self.fields && !is_cut => {
+                place.clone()
+            }
             (None, _) => {
                 Place::Field { index: usize::MAX, default: new.default(column), is_real: false }
             }

@@ -52,6 +52,11 @@ impl<'a> Fields<'a> {
         Some(Self { types: header.get(record.len() - rest.len()..)?, body })
     }
 
+    /// How many the header lists.
+    pub fn listed(&self) -> usize {
+        self.types.iter().filter(|byte| **byte < 0x80).count()
+    }
+
     /// Whether `record` holds its first `count` fields whole.
     pub fn has(record: &[u8], count: usize) -> bool {
         Fields::of(record).is_some_and(|fields| fields.take(count).flatten().count() == count)

@@ -9,12 +9,15 @@ use fencepost_core::{Error, Lsn, Page, PageNo, Result};
 use fencepost_dbfile::header::{self, HEADER_BYTES};
 use rustc_hash::FxHashSet;
 
-use crate::layout::{Layout, Unparsed};
+use crate::layout::{Layout, Order, Unparsed};
 use crate::pages::{Format, Pages, Side};
 use crate::reader::Tables;
 use crate::record::{Encoding, Fields};
 use crate::spelling::as_latin_1;
-use crate::walk::Walk;
+use crate::walk::{Next, Walk};
+
+/// So many pages at the start of an altered table are searched for a column that was cut off.
+const PROBED_PAGES: usize = 8;
 
 #[derive(Clone)]
 pub struct Table {
@@ -22,6 +25,8 @@ pub struct Table {
     pub sql: Arc<str>,
     pub root: PageNo,
     pub layout: Arc<Layout>,
+    /// Whether this commit changed its statement, and found records longer than the old one.
+    pub was_cut: bool,
 }
 
 /// A wanted table's row in the schema. Its texts need not be UTF-8.
@@ -116,7 +121,18 @@ impl Schema {
                     Some(table) => table.layout.clone(),
                     None => parse(pages, side, &name, entry).await?.into(),
                 };
-                let table = Table { name: name.clone(), sql, root, layout };
+                let former = || old.tables.values().find(|table| table.root == root);
+                let was_cut = match old.tables.get(&name).or_else(former) {
+                    Some(former) if former.sql != sql => {
+                        match has_long_records(pages, former).await {
+                            // The commit may have nothing to do with those pages.
+                            Err(Error::MalformedDatabase(_)) => false,
+                            found => found?,
+                        }
+                    }
+                    _ => false,
+                };
+                let table = Table { name: name.clone(), sql, root, layout, was_cut };
                 if self.tables.insert(name.clone(), table).is_some() {
                     return Err(pages.malformed(side, format!("it has two tables named {name:?}")));
                 }
@@ -157,6 +173,29 @@ impl Schema {
         }
         let sql = text(sql).ok_or_else(|| format!("table {shown:?} has no statement"))?;
         Ok(Some(Entry { name: name.into(), root, sql: sql.into() }))
+    }
+}
+
+/// `writable_schema` can cut a column from a statement. Its values stay in the records, and SQLite
+/// shows them in the next column that is added. Only a table's start is read, where its oldest rows are.
+async fn has_long_records(pages: &mut Pages<'_>, old: &Table) -> Result<bool> {
+    let mut walk = Walk::new(Side::Old, Some(old.root), old.layout.order == Order::Rowid);
+    let mut pages_left = PROBED_PAGES;
+    loop {
+        match walk.peek(pages)? {
+            Next::Page(page) if pages_left > 0 => {
+                pages_left -= 1;
+                walk.descend(pages, page, |_| false).await?;
+            }
+            Next::Page(_) | Next::End => return Ok(false),
+            Next::Row => {
+                let fields = Fields::of(walk.cell(pages)?.local);
+                if fields.is_some_and(|fields| fields.listed() > old.layout.fields) {
+                    return Ok(true);
+                }
+                walk.advance();
+            }
+        }
     }
 }
 

@@ -61,16 +61,33 @@ fn a_table_that_is_renamed_into_the_wanted_ones_is_a_migration() {
     }
 }
 
+/// Cuts the last column off a table with these rows, adds the rows 1 to 3,000, and alters it.
+fn cut(tail: &str, rows: &str, change: &str) {
+    let mut rig = Rig::new("");
+    rig.run(&format!("CREATE TABLE t(x INTEGER PRIMARY KEY, w, y){tail}; INSERT INTO t {rows}"));
+    rig.run(&format!(
+        "PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = 'CREATE TABLE t(x INTEGER PRIMARY KEY, w){tail}';
+         PRAGMA schema_version = 9; PRAGMA writable_schema = RESET;
+         WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3000)
+         INSERT INTO t SELECT n, printf('%100d', n) FROM r"
+    ));
+    rig.run(change);
+}
+
+#[test]
+fn a_column_that_was_cut_from_a_statement_comes_back_with_its_values() {
+    for tail in ["", " WITHOUT ROWID"] {
+        for change in ["ALTER TABLE t ADD z", "ALTER TABLE t ADD z; ALTER TABLE t RENAME TO u"] {
+            cut(tail, "VALUES (0, 1, 2), (9000, 1, 3)", change);
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "t differs")]
-fn a_column_that_was_cut_from_a_statement_comes_back_with_its_values() {
-    let mut rig = Rig::new("");
-    rig.run("CREATE TABLE t(x, y); INSERT INTO t VALUES (1, 2)");
-    rig.run(
-        "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE TABLE t(x)';
-         PRAGMA schema_version = 9; PRAGMA writable_schema = RESET",
-    );
-    rig.run("ALTER TABLE t ADD COLUMN z");
+fn a_column_that_was_cut_comes_back_in_rows_far_from_the_start() {
+    cut("", "VALUES (9000, 1, 3)", "ALTER TABLE t ADD z");
 }
 
 fn origin_with_the_note_of_an_import(sql: &str, is_uploaded: bool) -> Option<Origin> {
