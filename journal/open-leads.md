@@ -24,5 +24,4 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 ## Tests
 
 - Eight slow tests of the simulator and the models are ignored, and were not run for this release.
-- `messages_that_grow_when_they_are_decoded` once got an answer without a gRPC status, on a machine at over three times its capacity.
 - The four expected failures of `sim`'s `load` have shorter workloads than the ignored tests that they replaced, and no ceiling on their misses.
