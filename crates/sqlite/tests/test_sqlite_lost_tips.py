@@ -6,7 +6,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
+import django
 import pytest
+from django.conf import settings
+from django.db import OperationalError, transaction
+from django.db.utils import ConnectionHandler
 from volumes import fails, one, uri
 
 import fencepost
@@ -146,3 +150,48 @@ def test_a_lost_state_is_not_serialized(tip, factory):
             db.serialize()
         with fails("SQLITE_BUSY_SNAPSHOT"):
             db.commit()
+
+
+@pytest.mark.parametrize("end", ["rollback", "close", "block"])
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_an_open_cursor_hides_no_loss(tip, end, is_attached):
+    main = tip.uri.replace("shop", "office", 1) if is_attached else None
+    with tip.open(main, fencepost.Connection) as db:
+        if is_attached:
+            db.execute("ATTACH ? AS shop", [tip.uri])
+        # An interrupt of the program's own is no loss.
+        with closing(db.execute("SELECT id FROM orders")):
+            db.interrupt()
+            db.rollback()
+        db.execute("BEGIN")
+        tip.follow(db, "INSERT INTO orders VALUES (0)")
+        newest = db.execute("SELECT id FROM orders ORDER BY id DESC")
+        assert newest.fetchone() == (7,)
+        tip.lose()
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            if end == "block":
+                with db:
+                    raise KeyError
+            getattr(db, end)()
+
+
+@pytest.mark.parametrize("leave", [KeyError, KeyboardInterrupt])
+def test_django_hears_of_the_loss_when_it_rolls_back(tip, leave, monkeypatch):
+    if not settings.configured:
+        settings.configure()
+        django.setup()
+    database = {"ENGINE": "django.db.backends.sqlite3", "NAME": tip.uri}
+    options = {"factory": fencepost.Connection, "transaction_mode": "DEFERRED"}
+    handler = ConnectionHandler({"default": database | {"OPTIONS": options}})
+    monkeypatch.setattr(transaction, "connections", handler)
+    receipts = []
+    with closing(handler["default"]) as wrapper:
+        told = OperationalError if leave is KeyError else leave
+        with pytest.raises(told), transaction.atomic():
+            tip.follow(wrapper.connection, "INSERT INTO orders VALUES (8)")
+            transaction.on_commit(lambda: receipts.append(8))
+            tip.lose()
+            raise leave
+        with transaction.atomic():
+            assert one(wrapper.connection, "SELECT max(id) FROM orders") == 2
+    assert receipts == []

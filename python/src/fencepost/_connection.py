@@ -1,6 +1,8 @@
 """An `sqlite3` connection that loses no update and hides no failure."""
 
+import itertools
 import sqlite3
+import sys
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import Any, Literal, cast
@@ -14,6 +16,7 @@ from ._statements import kind, makes_copy, only_asks, quoted, rolls_back, split
 _ABORT_ROLLBACK = 516
 _BUSY_SNAPSHOT = 517
 _SAVEPOINT = "fencepost_block"
+_SERIALS = itertools.count()
 
 
 class Connection(Guard):
@@ -120,7 +123,13 @@ class Connection(Guard):
                 self._give_up()
                 self._end("rollback")
                 self._hold()
-        self._confirm()
+        try:
+            self._confirm()
+        except sqlite3.OperationalError as error:
+            # An exit, such as Ctrl-C, must not turn into an error that a loop retries.
+            if isinstance(error.__context__, Exception | None):
+                vars(error)["_rollback_of"] = id(self)
+            raise
 
     def close(self) -> None:
         try:
@@ -129,6 +138,12 @@ class Connection(Guard):
             self._confirm()
         finally:
             super().close()
+        # Django wraps the error of a rollback in one of the same name, closes, and drops it.
+        handled = sys.exc_info()[1]
+        cause = handled and handled.__cause__
+        is_ours = getattr(cause, "_rollback_of", None) == id(self)
+        if cause and is_ours and type(handled).__name__ == type(cause).__name__:
+            raise cause
 
     def _begin_block(self) -> None:
         if self._was_undone():
@@ -294,13 +309,22 @@ class Connection(Guard):
 
     def _confirm(self) -> None:
         """Raises a failure that SQLite or `sqlite3` has dropped."""
+        if self._is_interrupted("PRAGMA fencepost_confirm"):
+            # The pragma acts as it is parsed, and the parser heeds an interrupt only at a space.
+            # The number keeps Python from using a statement that it has parsed before.
+            self._is_interrupted(f'PRAGMA"fencepost_confirm"({next(_SERIALS)});')
+
+    def _is_interrupted(self, pragma: str) -> bool:
+        """Runs it. The extension interrupts open cursors whose commits are lost."""
         try:
-            self._run("PRAGMA fencepost_confirm")
+            self._run(pragma)
         except sqlite3.OperationalError as error:
             if str(error) != "interrupted":
                 raise
+            return True
         except sqlite3.DatabaseError:
             pass  # The connection is closed, or its authorizer refuses. The next statement fails.
+        return False
 
 
 def _undone() -> sqlite3.OperationalError:
