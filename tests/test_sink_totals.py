@@ -113,7 +113,7 @@ def test_a_fraction_rounds_no_integer_that_an_earlier_release_wrote(sink, volume
     assert (str(LONG),) in sink.query("sales", "after.code")
 
 
-@pytest.mark.parametrize("name", ["fraction", "text", "widened"])
+@pytest.mark.parametrize("name", ["fraction", "text", "widened", "from-head"])
 def test_a_target_whose_files_give_wrong_answers_already_is_refused(sink, volume, name):
     go_on_from_format_3(sink, volume, name)
     before = (sink.folder / "checkpoint.json").read_text()

@@ -4,6 +4,7 @@
 //! noted no long integers. Only its files tell whether sums over them are right, and can stay so.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -22,8 +23,9 @@ type Place = (String, String);
 pub struct Audit {
     /// The folder of each file that it has seen, by the file's number.
     files: BTreeMap<u64, String>,
-    /// How many more numbers are missing from `after` than from `before`.
-    left_out: BTreeMap<Place, i64>,
+    /// The hashes of the numbers that are missing from `after`, less those missing from `before`.
+    /// It is 0 if each has left the row that it came to.
+    left_out: BTreeMap<Place, u64>,
     /// By whether they are of the key too. Each has the widest kind that a file gives it.
     columns: BTreeMap<(Place, bool), Typed>,
     /// The folders that have files of format 3 or later, which the checkpoint must know.
@@ -69,9 +71,13 @@ impl Audit {
         if has_rescued {
             for row in reader.get_row_iter(None)? {
                 let row = row?;
-                for (group, count) in [("after", 1), ("before", -1)] {
-                    for column in left_out(&row, group)? {
-                        *self.left_out.entry((folder.into(), column)).or_default() += count;
+                let key = ["volume", "key_json"].map(|it| field(&row, it).map(Field::to_string));
+                for (group, sign) in [("after", 1), ("before", -1_i64 as u64)] {
+                    for (column, value) in left_out(&row, group)? {
+                        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+                        let hash = hasher.hash_one((&key, value.to_string()));
+                        let sum = self.left_out.entry((folder.into(), column)).or_default();
+                        *sum = sum.wrapping_add(hash.wrapping_mul(sign));
                     }
                 }
             }
@@ -87,9 +93,9 @@ impl Audit {
 
     /// Lets a table go on by today's rules. Fails if queries over its files are wrong already.
     pub fn clear(&self, folder: &str, Columns { key, row }: &mut Columns) -> Result<()> {
-        for ((_, name), count) in self.left_out.iter().filter(|((it, _), _)| it == folder) {
+        for ((_, name), sum) in self.left_out.iter().filter(|((it, _), _)| it == folder) {
             ensure!(
-                *count == 0,
+                *sum == 0,
                 "an earlier release wrote null for some numbers in the column {name} of {folder}, so \
                  sums over its files are wrong; {START_ANEW}"
             );
@@ -114,12 +120,12 @@ impl Audit {
     }
 }
 
-/// The columns of a group that are null in the place of a number.
-fn left_out(row: &Row, group: &str) -> Result<Vec<String>> {
+/// The columns of a group that are null in the place of a number, with those numbers.
+fn left_out(row: &Row, group: &str) -> Result<BTreeMap<String, serde_json::Value>> {
     let (Some(Field::Str(json)), Some(Field::Group(cells))) =
         (field(row, &format!("rescued_{group}")), field(row, group))
     else {
-        return Ok(Vec::new());
+        return Ok(BTreeMap::new());
     };
     let mut rescued: BTreeMap<String, serde_json::Value> = serde_json::from_str(json)?;
     rescued.retain(|column, value| {
@@ -127,7 +133,7 @@ fn left_out(row: &Row, group: &str) -> Result<Vec<String>> {
         let is_number = value.is_number() || value.as_str().is_some_and(spells_number);
         is_number && field(cells, column) == Some(&Field::Null)
     });
-    Ok(rescued.into_keys().collect())
+    Ok(rescued)
 }
 
 fn field<'a>(row: &'a Row, name: &str) -> Option<&'a Field> {

@@ -1,0 +1,2 @@
+BEGIN; CREATE TABLE sales(pence INT); INSERT INTO sales VALUES (2.5); COMMIT
+UPDATE sales SET pence = 7.5
