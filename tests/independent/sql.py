@@ -123,7 +123,9 @@ class Http:
         sent = self.wire.call("sql", self._node, path, "POST", body, volume=self.volume)
         answer: Entry = sent["answer"]
         self._baton = answer.get("baton")
-        if sent["status"] != 200:
+        # A refusal that could not end its transaction has the status 200, and a spent baton.
+        if sent["status"] != 200 or "code" in answer:
+            self._baton = None
             self._node = self.rng.choice(self.wire.target.nodes)
             silence = {NO_ANSWER: "NO_ANSWER", NOT_SENT: "NOT_SENT"}.get(sent["status"])
             code = silence or answer.get("code", "NO_CODE")
