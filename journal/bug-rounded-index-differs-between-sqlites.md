@@ -14,6 +14,11 @@ One module, `dbfile::rounding`, finds them in the schema's pages. A call passes 
 Imports are not refused, since an export of any release must load. So a volume may still have such an index. A node then looks at each statement's plan, and checks the table before the index is searched.
 If the index is wrong for the node's SQLite, the statement fails with `SQLITE_CORRUPT_INDEX`.
 
+Independent tests, by a model, found three more things. A check that stopped at 100 faults of another index passed this one, and now fails it.
+An index on an added column such as `TEXT DEFAULT 0.00` differs between versions too, and now counts as one that rounds.
+And the check makes a sound index useless once its table takes over 5 s to check, from about 3 million rows. The error now names the index. The check was kept, as without it the answer can be wrong:
+nothing in a volume says which versions have written to an index. `test_a_sound_index_that_rounds_can_be_searched_however_long_its_check` is expected to fail.
+
 **Still open.** A till may miss rows in such an index that another version has written to. And an index on the text of a real, such as `x || ''`, differs between versions too. Nothing in a schema tells that from `lower(name)`.
 
 **Tests.** `test_sql_indexes.py`. `tests/commands/test_migration_scripts.py` has the cases for `migrate` and the extension, and an expected failure for the text of a real.

@@ -1,7 +1,8 @@
 //! Indexes that round to decimal places, themselves or by a virtual column.
 //!
 //! SQLite's versions do that differently. One that disagrees with an index misses rows in it, and
-//! calls the database malformed.
+//! calls the database malformed. The same holds for a column of texts with a default such as `0.00`,
+//! which rows that are older than the column take as `'0.00'` in one version and `'0.0'` in another.
 
 use std::collections::{HashMap, HashSet};
 
@@ -19,10 +20,11 @@ pub struct Rounding {
     function: Function,
 }
 
-/// The name of a function that rounds.
+/// The name of a function that rounds, or [`DEFAULT`].
 type Function = &'static str;
+const DEFAULT: Function = "DEFAULT";
 
-/// A table's virtual columns that round.
+/// A table's columns on which versions differ.
 struct Columns(HashMap<String, Function>);
 
 /// Those of a schema. If one `UNIQUE` constraint of a table rounds, all its constraints count.
@@ -56,6 +58,11 @@ pub fn refusal_of(sql: &str, before: &[&str]) -> Option<String> {
 }
 
 fn advice(function: Function) -> String {
+    if function == DEFAULT {
+        return "SQLite's versions differ in how they read a number as the default of a text, so \
+                tills would miss rows; put the default in quotes"
+            .into();
+    }
     format!(
         "SQLite's versions differ in how {function}() rounds, so tills would miss rows; index a \
          stored value, or a whole number"
@@ -73,10 +80,11 @@ impl Columns {
     fn of(declarations: &[&str]) -> Self {
         let all: HashMap<_, _> = declarations.iter().flat_map(|sql| columns(sql)).collect();
         let (mut found, mut others) = (Vec::new(), Vec::new());
-        for (name, words) in all {
-            match rounding_call(&words) {
+        for (name, own) in all {
+            let words = expression(&own);
+            match rounding_call(words).or(respells_default(&own).then_some(DEFAULT)) {
                 Some(function) => found.push((name, function)),
-                None => others.push((name, HashSet::<_>::from_iter(names(&words)))),
+                None => others.push((name, HashSet::<_>::from_iter(names(words)))),
             }
         }
         let mut rounding = HashMap::new();
@@ -134,22 +142,42 @@ fn lone_word<'a>(term: &[&'a str]) -> Option<&'a str> {
     next.is_none_or(is_order).then_some(first)
 }
 
-/// The columns that a statement declares, each with its expression if it is virtual.
+/// The columns that a statement declares, each with the words after its name.
 fn columns(sql: &str) -> Vec<(String, Vec<&str>)> {
     let words = Vec::from_iter(tokens(sql));
     let is = |word: &str, other| word.eq_ignore_ascii_case(other);
     let start = words.iter().position(|word| *word == "(" || is(word, "ADD"));
     let rest = &words[start.map_or(words.len(), |start| start + 1)..];
     let rest = &rest[usize::from(rest.first().is_some_and(|word| is(word, "COLUMN")))..];
-    let columns = list(rest).into_iter().filter_map(|own| {
-        let at = own.windows(2).position(|pair| is(pair[0], "AS") && pair[1] == "(");
-        let after = at.map_or(&[][..], |at| &own[at + 2..]);
-        let expression = list(after)[0];
-        let is_stored = after.get(expression.len() + 1).is_some_and(|word| is(word, "STORED"));
-        let expression = if is_stored { Vec::new() } else { expression.to_vec() };
-        Some((unquoted(own.first()?).to_ascii_lowercase(), expression))
-    });
-    columns.collect()
+    let columns = list(rest).into_iter().filter_map(<[_]>::split_first);
+    columns.map(|(name, own)| (folded(name), own.to_vec())).collect()
+}
+
+/// That of a virtual column. Any other has none.
+fn expression<'a, 'b>(column: &'a [&'b str]) -> &'a [&'b str] {
+    let is = |word: &str, other| word.eq_ignore_ascii_case(other);
+    let at = column.windows(2).position(|pair| is(pair[0], "AS") && pair[1] == "(");
+    let after = at.map_or(&[][..], |at| &column[at + 2..]);
+    let expression = list(after)[0];
+    let is_stored = after.get(expression.len() + 1).is_some_and(|word| is(word, "STORED"));
+    if is_stored { &[] } else { expression }
+}
+
+/// Whether a column of texts has a real as its default, which is not written as it would be printed.
+fn respells_default(column: &[&str]) -> bool {
+    let Some(at) = column.iter().position(|word| word.eq_ignore_ascii_case(DEFAULT)) else {
+        return false;
+    };
+    let kind = column[..at].iter().take_while(|word| **word != "(").map(|word| folded(word));
+    let is_text = |word: String| ["char", "clob", "text"].iter().any(|it| word.contains(it));
+    let is_numeric =
+        |word: &&str| word.starts_with(|sign: char| sign.is_ascii_digit() || "+-.".contains(sign));
+    let after =
+        column[at + 1..].iter().copied().skip_while(|word| matches!(*word, "(" | "+" | "-"));
+    let number = String::from_iter(after.take_while(is_numeric));
+    kind.take(2).any(is_text)
+        && number.contains(['.', 'e', 'E'])
+        && number.parse::<f64>().is_ok_and(|real| format!("{real:?}") != number)
 }
 
 /// A call passes only if its places or its format are written out, and so are seen not to round.

@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from hrana import SELL, SHOP, TEA, SqlError
+from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError
 
 TABLE = "CREATE TABLE t(a, b AS (round(a, 2)), c AS (round(a, 2)) STORED)"
 
@@ -103,3 +103,45 @@ def test_other_statements_go_on_beside_such_an_index_and_can_mend_it(misrounded)
     assert misrounded.one("PRAGMA integrity_check(1)") != "ok"
     misrounded.run("ANALYZE", "VACUUM", "REINDEX", "DROP TABLE prices")
     assert misrounded.one(FIND) == 1
+
+
+@pytest.mark.parametrize("column", ["TEXT DEFAULT 0.00", "varchar(9) NOT NULL DEFAULT (-1.50)"])
+def test_an_index_on_a_default_that_versions_spell_differently_is_refused(till, column):
+    with pytest.raises(SqlError, match=r"INVALID.* in quotes"):
+        till.script(f"ALTER TABLE stock ADD a {column}; CREATE INDEX i ON stock(a)")
+    till.script("""CREATE TABLE t(a TEXT DEFAULT '0.00', b TEXT DEFAULT 0, c TEXT DEFAULT 1.5,
+        d REAL DEFAULT 0.00, e DECIMAL(9, 2) DEFAULT 0.00, f TEXT DEFAULT 0.00);
+        CREATE INDEX i ON t(a, b, c, d, e)""")
+
+
+@pytest.fixture
+def imported(cluster, volume, stream, tmp_path):
+    """Runs a script with another function of this name, and gives a stream on the result."""
+
+    def start(name, function, script):
+        with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
+            file.create_function(name, -1, function, deterministic=True)
+            file.executescript(script)
+        cluster.run("import", volume, tmp_path / "shop.db")
+        return stream()
+
+    return start
+
+
+def test_the_faults_of_one_index_do_not_hide_those_of_another(imported):
+    script = f"""CREATE TABLE t(a, b); CREATE INDEX i ON t(round(a, 2));
+        CREATE INDEX j ON t(round(b, 2));
+        {COUNT_TO.format(200)} INSERT INTO t SELECT 1, iif(i < 200, 9, 1) FROM n"""
+    with pytest.raises(SqlError, match="SQLITE_CORRUPT_INDEX"):
+        imported("round", lambda *_: 9.0, script).run("SELECT * FROM t WHERE round(b, 2) = 1")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the check takes the request's time")
+def test_a_sound_index_that_rounds_can_be_searched_however_long_its_check(imported):
+    script = f"""CREATE TABLE t(a, b); CREATE INDEX slow ON t(a, round(hex(zeroblob(b)), 2));
+        {COUNT_TO.format(50_000)} INSERT INTO t SELECT i, 2000000 FROM n"""
+    try:
+        assert imported("zeroblob", lambda _: b"\0", script).one("SELECT b FROM t WHERE a = 5")
+    except SqlError as error:
+        assert "the index slow" in str(error)
+        raise TimeoutError from error

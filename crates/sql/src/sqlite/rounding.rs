@@ -14,6 +14,8 @@ use super::{Connection, Statement, text};
 use crate::failure::Stop;
 use crate::hrana::Value;
 
+/// SQLite's check of one table stops after so many faults.
+const FAULTS_MAX: usize = 100;
 /// The instructions that look for entries with the cursor in their first operand.
 const SEARCHES: [&str; 10] = [
     "SeekGE",
@@ -57,14 +59,24 @@ impl Connection {
         if let [name, table] = &self.texts(&list)?[..]
             && self.disk().rounding.iter().any(|index| index.is(name, root))
         {
-            let (faults, own) = (
-                self.texts(&format!("PRAGMA main.integrity_check({table})"))?,
-                format!("index {name} "),
-            );
-            if faults.iter().any(|fault| format!("{fault} ").contains(&own)) {
+            let mut check = self.texts(&format!("PRAGMA main.integrity_check({table})"));
+            if let Err(Stop::Request(failure)) = &mut check
+                && failure.is_too_slow()
+            {
+                failure.message = format!(
+                    "SQLite's versions differ on the values in the index {name}, and its table is \
+                     too large to check first; nothing was saved, so drop the index, and index a \
+                     stored value"
+                );
+            }
+            let (faults, own) = (check?, format!("index {name} "));
+            // A check that stops early may not have come to this index.
+            if faults.iter().flat_map(|text| text.lines()).count() >= FAULTS_MAX
+                || faults.iter().any(|fault| format!("{fault} ").contains(&own))
+            {
                 let message = format!(
-                    "the index {name} rounds, and the SQLite that filled it did that otherwise, so \
-                     the statement would miss rows; drop it, and index a stored value"
+                    "the index {name} rounds or respells values, and its table is not sound for this \
+                     SQLite, so the statement could miss rows; drop the index, and index a stored value"
                 );
                 return Err(Stop::statement("SQLITE_CORRUPT_INDEX", message));
             }
