@@ -9,6 +9,7 @@ mod linger;
 mod reads;
 mod request;
 mod sql;
+mod starts;
 mod status;
 mod turns;
 
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{get, post};
-use axum::{Router, response::IntoResponse};
+use axum::{Router, middleware, response::IntoResponse};
 use fencepost_core::Error;
 
 pub use error::{Answer, Refusal};
@@ -28,6 +29,7 @@ pub use sql::{Sql, refuse_at};
 const LSN_HEADER: &str = "fencepost-lsn";
 
 pub fn router(sql: Arc<Sql>) -> Router {
+    let start = middleware::from_fn_with_state(starts::Starts::new(), starts::admit);
     Router::new()
         .route("/v1/consumers", get(consumers::list))
         .route(
@@ -37,15 +39,18 @@ pub fn router(sql: Arc<Sql>) -> Router {
         .route("/v1/consumers/{consumer}/heartbeat", post(consumers::heartbeat))
         .route("/v1/feed", get(feed::many))
         .route("/v1/volumes", get(reads::list))
-        .route("/v1/volumes/{volume}", get(reads::head).delete(commits::delete))
-        .route("/v1/volumes/{volume}/pages", get(reads::pages))
-        .route("/v1/volumes/{volume}/pages/{page}", get(reads::page))
+        .route(
+            "/v1/volumes/{volume}",
+            get(reads::head).route_layer(start.clone()).delete(commits::delete),
+        )
+        .route("/v1/volumes/{volume}/pages", get(reads::pages).route_layer(start.clone()))
+        .route("/v1/volumes/{volume}/pages/{page}", get(reads::page).route_layer(start.clone()))
         .route("/v1/volumes/{volume}/export", get(reads::export))
         .route("/v1/volumes/{volume}/diff", get(reads::diff))
         .route("/v1/volumes/{volume}/commits", get(reads::log).post(commits::commit))
         .route("/v1/volumes/{volume}/restore", post(commits::restore))
         .route("/v1/volumes/{volume}/feed", get(feed::one))
-        .route("/v1/volumes/{volume}/turns", post(turns::take))
+        .route("/v1/volumes/{volume}/turns", post(turns::take).route_layer(start))
         .with_state(turns::Turns::default())
         .merge(status::router())
         .merge(sql::router(sql))

@@ -165,3 +165,33 @@ async fn a_node_that_stops_answers_what_it_has_started() {
     );
     stopped.await.unwrap();
 }
+
+/// The node shares this thread, so it finds all requests at once, and the commit last.
+#[tokio::test]
+async fn a_commit_does_not_wait_for_a_crowd_that_has_yet_to_start() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const CROWD: usize = 300;
+    let (node, mut sockets) = (Node::start(""), Vec::new());
+    for _ in 0..=CROWD {
+        let mut socket = TcpStream::connect(&node.address).await.unwrap();
+        socket.write_all(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+        assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+        sockets.push(socket);
+    }
+    let body = r#"{"id": "a", "base": 0, "writes": [{"page": 0, "offset": 0, "data": "aGk="}]}"#;
+    let head = format!("HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", body.len());
+    let read = "GET /v1/volumes/shop/pages/0 HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    let commit = format!("POST /v1/volumes/slow/commits {head}\r\n\r\n{body}");
+    for (socket, request) in sockets.iter().zip([read; CROWD].into_iter().chain([&commit[..]])) {
+        assert_eq!(socket.try_write(request.as_bytes()).unwrap(), request.len());
+    }
+    let reads = || node.engine.pages_given.load(SeqCst);
+    let committing = async {
+        while node.engine.commits_started.load(SeqCst) == 0 {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), committing).await.unwrap();
+    assert!(reads() < CROWD / 2, "{} reads went first", reads());
+    eventually("a read is left waiting", async || reads() == CROWD).await;
+}
