@@ -2,6 +2,7 @@
 
 mod extras;
 mod neighbours;
+mod places;
 mod start;
 mod subscribers;
 mod threads;

@@ -14,6 +14,7 @@ use rand::{RngExt, rngs::SmallRng};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Chain;
+use super::places::Places;
 use super::till::{self, left, read};
 use crate::clock::{self, Alarm, Micros};
 use crate::http::Http;
@@ -67,7 +68,7 @@ pub struct Writers {
     chain: Arc<Chain>,
     clients: Vec<Client>,
     /// With `--http`, each node's URL and its fallbacks.
-    http: Option<(Http, Vec<Vec<String>>)>,
+    http: Option<(Http, Vec<Vec<String>>, Places)>,
     content: Content,
     patience: Micros,
     /// For each volume.
@@ -83,9 +84,10 @@ pub struct Writers {
 impl Writers {
     pub fn new(rig: &Rig, chain: Arc<Chain>, clients: Vec<Client>) -> Arc<Self> {
         let routes = || (0..rig.urls.len()).map(|node| rig.route(node)).collect();
+        let places = || Places::new(rig.urls.len(), chain.ledgers.len());
         Arc::new(Self {
             clients,
-            http: rig.options.traffic.http.then(|| (rig.http.clone(), routes())),
+            http: rig.options.traffic.http.then(|| (rig.http.clone(), routes(), places())),
             content: rig.options.content(),
             patience: clock::micros(rig.options.patience),
             samples: chain.ledgers.iter().map(|_| Mutex::default()).collect(),
@@ -187,9 +189,15 @@ impl Writers {
         let sale = Sale::new(&self.chain.plan.volumes[arrival.volume], arrival.seed);
         let result = match &self.http {
             None => self.transact(ledger, &sale, arrival.node).await,
-            Some((http, routes)) => {
-                let posted = Box::pin(self.post(http, &routes[arrival.node], ledger, &sale));
-                posted.await.map(Sold::untimed).map_err(|error| error.code())
+            Some((http, routes, places)) => {
+                match Box::pin(places.take(arrival.node, arrival.volume)).await {
+                    Some(_place) => {
+                        let posted =
+                            Box::pin(self.post(http, &routes[arrival.node], ledger, &sale));
+                        posted.await.map(Sold::untimed).map_err(|error| error.code())
+                    }
+                    None => Err("not_sent"),
+                }
             }
         };
         (result, sale.pages_written() as u8)

@@ -55,6 +55,20 @@ async fn http_with_tls_and_tokens_is_checked_too() {
     clean_run(&format!("{TINY} --nodes 2 --latency 0 --http --tls")).await;
 }
 
+/// Thousands of sales fall due while the bucket takes one put. A connection for each would not fit.
+#[tokio::test]
+async fn a_surge_over_http_does_not_use_up_the_generators_files() {
+    let surge = "--scenario overload --http --nodes 1 --latency 500 --surge 100 --patience 20";
+    let tiny = "--scale 0.002 --pages 32 --rate 0.2 --seconds 3 --warmup 1 --json";
+    let script = format!("ulimit -n 3000 && exec \"$0\" bench {surge} {tiny}");
+    let mut shell = tokio::process::Command::new("sh");
+    let output = shell.args(["-c", &script, BINARY]).kill_on_drop(true).output().await.unwrap();
+    let figures = figures(&output);
+    let broken = ["errors_unavailable", "errors_outcome_unknown"].map(|key| &figures[key]);
+    assert!(output.status.success() && broken == [&Value::Null; 2], "{figures}");
+    assert!(figures["errors_not_sent"].as_u64() > Some(0), "{figures}");
+}
+
 #[tokio::test]
 async fn after_an_idle_time_the_ramp_is_timed() {
     let tiny = "--scale 0.002 --pages 32 --nodes 1 --latency 0 --json";
