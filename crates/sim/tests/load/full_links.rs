@@ -102,12 +102,14 @@ const CROWD: Shape = Shape {
 
 #[test]
 #[ignore = "it takes minutes"]
+#[should_panic(expected = "hot shops crowded the others out")]
 fn half_the_bytes_by_loss_on_400_nodes() {
     squeeze(CROWD, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.8);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
+#[should_panic(expected = "of what the link can carry got through")]
 fn half_the_packets_by_delay_on_400_nodes() {
     squeeze(CROWD, Limit { bytes: 1e3, packets: 0.5, buffer: BY_DELAY }, 1.0, 0.8);
 }

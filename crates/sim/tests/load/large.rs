@@ -74,6 +74,7 @@ fn a_tenth_is_cut_off_from_everything() {
 
 #[test]
 #[ignore = "it takes minutes"]
+#[should_panic(expected = "reads < 5.0 * usual_reads")]
 fn a_tenth_is_cut_off_from_its_peers() {
     fail_a_tenth(false);
 }

@@ -14,12 +14,20 @@ fn holds(arguments: &str) {
     assert_eq!(run(arguments).misses(), [""; 0]);
 }
 
-/// For a `known` miss, which a seed may not show on every schedule. Any other miss fails with other words.
-fn holds_on_every_seed(arguments: &str, known: &str) {
+/// The figure in a target's line. One of a sale that failed has no end.
+fn figure(target: &str) -> f64 {
+    let (_, rest) = target.split_once(": ").expect("a target has a name");
+    rest.split(' ').next().and_then(|figure| figure.parse().ok()).unwrap_or(f64::INFINITY)
+}
+
+/// For a `known` miss, which a seed may not show on every schedule. Any other miss fails with other
+/// words, and so does this one if its figure is over the `ceiling`.
+fn holds_on_every_seed(arguments: &str, known: &str, ceiling: f64) {
     for seed in 1..=24 {
         let report = run(&format!("{arguments} --seed {seed}"));
         let misses = report.misses();
-        assert!(misses.iter().all(|miss| miss.starts_with(known)), "seed {seed}: {misses:?}");
+        let is_known = |miss: &&str| miss.starts_with(known) && figure(miss) <= ceiling;
+        assert!(misses.iter().all(is_known), "seed {seed}: {misses:?}");
         assert!(misses.is_empty(), "the known miss, on seed {seed}: {misses:?}");
     }
 }
@@ -61,13 +69,26 @@ fn steady_with_a_hub_whose_links_are_late() {
 #[test]
 #[should_panic(expected = "the known miss")]
 fn steady_on_thin_hubs() {
-    holds_on_every_seed("steady --hub-mb-s 20 --warmup 6 --seconds 7", "p99 of");
+    holds_on_every_seed("steady --hub-mb-s 20 --warmup 6 --seconds 7", "p99 of", 1600.0);
+}
+
+#[test]
+#[ignore = "it takes over a minute, and some seeds miss"]
+fn steady_on_thin_hubs_in_full() {
+    holds("steady --hub-mb-s 20");
 }
 
 #[test]
 #[should_panic(expected = "the known miss")]
 fn rush_on_thin_hubs() {
-    holds_on_every_seed("rush --hub-mb-s 17 --warmup 10 --seconds 2", "the worst second's p99");
+    let rush = "rush --hub-mb-s 17 --warmup 10 --seconds 2";
+    holds_on_every_seed(rush, "the worst second's p99", 1800.0);
+}
+
+#[test]
+#[ignore = "it takes about a minute, and some seeds miss"]
+fn rush_on_thin_hubs_in_full() {
+    holds("rush --hub-mb-s 20 --warmup 60 --seconds 5");
 }
 
 #[test]
@@ -78,19 +99,37 @@ fn power_loss_on_four_lanes() {
 #[test]
 #[should_panic(expected = "the known miss")]
 fn cut_off() {
-    holds_on_every_seed("cut-off --scale 0.01 --warmup 6 --seconds 9", "store reads");
+    holds_on_every_seed("cut-off --scale 0.01 --warmup 6 --seconds 9", "store reads", 120.0);
+}
+
+#[test]
+#[ignore = "it takes about a minute, and some seeds miss"]
+fn cut_off_in_full() {
+    holds("cut-off --warmup 9");
 }
 
 #[test]
 #[should_panic(expected = "the known miss")]
 fn power_loss() {
-    holds_on_every_seed("power-loss --scale 0.01 --warmup 6 --seconds 9", "store reads");
+    holds_on_every_seed("power-loss --scale 0.01 --warmup 6 --seconds 9", "store reads", 120.0);
+}
+
+#[test]
+#[ignore = "it takes about a minute, and some seeds miss"]
+fn power_loss_in_full() {
+    holds("power-loss --warmup 9");
 }
 
 #[test]
 #[should_panic(expected = "the longest sale on a healthy node")]
 fn partition_with_nearly_full_hubs() {
-    holds("partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4");
+    // Not every seed shows it.
+    let partition = "partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4";
+    for seed in 0..24 {
+        let report = run(&format!("{partition} --seed {seed}"));
+        let long = report.misses().into_iter().find(|miss| miss.starts_with("the longest sale"));
+        assert_eq!(long, None, "seed {seed}");
+    }
 }
 
 #[test]
@@ -110,7 +149,8 @@ fn capped_hubs() {
 }
 
 #[test]
-#[ignore = "it takes ten minutes, and on 16 lanes the p99 of hot volumes is near its limit"]
+#[ignore = "it takes over ten minutes"]
+#[should_panic(expected = "p99 of hot volumes")]
 fn steady_on_100_nodes() {
     holds("steady --layout small --warmup 60");
 }
