@@ -1,4 +1,4 @@
-# Collapses when CPU is short (not reproduced, but for HTTP)
+# Collapses when CPU is short (fixed for HTTP; the others were not reproduced)
 
 - **Found by:** runs on separate machines: twice the peak on 400 nodes, and SQL on hubs of two cores. One stall at the peak was seen on one machine.
 - **What we ran:** `bench --scenario overload`, with all nodes held to two cores and the generator on others. One run for each row, and no answer was wrong.
@@ -11,12 +11,30 @@
 | Pages over HTTP; 4 nodes | 700 and 2,500 | 1,700, falling to 300-800 once 6,000 sales were under way | 1,400-2,300 a second from 4 s after, while the backlog drained. |
 | The same | 1,200 and 12,000; 1,950 and 19,500 | 100-500 | **No recovery** in the 6 and 15 s that were left. |
 
-- **The last row is open, and its cause is not settled.** Each sale that is due opens connections of its own, and tries again every 0.1 s. In the run that we watched, the generator reached its limit of 20,000 open files,
-  and the node that we asked had sent no `unavailable`. With at most 3,000 sales under way, the nodes saved 1,700-2,000 a second, and then 200-400 with CPU to spare.
-  We take that for the contended volume's backlog holding all 3,000 places, but did not check.
-  A node does not refuse HTTP requests for want of CPU. We did not add that: a refusal costs about what a page does, so it would not stop such clients.
-- **Test:** `nodes_that_are_short_of_cpu_keep_selling_and_recover`, in the simulator, which passes on 15 seeds of 15 with no change to the engine. Nothing shows the last row but the benchmark.
+- **The last row was the generator's own collapse.** Each sale that was due opened connections of its own, and tried again every 0.1 s for 30 s, until the generator had no files or CPU left.
+  While it saved under 10 sales a second, a separate client sent 44 commits to the same nodes. All were saved, the slowest in 275 ms.
+  Now at most 256 sales are under way through a node, and 128 on a volume. One that finds no place in 2 s fails as `not_sent`.
+  The same surge of 3,400 a second then saved 1,566 a second in place of 2, and the usual p99 was back 3 s after it.
+- **Test:** `a_surge_over_http_does_not_use_up_the_generators_files`, which failed without the bound. `nodes_that_are_short_of_cpu_keep_selling_and_recover`, in the simulator, passes on 15 seeds of 15 with no change to the engine.
 - **Not run:** 400 nodes, and SQL with each hub on two cores of its own. We did not look for the stall at the peak.
+
+## A crowd of HTTP clients
+
+The nodes had a collapse too, which that generator could not reach.
+
+- **Found by:** a model, with 8,000 clients in four processes, for 15 s. Each read a page, committed, took a turn after a conflict, and tried again 0.1 s after a refusal. A third of them shared one volume.
+- **How it showed:** Only when four nodes had well under one core in all. Most commits then ended as `outcome_unknown`. With 1.6 cores a release build saved about 2,400 a second, and answered all within 8.2 s.
+- **Cause:** Every connection is a task. Each step of a commit waited for all that were ready, so commits ran out of time with their work half done.
+- **Fix:** For each of its threads, a node starts eight reads of a head or requests for a turn in one round of its tasks (`node/src/http/starts.rs`). The others wait at no cost, and get `overloaded` after 5 s. Commits and reads at an LSN pass.
+
+| a debug build on 0.4 cores; one run each | saved | `outcome_unknown` |
+|---|---|---|
+| before | 1,565 | 5,740 |
+| after | 5,912 | 0 |
+
+- **Test:** `a_commit_does_not_wait_for_a_crowd_that_has_yet_to_start`. Without the fix, all 300 reads went before the commit.
+- **Cost:** Each such request takes a permit, wakes a task and sets a timer. Not measured.
+- **What is left:** In that run clients waited up to 11.3 s for an answer. A node's 9 s begin only when it has read the request. SQL, and clients that only commit, are not held back in this way.
 
 ## Other leads
 

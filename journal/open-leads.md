@@ -16,6 +16,7 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## Possible stalls
 
+- On nodes with a tenth of a core each, [8,000 HTTP clients](bug-short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer. Such a crowd has not been tried with SQL.
 - Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, one stall at the peak, and one listing without an answer.
 - When 30 shops of 100,000 commits turned cold at once on a node of 1 GiB, about half of their first sales with ids got no answer in time. That was a debug build on a loaded machine.
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
@@ -26,5 +27,4 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## Tests
 
-- Eight slow tests of the simulator and the models are ignored, and were not run for this release.
-- The four expected failures of `sim`'s `load` have shorter workloads than the ignored tests that they replaced, and no ceiling on their misses.
+- `every_scenario_on_400_nodes` takes hours, and was [not finished](final-checks.md#the-slow-tests) for this release.
