@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::Task;
-use fencepost_core::{Result, Shard, Tenure};
+use fencepost_core::{Error, Result, Shard, Tenure};
 use fencepost_history::{Edit, Reach, ShardHistory};
 use fencepost_log::{Position, collect_epoch};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -33,6 +33,8 @@ pub enum Done {
     Collected(Position),
     /// A sweep has found commits that the shard's history lacks.
     Lost(Shard, Box<Edit>),
+    /// A sweep of this history has failed for good.
+    Unswept(Holding, Reach, Error),
     /// A history that was in doubt has been compared with its folder.
     Settled(Shard, Tenure, Result<Box<Edit>>),
 }
@@ -151,13 +153,23 @@ impl Chores {
                     drop(report.send(Done::Lost(shard, Box::new(edit))));
                     return lane.with(|core| condemn(&mut core.sequencer, shard, error));
                 }
-                tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");
                 if !error.is_transient() {
-                    break;
+                    let swept = Holding { shard, tenure, history };
+                    return drop(report.send(Done::Unswept(swept, reach, error)));
                 }
+                warn_unswept(shard, &error);
                 sleep(SWEEP_RETRY_GAP + env.host.jitter(SWEEP_RETRY_GAP)).await;
             }
         });
+    }
+
+    /// A merge may have deleted segments of the history that was swept, so a later one gets a try.
+    pub fn end_sweep(&mut self, swept: Holding, held: Holding, reach: Reach, error: &Error) {
+        if swept.history == held.history {
+            warn_unswept(held.shard, error);
+        } else {
+            self.inherit(held.shard, reach);
+        }
     }
 
     /// The shard has left the lane.
@@ -165,4 +177,8 @@ impl Chores {
         self.end_merge(shard);
         self.unswept.remove(&shard);
     }
+}
+
+fn warn_unswept(shard: Shard, error: &Error) {
+    tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");
 }

@@ -339,6 +339,12 @@ impl Keeper {
             // This can wait for a write that is needed anyway.
             Done::Collected(fence) => self.manifest.ended.retain(|ended| *ended != fence),
             Done::Lost(shard, edit) => self.amend(shard, &edit),
+            Done::Unswept(swept, reach, error) => {
+                if let Some(held) = self.holding(swept.shard).filter(|it| it.tenure == swept.tenure)
+                {
+                    self.chores.end_sweep(swept, held, reach, &error);
+                }
+            }
             Done::Settled(shard, tenure, verdict) => self.settle(shard, tenure, verdict),
             // The shard has left since, and may even have come back.
             Done::Merge(shard, tenure, _)

@@ -290,3 +290,48 @@ fn a_node_refuses_a_store_that_lets_racing_creates_both_succeed() {
         },
     );
 }
+
+#[test]
+fn a_sweep_whose_segment_is_merged_away_is_made_again() {
+    script(
+        || {
+            Setup::nodes(1).configured(|_, config| {
+                compact_briskly(config);
+                config.cache_bytes = 0;
+            })
+        },
+        async |clients| {
+            let cluster = &clients.cluster;
+            open_shop(&clients).await;
+            sleep(ms(10_000)).await;
+            let folder = format!("{SEGMENTS}{}/", shop().shard());
+            let segment = cluster.store.keys(&folder).remove(0);
+            let (stem, role) = segment.rsplit_once('.').unwrap();
+            let leftover = format!("{}{:016x}.{role}", &stem[..stem.len() - 16], 1);
+            let copy = cluster.store.read(&segment);
+            // A sweep reads a segment only if it has uploads.
+            let node = cluster.node(0);
+            clients.commit(&node, &whole_pages(&clients, 0..256)).await.unwrap().unwrap();
+            sleep(ms(10_000)).await;
+            cluster.store.tamper(&leftover, copy);
+
+            // The first listing is the takeover's.
+            let own = folder.clone();
+            let listing = Trap::new(
+                cluster,
+                move |request| request.key == own,
+                |token, earlier| (earlier > 0).then(|| Fate::Held(token.clone())),
+            );
+            cluster.restart_cold().await;
+            sell_until(&clients, 0, "the sweep begins", || listing.keys().len() > 1).await;
+            let mut seen = cluster.store.keys(&folder);
+            seen.retain(|key| *key != leftover && key.ends_with(role));
+            let is_gone = |key: &String| cluster.store.read(key).is_none();
+            sell_until(&clients, 0, "its segments are deleted", || seen.iter().all(is_gone)).await;
+            let is_swept = || cluster.store.read(&leftover).is_none();
+            assert!(!is_swept());
+            listing.release().await;
+            sell_until(&clients, 0, "the leftover is deleted", is_swept).await;
+        },
+    );
+}
