@@ -197,6 +197,21 @@ def test_a_till_can_keep_an_index_that_rounds_and_make_none(shop, cluster, exten
     assert indexes == [("old",), ("plain",)]
 
 
+@pytest.mark.parametrize("way", ["backup", "vacuum"])
+def test_a_copy_into_a_volume_keeps_an_index_that_rounds(shop, cluster, extension, way):
+    copy = f"{shop.volume}-copy"
+    with closing(sqlite3.connect(":memory:", uri=True)) as db:
+        db.executescript("CREATE TABLE sales(pounds); CREATE INDEX old ON sales(round(pounds, 1))")
+        with closing(fencepost.connect(copy, cluster.urls)) as till:
+            if way == "backup":
+                db.backup(till)
+            else:
+                db.execute("VACUUM INTO ?", [f"file:{copy}?vfs=fencepost&node={cluster.urls[0]}"])
+            assert till.execute("SELECT name FROM pragma_index_list('sales')").fetchall() == [
+                ("old",)
+            ]
+
+
 @pytest.mark.skipif(
     sqlite3.sqlite_version_info >= (3, 43), reason="needs a till with an old SQLite"
 )

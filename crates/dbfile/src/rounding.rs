@@ -6,17 +6,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use fencepost_core::PageNo;
-
 use crate::words::{tokens, unquoted};
 use crate::{Schema, index};
 
 /// Such an index.
 pub struct Rounding {
     /// Its name in the schema.
-    pub name: String,
-    /// The root of its tree.
-    pub root: PageNo,
+    name: String,
     function: Function,
 }
 
@@ -27,26 +23,31 @@ const DEFAULT: Function = "DEFAULT";
 /// A table's columns on which versions differ.
 struct Columns(HashMap<String, Function>);
 
-/// Those of a schema. If one `UNIQUE` constraint of a table rounds, all its constraints count.
+/// Those of a schema. A table's `UNIQUE` constraints count as one.
 pub fn indexes(schema: &Schema) -> Vec<Rounding> {
     let entries = schema.entries();
     let tables = entries.iter().filter(|entry| entry.kind == "table").map(|table| {
         let columns = Columns::of(&[&table.sql]);
         (table.name.to_ascii_lowercase(), (columns.in_constraints(&table.sql), columns))
     });
-    let tables: HashMap<_, _> = tables.collect();
+    let mut tables: HashMap<_, _> = tables.collect();
     let found = entries.iter().filter(|entry| entry.kind == "index").filter_map(|index| {
-        let (in_constraints, columns) = tables.get(&index.table.to_ascii_lowercase())?;
-        let function =
-            if index.sql.is_empty() { *in_constraints } else { columns.in_index(&index.sql) }?;
-        Some(Rounding { name: index.name.clone(), root: index.root?, function })
+        let (in_constraints, columns) = tables.get_mut(&index.table.to_ascii_lowercase())?;
+        let function = if index.sql.is_empty() {
+            in_constraints.take()
+        } else {
+            columns.in_index(&index.sql)
+        }?;
+        Some(Rounding { name: index.name.clone(), function })
     });
     found.collect()
 }
 
-/// What to tell the writer of a commit that makes one.
+/// What to tell the writer of a commit that leaves more of them. Nothing tells an index that a
+/// rebuilt or renamed table has kept from a new one.
 pub fn refusal(before: &[Rounding], after: &[Rounding]) -> Option<String> {
-    let new = after.iter().find(|new| !before.iter().any(|old| old.is(&new.name, new.root)))?;
+    let is_new = |new: &&Rounding| before.iter().all(|old| old.name != new.name);
+    let new = after.iter().rfind(is_new).filter(|_| after.len() > before.len())?;
     Some(format!("{}, for {}; nothing was saved", advice(new.function), new.name))
 }
 
@@ -67,13 +68,6 @@ fn advice(function: Function) -> String {
         "SQLite's versions differ in how {function}() rounds, so tills would miss rows; index a \
          stored value, or a whole number"
     )
-}
-
-impl Rounding {
-    /// Whether it is this index of a later state. A rename keeps its root, and `VACUUM` its name.
-    pub fn is(&self, name: &str, root: PageNo) -> bool {
-        self.name == name || self.root == root
-    }
 }
 
 impl Columns {

@@ -35,7 +35,6 @@ pub(crate) struct Entry {
     pub kind: String,
     pub name: String,
     pub table: String,
-    pub root: Option<PageNo>,
     pub sql: String,
 }
 
@@ -98,7 +97,7 @@ impl Schema {
             values.split_off(..length).map(|bytes| self.text(bytes))
         };
         let [kind, name, table, _, sql] = [next()?, next()?, next()?, next()?, next()?];
-        Some(Entry { kind, name, table, root: root_page(row), sql })
+        Some(Entry { kind, name, table, sql })
     }
 
     fn text(&self, bytes: &[u8]) -> String {

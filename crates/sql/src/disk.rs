@@ -41,9 +41,7 @@ pub struct Disk {
     /// What SQLite has parsed its schema from, if that is known.
     schema: Option<(Schema, Charge)>,
     /// The indexes of the shown state that round.
-    pub rounding: Vec<Rounding>,
-    /// The roots of those that the open transaction has found sound.
-    pub sound: Vec<PageNo>,
+    rounding: Vec<Rounding>,
     /// `None` until it has shown a state.
     format: Option<Format>,
     /// Whether SQLite's own cache may hold pages of another state.
@@ -86,7 +84,6 @@ impl Disk {
             first: None,
             schema: None,
             rounding: Vec::new(),
-            sound: Vec::new(),
             format: None,
             is_stale: false,
             draft: Draft::default(),
@@ -136,7 +133,6 @@ impl Disk {
         if !survives {
             self.rounding = rounding::indexes(&next.0);
         }
-        self.sound.clear();
         self.schema = Some(next);
         Ok(if survives { Holds::Schema } else { Holds::Format })
     }

@@ -348,7 +348,6 @@ impl Pipeline<'_> {
         if statement.traits.checks_integrity {
             self.session.connection.refresh_full_text()?;
         }
-        self.session.connection.check_rounding(statement)?;
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         while self.session.connection.step(statement)? {
             if wants_rows {

@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError
+from hrana import SELL, SHOP, TEA, SqlError
 
 TABLE = "CREATE TABLE t(a, b AS (round(a, 2)), c AS (round(a, 2)) STORED)"
 
@@ -63,48 +63,6 @@ def test_a_shop_that_has_such_an_index_can_still_be_looked_after(cluster, volume
     assert till.one(TEA) == 10
 
 
-@pytest.fixture(params=["UTF-8", "UTF-16be"])
-def misrounded(request, cluster, volume, stream, tmp_path):
-    """A stream on a shop whose indexes were filled by an SQLite that rounds 2.675 to 9."""
-    with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
-        file.create_function("round", 2, lambda *_: 9.0, deterministic=True)
-        file.executescript(f"""PRAGMA encoding = '{request.param}';
-            CREATE TABLE sales(pounds, till); CREATE INDEX rounded ON sales(round(pounds, 2));
-            CREATE INDEX by_till ON sales(till); INSERT INTO sales VALUES (2.675, 1);
-            CREATE TABLE prices(a, b AS (round(a, 2)) UNIQUE); INSERT INTO prices VALUES (2.675);
-            CREATE TABLE voids(a); CREATE TRIGGER void AFTER INSERT ON voids
-            BEGIN DELETE FROM sales WHERE round(pounds, 2) = round(new.a, 2); END""")
-    cluster.run("import", volume, tmp_path / "shop.db")
-    return stream()
-
-
-FIND = "SELECT count(*) FROM sales WHERE round(pounds, 2) = round(2.675, 2)"
-
-
-def test_no_answer_comes_from_an_index_that_another_sqlite_has_rounded(misrounded):
-    for statements in (
-        [FIND],
-        ["SELECT a FROM prices WHERE b = round(2.675, 2)"],
-        ["INSERT OR IGNORE INTO prices VALUES (2.675)"],
-        ["UPDATE sales SET till = 2 WHERE round(pounds, 2) = round(2.675, 2)"],
-        ["INSERT INTO voids VALUES (2.675)"],
-        ["BEGIN", "SAVEPOINT s", "REINDEX", FIND, "ROLLBACK TO s", FIND],
-        ["ALTER TABLE prices RENAME TO p", "SELECT a FROM p WHERE b = 1"],
-    ):
-        with pytest.raises(SqlError, match=r"SQLITE_CORRUPT_INDEX.* rounds"):
-            misrounded.run(*statements)
-        misrounded.send({"type": "close"})
-
-
-def test_other_statements_go_on_beside_such_an_index_and_can_mend_it(misrounded):
-    misrounded.run("INSERT INTO sales VALUES (1, 2)")
-    assert misrounded.one("SELECT pounds FROM sales WHERE till = 1") == 2.675
-    assert misrounded.one(FIND.replace("sales", "sales NOT INDEXED")) == 1
-    assert misrounded.one("PRAGMA integrity_check(1)") != "ok"
-    misrounded.run("ANALYZE", "VACUUM", "REINDEX", "DROP TABLE prices")
-    assert misrounded.one(FIND) == 1
-
-
 @pytest.mark.parametrize("column", ["TEXT DEFAULT 0.00", "varchar(9) NOT NULL DEFAULT (-1.50)"])
 def test_an_index_on_a_default_that_versions_spell_differently_is_refused(till, column):
     with pytest.raises(SqlError, match=r"INVALID.* in quotes"):
@@ -115,33 +73,47 @@ def test_an_index_on_a_default_that_versions_spell_differently_is_refused(till, 
 
 
 @pytest.fixture
-def imported(cluster, volume, stream, tmp_path):
-    """Runs a script with another function of this name, and gives a stream on the result."""
-
-    def start(name, function, script):
-        with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
-            file.create_function(name, -1, function, deterministic=True)
-            file.executescript(script)
-        cluster.run("import", volume, tmp_path / "shop.db")
-        return stream()
-
-    return start
+def misrounded(cluster, volume, stream, tmp_path):
+    """A stream on a shop whose indexes were filled by an SQLite that rounds 2.675 to 9."""
+    with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
+        file.create_function("round", 2, lambda *_: 9.0, deterministic=True)
+        file.executescript(f"""{SHOP}; CREATE TABLE prices(a, b AS (round(a, 2)) UNIQUE);
+            CREATE INDEX rounded ON prices(round(a, 2)); INSERT INTO prices VALUES (2.675)""")
+    cluster.run("import", volume, tmp_path / "shop.db")
+    return stream()
 
 
-def test_the_faults_of_one_index_do_not_hide_those_of_another(imported):
-    script = f"""CREATE TABLE t(a, b); CREATE INDEX i ON t(round(a, 2));
-        CREATE INDEX j ON t(round(b, 2));
-        {COUNT_TO.format(200)} INSERT INTO t SELECT 1, iif(i < 200, 9, 1) FROM n"""
-    with pytest.raises(SqlError, match="SQLITE_CORRUPT_INDEX"):
-        imported("round", lambda *_: 9.0, script).run("SELECT * FROM t WHERE round(b, 2) = 1")
+FIND = "SELECT count(*) FROM prices WHERE round(a, 2) = round(2.675, 2)"
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the check takes the request's time")
-def test_a_sound_index_that_rounds_can_be_searched_however_long_its_check(imported):
-    script = f"""CREATE TABLE t(a, b); CREATE INDEX slow ON t(a, round(hex(zeroblob(b)), 2));
-        {COUNT_TO.format(50_000)} INSERT INTO t SELECT i, 2000000 FROM n"""
-    try:
-        assert imported("zeroblob", lambda _: b"\0", script).one("SELECT b FROM t WHERE a = 5")
-    except SqlError as error:
-        assert "the index slow" in str(error)
-        raise TimeoutError from error
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index is searched as it is")
+def test_a_node_finds_a_row_in_an_index_that_another_sqlite_has_rounded(misrounded):
+    assert misrounded.one(FIND) == 1
+
+
+def test_such_an_index_can_be_mended(misrounded):
+    assert misrounded.one("PRAGMA integrity_check(1)") != "ok"
+    misrounded.run("ANALYZE", "VACUUM", "REINDEX")
+    assert misrounded.one(FIND) == 1
+
+
+def test_changes_are_counted_beside_such_an_index(misrounded):
+    add = "INSERT INTO prices SELECT 1 WHERE changes() = 1"
+    misrounded.run("BEGIN IMMEDIATE", SELL, add, "COMMIT")
+    assert misrounded.one("SELECT count(*) FROM prices NOT INDEXED") == 2
+
+
+def test_keys_are_deferred_beside_such_an_index(misrounded):
+    misrounded.script("CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(id REFERENCES p)")
+    inserts = "INSERT INTO c VALUES (1)", "INSERT INTO p VALUES (1)"
+    misrounded.run("PRAGMA defer_foreign_keys = ON", "BEGIN", *inserts, "COMMIT")
+    assert misrounded.one("SELECT count(*) FROM c") == 1
+
+
+def test_a_table_with_such_a_constraint_can_be_rebuilt_and_gets_no_more(misrounded):
+    misrounded.script("""BEGIN; CREATE TABLE n(a, code UNIQUE, b AS (round(a, 2)) UNIQUE);
+        INSERT INTO n(a) SELECT a FROM prices; DROP TABLE prices; ALTER TABLE n RENAME TO prices;
+        CREATE INDEX rounded ON prices(round(a, 2)); COMMIT""")
+    assert misrounded.one(FIND) == 1
+    with pytest.raises(SqlError, match=r"INVALID.* rounds.* for more"):
+        misrounded.run("CREATE INDEX more ON prices(b, a)")

@@ -174,10 +174,7 @@ impl Connection {
 
     /// Outside a transaction, each read ends a deferral that waits for the next. That must not hold
     /// for the reads that only this connection needs, as of a schema that it has not parsed yet.
-    pub(super) fn keeping_deferral<T>(
-        &mut self,
-        work: impl FnOnce(&mut Self) -> T,
-    ) -> Result<T, Failure> {
+    fn keeping_deferral<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> Result<T, Failure> {
         let is_on = |this: &mut Self| this.defers_keys().map_err(Stop::into_failure);
         let was_on = self.guard.saw_pragma.get() && self.is_autocommit() && is_on(self)?;
         let result = work(self);
@@ -204,7 +201,6 @@ impl Connection {
     }
 
     pub fn roll_back(&mut self) -> Result<(), Failure> {
-        self.disk().sound.clear();
         self.run_own(c"ROLLBACK")
     }
 
@@ -302,9 +298,7 @@ impl Connection {
         if self.kept.len() >= KEPT_MAX {
             self.kept.clear();
         }
-        // The plan of a kept one may be out of date, and indexes that round are found by the plan.
-        let is_reusable = statement.is_reusable && self.disk().rounding.is_empty();
-        if is_reusable && sql.len() <= KEPT_TEXT_BYTES_MAX {
+        if statement.is_reusable && sql.len() <= KEPT_TEXT_BYTES_MAX {
             unsafe { sys::sqlite3_clear_bindings(statement.raw) };
             self.kept.insert(sql, statement);
         }
@@ -333,9 +327,6 @@ impl Connection {
         let ended = self.check(if code == sys::SQLITE_DONE { sys::SQLITE_OK } else { code });
         let ended = ended.map_err(|stop| lengths::explain(stop, statement));
         unsafe { sys::sqlite3_reset(statement.raw) };
-        if self.is_autocommit() || statement.traits.savepoint.is_some() {
-            self.disk().sound.clear();
-        }
         if self.is_autocommit() {
             self.guard.naming.drop_savepoints();
         } else if let Some(change) = &statement.traits.savepoint
@@ -351,7 +342,7 @@ impl Connection {
         unsafe { sys::sqlite3_limit(self.db, sys::SQLITE_LIMIT_LENGTH, bytes as c_int) };
     }
 
-    pub(super) fn check(&mut self, code: c_int) -> Result<(), Stop> {
+    fn check(&mut self, code: c_int) -> Result<(), Stop> {
         // Some statements, such as `integrity_check`, go on after a read has failed.
         if let Some(failure) = self.disk().failure.take() {
             return Err(failure.into());

@@ -11,7 +11,6 @@ mod intent;
 mod lengths;
 mod naming;
 mod noting;
-mod rounding;
 mod savepoints;
 mod searches;
 mod statement;

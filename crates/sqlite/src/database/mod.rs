@@ -367,7 +367,10 @@ impl Database {
             if with_others || this.connection.writes_another_file() {
                 return Err(two_databases());
             }
-            this.lens.check_indexes(&schema)?;
+            // A backup or `VACUUM INTO` brings a database as it is, like an import.
+            if !this.connection.is_idle() && !this.connection.is_running(Kind::Vacuum) {
+                this.lens.check_indexes(&schema)?;
+            }
             // The cookie is not shifted in a first page that SQLite has made itself.
             let lens = if is_new { &Lens::default() } else { &this.lens };
             let stored = lens.store(&shown)?;
