@@ -122,3 +122,33 @@ def test_the_shell_tells_the_cause(chain, binary, volume):
             _, printed = shell.communicate(f"{SELL};")
     assert shell.returncode == 1
     assert "roll its transaction back" in printed or "waiting for its object store" in printed
+
+
+@pytest.mark.parametrize("chain", ["starting"], indirect=True)
+def test_a_rollback_with_a_spent_baton_stops_a_commit_that_is_late(chain, stream):
+    till = stream()
+    till.node, cut_off, direct = chain
+    till.run("BEGIN IMMEDIATE", SELL)
+    first = till.baton
+    with cut_off(), pytest.raises(SqlError, match="UNAVAILABLE"):
+        till.run("COMMIT")
+    assert till.baton != first
+    till.run("ROLLBACK")
+    till.baton = first
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        till.run("COMMIT")
+    assert direct.one(TEA) == 10
+
+
+def test_so_does_one_through_a_node_that_cannot_reach_the_holder(start_cluster, stream):
+    cluster = start_cluster(nodes=1)
+    with Sidecar(cluster) as sidecar:
+        cluster.add_node("--advertise", sidecar.address)
+        till, other = stream(1, cluster).script(SHOP), stream(0, cluster)
+        till.run("BEGIN", TEA)
+        sidecar.close()
+        other.baton = f"~{till.baton}"
+        other.run("ROLLBACK")
+    with pytest.raises(SqlError, match=r"STREAM_EXPIRED|SQLITE_BUSY"):
+        till.run(SELL, "COMMIT")
+    assert other.one(TEA) == 10

@@ -24,14 +24,13 @@ pub fn spend(text: &str) -> Option<String> {
     matches!(baton, Baton::Held { is_open: true, .. }).then(|| format!("{SPENT}{text}"))
 }
 
-pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
-    match text.strip_prefix(SPENT) {
-        Some(text) => unseal(keys, text).map(|(baton, _)| (baton.spent(), None)),
-        None => unseal(keys, text),
-    }
+pub fn is_spent(text: &str) -> bool {
+    text.starts_with(SPENT)
 }
 
-fn unseal(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
+/// A spent baton gives the one that it was made from, which is fit only to end the transaction.
+pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
+    let text = text.strip_prefix(SPENT).unwrap_or(text);
     let sealed = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
     let decode = |content| {
         let ((mut baton, holder), rest): ((Baton, _), _) =

@@ -85,6 +85,8 @@ struct Answered {
 struct Decoded {
     request: Request,
     holder: Option<String>,
+    /// Whether its baton is spent. It then has a holder only if it rolls back.
+    is_spent: bool,
     _ticket: Ticket,
 }
 
@@ -227,6 +229,8 @@ impl Sql {
                 let request = &decoded.request;
                 if !request.may_commit() && !request.only_rolls_back() {
                     is_ended = self.forbid_commit(&call, request.baton).await;
+                } else if decoded.is_spent && !self.forbid_commit(&call, request.baton).await {
+                    return Err(Refused::Unended(Failure::late()));
                 }
             }
             _ => {}
@@ -246,22 +250,23 @@ impl Sql {
                 Endpoint::Pipeline => request::decode(&body)?,
                 Endpoint::Cursor => cursor::as_pipeline(request::decode::<CursorReqBody>(&body)?),
             };
-            let (baton, holder) =
+            let is_spent = baton.as_deref().is_some_and(baton::is_spent);
+            let (baton, mut holder) =
                 baton.map(|text| baton::open(&sql.keys, &text)).transpose()?.unwrap_or_default();
             let will_write = may_write.is_ok() && will_write(&requests);
-            Ok::<_, Error>(Decoded {
-                request: Request {
-                    volume,
-                    may_write,
-                    will_write,
-                    id: baton.commit_id().unwrap_or(id),
-                    baton,
-                    requests,
-                    terms: Terms::Any,
-                },
-                holder,
-                _ticket,
-            })
+            let mut request = Request {
+                volume,
+                may_write,
+                will_write,
+                id: baton.commit_id().unwrap_or(id),
+                baton,
+                requests,
+                terms: Terms::Any,
+            };
+            if is_spent && !request.only_rolls_back() {
+                (request.baton, holder) = (baton.spent(), None);
+            }
+            Ok::<_, Error>(Decoded { request, holder, is_spent, _ticket })
         };
         let decoded = off_thread_if(is_large, decode).await;
         decoded.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
