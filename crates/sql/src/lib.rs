@@ -11,7 +11,7 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `runner`, `desk` | A request's way through its turn, its run and its commit. |
+//! | `runner`, `desk`, `pauses` | A request's way through its turn, its run and its commit. |
 //! | `runner::rehearsal`, `likely` | Fetching a writer's pages before its turn. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
@@ -28,6 +28,7 @@ mod likely;
 pub mod limits;
 pub mod meters;
 mod patience;
+mod pauses;
 mod pipeline;
 mod recovery;
 mod runner;

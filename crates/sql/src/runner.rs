@@ -16,8 +16,9 @@ use crate::Failure;
 use crate::desk::Late;
 use crate::hrana::{StreamRequest, StreamResult};
 use crate::ids::Ids;
-use crate::limits::ANSWER_TIME_MAX;
+use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
+use crate::pauses::Pauses;
 use crate::pipeline::Pipeline;
 use crate::recovery::Terms;
 use crate::session::{Ending, Session};
@@ -89,6 +90,7 @@ pub struct Runner {
     volumes: Volumes,
     ids: Ids,
     streams: Streams,
+    pauses: Pauses,
 }
 
 struct Readers {
@@ -157,6 +159,7 @@ impl Runner {
             volumes: Volumes::start(),
             ids: Ids::start(date),
             streams: Streams::default(),
+            pauses: Pauses::start(),
         }
     }
 
@@ -187,7 +190,10 @@ impl Runner {
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
     pub async fn run(&self, request: Request, began: Instant) -> Result<Reply, Failure> {
         let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
-        let outcome = self.run_until(&request, deadline).await;
+        let outcome = self.run_until(&request, deadline).await.map_err(|failure| {
+            let was_paused = failure.is_too_slow() && self.pauses.any_within(RUN_TIME_MAX);
+            if was_paused { Failure::late() } else { failure }
+        });
         METERS.count_request(&request, outcome.as_ref().err());
         match (outcome, &request.terms) {
             (

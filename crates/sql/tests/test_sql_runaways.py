@@ -1,6 +1,7 @@
 """SQL that takes all the time or memory it can get, and what other clients see meanwhile."""
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -85,3 +86,17 @@ def test_a_full_node_finishes_a_large_report_but_opens_no_more_transactions(star
         with pytest.raises(SqlError, match="memory for SQL is in use"):
             open_another()
     till.run(SELL)
+
+
+def test_a_pause_of_the_node_is_not_blamed_on_the_request(start_cluster, stream):
+    cluster = start_cluster(nodes=1)
+    till, [node] = stream(0, cluster).script(SHOP), cluster.nodes
+    till.run("BEGIN IMMEDIATE", SELL)
+    with ThreadPoolExecutor(1) as pool:
+        code = pool.submit(code_of, till, f"{COUNT_TO.format(1e15)} SELECT count(*) FROM n")
+        time.sleep(0.5)
+        node.pause()
+        time.sleep(2)
+        node.resume()
+    assert code.result() == "UNAVAILABLE"
+    assert stream(0, cluster).one(TEA) == 10
