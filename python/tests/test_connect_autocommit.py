@@ -86,10 +86,10 @@ def test_nor_after_an_outage_has_ended_it(extension, start_cluster):
             assert balances(other) == [5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite does not know the mode")
-def test_nor_if_the_mode_was_set_late(connect, overtake):
-    db = connect()
-    balances(db)
+@pytest.mark.parametrize("is_late", [False, True])
+def test_nor_if_the_mode_was_set_late_or_a_savepoint_came_first(connect, overtake, is_late):
+    db = connect(autocommit=is_late)
+    db.execute("SELECT * FROM visits" if is_late else "SAVEPOINT sale")
     db.autocommit = False
     lose_a_commit(db, overtake)
     with suppress(sqlite3.OperationalError):
@@ -104,6 +104,9 @@ def test_nor_if_the_mode_was_set_late(connect, overtake):
         ({"isolation_level": None}, lambda db: db.execute("BEGIN")),
         ({"isolation_level": None}, lambda db: db.executescript("BEGIN IMMEDIATE")),
         ({"isolation_level": None}, lambda db: db.execute("SAVEPOINT sale")),
+        ({"isolation_level": None}, lambda db: db.executescript("BEGIN")),
+        ({"isolation_level": None, "cached_statements": 0}, lambda db: db.execute("BEGIN")),
+        ({"factory": fencepost.Connection}, lambda db: db.executescript(f"BEGIN; {DEBIT}")),
     ],
 )
 def test_other_modes_may_write_alone_after_a_lost_commit(connect, overtake, mode, begin):
@@ -112,6 +115,67 @@ def test_other_modes_may_write_alone_after_a_lost_commit(connect, overtake, mode
     lose_a_commit(db, overtake)
     db.executescript(CREDIT)
     assert balances(connect()) == [5, 6]
+
+
+@pytest.mark.parametrize(
+    "begin", ["BEGIN", "begin immediate", "BEGIN EXCLUSIVE", "SAVEPOINT a", "VACUUM; BEGIN"]
+)
+def test_the_program_may_begin_the_next_transaction(connect, overtake, begin):
+    db = connect(autocommit=False)
+    lose_a_commit(db, overtake)
+    db.executescript(f"{begin}; {DEBIT}; {CREDIT}; {'RELEASE a' if 'SAVE' in begin else 'END'}")
+    assert balances(connect()) == [4, 6]
+
+
+def test_a_released_savepoint_lets_no_lone_write_through(connect, overtake):
+    db = connect(autocommit=False)
+    lose_a_commit(db, overtake)
+    db.executescript(f"SAVEPOINT a; {DEBIT}; {CREDIT}; RELEASE a")
+    with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
+        db.execute(DEBIT)
+
+
+def test_the_program_may_leave_the_mode(connect, overtake):
+    db = connect(autocommit=False)
+    lose_a_commit(db, overtake)
+    db.autocommit = True
+    db.execute(CREDIT)
+    assert balances(connect()) == [5, 6]
+
+
+@pytest.mark.parametrize("level", ["IMMEDIATE", None])
+def test_the_packages_connection_needs_no_rollback(connect, overtake, level):
+    db = connect(factory=fencepost.Connection, autocommit=False, isolation_level=level)
+    lose_a_commit(db, overtake)
+    db.execute(DEBIT)
+    assert balances(connect()) == [5, 5]
+    db.execute(CREDIT)
+    db.commit()
+    assert balances(connect()) == [4, 6]
+
+
+@pytest.mark.parametrize("end", ["commit", "rollback", "block"])
+@pytest.mark.parametrize("is_blob", [False, True])
+def test_an_open_reader_keeps_no_later_transaction_in_the_past(connect, end, is_blob):
+    db = connect(factory=fencepost.Connection, autocommit=False)
+    if is_blob:
+        reader = db.blobopen("accounts", "name", 1, readonly=True)
+    else:
+        reader = db.execute("SELECT name FROM accounts")
+    if end == "block":
+        with db:
+            pass
+    else:
+        getattr(db, end)()
+    assert db.in_transaction
+    connect().executescript(CREDIT)
+    assert balances(db) == [5, 6]
+    assert reader.read() == b"a" if is_blob else reader.fetchall() == [("a",), ("b",)]
+    reader.close()
+    db.rollback()
+    db.execute(DEBIT)
+    db.commit()
+    assert balances(connect()) == [4, 6]
 
 
 @pytest.mark.parametrize("is_late", [False, True])

@@ -5,8 +5,10 @@ pub enum Kind {
     /// A `CREATE` or `DROP` with `IF [NOT] EXISTS`. It mostly finds nothing to do.
     IfNeeded,
     Vacuum,
-    /// `BEGIN` or `SAVEPOINT`.
-    Begin,
+    /// `COMMIT` or `END`.
+    Commit,
+    /// `BEGIN` or `RELEASE`, which may lock while SQLite says that no transaction is open.
+    Boundary,
     /// `PRAGMA integrity_check` or `quick_check`, or a query of one as a table.
     Check,
     /// The pragma that is running while `sqlite3_serialize` reads.
@@ -23,7 +25,8 @@ pub fn kind(sql: &str) -> Kind {
     let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
     match words.next() {
         Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
-        Some(verb) if is(verb, "begin") || is(verb, "savepoint") => Kind::Begin,
+        Some(verb) if is(verb, "begin") || is(verb, "release") => Kind::Boundary,
+        Some(verb) if is(verb, "commit") || is(verb, "end") => Kind::Commit,
         _ if sql.starts_with("PRAGMA \"") && sql.ends_with("\".page_count") => Kind::Serialize,
         Some(verb) if is(verb, "select") || is(verb, "with") => {
             let sql = sql.to_ascii_lowercase();

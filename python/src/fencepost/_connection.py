@@ -202,6 +202,7 @@ class Connection(Guard):
     def _commit(self) -> None:
         with self._lock:
             super().commit()
+            self._renew()
             if getattr(self, "autocommit", None) is not True:
                 self._let_go()
 
@@ -227,9 +228,11 @@ class Connection(Guard):
     def _end(self, how: Literal["commit", "rollback"]) -> None:
         """In Python 3.10 `rollback` leaves cursors that hold their snapshot and cannot be read."""
         if getattr(self, "autocommit", None) is False:
-            if how == "rollback":
-                self._resume()
-            getattr(super(), how)()
+            with self._lock:
+                if how == "rollback":
+                    self._resume()
+                getattr(super(), how)()
+                self._renew()
         elif self.in_transaction:
             self._run(how.upper())
 

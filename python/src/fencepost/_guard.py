@@ -155,11 +155,23 @@ class Guard(sqlite3.Connection):
         """Ends the snapshot of unfinished cursors, if a volume has moved on from it."""
         with self._lock:
             if not self.in_transaction and self._unfinished and self._is_behind():
-                for rows in list(self._unfinished):
-                    if not rows._facts and kind(rows._guarded_sql) == "query":
-                        rows._facts = self._facts(rows._guarded_sql)
-                    rows._set_aside()
-                    self._overtaken.add(rows)
+                self._set_all_aside()
+
+    def _renew(self) -> None:
+        """With `autocommit=False`, Python has just begun a transaction at the cursors' snapshot."""
+        if getattr(self, "autocommit", None) is False and self._unfinished:
+            self._run("COMMIT")
+            try:
+                self._set_all_aside()
+            finally:
+                self._resume()
+
+    def _set_all_aside(self) -> None:
+        for rows in list(self._unfinished):
+            if not rows._facts and kind(rows._guarded_sql) == "query":
+                rows._facts = self._facts(rows._guarded_sql)
+            rows._set_aside()
+            self._overtaken.add(rows)
 
     def _is_behind(self) -> bool:
         query = "SELECT fencepost_head(?) = fencepost_lsn(?)"
@@ -202,7 +214,8 @@ class Guard(sqlite3.Connection):
         return Fact(volume, pragma, value)
 
     def _commits_by_itself(self) -> bool:
-        return self.isolation_level is None or getattr(self, "autocommit", None) is True
+        mode = getattr(self, "autocommit", None)
+        return mode if isinstance(mode, bool) else self.isolation_level is None
 
     def _run(self, sql: str, parameters: Any = ()) -> list[Any]:
         return sqlite3.Cursor(self).execute(sql, parameters).fetchall()

@@ -1,48 +1,30 @@
 //! Python's `autocommit=False`, which begins the next transaction only as it ends one itself.
 //!
-//! Once SQLite has rolled one back for a failure, it would save each statement by itself. SQLite
-//! does not know the mode. But only such a connection is in a transaction at its very first lock,
-//! with no `BEGIN` among its statements, and is never outside one but for the driver's `COMMIT`.
+//! Once SQLite has rolled one back for a failure, it would save each statement by itself.
 
 use libsqlite3_sys as sys;
 
 use super::Database;
 use crate::{
     fault::{Fault, Result},
-    ffi::callers,
+    statement::Kind,
 };
 
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Autocommit {
-    #[default]
-    Unknown,
-    /// The program may mean to write outside a transaction.
-    On,
-    Off,
-    /// A failure has ended the transaction, and none has been seen since.
-    Interrupted,
-}
-
 impl Database {
-    /// Notes how a lock is asked for, and refuses a write that has lost its transaction.
-    pub fn check_autocommit(&mut self, writes: bool) -> Result<()> {
+    /// Refuses a write that has lost its transaction.
+    pub fn check_autocommit(&mut self) -> Result<()> {
         let connection = &self.connection;
-        self.autocommit = match self.autocommit {
-            Autocommit::On => return Ok(()),
-            Autocommit::Unknown if !callers::has_python_autocommit() || connection.has_begin() => {
-                Autocommit::On
-            }
-            _ if connection.is_in_transaction() => Autocommit::Off,
-            Autocommit::Interrupted if writes => {
-                return Err(Fault::refused(
-                    "a failure has ended the transaction, and with autocommit=False Python begins \
-                     no other; set autocommit to False again, or run BEGIN",
-                ));
-            }
-            Autocommit::Interrupted => Autocommit::Interrupted,
-            Autocommit::Off if connection.is_running_text("COMMIT") => Autocommit::Off,
-            Autocommit::Unknown | Autocommit::Off => Autocommit::On,
-        };
+        if !self.lost_transaction || connection.is_in_transaction() {
+            return Ok(());
+        }
+        if connection.is_running(Kind::Commit) || !connection.is_autocommit_off() {
+            self.lost_transaction = false;
+        } else if !connection.is_running(Kind::Boundary) && !connection.is_running(Kind::Vacuum) {
+            return Err(Fault::refused(
+                "a failure has ended the transaction, and with autocommit=False Python begins no \
+                 other; set autocommit to False again, or run BEGIN",
+            ));
+        }
         Ok(())
     }
 
@@ -50,10 +32,11 @@ impl Database {
     pub fn note_failure(&mut self, fault: &Fault) {
         const ROLL_BACK: [std::ffi::c_int; 3] =
             [sys::SQLITE_IOERR, sys::SQLITE_FULL, sys::SQLITE_INTERRUPT];
-        if self.autocommit == Autocommit::Off
-            && (ROLL_BACK.contains(&(fault.code & 0xff)) || !self.connection.is_in_transaction())
-        {
-            self.autocommit = Autocommit::Interrupted;
-        }
+        let connection = &self.connection;
+        self.lost_transaction |= connection.is_autocommit_off()
+            && match connection.is_in_transaction() {
+                true => ROLL_BACK.contains(&(fault.code & 0xff)),
+                false => connection.is_running(Kind::Commit),
+            };
     }
 }

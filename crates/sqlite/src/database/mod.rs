@@ -31,7 +31,6 @@ use crate::{
     statement::Kind,
     turn::Turn,
 };
-use autocommit::Autocommit;
 use reruns::Reruns;
 use serialize::Serialized;
 use untold::Untold;
@@ -83,7 +82,8 @@ pub struct Database {
     roots: Option<BTreeSet<PageNo>>,
     /// The LSN of the connection's commit, until a statement or a backup reads again.
     committed: Option<Lsn>,
-    autocommit: Autocommit,
+    /// Whether a failure may have ended a transaction of `autocommit=False` since the last `COMMIT`.
+    lost_transaction: bool,
     reruns: Reruns,
     serialized: Serialized,
     note: Note,
@@ -122,7 +122,7 @@ impl Database {
             turn_is_spare: false,
             roots: None,
             committed: None,
-            autocommit: Autocommit::default(),
+            lost_transaction: false,
             reruns: Reruns::default(),
             serialized: Serialized::default(),
             note: Note::default(),

@@ -1,6 +1,6 @@
 //! Who is calling, where SQLite has no call that tells.
 
-use std::ffi::{CStr, c_int, c_ulong, c_void};
+use std::ffi::{CStr, c_int, c_void};
 
 use super::api;
 
@@ -11,12 +11,6 @@ pub fn is_in_reset() -> bool {
 /// Never true before SQLite 3.39, which does not show an extension that function.
 pub fn is_in_serialize() -> bool {
     api().sqlite3_serialize.is_some_and(|function| is_on_stack(function as *const ()))
-}
-
-/// Whether the process is a Python whose `sqlite3` has the `autocommit` attribute.
-pub fn has_python_autocommit() -> bool {
-    const SINCE: c_ulong = 0x030C_0000;
-    unsafe { symbol(c"Py_Version").cast::<c_ulong>().as_ref() }.is_some_and(|at| *at >= SINCE)
 }
 
 /// Null if the process has none of that name.

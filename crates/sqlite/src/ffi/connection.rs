@@ -8,7 +8,7 @@ use std::{
 
 use libsqlite3_sys as sys;
 
-use super::{api, text};
+use super::{api, python, text};
 use crate::statement::{self, Kind};
 
 /// How SQLite calls the connection's busy handler.
@@ -63,14 +63,9 @@ impl Connection {
         !self.is_in_transaction() && self.running().count() == 1
     }
 
-    pub fn is_running_text(&self, sql: &str) -> bool {
-        self.running()
-            .any(|statement| unsafe { text((api().sqlite3_sql)(statement)) } == Some(sql.into()))
-    }
-
-    /// Whether a `BEGIN` or a `SAVEPOINT` is running, or is kept to run again.
-    pub fn has_begin(&self) -> bool {
-        self.statements().any(|statement| kind(statement) == Kind::Begin)
+    /// Whether it is Python's, with `autocommit=False`.
+    pub fn is_autocommit_off(&self) -> bool {
+        unsafe { self.db.as_ref() }.is_some_and(|db| python::is_autocommit_off(*db))
     }
 
     pub fn is_writing_blob(&self) -> bool {

@@ -9,7 +9,7 @@ use std::{
 use fencepost_client::Lsn;
 use libsqlite3_sys as sys;
 
-use super::{api, methods, routines::Scalar, text};
+use super::{api, methods, python, routines::Scalar, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -44,18 +44,23 @@ static FUNCTIONS: [Function; 4] = [
 
 pub unsafe fn register_everywhere(db: *mut sys::sqlite3) -> c_int {
     unsafe {
-        match (api().sqlite3_auto_extension)(register) {
-            sys::SQLITE_OK => register(db, null_mut(), null()),
+        match (api().sqlite3_auto_extension)(opening) {
+            sys::SQLITE_OK => register(db),
             failed => failed,
         }
     }
 }
 
-unsafe extern "C" fn register(
+unsafe extern "C" fn opening(
     db: *mut sys::sqlite3,
     _: *mut *mut c_char,
     _: *const sys::sqlite3_api_routines,
 ) -> c_int {
+    python::note_opening(db);
+    unsafe { register(db) }
+}
+
+unsafe fn register(db: *mut sys::sqlite3) -> c_int {
     let create = |name: &CStr, arguments, function: *const Function, call: Scalar| unsafe {
         (api().sqlite3_create_function_v2)(
             db,

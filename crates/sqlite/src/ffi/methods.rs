@@ -54,12 +54,11 @@ pub unsafe fn database<'a>(handle: *mut sys::sqlite3_file) -> Option<&'a mut Dat
 
 unsafe extern "C" fn lock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {
     let lock = match level {
-        sys::SQLITE_LOCK_SHARED => Database::lock_to_read,
+        sys::SQLITE_LOCK_SHARED => return unsafe { call(handle, Database::lock_to_read) },
         sys::SQLITE_LOCK_RESERVED => Database::lock_to_write,
         _ => Database::lock_to_commit,
     };
-    let writes = level != sys::SQLITE_LOCK_SHARED;
-    unsafe { call(handle, |db: &mut Database| db.check_autocommit(writes).and_then(|()| lock(db))) }
+    unsafe { call(handle, |db: &mut Database| db.check_autocommit().and_then(|()| lock(db))) }
 }
 
 unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {

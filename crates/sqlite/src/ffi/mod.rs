@@ -9,6 +9,7 @@ mod databases;
 mod functions;
 pub mod javascript;
 mod methods;
+mod python;
 mod routines;
 pub mod signals;
 mod vfs;
@@ -39,6 +40,7 @@ pub unsafe extern "C" fn sqlite3_fencepostsqlite_init(
         if let Err(fault) = routines::load(table) {
             return report("loading", &fault);
         }
+        python::watch();
         let codes = [vfs::register(), functions::register_everywhere(db)];
         let failed = codes.into_iter().find(|code| *code != sys::SQLITE_OK);
         failed.unwrap_or(sys::SQLITE_OK_LOAD_PERMANENTLY)

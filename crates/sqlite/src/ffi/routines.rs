@@ -71,6 +71,7 @@ routines! {
     14 sqlite3_busy_timeout(*mut sqlite3, c_int) -> c_int;
     22 sqlite3_column_count(*mut sqlite3_stmt) -> c_int;
     36 sqlite3_column_text(*mut sqlite3_stmt, c_int) -> *const u8;
+    52 sqlite3_errcode(*mut sqlite3) -> c_int;
     57 sqlite3_finalize(*mut sqlite3_stmt) -> c_int;
     60 sqlite3_get_autocommit(*mut sqlite3) -> c_int;
     64 sqlite3_interrupt(*mut sqlite3);

@@ -1,0 +1,98 @@
+//! The `autocommit` attribute of a connection that Python's `sqlite3` has opened.
+//!
+//! SQLite is not told of it. But Python shows each new connection's object to its audit hooks.
+//! The attribute is read from the object's memory, since taking Python's lock while SQLite holds
+//! the connection's mutex could deadlock with another thread.
+
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    ffi::{CStr, c_char, c_int, c_ulong, c_void},
+    mem::transmute,
+    ops::RangeInclusive,
+    ptr::null_mut,
+    sync::{Mutex, Once, OnceLock},
+};
+
+use libsqlite3_sys as sys;
+
+use super::{api, callers::symbol};
+
+/// The releases whose objects are known to have [`Fields`]. The attribute is new in the first.
+const VERSIONS: RangeInclusive<c_ulong> = 0x030C..=0x030F;
+/// The longest header of an object, in words: that of a build without the global lock.
+const HEADER_MAX: usize = 4;
+
+/// How `pysqlite_Connection` goes on after its header.
+#[repr(C)]
+struct Fields {
+    db: *mut sys::sqlite3,
+    state: *const c_void,
+    detect_types: c_int,
+    isolation_level: *const c_char,
+    autocommit: c_int,
+}
+
+type Hook = unsafe extern "C" fn(*const c_char, *mut c_void, *mut c_void) -> c_int;
+type AddHook = unsafe extern "C" fn(Hook, *mut c_void) -> c_int;
+type GetItem = unsafe extern "C" fn(*mut c_void, isize) -> *mut c_void;
+
+static GET_ITEM: OnceLock<GetItem> = OnceLock::new();
+/// The address of each connection's [`Fields`], by its own. An object closes its connection before
+/// it is freed, and an entry goes when the address is used again.
+static OBJECTS: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
+
+thread_local! {
+    static LAST_OPENED: Cell<*mut sys::sqlite3> = const { Cell::new(null_mut()) };
+}
+
+/// Does nothing in any other process than such a Python.
+pub(super) fn watch() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| unsafe {
+        let version = symbol(c"Py_Version").cast::<c_ulong>().as_ref();
+        if version.is_some_and(|version| VERSIONS.contains(&(version >> 16)))
+            && let Some(add) =
+                transmute::<*mut c_void, Option<AddHook>>(symbol(c"PySys_AddAuditHook"))
+            && let Some(get) = transmute::<*mut c_void, Option<GetItem>>(symbol(c"PyTuple_GetItem"))
+        {
+            GET_ITEM.get_or_init(|| get);
+            add(hear, null_mut());
+        }
+    });
+}
+
+/// SQLite is opening a connection, for any driver.
+pub(super) fn note_opening(db: *mut sys::sqlite3) {
+    if GET_ITEM.get().is_some() {
+        OBJECTS.lock().unwrap().remove(&db.addr());
+        LAST_OPENED.set(db);
+    }
+}
+
+unsafe extern "C" fn hear(event: *const c_char, arguments: *mut c_void, _: *mut c_void) -> c_int {
+    unsafe {
+        if CStr::from_ptr(event) == c"sqlite3.connect/handle"
+            && let db = LAST_OPENED.replace(null_mut())
+            && !db.is_null()
+            && let Some(get_item) = GET_ITEM.get()
+            && let object = get_item(arguments, 0).cast::<*mut sys::sqlite3>()
+            && !object.is_null()
+            && let Some(fields) = (0..=HEADER_MAX).map(|at| object.add(at)).find(|at| **at == db)
+        {
+            OBJECTS.lock().unwrap().insert(db.addr(), fields.expose_provenance());
+        }
+    }
+    0
+}
+
+/// Whether the connection has `autocommit=False` at this moment.
+pub(super) fn is_autocommit_off(db: *mut sys::sqlite3) -> bool {
+    let Some(fields) = OBJECTS.lock().unwrap().get(&db.addr()).copied() else { return false };
+    let fields = std::ptr::with_exposed_provenance::<Fields>(fields);
+    unsafe {
+        // A statement can outlive a closed connection, whose object may then be gone.
+        (api().sqlite3_errcode)(db) != sys::SQLITE_MISUSE
+            && (&raw const (*fields).autocommit).read_volatile() == 0
+    }
+}
