@@ -1,6 +1,7 @@
 """With `autocommit=False`, Python begins a transaction only as it ends one without an error."""
 
 import sqlite3
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
@@ -94,6 +95,31 @@ def test_nor_if_the_mode_was_set_late_or_a_savepoint_came_first(connect, overtak
     lose_a_commit(db, overtake)
     with suppress(sqlite3.OperationalError):
         db.execute(DEBIT)
+    assert balances(connect()) == [5, 5]
+
+
+LOADER = f"""
+import contextlib, sqlite3, sys
+db = sqlite3.connect(":memory:", uri=True, autocommit=False)
+db.enable_load_extension(True)
+db.load_extension(sys.argv[1])
+db.execute("ATTACH ? AS bank", [sys.argv[2]])
+db.execute("{DEBIT}")
+input("waiting\\n")
+for step in (db.commit, lambda: db.execute("{DEBIT}")):
+    with contextlib.suppress(sqlite3.OperationalError):
+        step()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is older than the extension")
+def test_nor_on_the_connection_that_loaded_the_extension(connect, overtake, cluster, volume):
+    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
+    command = [sys.executable, "-c", LOADER, fencepost.extension_path(), uri]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as loader:
+        loader.stdout.readline()
+        overtake()
+        loader.communicate(b"\n")
     assert balances(connect()) == [5, 5]
 
 
@@ -220,3 +246,14 @@ def test_whatever_it_changes_next_can_be_rolled_back(connect, overtake, change):
 def rename(blob):
     with blob:
         blob.write(b"c")
+
+
+def test_a_cursor_outlasts_the_commits_and_rollbacks_of_its_loop(connect):
+    db = connect(factory=fencepost.Connection, autocommit=False)
+    for _ in db.execute("SELECT name FROM accounts"):
+        db.execute(CREDIT)
+        db.commit()
+        unread = db.execute("UPDATE accounts SET balance = 0 RETURNING name")
+        db.rollback()
+        unread.close()
+    assert balances(connect()) == [5, 7]

@@ -202,7 +202,7 @@ class Connection(Guard):
     def _commit(self) -> None:
         with self._lock:
             super().commit()
-            self._renew()
+            self._renew("COMMIT")
             if getattr(self, "autocommit", None) is not True:
                 self._let_go()
 
@@ -232,7 +232,7 @@ class Connection(Guard):
                 if how == "rollback":
                     self._resume()
                 getattr(super(), how)()
-                self._renew()
+                self._renew(how.upper())
         elif self.in_transaction:
             self._run(how.upper())
 

@@ -157,10 +157,10 @@ class Guard(sqlite3.Connection):
             if not self.in_transaction and self._unfinished and self._is_behind():
                 self._set_all_aside()
 
-    def _renew(self) -> None:
+    def _renew(self, end: str) -> None:
         """With `autocommit=False`, Python has just begun a transaction at the cursors' snapshot."""
         if getattr(self, "autocommit", None) is False and self._unfinished:
-            self._run("COMMIT")
+            self._run(end)
             try:
                 self._set_all_aside()
             finally:
