@@ -11,9 +11,12 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - A bucket that ignores a condition only between two probes can lose commits.
 - drizzle-kit exits with 0 after its `ALTER COLUMN` is refused. Python's `libsql` sends integers past 32 bits as doubles. Both are the tools' own doing.
 - Go's client has not been run against this release. By its source, it shows only the `error` of a failed request, which is `invalid` for an expired stream.
+- A restore names no checksum for its base, so one that is under way while the bucket is put back could be saved on the other history. By reading.
 
 ## Possible stalls
 
+- Under overlapping faults, a new volume once reached a feed by prefix 31 s late. With a cache of 48 MiB on a loaded machine, a feed of rows once caught up at a commit a second.
+- The Rust client has given `unavailable` for a token that had ended, while nodes were failing.
 - On nodes with a tenth of a core each, [8,000 HTTP clients](bug-short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer. Such a crowd has not been tried with SQL.
 - Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, one stall at the peak, and one listing without an answer.
 - When 30 shops of 100,000 commits turned cold at once on a node of 1 GiB, about half of their first sales with ids got no answer in time. That was a debug build on a loaded machine.

@@ -14,8 +14,8 @@ use crate::{commit::random_id, route::Tries};
 const LIST_VOLUMES_MAX: u32 = 1000;
 /// Keeps a busy volume's writers off for the one round trip that a deletion needs.
 const DELETE_TURN: Duration = Duration::from_secs(1);
-/// The longest turn that a node gives.
-const RESTORE_TURN_MAX: Duration = Duration::from_secs(120);
+/// The longest turn that a node gives. It ends sooner if this process dies or freezes.
+const RESTORE_TURN: Duration = Duration::from_secs(120);
 /// The commits under a turn that are not durable after this long are probably lost.
 const DURABLE_PATIENCE: Duration = Duration::from_secs(3);
 const DURABLE_LOOK_GAP: Duration = Duration::from_millis(20);
@@ -139,7 +139,7 @@ impl Client {
     }
 
     async fn restore_in_turn(&self, volume: &str, lsn: Lsn) -> Result<Lsn> {
-        let turn = self.begin(volume, &[], Some(self.nodes.timeout.min(RESTORE_TURN_MAX))).await?;
+        let turn = self.begin(volume, &[], Some(RESTORE_TURN)).await?;
         let (mut base, tries) = (turn.base(), Tries::new(DURABLE_PATIENCE));
         base.lsn.0 += base.tip.map_or(0, |tip| u64::from(tip.position));
         // A restore compares durable states.

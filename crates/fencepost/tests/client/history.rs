@@ -1,6 +1,7 @@
 //! Snapshots, imports, and the past.
 
 use fencepost::{Commit, ErrorKind};
+use fencepost_cluster::{Fault, FaultKind};
 use fencepost_proto::{RestoreRequest, error_of, fencepost_client::FencepostClient};
 use futures::TryStreamExt;
 
@@ -117,6 +118,40 @@ async fn a_restore_gets_in_among_the_turns_of_its_own_node() {
         _ = futures::future::join_all((0..16).map(|_| sell())) => unreachable!("tills never stop"),
         () = restores => {}
     };
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_keeps_its_turn_past_the_clients_timeout() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let (till, operator) = (client(&cluster, 0), impatient(&cluster.node(0).url()));
+    for byte in [1, 2] {
+        till.import("v", 300, &vec![byte; 300 * PAGE_BYTES][..]).await.unwrap();
+    }
+    let (control, hang) = (cluster.control(), [Fault::new(FaultKind::Hang).path(".upload")]);
+    let pause = |seconds| tokio::time::sleep(Duration::from_secs_f64(seconds));
+    let sell = async || {
+        let turn = till.begin("v", &[], Some(PATIENCE)).await.unwrap();
+        let sale = Commit::new("v", turn.base().lsn).unwrap().write(300, filled(3));
+        turn.commit(sale, None).await.unwrap();
+    };
+    let meanwhile = async {
+        // The first try meets a sale, and the second waits for this turn.
+        pause(0.5).await;
+        sell().await;
+        let ahead = till.begin("v", &[], Some(PATIENCE)).await.unwrap();
+        control.set_faults(&[]).await.unwrap();
+        pause(0.5).await;
+        control.set_faults(&hang).await.unwrap();
+        drop(ahead);
+        let slow_upload = async {
+            pause(3.0).await;
+            control.set_faults(&[]).await.unwrap()
+        };
+        tokio::join!(slow_upload, sell());
+    };
+    control.set_faults(&hang).await.unwrap();
+    let (restored, ()) = tokio::join!(operator.restore("v", Lsn(1)), meanwhile);
+    assert!(till.diff("v", Lsn(1), restored.unwrap()).await.unwrap().pages.is_empty());
 }
 
 async fn an_export_outlives_its_node(store: StoreKind) {
