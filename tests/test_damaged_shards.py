@@ -2,12 +2,15 @@
 
 import json
 import subprocess
+import threading
+import time
+from contextlib import ExitStack, suppress
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
 from test_sink import Sink, sell, sold
-from test_sink_workers import until
+from test_sink_workers import skip, spoil, until
 
 import fencepost
 
@@ -83,6 +86,76 @@ def test_a_running_feed_outlasts_the_damage(shops):
         shops.mend()
         shops.sell(1, 4)
         assert next(feed).volume == "shop-1"
+
+
+@pytest.mark.parametrize("shop", ["shop-1", "shop-2"])
+def test_a_commit_that_the_damage_cuts_comes_whole(shops, shop):
+    with (
+        fencepost.Client(shops.node.url) as client,
+        client.follow(prefix="shop-", from_head=True, rows=True) as feed,
+    ):
+        count = "WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c LIMIT 4000)"
+        fill = "INSERT INTO sales SELECT printf('%10000d.', x) || '.' FROM c"
+        shops.cluster.run("sql", shop, f"{count} {fill}")
+        parts = [next(feed)]
+        shops.damage()
+        shops.sell(2, 3)
+        with pytest.raises(fencepost.Damaged):
+            while True:
+                parts.append(next(feed))
+                assert parts[-1].more
+        if shop == "shop-1":
+            shops.mend()
+        while parts[-1].more:
+            parts.append(next(feed))
+        assert {part.volume for part in parts} == {shop}
+        ids = [int(row.after["id"].rstrip(".")) for part in parts for row in part.rows]
+        assert ids == list(range(1, 4001))
+        assert next(feed).rows[0].after["id"] == 3
+
+
+def test_a_feed_that_cannot_go_on_does_not_spin(shops):
+    with fencepost.Client(shops.node.url) as client, client.follow("shop-1") as feed:
+        shops.damage()
+        began = time.monotonic()
+        for _ in range(4):
+            with pytest.raises(fencepost.Damaged):
+                next(feed)
+        assert time.monotonic() - began > 1
+
+
+def test_workers_go_on_after_a_skip_beside_a_damaged_shard(shops, binary):
+    got = {"library": [], "command": []}
+    options = ["--prefix", "shop-", "--rows", "--worker", "--consumer", "command", "--json"]
+    command = [binary, "follow", *options, "--node", shops.node.url]
+
+    def handle():
+        with suppress(StopIteration):
+            while True:
+                with suppress(fencepost.Damaged):
+                    got["library"].append(next(feed).lsn)
+
+    with ExitStack() as stack:
+        client = stack.enter_context(fencepost.Client(shops.node.url))
+        for name in got:
+            client.save_cursors(name, {shop: state.lsn for shop, state in client.volumes()})
+        gap = spoil(client, "shop-2")
+        shops.sell(2, 3)
+        sale, troubles = client.head("shop-2").lsn, []
+        shops.damage()
+        options = {"worker": True, "rows": True, "on_trouble": troubles.append}
+        feed = stack.enter_context(client.follow(prefix="shop-", consumer="library", **options))
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        stack.enter_context(process)
+        stack.callback(process.kill)
+        lines = (got["command"].append(json.loads(line)["lsn"]) for line in process.stdout)
+        for work in handle, lambda: list(lines):
+            threading.Thread(target=work, daemon=True).start()
+        assert any(b"shop-2 waits" in line for line in process.stderr)
+        until(lambda: troubles, process)
+        for name in got:
+            assert skip(shops.sink, "shop-2", gap, "--consumer", name).returncode == 0
+        until(lambda: all(sale in lsns for lsns in got.values()), process)
 
 
 def test_a_sink_goes_on_beside_a_damaged_shard(shops, tmp_path):

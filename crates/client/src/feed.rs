@@ -325,9 +325,7 @@ impl Feed {
             consumer: String::new(),
             start_at_head: false,
             share: self.request.share,
-            // All else would wait, without a word, for a commit that cannot end.
-            partial: !self.cursors.is_inside_commit()
-                || self.request.rows.as_ref().is_some_and(|rows| rows.interleave),
+            partial: true,
         };
         let nodes = self.client.nodes.clone();
         let mut tries = self.tries.take().unwrap_or_else(|| tries_for(&nodes, &request));

@@ -6,12 +6,13 @@ use fencepost_proto::{self as proto, FollowRequest};
 use futures::future::{BoxFuture, OptionFuture};
 
 use crate::{
-    Client, Consumer, Cursor, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Lsn, Result,
-    VolumeName,
+    Client, Cursor, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Lsn, Result, VolumeName,
 };
 
 /// While a volume waits, the worker looks this often whether an operator has moved its cursor.
 const LOOK_GAP: Duration = Duration::from_secs(5);
+
+type Saved = BTreeMap<VolumeName, Lsn>;
 
 /// A feed of this worker's share of a consumer's volumes.
 ///
@@ -22,9 +23,9 @@ pub struct Worker {
     request: FollowRequest,
     feed: Feed,
     lease: Lease,
-    look: Option<BoxFuture<'static, Result<Option<Consumer>>>>,
+    look: Option<BoxFuture<'static, Result<Saved>>>,
     /// Waiting volumes whose saved cursors are ahead of the feed's.
-    skipped: BTreeMap<VolumeName, Lsn>,
+    skipped: Saved,
 }
 
 impl Client {
@@ -47,6 +48,27 @@ impl Client {
             skipped: BTreeMap::new(),
         })
     }
+
+    /// A consumer's cursors. Beside a damaged shard, only those of `wanted` that a feed can start from.
+    async fn saved_cursors(&self, name: &str, wanted: Vec<VolumeName>) -> Result<Saved> {
+        match self.consumer(name).await {
+            // That answer needs the heads of all volumes. A feed's start needs only its own.
+            Err(error) if matches!(error.kind(), ErrorKind::Damaged { .. }) => {
+                let mut saved = Saved::new();
+                for volume in wanted {
+                    let alone = Follow::new().volume(volume.as_str(), None).consumer(name);
+                    if let Ok(feed) = self.follow(alone).await {
+                        saved.extend(feed.cursors().map(|(volume, lsn)| (volume.clone(), lsn)));
+                    }
+                }
+                Ok(saved)
+            }
+            found => {
+                let positions = found?.into_iter().flat_map(|consumer| consumer.positions);
+                Ok(positions.map(|at| (at.volume, at.after)).collect())
+            }
+        }
+    }
 }
 
 impl Worker {
@@ -68,9 +90,10 @@ impl Worker {
             }
             if self.look.is_none() && self.feed.troubles().next().is_some() {
                 let (client, name) = (self.client.clone(), self.request.consumer.clone());
+                let waiting = self.feed.troubles().map(|it| it.volume.clone()).collect();
                 self.look = Some(Box::pin(async move {
                     tokio::time::sleep(LOOK_GAP).await;
-                    client.consumer(&name).await
+                    client.saved_cursors(&name, waiting).await
                 }));
             }
             tokio::select! {
@@ -107,11 +130,10 @@ impl Worker {
         self.lease.leave().await
     }
 
-    fn note_skips(&mut self, consumer: Option<Consumer>) {
+    fn note_skips(&mut self, saved: Saved) {
         let waiting = BTreeMap::from_iter(self.feed.troubles().map(|it| (&it.volume, it.after)));
-        let saved = consumer.into_iter().flat_map(|consumer| consumer.positions);
-        let ahead = saved.filter(|at| waiting.get(&at.volume).is_some_and(|lsn| *lsn < at.after));
-        self.skipped = ahead.map(|at| (at.volume, at.after)).collect();
+        self.skipped = saved;
+        self.skipped.retain(|volume, saved| waiting.get(volume).is_some_and(|lsn| lsn < saved));
     }
 
     async fn take_up_share(&mut self) -> Result<()> {

@@ -1,6 +1,7 @@
 """Following commits in order, across the failure of any node."""
 
 import math
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import nullcontext, suppress
@@ -8,6 +9,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from ._errors import (
+    Damaged,
     Diverged,
     Error,
     Expired,
@@ -25,6 +27,8 @@ from .v1 import fencepost_pb2 as pb
 
 Detail = Literal["numbers", "changes", "pages"]
 DETAILS = {"numbers": pb.DETAIL_NUMBERS, "changes": pb.DETAIL_CHANGES, "pages": pb.DETAIL_PAGES}
+# Callers read on after `Damaged`. If it stops the whole feed, each read is a new stream.
+_DAMAGE_PAUSE_S = 0.5
 
 
 class _Outdated(Exception):
@@ -197,8 +201,7 @@ class Feed:
             cursors=cursor_messages(dict.fromkeys(named) | self._cursors),
             consumer=self._request.consumer if is_worker else None,
             share=self._share,
-            # All else would wait, without a word, for a commit that cannot end.
-            partial=not self._begun or self._request.rows.interleave,
+            partial=True,
             prefix=self._request.prefix if self._request.HasField("prefix") else None,
             detail=self._request.detail,
             rows=self._request.rows if self._request.HasField("rows") else None,
@@ -231,6 +234,9 @@ class Feed:
             except _Outdated:
                 self._stream.close()
                 connected = False
+            except Damaged:
+                time.sleep(_DAMAGE_PAUSE_S)
+                raise
             except Unavailable as error:
                 if not self._closed:
                     log.warning("the feed was cut off and will resume: %s", error)

@@ -3,10 +3,10 @@
 import secrets
 import threading
 import time
-from collections.abc import Callable, Container, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from contextlib import closing, contextmanager, suppress
 
-from ._errors import Error, Unavailable
+from ._errors import Damaged, Error, Unavailable
 from ._nodes import Nodes, log
 from ._values import cursor_messages
 from .v1 import fencepost_pb2 as pb
@@ -124,21 +124,35 @@ class Lease(Saver):
     def skips(self, waiting: Mapping[str, int]) -> dict[str, int]:
         """The saved cursors that are ahead of these, as far as that is known. It does not wait."""
         if waiting and not (self._look and self._look.is_alive()):
-            self._look = threading.Timer(_LOOK_EVERY_S, self._load_saved)
+            self._look = threading.Timer(_LOOK_EVERY_S, self._load_saved, [list(waiting)])
             self._look.daemon = True
             self._look.start()
         saved = self._saved
         return {v: saved[v] for v, lsn in waiting.items() if saved.get(v, 0) > lsn}
 
-    def _load_saved(self) -> None:
+    def _load_saved(self, waiting: Iterable[str]) -> None:
         if self._closed.is_set():
             return
         try:
             request = pb.ConsumersRequest(consumer=self._consumer)
             found = self._nodes.call("Consumers", request, pb.ConsumersReply).consumers
             self._saved = {at.volume: at.after for each in found for at in each.positions}
+        except Damaged:
+            # That answer needs the heads of all volumes. A feed's start needs only its own.
+            self._saved = {at.volume: at.after for v in waiting for at in self._start_of(v)}
         except Error as error:
             log.warning("the cursors of %s could not be read: %s", self._consumer, error)
+
+    def _start_of(self, volume: str) -> Iterable[pb.Cursor]:
+        """Where the consumer's feed of this volume would start, if it can."""
+        request = pb.FollowRequest(consumer=self._consumer, cursors=[pb.Cursor(volume=volume)])
+        if not self._closed.is_set():
+            with (
+                suppress(Error),
+                closing(self._nodes.current.stream("Follow", [request], pb.FeedMessage)) as stream,
+            ):
+                return next(stream, pb.FeedMessage()).started
+        return []
 
     def save(self) -> None:
         with self._beating:

@@ -1,9 +1,10 @@
 //! Rows in the feed.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use fencepost::{Client, ErrorKind, Event, Feed, Follow, Lsn, Origin, PAGE_BYTES, Value};
-use fencepost_cluster::StoreKind;
+use fencepost_bucket::{S3Bucket, Store, SystemHost};
+use fencepost_cluster::{Disk, StoreKind};
 
 use crate::{bump, client, next, patiently, start};
 
@@ -201,4 +202,34 @@ async fn an_update_of_a_row_whose_key_grows_by_half_in_utf_8_arrives() {
     }
     let mut feed = client.follow(Follow::new().volume("v", Some(Lsn(1))).rows()).await.unwrap();
     assert!(next(&mut feed).await.rows.rows[0].weight_bytes() > 64 << 20);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_commit_comes_whole_though_another_shard_is_damaged_meanwhile() {
+    let mut cluster = start(StoreKind::Memory, 1).await;
+    let client = client(&cluster, 0);
+    import(&client, "shop-1", 1).await;
+    let mut feed = client.follow(Follow::new().prefix_from_now("shop-").rows()).await.unwrap();
+    import(&client, "shop-2", 40_000).await;
+    let mut parts = vec![next(&mut feed).await];
+
+    cluster.stop_nodes().await;
+    let bucket = S3Bucket::new(&cluster.store().s3_options("guest")).unwrap();
+    let store = Store::new(Arc::new(bucket), SystemHost::shared());
+    let shard = "shop-1".parse::<fencepost::VolumeName>().unwrap().shard();
+    let objects = store.list(&format!("shards/{shard}/")).await.unwrap();
+    store.delete(&Vec::from_iter(objects.into_iter().map(|it| it.key))).await.unwrap();
+    cluster.restart_all(Disk::Empty).await.unwrap();
+
+    let mut reports = 0;
+    while parts.last().unwrap().more {
+        match patiently(feed.next()).await {
+            Ok(part) => parts.extend(part),
+            Err(error) if error.is_partial() => reports += 1,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    assert!(reports > 0);
+    let rows = parts.iter().flat_map(|part| &part.rows.rows);
+    assert!(rows.filter_map(|row| row.key.get("id").and_then(Value::as_integer)).eq(1..=40_000));
 }
