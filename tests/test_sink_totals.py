@@ -198,6 +198,21 @@ def test_a_table_with_two_folders_goes_on_once_they_are_one(sink, volume, tmp_pa
     assert {file.parent.name for file in sink.files()} == {kept}
 
 
+def test_two_folders_that_spell_a_column_differently_are_not_joined(sink, volume, tmp_path):
+    split_a_table(sink, volume, tmp_path / "away", "PENCE INT")
+    # Format 3 recorded the columns of both.
+    path = sink.folder / "checkpoint.json"
+    checkpoint = json.loads(path.read_text())
+    checkpoint["columns"]["Sales"] = {"key": [], "row": [{"name": "pence", "kind": "integer"}]}
+    path.write_text(before := json.dumps(checkpoint))
+    unmoved = sink.once()
+    move_files(sink, "Sales", "sales")
+    for done in sink.once(), unmoved:
+        assert done.returncode == 1 and "is also spelt" in done.stderr
+        assert "start a new target" in done.stderr
+    assert path.read_text() == before
+
+
 def test_no_second_spelling_is_written_while_old_files_are_away(sink, volume, tmp_path):
     go_on_from_format_3(sink, volume, "whole")
     place = sink.files()[0]

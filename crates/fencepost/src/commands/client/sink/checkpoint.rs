@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use fencepost::{Cursor, Lsn, Timestamp, VolumeName};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
@@ -176,18 +176,18 @@ impl Checkpoint {
     fn join_spellings(&mut self, audit: &Audit) -> Result<()> {
         while let Some([one, other]) = self.split_table() {
             let has_files = |table| audit.folders().contains(&*folder_name(table));
-            let (kept, emptied) = match (has_files(&one), has_files(&other)) {
-                (true, true) => bail!(
-                    "an earlier release gave one table two folders, so a query over either leaves \
-                     volumes out; move the files of {} to {}, and start the sink again",
-                    folder_name(&one),
-                    folder_name(&other)
-                ),
-                (true, false) => (one, other),
-                (false, _) => (other, one),
-            };
-            let columns = self.columns.remove(&emptied).unwrap_or_default();
-            self.columns.entry(kept).or_default().absorb(columns)?;
+            let (kept, emptied) =
+                if has_files(&one) && !has_files(&other) { (&one, &other) } else { (&other, &one) };
+            // First, so that nobody is told to move files that cannot be joined.
+            let columns = self.columns.remove(emptied).unwrap_or_default();
+            self.columns.entry(kept.clone()).or_default().absorb(columns)?;
+            ensure!(
+                !has_files(emptied),
+                "an earlier release gave one table two folders, so a query over either leaves \
+                 volumes out; move the files of {} to {}, and start the sink again",
+                folder_name(emptied),
+                folder_name(kept)
+            );
         }
         self.joins_spellings = true;
         Ok(())

@@ -60,6 +60,13 @@ impl Columns {
                      cannot join their files; {START_ANEW}",
                     column.name
                 );
+                ensure!(
+                    same.name == column.name,
+                    "the column {} is also spelt {} in its table's other folder, so some readers \
+                     would give null for one of them; {START_ANEW}",
+                    same.name,
+                    column.name
+                );
                 same.kind = same.kind.max(column.kind);
             }
         }
