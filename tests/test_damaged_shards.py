@@ -173,6 +173,20 @@ def test_a_sink_goes_on_beside_a_damaged_shard(shops, tmp_path):
         until(lambda: sorted(sold(sink)) == [1, 2, 3, 4], process)
 
 
+def test_a_sink_with_snapshots_starts_again_beside_a_damaged_shard(shops):
+    sink = shops.sink
+    assert sink.once("--snapshot").returncode == 0
+    for shop, id in (1, 3), (2, 4), (3, 5), (3, 6):
+        shops.sell(shop, id)
+    shops.damage()
+    with sink.start("--every", "0", "--snapshot") as process:
+        until(lambda: sorted(sold(sink)) == [1, 2, 4, 5, 6], process)
+        shops.mend()
+        until(lambda: sorted(sold(sink)) == [1, 2, 3, 4, 5, 6], process)
+    snapshots = sink.query("sales", "after.id", "WHERE origin = 'snapshot' ORDER BY 1")
+    assert snapshots == [(1,), (2,), (5,), (6,)]
+
+
 def test_only_those_who_are_told_get_the_healthy_shops_alone(shops, binary):
     shops.damage()
     for path in "volumes?prefix=shop-", "feed?prefix=shop-":

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use fencepost::{Client, Cursor, ErrorKind, Feed, Follow, Lease, Lsn, Trouble, VolumeName};
+use fencepost::{Client, Cursor, ErrorKind, Feed, Follow, Lease, Lsn, Share, Trouble, VolumeName};
 use futures::future::{Either, OptionFuture};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -21,6 +21,8 @@ use crate::commands::output::{Output, printable, remark};
 const LOOK_GAP: Duration = Duration::from_secs(2);
 /// Lets reports of trouble gather, so that many lead to one step and one new feed.
 const GATHER_FOR: Duration = Duration::from_millis(500);
+
+type Cursors = BTreeMap<VolumeName, Cursor>;
 
 pub struct Sink<'a> {
     pub args: &'a Args,
@@ -98,9 +100,7 @@ impl Sink<'_> {
         let begins = self.args.start_at_head && self.target.checkpoint().is_new();
         let follow = match begins {
             true => Either::Left(follow_heads(self.client, self.args.heads())),
-            false => Either::Right(
-                self.client.follow(share.into_iter().fold(self.request()?, Follow::share)),
-            ),
+            false => Either::Right(self.follow(self.target.checkpoint().cursors()?, share)),
         };
         match self.interrupted.run_until_cancelled(follow).await {
             Some(Ok(heads)) if begins => {
@@ -120,26 +120,39 @@ impl Sink<'_> {
         Ok(None)
     }
 
-    fn request(&self) -> Result<Follow> {
-        let (Args { table, volume, prefix, .. }, expired) = (self.args, &self.notes.expired);
-        let cursors = self.target.checkpoint().cursors()?;
+    async fn follow(&self, cursors: Cursors, share: Option<Share>) -> fencepost::Result<Feed> {
+        let start = |request| self.client.follow(share.into_iter().fold(request, Follow::share));
+        let (Args { volume, prefix, snapshot, .. }, expired) = (self.args, &self.notes.expired);
+        let request = self.request(&cursors, expired);
+        let feed = start(if *snapshot { request.snapshot() } else { request }).await;
+        match (feed.as_ref().map_err(fencepost::Error::kind), prefix) {
+            // A snapshot of all needs every shard's heads, so name the volumes that can have one.
+            (Err(ErrorKind::Damaged { .. }), Some(prefix)) if *snapshot && !cursors.is_empty() => {
+                let listed = self.client.list_partly(prefix).await?.0.into_iter().map(|it| it.0);
+                let named = listed.chain(volume.iter().chain(expired).cloned()).collect();
+                start(self.request(&cursors, &named)).await
+            }
+            _ => feed,
+        }
+    }
+
+    /// Those of `snapshots` that have no cursor past 0 start with a snapshot.
+    fn request(&self, cursors: &Cursors, snapshots: &BTreeSet<VolumeName>) -> Follow {
+        let Args { table, volume, prefix, .. } = self.args;
         let mut follow =
             table.iter().fold(Follow::new().interleave().restate(), |all, it| all.table(it));
-        if self.args.snapshot {
-            follow = follow.snapshot();
-        }
         let has_prefix = |volume: &&VolumeName| {
             prefix.as_ref().is_some_and(|prefix| volume.as_str().starts_with(prefix))
         };
-        let known = cursors.keys().filter(has_prefix).chain(volume).chain(expired);
+        let known = cursors.keys().filter(has_prefix).chain(volume).chain(snapshots);
         for volume in BTreeSet::from_iter(known) {
             let cursor = cursors.get(volume).copied().unwrap_or_default();
-            follow = match cursor.lsn == Lsn::EMPTY && expired.contains(volume) {
+            follow = match cursor.lsn == Lsn::EMPTY && snapshots.contains(volume) {
                 true => follow.snapshot_of(volume.as_str()),
                 false => follow.resume(volume.as_str(), cursor),
             };
         }
-        Ok(prefix.iter().fold(follow, |all, prefix| all.prefix(prefix)))
+        prefix.iter().fold(follow, |all, prefix| all.prefix(prefix))
     }
 
     /// Reads a feed until it must be replaced, and tells whether the sink's work is done.
