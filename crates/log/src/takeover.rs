@@ -102,7 +102,7 @@ impl Takeover {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        self.walk.advance(&self.store, Some(self.nonce)).await
+        self.walk.advance(&self.store, Some(self.nonce), |_| false).await
     }
 
     /// Follows the log until its sequencer fences it for us, and says whether it did in time.

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::{sync::Arc, time::Duration};
 
-use fencepost_bucket::Store;
+use fencepost_bucket::{Listed, Store};
 use fencepost_core::{Error, Head, Lane, Result, Shard, VolumeCommit, VolumeName};
 use fencepost_history::{History, ShardHistory, Verified, upload_stretches};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
 
-use crate::{Manifest, Position, audit::Audit, walk::Walk};
+use crate::{Epoch, Manifest, Position, audit::Audit, walk::Walk};
 
 /// Shards checked at once.
 const SHARDS_AT_ONCE: usize = 8;
@@ -144,8 +144,16 @@ async fn read_log(store: &Store, manifest: &Manifest) -> Result<Walk> {
     if !manifest.is_stored() {
         return Ok(walk);
     }
+    // A busy log may grow as fast as it is read, and what comes after this listing need not be checked.
+    let listed = store.list(&format!("lanes/{}/", manifest.lane)).await?;
+    let slot = |object: &Listed| {
+        let mut names = object.key.rsplit('/');
+        let slot: u64 = names.next()?.parse().ok()?;
+        Some((Epoch::parse(names.next()?)?.number, slot.saturating_add(1)))
+    };
+    let end = listed.iter().filter_map(slot).max();
     for _ in 0..TRIES_MAX {
-        walk.advance(store, None).await?;
+        walk.advance(store, None, |next| Some((next.epoch.number, next.slot)) > end).await?;
         if walk.rebase(Manifest::load(store, manifest.lane).await?) {
             return Ok(walk);
         }

@@ -61,7 +61,13 @@ impl Walk {
     ///
     /// A `successor` gives its nonce. It stops at the start of its own epoch, and skims a long log.
     /// Without one, every slot is read.
-    pub async fn advance(&mut self, store: &Store, successor: Option<u64>) -> Result<()> {
+    /// A log that goes on is left once the next batch `is_far_enough`.
+    pub async fn advance(
+        &mut self,
+        store: &Store,
+        successor: Option<u64>,
+        is_far_enough: impl Fn(Position) -> bool,
+    ) -> Result<()> {
         let (lane, mut suspect) = (self.manifest.lane, None);
         while Some(self.next.epoch.nonce) != successor {
             let (epoch, limit) = (self.next.epoch, self.frontier().saturating_add(WIDTH));
@@ -70,6 +76,9 @@ impl Walk {
                 continue;
             }
             if self.next.ahead(LOOKAHEAD).slot > limit {
+                if is_far_enough(self.next) {
+                    break;
+                }
                 if successor.is_some() {
                     self.skim(store).await?;
                 }

@@ -5,10 +5,10 @@ use std::{cell::Cell, rc::Rc, sync::Arc};
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Lane, Result, VolumeName};
 use fencepost_log::{Manifest, Report};
-use fencepost_sim::world::{Kind, Process, Request, ms};
+use fencepost_sim::world::{Fate, Kind, Process, Request, ms};
 use fencepost_sim::{Clients, Cluster, Setup, script};
 use futures::future::{join, join_all, join3};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::stage::*;
 
@@ -99,6 +99,35 @@ fn verify_finishes_and_is_right_while_shards_and_lanes_move() {
             join3(changes, join_all(sales), checks).await;
         },
     );
+}
+
+#[test]
+fn verify_does_not_chase_a_log_that_grows_as_fast_as_it_is_read() {
+    script(three_nodes, async |clients| {
+        let cluster = &clients.cluster;
+        open_shop(&clients).await;
+        let is_far = |request: Request<'_>| request.node == CHECKER && reads_a_slot(request);
+        let _far = Trap::new(cluster, is_far, |_, _| Some(Fate::Late(ms(1500))));
+        let (saved, is_over) = (sell(&clients, 0).await, Cell::new(false));
+        let sales = (0..40).map(async |n| {
+            let own = format!("shop-{n}").parse().unwrap();
+            while !is_over.get() {
+                clients.sell(&cluster.node(0), &own).await.unwrap().unwrap();
+                sleep(ms(n)).await;
+            }
+        });
+        let (report, _) = join(
+            async {
+                sleep(ms(1000)).await;
+                let report = timeout(ms(40_000), check(cluster)).await;
+                is_over.set(true);
+                report
+            },
+            join_all(sales),
+        )
+        .await;
+        assert!(report.expect("it ends").unwrap().heads[&shop()].lsn >= saved);
+    });
 }
 
 #[test]
