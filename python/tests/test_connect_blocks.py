@@ -127,6 +127,14 @@ def test_nor_after_an_inner_block_has_rolled_it_back(connect, undo):
     assert sides(connect()) == []
 
 
+def test_nor_by_a_pragma_whose_value_is_in_parentheses(connect):
+    with undone(), connect() as db:
+        with suppress(sqlite3.IntegrityError):
+            db.execute(CLASH)
+        db.execute("PRAGMA user_version(7)")
+    assert connect().execute("PRAGMA user_version").fetchone() == (0,)
+
+
 @pytest.mark.parametrize("mode", MODES, ids=str)
 def test_a_block_may_roll_back_and_start_afresh(connect, mode):
     db = connect(**mode)
@@ -137,6 +145,32 @@ def test_a_block_may_roll_back_and_start_afresh(connect, mode):
         db.rollback()
         book(db, "again")
     assert sides(connect()) == ["again"]
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+@pytest.mark.parametrize("setting", [{"isolation_level": None}, *MODES[3:]], ids=str)
+def test_a_setting_that_commits_does_not_pass_for_a_rollback(connect, mode, setting):
+    with connect(**mode) as db:
+        book(db, "debit")
+        setattr(db, *next(iter(setting.items())))
+        book(db, "credit")
+    assert sides(connect()) == ["debit", "credit"]
+
+
+def test_nor_does_the_commit_of_a_script_beside_a_thread_that_reads(connect):
+    db, is_over = connect(), threading.Event()
+
+    def read():
+        while not is_over.wait(0.001):
+            sides(db)
+
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        stack.callback(pool.submit(read).result)
+        stack.callback(is_over.set)
+        for sale in range(50):
+            with db:
+                db.executescript(f"BEGIN IMMEDIATE; INSERT INTO ledger VALUES ({sale}); COMMIT")
+    assert sides(db) == list(range(50))
 
 
 def test_a_block_that_has_committed_outlives_the_failure_of_an_inner_one(connect):

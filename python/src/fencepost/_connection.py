@@ -15,6 +15,10 @@ from ._statements import kind, makes_copy, only_asks, quoted, rolls_back, split
 
 _ABORT_ROLLBACK = 516
 _BUSY_SNAPSHOT = 517
+# `sqlite3` commits when it is given one of these, and does not call `commit` for that.
+_COMMITTING_SETTINGS: list[tuple[str, object]] = [("isolation_level", None)]
+if sys.version_info >= (3, 12):
+    _COMMITTING_SETTINGS.append(("autocommit", True))
 _SAVEPOINT = "fencepost_block"
 _SERIALS = itertools.count()
 
@@ -37,6 +41,15 @@ class Connection(Guard):
         self._is_held = False
         # Whether it was rolled back under them. They then save nothing more.
         self._is_undone = False
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if (name, value) not in _COMMITTING_SETTINGS or not self.in_transaction:
+            return super().__setattr__(name, value)
+        with self._lock:
+            self.commit()
+            super().__setattr__(name, value)
+            if not self.in_transaction:
+                self._let_go()
 
     def __enter__(self) -> "Connection":
         self._owner.enter()

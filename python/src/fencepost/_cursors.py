@@ -38,7 +38,7 @@ class Statements(sqlite3.Cursor):
 
     def executescript(self, script: str, /) -> Any:
         db = self._start()._db
-        with db._call():
+        with db._lock, db._call():
             if not db._start_script(script):
                 return super().executescript(script)
             db._run_checked(script)

@@ -10,7 +10,10 @@ _QUOTED_OR_COMMENT = re.compile(
 )
 _WRITE = re.compile(r"\s*(WITH\b.*\b)?(INSERT|UPDATE|DELETE|REPLACE)\b(?!\s*\()", re.I | re.DOTALL)
 _PARAMETER = re.compile(rf"({_QUOTED_OR_COMMENT.pattern})|\?\d*|[:@]\w+|(?<![\w$])\$\w+", re.DOTALL)
-_QUERY = re.compile(r"\s*(SELECT\b|VALUES\b|WITH\b|PRAGMA\b(?!.*(=|fencepost_)))", re.I | re.DOTALL)
+_QUERY = re.compile(
+    r"\s*(SELECT\b|VALUES\b|WITH\b|PRAGMA\b(?!.*(=|fencepost_|(user_version|application_id)\s*\()))",
+    re.I | re.DOTALL,
+)
 _MARK = re.compile(r"\s*PRAGMA\s+(?:main\s*\.\s*)?(user_version|application_id)[\s;]*", re.I)
 _REPORT = re.compile(r"\s*PRAGMA\b[^=]*\bfencepost_(error|confirm)\b", re.I)
 _ROLLBACK = re.compile(r"\s*ROLLBACK\b(?!.*\bTO\b)", re.I | re.DOTALL)
