@@ -4,7 +4,7 @@
 
 **How it showed.** Two threads shared a connection. One's block ended well during the other's, which then raised, and both were undone.
 
-**Cause.** A fix of this round made inner blocks savepoints, and took any second block for an inner one.
+**Cause.** An earlier fix made inner blocks savepoints, and took any second block for an inner one.
 
 **Fix.** Open blocks belong to one thread or asyncio task. Another thread waits for up to 30 seconds. Another task of the same thread cannot wait, and is refused.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** A loop wrote and committed each row of a query that began in a transaction, or came in batches. It overwrote another till's sale.
 
-**Cause.** A fix of this round sets a cursor's rows aside to end its snapshot. That snapshot was what made SQLite refuse the write.
+**Cause.** An earlier fix sets a cursor's rows aside to end its snapshot. That snapshot was what made SQLite refuse the write.
 
 **Fix.** A write no longer ends a snapshot. If something else has, writes are refused while that cursor has rows left, in every isolation level. A cursor takes its version once it is used outside its transaction, which covers its last row.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `serialize` failed, or gave nothing, where a local file gives one blank page.
 
-**Cause.** Since a fix of this round, a blank first page is not committed. SQLite serializes no database without a page, and newer versions commit one for the purpose.
+**Cause.** Since an earlier fix, a blank first page is not committed. SQLite serializes no database without a page, and newer versions commit one for the purpose.
 
 **Fix.** `fencepost.connect` gives a blank database.
 

@@ -17,7 +17,7 @@
 - **Fix:** None: see the attempts below. Refusing sales that wait for a turn would shorten the waits, but fail sales that are now saved.
   Two other suspects are fixed: [a reader that answers pings](bug-node-without-bucket-holds-up-others.md), and [cold nodes that fill a sequencer's link](bug-cold-nodes-fill-the-sequencers-link.md).
   The second sent as many bytes here before as after, so the fall from 9.1 s may be chance.
-- **Test:** `partition_with_nearly_full_hubs`, which is expected to fail. Some seeds no longer show it, so it goes through seeds until one does.
+- **Test:** `partition_with_nearly_full_hubs`, which is expected to fail.
 
 ## The waits, and attempts in code
 

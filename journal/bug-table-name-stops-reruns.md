@@ -4,7 +4,7 @@
 
 **How it showed.** Lone statements failed when they lost their turn, and `CREATE TABLE IF NOT EXISTS` failed on a busy volume.
 
-**Cause.** A fix of this round looked for `changes(` anywhere in the schema.
+**Cause.** An earlier fix looked for `changes(` anywhere in the schema.
 
 **Fix.** Only a call with no argument counts. A `CREATE` or `DROP` that has not yet got its write lock runs again whatever the schema calls.
 

@@ -159,6 +159,14 @@ async fn workers_keep_their_shares_through_any_number_of_nodes_that_reach_only_a
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a live worker's share has changed")]
+async fn workers_keep_their_shares_through_many_nodes_that_reach_nobody() {
+    let cluster = Cluster::new(16);
+    cluster.silent.send_replace((0..16).collect());
+    cluster.work(16, 180, |worker, _| worker).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn workers_keep_their_shares_when_the_hub_is_silent() {
     let cluster = Cluster::new(33);
     cluster.hub.set(32).unwrap();

@@ -1,5 +1,6 @@
 """Failures that SQLite or a driver would keep from the application."""
 
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -105,6 +106,31 @@ def test_serialize_gives_no_zeros_after_its_token_has_expired(extension, guarded
         time.sleep(9)
         with pytest.raises(sqlite3.OperationalError):
             db.serialize()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that serialize runs")
+def test_nor_does_it_with_an_old_sqlite(extension, guarded):
+    guarded.run("sql", "shop", "CREATE TABLE t AS SELECT randomblob(50000)")
+    token = guarded.run("token", "--all", "--expires", "8s").strip()
+    place = uri("shop", guarded.urls[0], token=token, ca_file=guarded.env["FENCEPOST_CA_FILE"])
+    program = f"""
+import sqlite3, time
+assert sqlite3.sqlite_version_info < (3, 39)
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension({str(extension)!r})
+db = sqlite3.connect({place!r}, uri=True)
+db.executescript("BEGIN; SELECT * FROM sqlite_schema")
+time.sleep(9)
+try:
+    print(bytes(4096) in db.serialize())
+except sqlite3.OperationalError:
+    print(False)
+"""
+    library = Path(__file__).parents[3] / ".tools/sqlite-3.38/lib/libsqlite3.so.0"
+    env = os.environ | {"LD_PRELOAD": str(library)}
+    has_zeros = subprocess.check_output([sys.executable, "-c", program], env=env, text=True)
+    assert has_zeros == "False\n"
 
 
 def test_serialize_keeps_no_page_past_a_commit(shop):

@@ -123,13 +123,7 @@ fn power_loss_in_full() {
 #[test]
 #[should_panic(expected = "the longest sale on a healthy node")]
 fn partition_with_nearly_full_hubs() {
-    // Not every seed shows it.
-    let partition = "partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4";
-    for seed in 0..24 {
-        let report = run(&format!("{partition} --seed {seed}"));
-        let long = report.misses().into_iter().find(|miss| miss.starts_with("the longest sale"));
-        assert_eq!(long, None, "seed {seed}");
-    }
+    holds("partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4");
 }
 
 #[test]
