@@ -143,22 +143,49 @@ def test_other_modes_may_write_alone_after_a_lost_commit(connect, overtake, mode
     assert balances(connect()) == [5, 6]
 
 
-@pytest.mark.parametrize(
-    "begin", ["BEGIN", "begin immediate", "BEGIN EXCLUSIVE", "SAVEPOINT a", "VACUUM; BEGIN"]
-)
+@pytest.mark.parametrize("begin", ["BEGIN", "begin immediate", "BEGIN EXCLUSIVE", "VACUUM; BEGIN"])
 def test_the_program_may_begin_the_next_transaction(connect, overtake, begin):
     db = connect(autocommit=False)
     lose_a_commit(db, overtake)
-    db.executescript(f"{begin}; {DEBIT}; {CREDIT}; {'RELEASE a' if 'SAVE' in begin else 'END'}")
+    db.executescript(f"{begin}; {DEBIT}; SAVEPOINT a; {CREDIT}; RELEASE a; END")
     assert balances(connect()) == [4, 6]
 
 
-def test_a_released_savepoint_lets_no_lone_write_through(connect, overtake):
+def test_a_released_savepoint_saves_nothing_by_itself(connect, overtake):
     db = connect(autocommit=False)
     lose_a_commit(db, overtake)
-    db.executescript(f"SAVEPOINT a; {DEBIT}; {CREDIT}; RELEASE a")
     with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
+        db.executescript(f"SAVEPOINT a; {DEBIT}; RELEASE a")
+    # Some releases of SQLite are in a transaction again after that.
+    with suppress(sqlite3.OperationalError):
         db.execute(DEBIT)
+    assert balances(connect()) == [5, 5]
+
+
+def test_nor_does_a_write_to_another_volume(connect, overtake, cluster, volume):
+    cluster.run("sql", f"{volume}-other", "CREATE TABLE notes(x)")
+    db = connect(autocommit=False)
+    db.execute("ATTACH ? AS other", [fencepost.sqlite_uri(f"{volume}-other", cluster.urls)])
+    lose_a_commit(db, overtake)
+    with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
+        db.execute("INSERT INTO notes VALUES (1)")
+    assert db.execute("SELECT * FROM notes").fetchall() == []
+
+
+GUARDED = """
+import sqlite3, sys
+def refuse(event, _):
+    if event == "sys.addaudithook":
+        raise PermissionError
+sys.addaudithook(refuse)
+db = sqlite3.connect(":memory:")
+db.enable_load_extension(True)
+db.load_extension(sys.argv[1])
+"""
+
+
+def test_a_program_that_allows_no_audit_hook_can_load_the_extension(extension):
+    subprocess.run([sys.executable, "-c", GUARDED, extension], check=True)
 
 
 def test_the_program_may_leave_the_mode(connect, overtake):

@@ -7,8 +7,8 @@ pub enum Kind {
     Vacuum,
     /// `COMMIT` or `END`.
     Commit,
-    /// `BEGIN` or `RELEASE`, which may lock while SQLite says that no transaction is open.
-    Boundary,
+    /// It may lock while SQLite says that no transaction is open.
+    Begin,
     /// `PRAGMA integrity_check` or `quick_check`, or a query of one as a table.
     Check,
     /// The pragma that is running while `sqlite3_serialize` reads.
@@ -25,7 +25,7 @@ pub fn kind(sql: &str) -> Kind {
     let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
     match words.next() {
         Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
-        Some(verb) if is(verb, "begin") || is(verb, "release") => Kind::Boundary,
+        Some(verb) if is(verb, "begin") => Kind::Begin,
         Some(verb) if is(verb, "commit") || is(verb, "end") => Kind::Commit,
         _ if sql.starts_with("PRAGMA \"") && sql.ends_with("\".page_count") => Kind::Serialize,
         Some(verb) if is(verb, "select") || is(verb, "with") => {

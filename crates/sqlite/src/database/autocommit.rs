@@ -14,12 +14,12 @@ impl Database {
     /// Refuses a write that has lost its transaction.
     pub fn check_autocommit(&mut self) -> Result<()> {
         let connection = &self.connection;
-        if !self.lost_transaction || connection.is_in_transaction() {
+        if connection.is_in_transaction() || !connection.has_lost_transaction() {
             return Ok(());
         }
         if connection.is_running(Kind::Commit) || !connection.is_autocommit_off() {
-            self.lost_transaction = false;
-        } else if !connection.is_running(Kind::Boundary) && !connection.is_running(Kind::Vacuum) {
+            connection.note_lost_transaction(false);
+        } else if !connection.is_running(Kind::Begin) && !connection.is_running(Kind::Vacuum) {
             return Err(Fault::refused(
                 "a failure has ended the transaction, and with autocommit=False Python begins no \
                  other; set autocommit to False again, or run BEGIN",
@@ -33,10 +33,13 @@ impl Database {
         const ROLL_BACK: [std::ffi::c_int; 3] =
             [sys::SQLITE_IOERR, sys::SQLITE_FULL, sys::SQLITE_INTERRUPT];
         let connection = &self.connection;
-        self.lost_transaction |= connection.is_autocommit_off()
+        let is_lost = connection.is_autocommit_off()
             && match connection.is_in_transaction() {
                 true => ROLL_BACK.contains(&(fault.code & 0xff)),
                 false => connection.is_running(Kind::Commit),
             };
+        if is_lost {
+            connection.note_lost_transaction(true);
+        }
     }
 }

@@ -83,7 +83,6 @@ pub struct Database {
     /// The LSN of the connection's commit, until a statement or a backup reads again.
     committed: Option<Lsn>,
     /// Whether a failure may have ended a transaction of `autocommit=False` since the last `COMMIT`.
-    lost_transaction: bool,
     reruns: Reruns,
     serialized: Serialized,
     note: Note,
@@ -122,7 +121,6 @@ impl Database {
             turn_is_spare: false,
             roots: None,
             committed: None,
-            lost_transaction: false,
             reruns: Reruns::default(),
             serialized: Serialized::default(),
             note: Note::default(),

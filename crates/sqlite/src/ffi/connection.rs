@@ -68,6 +68,17 @@ impl Connection {
         unsafe { self.db.as_ref() }.is_some_and(|db| python::is_autocommit_off(*db))
     }
 
+    /// Whether a failure has ended its transaction in that mode, on any of its volumes.
+    pub fn has_lost_transaction(&self) -> bool {
+        unsafe { self.db.as_ref() }.is_some_and(|db| python::has_lost_transaction(*db))
+    }
+
+    pub fn note_lost_transaction(&self, is_lost: bool) {
+        if let Some(db) = unsafe { self.db.as_ref() } {
+            python::note_lost_transaction(*db, is_lost);
+        }
+    }
+
     pub fn is_writing_blob(&self) -> bool {
         self.running().any(|statement| writes(statement) && kind(statement) == Kind::Blob)
     }

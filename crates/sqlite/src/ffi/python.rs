@@ -6,7 +6,7 @@
 
 use std::{
     cell::Cell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::{CStr, c_char, c_int, c_ulong, c_void},
     mem::transmute,
     ops::RangeInclusive,
@@ -35,12 +35,15 @@ struct Fields {
 
 type Hook = unsafe extern "C" fn(*const c_char, *mut c_void, *mut c_void) -> c_int;
 type AddHook = unsafe extern "C" fn(Hook, *mut c_void) -> c_int;
+type Clear = unsafe extern "C" fn();
 type GetItem = unsafe extern "C" fn(*mut c_void, isize) -> *mut c_void;
 
 static GET_ITEM: OnceLock<GetItem> = OnceLock::new();
 /// The address of each connection's [`Fields`], by its own. An object closes its connection before
 /// it is freed, and an entry goes when the address is used again.
 static OBJECTS: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
+/// The connections whose transaction a failure has ended. It is set at the first such failure.
+static LOST: OnceLock<Mutex<BTreeSet<usize>>> = OnceLock::new();
 
 thread_local! {
     static LAST_OPENED: Cell<*mut sys::sqlite3> = const { Cell::new(null_mut()) };
@@ -55,9 +58,13 @@ pub(super) fn watch() {
             && let Some(add) =
                 transmute::<*mut c_void, Option<AddHook>>(symbol(c"PySys_AddAuditHook"))
             && let Some(get) = transmute::<*mut c_void, Option<GetItem>>(symbol(c"PyTuple_GetItem"))
+            && let Some(clear) = transmute::<*mut c_void, Option<Clear>>(symbol(c"PyErr_Clear"))
         {
             GET_ITEM.get_or_init(|| get);
-            add(hear, null_mut());
+            // Another hook may refuse this one, with an exception.
+            if add(hear, null_mut()) != 0 {
+                clear();
+            }
         }
     });
 }
@@ -66,7 +73,20 @@ pub(super) fn watch() {
 pub(super) fn note_opening(db: *mut sys::sqlite3) {
     if GET_ITEM.get().is_some() {
         OBJECTS.lock().unwrap().remove(&db.addr());
+        note_lost_transaction(db, false);
         LAST_OPENED.set(db);
+    }
+}
+
+pub(super) fn has_lost_transaction(db: *mut sys::sqlite3) -> bool {
+    LOST.get().is_some_and(|lost| lost.lock().unwrap().contains(&db.addr()))
+}
+
+pub(super) fn note_lost_transaction(db: *mut sys::sqlite3, is_lost: bool) {
+    if is_lost {
+        LOST.get_or_init(Mutex::default).lock().unwrap().insert(db.addr());
+    } else if let Some(lost) = LOST.get() {
+        lost.lock().unwrap().remove(&db.addr());
     }
 }
 
