@@ -33,7 +33,7 @@ The nodes had a collapse too, which that generator could not reach.
 | after | 5,912 | 0 |
 
 - **Test:** `a_commit_does_not_wait_for_a_crowd_that_has_yet_to_start`. Without the fix, all 300 reads went before the commit.
-- **Cost:** Each such request takes a permit, wakes a task and sets a timer. Not measured.
+- **Cost:** Each such request takes a permit, wakes a task and sets a timer. See [the costs](cost-of-fixes.md#other-paths).
 - **What is left:** In that run clients waited up to 11.3 s for an answer. A node's 9 s begin only when it has read the request. SQL, and clients that only commit, are not held back in this way.
 
 ## Other leads

@@ -13,22 +13,18 @@
 
 These show no cost for page commits. The first run's failures came while the host withheld CPU. Each `bug-NAME.md` has the other costs of its fix.
 
-## SQL over HTTP
+## Other paths
 
-`fencepost bench --scenario stores --sql-over-http --rows`, which is 200 shops and about 940 sales a second, three runs of each build in turn. No sale failed, and no answer was wrong.
+Three runs of 0.3 and of fb19bb5 in turn, on 32 cores. No sale failed, and no answer was wrong. CPU is in seconds for 1,000 sales.
 
-| build | p99 of a sale, ms | nodes' CPU for 1,000 sales, s |
-|---|---|---|
-| 0.3 (e419d5b) | 91.6, 90.3, 90.5 | 5.26, 3.65, 3.50 |
-| 209e3cd | 90.4, 90.2, 91.6 | 3.59, 3.57, 4.00 |
+| `fencepost bench` | sales a second | build | p99, ms | nodes' CPU | tills' CPU |
+|---|---|---|---|---|---|
+| `--scenario stores --sql-over-http --rows` | about 940 | 0.3 | 92.3, 90.9, 90.5 | 5.41, 3.56, 3.75 | |
+| | | fixed | 90.1, 91.0, 90.8 | 3.62, 3.95, 3.99 | |
+| `--scenario stores --stores 1 --warmup 10 --seconds 15`, through the extension | about 300 | 0.3 | 97.0, 89.9, 91.5 | 4.75, 2.49, 2.67 | 2.09, 1.72, 1.88 |
+| | | fixed | 90.3, 91.7, 89.8 | 2.66, 2.67, 3.12 | 1.85, 1.89, 2.23 |
+| `--http --scale 0.03 --warmup 5 --seconds 15` | about 1,960 | 0.3 | 154.8, 153.5, 151.7 | 1.37, 1.44, 1.47 | |
+| | | fixed | 151.8, 153.1, 151.4 | 1.57, 1.64, 1.56 | |
 
-## The extension
-
-`fencepost bench --scenario stores --stores 1 --warmup 10 --seconds 15`, which is about 300 sales a second, in the same way. No sale failed, and no answer was wrong.
-
-| build | p99 of a sale, ms | tills' CPU for 1,000 sales, s | nodes' |
-|---|---|---|---|
-| 0.3 (e419d5b) | 89.5, 90.4, 88.6 | 1.80, 1.80, 1.72 | 2.44, 2.36, 2.40 |
-| 209e3cd | 91.1, 90.1, 89.1 | 2.01, 2.00, 1.85 | 2.55, 2.72, 2.37 |
-
-Tills take about a tenth more CPU. The other ranges overlap.
+Page sales over HTTP take about 9% more of the nodes' CPU. That is all fixes together, with [the gate for starts](bug-short-of-cpu.md#a-crowd-of-http-clients) among them, and the generator has changed too.
+The other ranges overlap. Three earlier runs, of 209e3cd, had the extension's tills take a tenth more CPU.

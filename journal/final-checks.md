@@ -56,9 +56,12 @@ Each release's Python package, extension and commands got right answers from the
 Another checked its record of clients' requests against the promises on 2b9b45d: 17 runs on 3, 4 and 14 nodes, with 126,603 commits and 1,077 faults. No commit was lost, and no read was wrong.
 It found sales that applied twice after [a resent `COMMIT`](bug-commit-sent-twice-called-unsaved.md) or [a lapsed id](bug-lapsed-id.md). It could not judge the limit of 10 s on 14 nodes, as its proxy stalled.
 
+On 8f79e48, the outside check ran for 150 s on 3 nodes and on 14, with SQL, rows, sinks, every fault and a retention of 2 s. All 61 of its checks passed, on one seed each.
+None of 20,000 fresh seeds of the simulator failed. Buckets of 1,200 commits from 0.1, 0.2 and 0.3, whose nodes were killed, passed `verify` and gave the same exports, and each release's `restore` was right on the new nodes.
+
 ## The main job
 
-On b9fb0eb, one run each, with no failed sale and no wrong answer: `fencepost bench --scale 0.25` saved 15,155 commits a second at a p99 of 84 ms, and
-`--scenario stores --sql-over-http --rows` saved 937 at 90 ms.
+On 8f79e48, one run each, with no failed sale and no wrong answer: `fencepost bench --scale 0.25` saved 15,146 commits a second at a p99 of 84 ms, and
+`--scenario stores --sql-over-http --rows` saved 949 at 91 ms.
 
-On e5bbe89, [the 6,000 consumers](many-consumers.md) had all saved after 5 s. No sale failed, and the largest node took 439 of its 1,024 MiB.
+On the same build, [the 6,000 consumers](many-consumers.md) had all saved after 6.5 s, and missed no commit. None of 30,565 sales failed, and the largest node took 427 of its 1,024 MiB.
