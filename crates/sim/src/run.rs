@@ -1,7 +1,7 @@
 //! The course of a run: faults under load, healing, a demand for progress, and the audit.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::{rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use fencepost_core::VolumeName;
 use futures::future::{RemoteHandle, join_all};
@@ -39,26 +39,42 @@ pub fn run_seed(seed: u64, tells_story: bool) -> Trace {
 /// # Panics
 /// On any violation or failed assertion, after printing the trace.
 pub fn script(setup: impl Fn() -> Setup, story: impl AsyncFn(Rc<Clients>) + Copy + 'static) {
-    (0..8).for_each(|seed| audited(seed, true, setup(), story));
+    outcomes(setup, story);
+}
+
+/// A [`script`] that gives each seed's result. A test that is expected to fail judges these: a panic
+/// in its story would skip the audit, and hide any other violation.
+pub fn outcomes<T: 'static>(
+    setup: impl Fn() -> Setup,
+    story: impl AsyncFn(Rc<Clients>) -> T + Copy + 'static,
+) -> Vec<T> {
+    (0..8).map(|seed| audited(seed, true, setup(), story)).collect()
 }
 
 /// A [`script`] under load: it runs for one seed, and keeps no trace of single events.
-pub fn trial(seed: u64, setup: Setup, story: impl AsyncFnOnce(Rc<Clients>) + 'static) {
-    audited(seed, false, setup, story);
+pub fn trial<T: 'static>(
+    seed: u64,
+    setup: Setup,
+    story: impl AsyncFnOnce(Rc<Clients>) -> T + 'static,
+) -> T {
+    audited(seed, false, setup, story)
 }
 
-fn audited(
+fn audited<T: 'static>(
     seed: u64,
     tells_story: bool,
     setup: Setup,
-    story: impl AsyncFnOnce(Rc<Clients>) + 'static,
-) {
+    story: impl AsyncFnOnce(Rc<Clients>) -> T + 'static,
+) -> T {
+    let outcome = Rc::new(Cell::new(None));
+    let made = outcome.clone();
     let trace = simulate(seed, tells_story, async move {
         let clients = Clients::new(Cluster::new(setup));
-        story(clients.clone()).await;
+        made.set(Some(story(clients.clone()).await));
         clients.audit().await;
     });
     assert!(trace.violations.is_empty(), "{}seed {seed}: {:#?}", trace.story, trace.violations);
+    outcome.take().expect("a story that panics is a violation")
 }
 
 pub(crate) fn simulate(
@@ -85,7 +101,7 @@ struct Run {
     /// The last commit has been acknowledged.
     written: CancellationToken,
     /// While a node sleeps for minutes, clients slow down, which keeps the run cheap.
-    slow_down: Rc<std::cell::Cell<u32>>,
+    slow_down: Rc<Cell<u32>>,
 }
 
 impl Run {

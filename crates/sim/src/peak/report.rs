@@ -166,6 +166,13 @@ impl Report {
         self.targets.iter().filter(|(_, is_met)| !is_met).map(|(what, _)| &what[..]).collect()
     }
 
+    /// The share of the whole run's sales that failed.
+    pub fn share_failed(&self) -> f64 {
+        let sales = || self.timeline.iter().map(|(_, row)| &row.all);
+        let all: usize = sales().map(|times| times.0.len()).sum();
+        sales().map(Times::failed).sum::<usize>() as f64 / all as f64
+    }
+
     /// How many lanes that had commits were taken without a hand-over, in the whole run.
     pub fn takeovers(&self) -> u64 {
         self.counts.get(TAKEOVER).copied().unwrap_or(0)

@@ -62,7 +62,7 @@ impl Deref for Chain {
 
 impl Shape {
     /// Starts the cluster and its trade, runs the story, and audits every answer.
-    pub fn run(self, story: impl AsyncFnOnce(&Chain) + 'static) {
+    pub fn run<T: 'static>(self, story: impl AsyncFnOnce(&Chain) -> T + 'static) -> T {
         let setup = Setup::nodes(self.nodes).configured(move |node, config| {
             config.sequences = node < self.sequencers;
             config.lanes_min = self.lanes_min;
@@ -81,8 +81,8 @@ impl Shape {
             }
             let trade = Trade::open(&clients, self.shops()).await;
             let chain = Chain { shape: self, meters: Meters::new(cluster.clone()), cluster, trade };
-            story(&chain).await;
-        });
+            story(&chain).await
+        })
     }
 
     fn shops(&self) -> Vec<Shop> {

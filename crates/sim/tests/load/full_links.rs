@@ -25,6 +25,13 @@ fn squeeze(shape: Shape, limit: Limit, factor: f64, kept_min: f64) {
 
 /// The same, where over `ordinary_min` of the ordinary shops' sales must be saved.
 fn squeeze_shops(shape: Shape, limit: Limit, factor: f64, kept_min: f64, ordinary_min: f64) {
+    let (kept, ordinary_saved) = shares_under(shape, limit, factor);
+    assert!(kept >= kept_min, "{kept:.2} of what the link can carry got through");
+    assert!(ordinary_saved > ordinary_min, "hot shops crowded the others out");
+}
+
+/// The two shares that [`squeeze_shops`] judges. All else must be right.
+fn shares_under(shape: Shape, limit: Limit, factor: f64) -> (f64, f64) {
     shape.run(async move |chain| {
         chain.pass(4).await;
         let usual = chain.pass(8).await;
@@ -52,10 +59,9 @@ fn squeeze_shops(shape: Shape, limit: Limit, factor: f64, kept_min: f64, ordinar
         println!("kept {kept:.2}; {takeovers} takeovers; {late_refusals} refused after reading");
         println!("ordinary shops: {ordinary_saved:.3} saved, p50 {:?}", ordinary.percentile(0.5));
         assert_usual(&chain.all(&after), &chain.all(&usual), "2 s after");
-        assert!(kept >= kept_min, "{kept:.2} of what the link can carry got through");
         assert_eq!((takeovers, late_refusals), (0, 0));
-        assert!(ordinary_saved > ordinary_min, "hot shops crowded the others out");
-    });
+        (kept, ordinary_saved)
+    })
 }
 
 #[test]
@@ -102,16 +108,23 @@ const CROWD: Shape = Shape {
 
 #[test]
 #[ignore = "it takes minutes"]
-#[should_panic(expected = "hot shops crowded the others out")]
+#[should_panic(expected = "the known miss")]
 fn half_the_bytes_by_loss_on_400_nodes() {
-    squeeze(CROWD, Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS }, 1.0, 0.8);
+    let limit = Limit { bytes: 0.5, packets: 1e3, buffer: BY_LOSS };
+    let (kept, ordinary_saved) = shares_under(CROWD, limit, 1.0);
+    assert!(kept >= 0.8 && ordinary_saved > 0.8, "{kept:.2}, {ordinary_saved:.3}");
+    assert!(ordinary_saved > 0.99, "the known miss: hot shops crowded the others out");
 }
 
 #[test]
 #[ignore = "it takes minutes"]
-#[should_panic(expected = "of what the link can carry got through")]
+#[should_panic(expected = "the known miss")]
 fn half_the_packets_by_delay_on_400_nodes() {
-    squeeze(CROWD, Limit { bytes: 1e3, packets: 0.5, buffer: BY_DELAY }, 1.0, 0.8);
+    let limit = Limit { bytes: 1e3, packets: 0.5, buffer: BY_DELAY };
+    let (kept, ordinary_saved) = shares_under(CROWD, limit, 1.0);
+    assert!(kept >= 0.55 && ordinary_saved > 0.93, "{kept:.2}, {ordinary_saved:.3}");
+    // Which of the two misses depends on the schedule.
+    assert!(kept >= 0.8 && ordinary_saved > 0.99, "the known miss: {kept:.2}, {ordinary_saved:.3}");
 }
 
 #[test]

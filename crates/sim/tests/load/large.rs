@@ -35,7 +35,8 @@ fn one_lane_at_the_peak() {
 }
 
 /// Fails four sequencers and 36 edges for 12 s, and looks at the sales of the other nodes.
-fn fail_a_tenth(are_cut_from_the_store: bool) {
+/// Gives the bucket's reads meanwhile, as a multiple of the usual ones.
+fn fail_a_tenth(are_cut_from_the_store: bool) -> f64 {
     CHAIN.run(async move |chain| {
         chain.pass(4).await;
         let usual = chain.pass(8).await;
@@ -60,21 +61,26 @@ fn fail_a_tenth(are_cut_from_the_store: bool) {
         let (usual_reads, reads) = (reads(&usual), reads(&during));
         println!("the longest sale on a healthy node: {longest:?}; {} dials", chain.dials(&during));
         println!("store reads a second: {reads:.0}; usually {usual_reads:.0}");
+        let on_failed = chain.trade.receipts(&during, |r| failed.contains(&r.node));
+        let (saved, p50) = (on_failed.saved(), on_failed.percentile(0.5));
+        println!("on the failed nodes, {saved} of {} were saved; p50 {p50:?}", on_failed.0.len());
         assert_usual(&on_healthy(&after), &on_healthy(&usual), "2 s after");
         assert!(longest < ms(2500), "{longest:?}");
-        assert!(reads < 5.0 * usual_reads);
-    });
+        reads / usual_reads
+    })
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn a_tenth_is_cut_off_from_everything() {
-    fail_a_tenth(true);
+    assert!(fail_a_tenth(true) < 5.0);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
-#[should_panic(expected = "reads < 5.0 * usual_reads")]
+#[should_panic(expected = "the known miss")]
 fn a_tenth_is_cut_off_from_its_peers() {
-    fail_a_tenth(false);
+    let reads = fail_a_tenth(false);
+    assert!(reads < 42.0, "{reads:.0} times the usual reads");
+    assert!(reads < 5.0, "the known miss: {reads:.0} times the usual reads");
 }

@@ -20,16 +20,19 @@ fn figure(target: &str) -> f64 {
     rest.split(' ').next().and_then(|figure| figure.parse().ok()).unwrap_or(f64::INFINITY)
 }
 
-/// For a `known` miss, which a seed may not show on every schedule. Any other miss fails with other
-/// words, and so does this one if its figure is over the `ceiling`.
+/// For a `known` miss. Any other fails with other words, and so does this one if its figure is over
+/// the `ceiling`.
+fn holds_but_for(arguments: &str, known: &str, ceiling: f64) {
+    let report = run(arguments);
+    let misses = report.misses();
+    let is_known = |miss: &&str| miss.starts_with(known) && figure(miss) <= ceiling;
+    assert!(misses.iter().all(is_known), "{arguments}: {misses:?}");
+    assert!(misses.is_empty(), "the known miss, in {arguments}: {misses:?}");
+}
+
+/// The same for a miss that a seed may not show on every schedule.
 fn holds_on_every_seed(arguments: &str, known: &str, ceiling: f64) {
-    for seed in 1..=24 {
-        let report = run(&format!("{arguments} --seed {seed}"));
-        let misses = report.misses();
-        let is_known = |miss: &&str| miss.starts_with(known) && figure(miss) <= ceiling;
-        assert!(misses.iter().all(is_known), "seed {seed}: {misses:?}");
-        assert!(misses.is_empty(), "the known miss, on seed {seed}: {misses:?}");
-    }
+    (1..=24).for_each(|seed| holds_but_for(&format!("{arguments} --seed {seed}"), known, ceiling));
 }
 
 #[test]
@@ -120,10 +123,15 @@ fn power_loss_in_full() {
     holds("power-loss --warmup 9");
 }
 
+/// By the schedule, the longest sale takes from under 3 s to for ever. So the ceiling is on failures.
 #[test]
-#[should_panic(expected = "the longest sale on a healthy node")]
+#[should_panic(expected = "the known miss")]
 fn partition_with_nearly_full_hubs() {
-    holds("partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4");
+    let report = run("partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4");
+    let misses = report.misses();
+    assert!(report.share_failed() < 0.15, "{:.2} of the sales failed", report.share_failed());
+    assert!(!misses.iter().any(|miss| miss.starts_with("store reads")), "{misses:?}");
+    assert!(misses.is_empty(), "the known miss: {misses:?}");
 }
 
 #[test]
@@ -144,9 +152,9 @@ fn capped_hubs() {
 
 #[test]
 #[ignore = "it takes over ten minutes"]
-#[should_panic(expected = "p99 of hot volumes")]
+#[should_panic(expected = "the known miss")]
 fn steady_on_100_nodes() {
-    holds("steady --layout small --warmup 60");
+    holds_but_for("steady --layout small --warmup 60", "p99 of hot volumes", 250.0);
 }
 
 #[test]

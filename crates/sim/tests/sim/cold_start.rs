@@ -80,12 +80,14 @@ fn misses_that_queue_too_long_are_refused_as_an_overload() {
 #[test]
 #[should_panic(expected = "reads were refused")]
 fn a_cold_node_refuses_nothing_however_many_volumes_are_wanted() {
-    trial(0, setup(), async |clients| {
+    let refused = trial(0, setup(), async |clients| {
         let (volumes, slow) = start_cold(&clients, 600, 1000).await;
         let refused = rush(&clients, &volumes).await.iter().filter(|read| read.is_err()).count();
         slow.release().await;
-        assert_eq!(refused, 0, "reads were refused");
+        refused
     });
+    assert!(refused <= 480, "{refused} refusals are more than the known miss has");
+    assert_eq!(refused, 0, "reads were refused");
 }
 
 #[test]

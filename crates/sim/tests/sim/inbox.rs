@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use fencepost_core::Error;
-use fencepost_service::Service;
+use fencepost_service::{At, Service};
 use fencepost_sim::world::{Fate, Kind, Request, Weather, ms};
-use fencepost_sim::{Setup, sale, script};
+use fencepost_sim::{Setup, sale, script, trial};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
@@ -47,6 +47,30 @@ fn a_node_that_waits_long_behind_other_rings_deposes_nobody() {
             assert!(longest >= 4, "the queue was only {longest} entries long");
         },
     );
+}
+
+/// Each pauses for about a second at every entry of the inbox that another has taken.
+#[test]
+#[should_panic(expected = "the known miss")]
+fn a_crowd_of_edges_is_soon_served_through_the_bucket() {
+    let setup = Setup::nodes(41).configured(|node, config| config.sequences = node == 0);
+    let took = trial(0, setup, async |clients| {
+        let (cluster, (_, edges)) = (&clients.cluster, open_shop(&clients).await);
+        cluster.store.set_weather(Weather { latency_ms: 20..80, ..Weather::default() });
+        let (epoch, all) = (manifest(cluster).await.epoch, Vec::from_iter(cluster.numbers()));
+        cluster.cut(&all, &all);
+        let served = async |edge: &usize| {
+            let node = cluster.node(*edge);
+            while !matches!(clients.head(&node, &shop(), At::Head).await, Some(Ok(_))) {
+                sleep(ms(100)).await;
+            }
+        };
+        let (_, took) = timed(join_all(edges.iter().map(served))).await;
+        assert_eq!(manifest(cluster).await.epoch, epoch);
+        took
+    });
+    assert!(took < ms(50_000), "the last was served after {took:?}");
+    assert!(took < ms(10_000), "the known miss: the last was served after {took:?}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use fencepost_core::{Changes, Error, Lane, Lsn, Proposal, Resize, Result, Volume
 use fencepost_log::Manifest;
 use fencepost_service::{At, Follow, Service};
 use fencepost_sim::world::ms;
-use fencepost_sim::{Clients, sale, script};
+use fencepost_sim::{Clients, outcomes, sale, script};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 
@@ -70,11 +70,13 @@ fn a_feed_ends_when_its_shard_is_refused_under_it() {
 #[test]
 #[should_panic(expected = "a shorter history passes for whole")]
 fn removed_slots_are_noticed_although_no_node_outlives_them() {
-    script(three_nodes, async |clients| {
+    let heads = outcomes(three_nodes, async |clients| {
         let node = lose_the_newest_slots(&clients).await;
         clients.cluster.restart_cold().await;
-        assert!(head(&clients, node).await != Ok(Lsn(1)), "a shorter history passes for whole");
+        head(&clients, node).await
     });
+    assert!(!heads.contains(&Ok(Lsn(0))), "the commit before is lost too");
+    assert!(!heads.contains(&Ok(Lsn(1))), "a shorter history passes for whole");
 }
 
 #[test]
