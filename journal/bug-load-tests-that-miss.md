@@ -37,7 +37,7 @@ Two limits in `full_links.rs` had been loosened:
 
 ## `steady_on_100_nodes`
 
-Its one miss is the p99 of hot volumes, against 150 ms. Nothing multiplies or piles up. In the last 50 s, the rate saved is the rate offered, reads stay near 147 a second, and no lane or shard moves.
+Its one miss is the p99 of hot volumes, against 150 ms. Nothing multiplies or piles up. In the last 45 s, the rate saved is the rate offered, reads stay near 147 a second, and no lane or shard moves.
 The slow seconds are mostly those in which a hub sends most. Each row is one run of seed 0, and all but the first start on 16 lanes. The last four have a shorter warm-up.
 
 | machines | p99 of hot volumes, ms |

@@ -16,7 +16,7 @@
   Now at most 256 sales are under way through a node, and 128 on a volume. One that finds no place in 2 s fails as `not_sent`.
   The same surge of 3,400 a second then saved 1,566 a second in place of 2, and the usual p99 was back 3 s after it.
 - **Test:** `a_surge_over_http_does_not_use_up_the_generators_files`, which failed without the bound. `nodes_that_are_short_of_cpu_keep_selling_and_recover`, in the simulator, passes on 15 seeds of 15 with no change to the engine.
-- **Not run:** 400 nodes, and SQL with each hub on two cores of its own. We did not look for the stall at the peak.
+- **Not run:** 400 nodes, and SQL with each hub on two cores of its own. The stall at the peak has [its own entry](bug-stall-at-the-peak.md).
 
 ## A crowd of HTTP clients
 

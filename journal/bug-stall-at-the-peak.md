@@ -17,6 +17,6 @@ The longest sale, in seconds:
 - **A stop of up to 1 s does not grow.** The usual p99 was back within 2 s.
 - **A bucket that is silent for 2 s or more costs takeovers.** Every sequencer leaves its lane, as it cannot tell the bucket from its own path to it. Sales began again 1-3 s after the bucket did.
 - **The backlog drains by the spare CPU.** The usual rate and p99 were back within 10 s in all but the last cell. There 7,700 sales still waited when the run ended, 13 s after the stop, and the generator was 1.3 s late.
-  On three cores that had just fallen idle, two more stops of 6 s were over after 8 and 6 s, with 2,608 and 0 failures. The failures of the table were all `overloaded`.
+  On three other cores, two more stops of 6 s were over after 8 and 6 s, with 2,608 and 0 failures. The failures of the table were all `overloaded`.
 
 So a bucket or a host that is away for some seconds gives figures like that run's. Nothing shows that this was its cause. No change was made, and there is no test.

@@ -25,6 +25,9 @@ All 43 were run, on 209e3cd and 8ada3bf. One no longer compiled, and was mended.
 
 For a while a fault that named a test was not tried against the seeds at all. The script now tries the seeds first, and then the test.
 
+With that script, all 43 ran again on e3a11ba, and all compiled. Seeds caught 40, the slowest at seed 4517, and the two above failed their tests.
+`claim-without-confirming-the-walk` was no longer caught in 5,000 seeds. It fails `a_fence_that_lands_in_a_collected_slot_takes_nothing`, which it now names.
+
 ## The slow tests
 
 The ignored tests of the simulator and the models ran once each, on 19aaca7. No answer was wrong.
@@ -33,13 +36,13 @@ The ignored tests of the simulator and the models ran once each, on 19aaca7. No 
 |---|---|
 | `one_lane_at_the_peak`, `capped_hubs`, `overlap_keeps_its_promises_with_a_longer_reach` | Passed. |
 | `a_tenth_is_cut_off_from_everything` | Passed. The longest sale on a healthy node took 1.2 s. |
-| `a_tenth_is_cut_off_from_its_peers` | **Missed** only its reads: 7,405 a second, against 215 usually. The 40 nodes reach their lanes through the bucket. The longest sale on a healthy node took 1.6 s. No fix was tried. |
+| `a_tenth_is_cut_off_from_its_peers` | **Missed** only its reads: 7,405 a second, against 215 usually. The 40 nodes reach their lanes through the bucket. The longest sale on a healthy node took 1.6 s. [Three attempts](bug-crowd-waits-at-the-inbox.md) failed. |
 | `half_the_bytes_by_loss_on_400_nodes` | **Missed:** 85% of ordinary sales were saved, against 99%. |
 | `half_the_packets_by_delay_on_400_nodes` | **Missed:** it kept 0.58 of what the link could carry, against 0.8. |
 | `steady_on_100_nodes` | **Missed:** hot volumes' p99 was 179 ms, against 150. No sale failed. |
 | `every_scenario_on_400_nodes` | **Not finished.** It was stopped after 14 simulated seconds, which took 9 minutes and 21 GB. |
 
-The four that miss are now expected to fail. On both full links the excess was refused, and the usual p99 was back after 2 s.
+The four that miss are now expected to fail, [each below a ceiling](bug-load-tests-that-miss.md#expected-failures-that-hid-other-failures). On both full links the excess was refused, and the usual p99 was back after 2 s.
 Keeping 80% of a link for light volumes in place of half saved 98.8% of their sales, but kept only 0.79 of the link. With packets further apart as well, the other test kept 0.52. Neither change was kept.
 
 In place of the last test, its six scenarios ran with `--scale 0.04 --min-lanes 10 --warmup 9 --seconds 5`. Four met every target.

@@ -19,7 +19,8 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - Under overlapping faults, a new volume once reached a feed by prefix 31 s late. With a cache of 48 MiB on a loaded machine, a feed of rows once caught up at a commit a second.
 - The Rust client has given `unavailable` for a token that had ended, while nodes were failing.
 - On nodes with a tenth of a core each, [8,000 HTTP clients](bug-short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer. Such a crowd has not been tried with SQL.
-- Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, one stall at the peak, and one listing without an answer.
+- Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, [one stall at the peak](bug-stall-at-the-peak.md), and one listing without an answer.
+- With a third of three shared cores to spare, the backlog of a bucket that was stopped for 6 s [once took over 13 s](bug-stall-at-the-peak.md) to drain.
 - When 30 shops of 100,000 commits turned cold at once on a node of 1 GiB, about half of their first sales with ids got no answer in time. That was a debug build on a loaded machine.
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
