@@ -162,6 +162,48 @@ def test_a_released_savepoint_saves_nothing_by_itself(connect, overtake):
     assert balances(connect()) == [5, 5]
 
 
+LARGE = "INSERT INTO visits VALUES (zeroblob(3000000))"
+
+
+@pytest.mark.parametrize(
+    ("setting", "write"),
+    [
+        ("synchronous = FULL", LARGE),
+        ("synchronous = OFF", LARGE),
+        ("journal_mode = MEMORY", LARGE),
+        ("journal_mode = PERSIST", LARGE),
+        ("journal_mode = TRUNCATE", LARGE),
+        ("locking_mode = EXCLUSIVE", LARGE),
+        ("cache_size = 1", "INSERT INTO visits VALUES (zeroblob(200000))"),
+    ],
+)
+def test_nor_does_one_that_has_outgrown_the_cache(connect, overtake, setting, write):
+    db = connect(autocommit=True)
+    db.execute(f"PRAGMA {setting}")
+    db.autocommit = False
+    lose_a_commit(db, overtake)
+    for script in (write, f"SAVEPOINT a; {DEBIT}; {write}; RELEASE a"):
+        with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
+            db.executescript(script)
+        assert "autocommit" in db.execute("SELECT fencepost_error()").fetchone()[0]
+    db.autocommit = False
+    db.executescript(f"SAVEPOINT a; {CREDIT}; {write}; RELEASE a")
+    db.commit()
+    other = connect()
+    assert balances(other) == [5, 6]
+    assert other.execute("SELECT count(*) FROM visits").fetchall() == [(2,)]
+    assert other.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def test_nor_on_an_attached_volume(connect, overtake, cluster, volume):
+    with closing(sqlite3.connect(":memory:", uri=True, autocommit=False)) as db:
+        db.execute("ATTACH ? AS bank", [fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)])
+        lose_a_commit(db, overtake)
+        with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
+            db.executescript(f"SAVEPOINT a; {DEBIT}; {LARGE}; RELEASE a")
+    assert balances(connect()) == [5, 5]
+
+
 def test_nor_does_a_write_to_another_volume(connect, overtake, cluster, volume):
     cluster.run("sql", f"{volume}-other", "CREATE TABLE notes(x)")
     db = connect(autocommit=False)
@@ -170,6 +212,13 @@ def test_nor_does_a_write_to_another_volume(connect, overtake, cluster, volume):
     with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
         db.execute("INSERT INTO notes VALUES (1)")
     assert db.execute("SELECT * FROM notes").fetchall() == []
+
+
+def test_a_refused_write_returns_no_row(connect, overtake):
+    db = connect(autocommit=False)
+    lose_a_commit(db, overtake)
+    with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
+        db.execute(f"{DEBIT} RETURNING balance")
 
 
 GUARDED = """

@@ -12,6 +12,9 @@ use crate::{
 
 impl Database {
     /// Refuses a write that has lost its transaction.
+    ///
+    /// Every commit asks. So does every write lock, since a statement returns its rows before it
+    /// commits.
     pub fn check_autocommit(&mut self) -> Result<()> {
         let connection = &self.connection;
         if connection.is_in_transaction() || !connection.has_lost_transaction() {

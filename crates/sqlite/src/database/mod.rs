@@ -82,7 +82,6 @@ pub struct Database {
     roots: Option<BTreeSet<PageNo>>,
     /// The LSN of the connection's commit, until a statement or a backup reads again.
     committed: Option<Lsn>,
-    /// Whether a failure may have ended a transaction of `autocommit=False` since the last `COMMIT`.
     reruns: Reruns,
     serialized: Serialized,
     note: Note,
@@ -358,6 +357,7 @@ impl Database {
         let schema = Schema::read(|page| self.page(page)).map_err(|fault| self.fail(fault))?;
         self.connection.flush_temporary_files().map_err(|fault| self.fail(fault))?;
         // After a spill or BEGIN EXCLUSIVE, `lock_to_commit` is not called again.
+        self.check_autocommit().map_err(|fault| self.fail(fault))?;
         self.check_other_names()?;
         let mut draft = std::mem::take(&mut self.draft);
         let had_no_cookie = is_new || self.lens.cookie(&self.shown) == 0;
