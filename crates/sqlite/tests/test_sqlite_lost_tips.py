@@ -187,7 +187,7 @@ def test_django_hears_of_the_loss_when_it_rolls_back(tip, leave, monkeypatch):
     receipts = []
     with closing(handler["default"]) as wrapper:
         told = OperationalError if leave is KeyError else leave
-        with pytest.raises(told), transaction.atomic():
+        with pytest.raises(told) as caught, transaction.atomic():
             tip.follow(wrapper.connection, "INSERT INTO orders VALUES (8)")
             transaction.on_commit(lambda: receipts.append(8))
             tip.lose()
@@ -195,3 +195,8 @@ def test_django_hears_of_the_loss_when_it_rolls_back(tip, leave, monkeypatch):
         with transaction.atomic():
             assert one(wrapper.connection, "SELECT max(id) FROM orders") == 2
     assert receipts == []
+    # Error pages and trackers follow this chain.
+    error = caught.value
+    for _ in range(10):
+        error = error.__cause__ or error.__context__ or error
+    assert type(error) is leave

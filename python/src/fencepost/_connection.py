@@ -5,6 +5,7 @@ import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
+from copy import copy as duplicate
 from typing import Any, Literal, cast
 
 from ._blobs import Blob, ReadBlob
@@ -156,7 +157,8 @@ class Connection(Guard):
         cause = handled and handled.__cause__
         is_ours = getattr(cause, "_rollback_of", None) == id(self)
         if cause and is_ours and type(handled).__name__ == type(cause).__name__:
-            raise cause
+            # The error itself would become its own cause, and lose the program's exception.
+            raise duplicate(cause)
 
     def _begin_block(self) -> None:
         if self._was_undone():
