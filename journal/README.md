@@ -3,7 +3,7 @@
 Each entry has one decision: the problem, the options with their numbers, and what failed. Entries
 describe the code when they were written. The [manual](../README.md#manual) describes it now.
 
-Each file named `bug-NAME.md` has one bug: who found it, how it showed, its cause, its fix and its test.
+Each file named `bugs/NAME.md` has one bug: who found it, how it showed, its cause, its fix and its test.
 See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-checks.md), [where the manual disagreed with itself](disagreements.md), [what became of its warnings](warnings.md), and [the leads that are left](open-leads.md).
 
 ## The log and its commits

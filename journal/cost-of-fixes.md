@@ -11,7 +11,7 @@
 | 3 | 0.3 | 16 | 59,948 | 0 | 51.1 | 80.6 | 0.270 |
 | 3 | fixed | 22 | 59,930 | 0 | 51.4 | 81.0 | 0.271 |
 
-These show no cost for page commits. The first run's failures came while the host withheld CPU. Each `bug-NAME.md` has the other costs of its fix.
+These show no cost for page commits. The first run's failures came while the host withheld CPU. Each `bugs/NAME.md` has the other costs of its fix.
 
 ## Other paths
 
@@ -26,5 +26,5 @@ Three runs of 0.3 and of fb19bb5 in turn, on 32 cores. No sale failed, and no an
 | `--http --scale 0.03 --warmup 5 --seconds 15` | about 1,960 | 0.3 | 154.8, 153.5, 151.7 | 1.37, 1.44, 1.47 | |
 | | | fixed | 151.8, 153.1, 151.4 | 1.57, 1.64, 1.56 | |
 
-Page sales over HTTP take about 9% more of the nodes' CPU. That is all fixes together, with [the gate for starts](bug-short-of-cpu.md#a-crowd-of-http-clients) among them, and the generator has changed too.
+Page sales over HTTP take about 9% more of the nodes' CPU. That is all fixes together, with [the gate for starts](bugs/short-of-cpu.md#a-crowd-of-http-clients) among them, and the generator has changed too.
 The other ranges overlap. Three earlier runs, of 209e3cd, had the extension's tills take a tenth more CPU.

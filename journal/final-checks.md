@@ -36,13 +36,13 @@ The ignored tests of the simulator and the models ran once each, on 19aaca7. No 
 |---|---|
 | `one_lane_at_the_peak`, `capped_hubs`, `overlap_keeps_its_promises_with_a_longer_reach` | Passed. |
 | `a_tenth_is_cut_off_from_everything` | Passed. The longest sale on a healthy node took 1.2 s. |
-| `a_tenth_is_cut_off_from_its_peers` | **Missed** only its reads: 7,405 a second, against 215 usually. The 40 nodes reach their lanes through the bucket. The longest sale on a healthy node took 1.6 s. [Three attempts](bug-crowd-waits-at-the-inbox.md) failed. |
+| `a_tenth_is_cut_off_from_its_peers` | **Missed** only its reads: 7,405 a second, against 215 usually. The 40 nodes reach their lanes through the bucket. The longest sale on a healthy node took 1.6 s. [Three attempts](bugs/crowd-waits-at-the-inbox.md) failed. |
 | `half_the_bytes_by_loss_on_400_nodes` | **Missed:** 85% of ordinary sales were saved, against 99%. |
 | `half_the_packets_by_delay_on_400_nodes` | **Missed:** it kept 0.58 of what the link could carry, against 0.8. |
 | `steady_on_100_nodes` | **Missed:** hot volumes' p99 was 179 ms, against 150. No sale failed. |
 | `every_scenario_on_400_nodes` | **Not finished.** It was stopped after 14 simulated seconds, which took 9 minutes and 21 GB. |
 
-The four that miss are now expected to fail, [each below a ceiling](bug-load-tests-that-miss.md#expected-failures-that-hid-other-failures). On both full links the excess was refused, and the usual p99 was back after 2 s.
+The four that miss are now expected to fail, [each below a ceiling](bugs/load-tests-that-miss.md#expected-failures-that-hid-other-failures). On both full links the excess was refused, and the usual p99 was back after 2 s.
 Keeping 80% of a link for light volumes in place of half saved 98.8% of their sales, but kept only 0.79 of the link. With packets further apart as well, the other test kept 0.52. Neither change was kept.
 
 In place of the last test, its six scenarios ran with `--scale 0.04 --min-lanes 10 --warmup 9 --seconds 5`. Four met every target.
@@ -57,7 +57,7 @@ Each release's Python package, extension and commands got right answers from the
 ## The record
 
 Another checked its record of clients' requests against the promises on 2b9b45d: 17 runs on 3, 4 and 14 nodes, with 126,603 commits and 1,077 faults. No commit was lost, and no read was wrong.
-It found sales that applied twice after [a resent `COMMIT`](bug-commit-sent-twice-called-unsaved.md) or [a lapsed id](bug-lapsed-id.md). It could not judge the limit of 10 s on 14 nodes, as its proxy stalled.
+It found sales that applied twice after [a resent `COMMIT`](bugs/commit-sent-twice-called-unsaved.md) or [a lapsed id](bugs/lapsed-id.md). It could not judge the limit of 10 s on 14 nodes, as its proxy stalled.
 
 On 8f79e48, the outside check ran for 150 s on 3 nodes and on 14, with SQL, rows, sinks, every fault and a retention of 2 s. All 61 of its checks passed, on one seed each.
 None of 20,000 fresh seeds of the simulator failed. Buckets of 1,200 commits from 0.1, 0.2 and 0.3, whose nodes were killed, passed `verify` and gave the same exports, and each release's `restore` was right on the new nodes.

@@ -10,10 +10,10 @@ The machine had 32 cores and was shared. Each row is one run, and its times say 
 | build | variant | load | sales that failed | longest sale | all had saved after | largest node |
 |---|---|---|---|---|---|---|
 | Before both fixes | From the first commits | 45-93 | 577 of 16,600 | 3.1 s | None in 145 s | 473 MiB |
-| With [the first](bug-saves-crowd-out-the-log.md) | | 93-108 | 0 | 5.2 s | 57 s | 668 MiB |
+| With [the first](bugs/saves-crowd-out-the-log.md) | | 93-108 | 0 | 5.2 s | 57 s | 668 MiB |
 | The same | Two edge nodes of 3 GiB | 49-53 | 99 | 8.0 s | 42 s | 1,586 MiB |
 | The same | From the first commits | 47-83 | 0 | 3.1 s | 5,980 in 200 s | 464 MiB |
-| With [the second](bug-starts-of-feeds-stop-sales.md) too | | 28-61 | 0 | 1.2 s | 11 s | 454 MiB |
+| With [the second](bugs/starts-of-feeds-stop-sales.md) too | | 28-61 | 0 | 1.2 s | 11 s | 454 MiB |
 | The same | Two edge nodes of 3 GiB | 61 | 0 | 0.7 s | 31 s | 1,281 MiB |
 | The same | All edge nodes killed halfway | 81-128 | 0 | 0.5 s | 58 s | 456 MiB |
 | The same | The same | 99-105 | 0 | 0.4 s | 20 s | 450 MiB |

@@ -4,10 +4,10 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## Possible losses and wrong answers
 
-- If a stale manifest shows only in a shard's folder that hangs, the lane's other shards are served, and the right manifest can then not be put back alone: see [the audit](bug-audit-waits-for-everything.md).
+- If a stale manifest shows only in a shard's folder that hangs, the lane's other shards are served, and the right manifest can then not be put back alone: see [the audit](bugs/audit-waits-for-everything.md).
 - If the manifests of both a giver and a running receiver are put back, two lanes may serve one shard until the receiver next writes its own. By reading.
 - An id may be taken for new if a sequencer whose clock was minutes behind dated its commit, and retention has deleted that within 10 minutes. By reading.
-- A `with` block that is left by `SystemExit` or `CancelledError` does not raise that its reads were lost, [on purpose](bug-constraint-error-on-a-lost-commit.md). The connection's next call does.
+- A `with` block that is left by `SystemExit` or `CancelledError` does not raise that its reads were lost, [on purpose](bugs/constraint-error-on-a-lost-commit.md). The connection's next call does.
 - Django closes the connection then, so only standard error tells of the loss. So it is too after `set_rollback(True)` in a block that runs while such an exit is being handled. Both were seen in a test.
 - A bucket that ignores a condition only between two probes can lose commits.
 - drizzle-kit exits with 0 after its `ALTER COLUMN` is refused. Python's `libsql` sends integers past 32 bits as doubles. Both are the tools' own doing.
@@ -19,9 +19,9 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 - Under overlapping faults, a new volume once reached a feed by prefix 31 s late. With a cache of 48 MiB on a loaded machine, a feed of rows once caught up at a commit a second.
 - The Rust client has given `unavailable` for a token that had ended, while nodes were failing.
-- On nodes with a tenth of a core each, [8,000 HTTP clients](bug-short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer. Such a crowd has not been tried with SQL.
-- Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, [one stall at the peak](bug-stall-at-the-peak.md), and one listing without an answer.
-- With a third of three shared cores to spare, the backlog of a bucket that was stopped for 6 s [once took over 13 s](bug-stall-at-the-peak.md) to drain.
+- On nodes with a tenth of a core each, [8,000 HTTP clients](bugs/short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer. Such a crowd has not been tried with SQL.
+- Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, [one stall at the peak](bugs/stall-at-the-peak.md), and one listing without an answer.
+- With a third of three shared cores to spare, the backlog of a bucket that was stopped for 6 s [once took over 13 s](bugs/stall-at-the-peak.md) to drain.
 - When 30 shops of 100,000 commits turned cold at once on a node of 1 GiB, about half of their first sales with ids got no answer in time. That was a debug build on a loaded machine.
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
