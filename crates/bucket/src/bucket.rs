@@ -92,10 +92,10 @@ pub trait Bucket: Send + Sync {
         pace: Pace,
     ) -> Result<Version, BucketError>;
 
-    /// Creates an object, but changes its bytes after their checksum is made. A bucket that is not
-    /// behind a network has no checksum to try, and refuses.
-    async fn put_damaged(&self, _key: &str, _bytes: Bytes) -> Result<Version, BucketError> {
-        Err(BucketError::Failed("the checksum does not match".into()))
+    /// Creates an object, but changes its bytes after their checksum is made. It gives `false` only
+    /// if the store refuses it for that reason. A bucket with no network before it has no checksum to try.
+    async fn keeps_damaged(&self, _key: &str, _bytes: Bytes) -> Result<bool, BucketError> {
+        Ok(false)
     }
 
     /// Every object under a folder, given with its final slash, in any order.

@@ -118,27 +118,26 @@ impl Server {
         if !pace.delay(bytes.len()).is_zero() {
             options.extensions.insert(pace);
         }
-        self.put_with(key, bytes, options).await
+        let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
+        version(put.map_err(|error| self.classify_put(error.into()))?.e_tag)
     }
 
-    pub async fn put_damaged(&self, key: &str, bytes: Bytes) -> Result<Version, BucketError> {
+    pub async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
         let mut options = PutOptions::from(PutMode::Create);
         options.extensions.insert(Damage);
-        self.put_with(key, bytes, options).await
-    }
-
-    async fn put_with(
-        &self,
-        key: &str,
-        bytes: Bytes,
-        options: PutOptions,
-    ) -> Result<Version, BucketError> {
         let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
         match put.map_err(Failure::from) {
-            Ok(stored) => version(stored.e_tag),
-            Err(failure) if failure.is_unmet_condition() => Err(BucketError::Condition),
-            Err(Failure::Reply { status: 409, .. }) => Err(BucketError::Contended),
-            Err(failure) => Err(self.classify(failure)),
+            Ok(_) => Ok(true),
+            Err(failure) if failure.blames_checksum() => Ok(false),
+            Err(failure) => Err(self.classify_put(failure)),
+        }
+    }
+
+    fn classify_put(&self, failure: Failure) -> BucketError {
+        match failure {
+            failure if failure.is_unmet_condition() => BucketError::Condition,
+            Failure::Reply { status: 409, .. } => BucketError::Contended,
+            failure => self.classify(failure),
         }
     }
 

@@ -74,6 +74,14 @@ impl Failure {
         matches!(self, Self::Reply { status: 304 | 412, .. }) || self.is_missing_key()
     }
 
+    /// Stores word this refusal in many ways. A status alone will not do: S3 answers 400 to a slow
+    /// sender and to an expired token too.
+    pub fn blames_checksum(&self) -> bool {
+        let Self::Reply { status: 400..500, code, message } = self else { return false };
+        let text = format!("{code} {message}").to_lowercase();
+        ["checksum", "digest", "crc", "sha256", "md5"].iter().any(|word| text.contains(word))
+    }
+
     /// `has_role` says that the request was signed with a role's credentials, not with keys.
     pub fn classify(self, has_role: bool) -> BucketError {
         let (status, code, message) = match self {
@@ -132,6 +140,23 @@ mod tests {
         };
         let replies = [(503, "SlowDown"), (429, ""), (503, ""), (500, "InternalError")];
         assert_eq!(replies.map(is_throttled), [true, true, false, false]);
+    }
+
+    #[test]
+    fn only_an_answer_that_names_the_checksum_refuses_a_damaged_body() {
+        for (status, code, blames_checksum) in [
+            (400, "BadDigest", true),
+            (400, "XAmzContentChecksumMismatch", true),
+            (400, "XAmzContentSHA256Mismatch", true),
+            (400, "RequestTimeout", false),
+            (400, "ExpiredToken", false),
+            (400, "", false),
+            (403, "AccessDenied", false),
+            (500, "ChecksumServiceDown", false),
+        ] {
+            let reply = Failure::Reply { status, code: code.into(), message: String::new() };
+            assert_eq!(reply.blames_checksum(), blames_checksum, "{status} {code}");
+        }
     }
 
     #[test]

@@ -45,8 +45,8 @@ impl Bucket for S3Bucket {
         self.servers[self.place(key)].put(key, bytes, condition, pace).await
     }
 
-    async fn put_damaged(&self, key: &str, bytes: Bytes) -> Result<Version, BucketError> {
-        self.servers[self.place(key)].put_damaged(key, bytes).await
+    async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
+        self.servers[self.place(key)].keeps_damaged(key, bytes).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {

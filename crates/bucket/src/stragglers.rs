@@ -85,8 +85,8 @@ impl Bucket for Stragglers {
         .await
     }
 
-    async fn put_damaged(&self, key: &str, bytes: Bytes) -> Result<Version, BucketError> {
-        self.bucket.put_damaged(key, bytes).await
+    async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
+        self.bucket.keeps_damaged(key, bytes).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {

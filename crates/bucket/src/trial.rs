@@ -11,7 +11,7 @@ use fencepost_core::{Error, Result};
 use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 
-use crate::{BucketError, Condition, Store};
+use crate::{BucketError, Condition, Object, Store};
 
 pub(crate) const PROBE_TEXT: &str = "A node has written this to try the store.\n";
 /// A store that checks and then writes, with no lock, loses nearly every race of this size.
@@ -22,6 +22,7 @@ const ROUND_TIME_MAX: Duration = Duration::from_secs(10);
 const ROUND_GAP: Duration = Duration::from_millis(1100);
 /// Such a store throttles all in the first round, lets one win the second, and refuses in the third.
 const ROUNDS_MAX: usize = 4;
+const NO_ANSWER: &str = "no answer";
 
 /// Races creates for one key, then replacements of one version, and demands one winner each time.
 /// It also sends a body that does not match its checksum, and demands a refusal.
@@ -56,11 +57,14 @@ pub async fn probe_conditions(store: &Store, key: &str) -> Result<()> {
     Ok(())
 }
 
-/// Stores refuse a wrong checksum in many ways, so any failure but throttling is a pass.
+/// Only a refusal that blames the checksum is a pass. Any other failure shows nothing.
 async fn try_checksum(store: &Store, key: &str) -> Result<()> {
+    let mut cause = NO_ANSWER.to_owned();
     for _ in 0..ROUNDS_MAX {
-        match timeout(ROUND_TIME_MAX, store.bucket().put_damaged(key, PROBE_TEXT.into())).await {
-            Ok(Ok(_)) => {
+        match timeout(ROUND_TIME_MAX, store.bucket().keeps_damaged(key, PROBE_TEXT.into())).await {
+            Ok(Ok(false)) => return Ok(()),
+            // Nothing else uses the key, so an earlier round was kept and its answer was lost.
+            Ok(Ok(true) | Err(BucketError::Condition)) => {
                 return Err(Error::Invalid(
                     "the object store kept a body that did not match its checksum, so it would \
                      acknowledge commits that were damaged on their way; if it lacks CRC-64/NVME, \
@@ -68,23 +72,23 @@ async fn try_checksum(store: &Store, key: &str) -> Result<()> {
                         .into(),
                 ));
             }
-            Ok(Err(BucketError::Throttled(_))) => sleep(ROUND_GAP).await,
-            Ok(Err(_)) => return Ok(()),
+            Ok(Err(BucketError::Denied(why))) => return Err(denied(&why)),
+            Ok(Err(failure)) => cause = failure.to_string(),
             Err(_) => break,
         }
+        sleep(ROUND_GAP).await;
     }
-    Err(Error::Unavailable("a trial of checksums was not decided".into()))
+    Err(undecided("checksums", &cause))
 }
 
 async fn run_races(store: &Store, key: &str) -> Result<()> {
-    let version = async || {
-        let object = store.get(key).await?.ok_or_else(|| unfit("lost an object just written"))?;
-        Ok::<_, Error>(object.version)
-    };
-    race(store, key, Condition::Absent, 0).await?.verdict()?;
-    let first = version().await?;
-    let replacements = race(store, key, Condition::Is(first.clone()), RACERS).await?;
-    if replacements.refused == RACERS && version().await? == first {
+    let read = async || store.get(key).await?.ok_or_else(|| unfit("lost an object just written"));
+    let creator = race(store, key, Condition::Absent, 0).await?.winner()?;
+    let first = read().await?;
+    check_holder(&first, creator)?;
+    let replacements = race(store, key, Condition::Is(first.version.clone()), RACERS).await?;
+    let second = read().await?;
+    if replacements.refused == RACERS && second.version == first.version {
         return Err(Error::Invalid(
             "the object store refuses If-Match with the ETag that it has just given, as Spaces and \
              some releases of Ceph's gateway do for an ETag in quotes; upgrade it, or use a store \
@@ -92,32 +96,40 @@ async fn run_races(store: &Store, key: &str) -> Result<()> {
                 .into(),
         ));
     }
-    replacements.verdict()
+    check_holder(&second, replacements.winner()?)
+}
+
+/// A racer that was told of a failure may have been stored all the same.
+fn check_holder(object: &Object, winner: u8) -> Result<()> {
+    match object.bytes.first() == Some(&winner) {
+        true => Ok(()),
+        false => Err(unfit("holds other bytes than those of the conditional put that won")),
+    }
 }
 
 /// What the racers were told.
 #[derive(Default)]
 struct Tally {
-    won: u8,
+    /// The byte that fills each winner's body.
+    winners: Vec<u8>,
     /// Told that their condition did not hold.
     refused: u8,
-    /// Told that another put of the key was under way.
-    contended: u8,
     last_failure: Option<BucketError>,
 }
 
 impl Tally {
-    fn verdict(&self) -> Result<()> {
-        match self.won {
-            1 if self.refused + self.contended > 0 => Ok(()),
-            0 | 1 => {
-                let cause =
-                    self.last_failure.as_ref().map_or("no answer".into(), |e| e.to_string());
-                Err(Error::Unavailable(format!(
-                    "a trial of conditional puts was not decided: {cause}"
-                )))
+    /// A racer that failed may never have raced, so most of the losers must have been refused.
+    fn winner(&self) -> Result<u8> {
+        match self.winners[..] {
+            [winner] if self.refused >= RACERS / 2 => Ok(winner),
+            [] | [_] => {
+                let cause = self.last_failure.as_ref().map(BucketError::to_string);
+                Err(undecided("conditional puts", cause.as_deref().unwrap_or(NO_ANSWER)))
             }
-            winners => Err(unfit(&format!("let {winners} racing conditional puts all succeed"))),
+            _ => {
+                let count = self.winners.len();
+                Err(unfit(&format!("let {count} racing conditional puts all succeed")))
+            }
         }
     }
 }
@@ -131,26 +143,36 @@ async fn race(store: &Store, key: &str, condition: Condition, first_filler: u8) 
     let mut racers = Vec::from_iter(first_filler..first_filler + RACERS);
     for round in 1..=ROUNDS_MAX {
         let answers = timeout(ROUND_TIME_MAX, join_all(racers.drain(..).map(put))).await;
+        let mut was_throttled = false;
         for (filler, answer) in answers.unwrap_or_default() {
+            was_throttled |= matches!(answer, Err(BucketError::Throttled(_)));
             match &answer {
-                Ok(_) => tally.won += 1,
+                Ok(_) => tally.winners.push(filler),
                 Err(BucketError::Condition) => tally.refused += 1,
-                Err(BucketError::Contended) => tally.contended += 1,
-                Err(BucketError::Throttled(_)) => racers.push(filler),
+                // These stored nothing, and say nothing of the condition.
+                Err(BucketError::Contended | BucketError::Throttled(_)) => racers.push(filler),
                 Err(BucketError::Failed(_)) => {}
-                Err(BucketError::Denied(why)) => {
-                    return Err(Error::Invalid(format!("the object store cannot be used: {why}")));
-                }
+                Err(BucketError::Denied(why)) => return Err(denied(why)),
             }
             tally.last_failure = answer.err().or(tally.last_failure);
         }
-        let is_open = matches!(tally.verdict(), Err(Error::Unavailable(_)));
+        let is_open = matches!(tally.winner(), Err(Error::Unavailable(_)));
         if !is_open || racers.is_empty() || round == ROUNDS_MAX {
             break;
         }
-        sleep(ROUND_GAP).await;
+        if was_throttled {
+            sleep(ROUND_GAP).await;
+        }
     }
     Ok(tally)
+}
+
+fn undecided(subject: &str, cause: &str) -> Error {
+    Error::Unavailable(format!("a trial of {subject} was not decided: {cause}"))
+}
+
+fn denied(why: &str) -> Error {
+    Error::Invalid(format!("the object store cannot be used: {why}"))
 }
 
 fn unfit(fault: &str) -> Error {

@@ -1,5 +1,6 @@
 //! The start-up trial and deletes, against stores that differ from S3, on virtual time.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -21,6 +22,10 @@ enum Quirk {
     RefusesIfMatch,
     ContendsIfMatch,
     DeniesPuts,
+    /// Answers a racer that should lose with this, and keeps its bytes if that is a plain failure.
+    HidesBlindWrites(fn(u8) -> BucketError),
+    /// Ignores checksums, and answers the first damaged put with this.
+    IgnoresChecksums(fn() -> BucketError),
     /// Fails a bulk delete that has a key with this prefix.
     DeniesDeletes(&'static str),
     None,
@@ -30,6 +35,7 @@ struct Quirky {
     objects: MemoryBucket,
     quirk: Mutex<Quirk>,
     writable_at: Mutex<Instant>,
+    has_failed: AtomicBool,
 }
 
 #[async_trait]
@@ -63,11 +69,26 @@ impl Bucket for Quirky {
             (Quirk::RefusesIfMatch, Condition::Is(_)) => return Err(BucketError::Condition),
             (Quirk::ContendsIfMatch, Condition::Is(_)) => return Err(BucketError::Contended),
             (Quirk::DeniesPuts, _) => return Err(BucketError::Denied("403".into())),
+            (Quirk::HidesBlindWrites(failure), when) => {
+                let stored = self.objects.put(key, bytes.clone(), when).await;
+                let Err(BucketError::Condition) = stored else { return stored };
+                let failure = failure(bytes[0]);
+                if let BucketError::Failed(_) = failure {
+                    let found = self.objects.get(key, None).await?.expect("the key is taken");
+                    self.objects.put(key, bytes, Condition::Is(found.version)).await?;
+                }
+                return Err(failure);
+            }
             (_, when) => when,
         };
         let version = self.objects.put(key, bytes, when).await?;
         *self.writable_at.lock() = Instant::now() + Duration::from_secs(1);
         Ok(version)
+    }
+
+    async fn keeps_damaged(&self, _key: &str, _bytes: Bytes) -> Result<bool, BucketError> {
+        let Quirk::IgnoresChecksums(failure) = *self.quirk.lock() else { return Ok(false) };
+        if self.has_failed.swap(true, Relaxed) { Ok(true) } else { Err(failure()) }
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
@@ -87,7 +108,8 @@ impl Bucket for Quirky {
 
 fn store(quirk: Quirk) -> (Store, Arc<Quirky>) {
     let (objects, writable_at) = (MemoryBucket::default(), Mutex::new(Instant::now()));
-    let bucket = Arc::new(Quirky { objects, quirk: Mutex::new(quirk), writable_at });
+    let (quirk, has_failed) = (Mutex::new(quirk), AtomicBool::new(false));
+    let bucket = Arc::new(Quirky { objects, quirk, writable_at, has_failed });
     (Store::new(bucket.clone(), SystemHost::shared()), bucket)
 }
 
@@ -108,6 +130,38 @@ async fn what_waiting_cannot_cure_ends_the_trial_with_its_cause() {
     }
     let contended = prove_conditions(&store(Quirk::ContendsIfMatch).0).await;
     assert!(contended.unwrap_err().is_transient());
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_failure_passes_the_trial_of_checksums() {
+    let failures: [fn() -> _; _] = [
+        || BucketError::Failed("500".into()),
+        || BucketError::Throttled("503".into()),
+        || BucketError::Denied("403".into()),
+        || BucketError::Contended,
+        || BucketError::Condition,
+    ];
+    for failure in failures {
+        let verdict = prove_conditions(&store(Quirk::IgnoresChecksums(failure)).0).await;
+        assert!(matches!(verdict, Err(Error::Invalid(_))), "{:?}: {verdict:?}", failure());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_failure_passes_the_trial_of_conditions() {
+    fn lost() -> BucketError {
+        BucketError::Failed("500".into())
+    }
+    let answers: [(fn(u8) -> _, _); _] = [
+        (|_| BucketError::Contended, "not decided"),
+        (|racer| if racer % 8 == 1 { BucketError::Condition } else { lost() }, "not decided"),
+        (|racer| if racer == 7 { lost() } else { BucketError::Condition }, "other bytes"),
+        (|racer| if racer == 15 { lost() } else { BucketError::Condition }, "other bytes"),
+    ];
+    for (answer, cause) in answers {
+        let verdict = prove_conditions(&store(Quirk::HidesBlindWrites(answer)).0).await;
+        assert!(verdict.as_ref().is_err_and(|it| it.to_string().contains(cause)), "{verdict:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
