@@ -46,11 +46,11 @@ impl Engine {
     pub fn start(config: Config, store: Store, network: Arc<dyn Network>) -> Arc<Self> {
         let routes = Arc::new(Routes::new());
         let detector = Arc::new(Detector::new(network.clone(), store.clone()));
-        let relay =
+        let readers =
             Arc::new(Readers::new(config.address.clone(), routes.clone(), detector.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
-        let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(relay))
+        let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(readers))
             .with_tuning(config.tuning.history);
         let host = store.host().clone();
         let (stopping, mailboxes, twins, lateness) = Default::default();
@@ -99,7 +99,7 @@ impl Engine {
         let report = link.report();
         let route = match link.path {
             Path::Local | Path::Direct => "direct",
-            Path::Relay => "relay",
+            Path::Tunnel => "relay",
             Path::Inbox => "inbox",
         };
         LaneStatus {

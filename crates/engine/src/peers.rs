@@ -5,7 +5,7 @@ use std::{collections::BinaryHeap, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::Shard;
-use fencepost_history::Relay;
+use fencepost_history::ShardReader;
 use fencepost_log::Manifest;
 use fencepost_service::{Connection, Peer};
 use futures::{StreamExt, future::select};
@@ -16,7 +16,7 @@ use crate::Engine;
 use crate::links::Routes;
 use crate::transport::{Call, Detector, Opening, Path, Pipe, Testimony, connect, encode, take};
 
-/// How long a connection may take to say what it wants, and a relay to be set up.
+/// How long a connection may take to say what it wants, and a tunnel to be set up.
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
 
 #[async_trait]
@@ -106,7 +106,7 @@ impl Readers {
         let readers = match link.map(|link| link.path) {
             // A commit with an old base waits for this read, so it must not wait for a third node.
             Some(Path::Local) => vec![self.address.clone()],
-            Some(Path::Direct | Path::Relay) => self.dealt(shard),
+            Some(Path::Direct | Path::Tunnel) => self.dealt(shard),
             Some(Path::Inbox) | None => Vec::new(),
         };
         readers.into_iter().filter(|node| !self.detector.is_unfit(node))
@@ -130,7 +130,7 @@ impl Readers {
 }
 
 #[async_trait]
-impl Relay for Readers {
+impl ShardReader for Readers {
     fn is_here(&self, shard: Shard) -> bool {
         self.readers(shard).next().is_some_and(|reader| reader == self.address)
     }

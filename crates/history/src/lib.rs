@@ -29,7 +29,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_bucket::Store;
 
-pub use fetch::{Priority, Relay};
+pub use fetch::{Priority, ShardReader};
 pub use format::check_upload;
 #[doc(hidden)]
 pub use format::decode_as_every_block;
@@ -53,9 +53,13 @@ pub struct History {
 
 impl History {
     /// Keeps at most `cache_bytes` of blocks in memory.
-    pub fn new(store: Store, cache_bytes: usize, relay: Option<Arc<dyn Relay>>) -> Self {
+    pub fn new(
+        store: Store,
+        cache_bytes: usize,
+        shard_reader: Option<Arc<dyn ShardReader>>,
+    ) -> Self {
         Self {
-            loader: Arc::new(fetch::Loader::new(store, cache_bytes, relay)),
+            loader: Arc::new(fetch::Loader::new(store, cache_bytes, shard_reader)),
             scans: Arc::new(read::Scans::default()),
             tuning: Tuning::default(),
         }
@@ -81,7 +85,7 @@ impl History {
         self.loader.source.young.set_aside(bytes as u64)
     }
 
-    /// Answers a question that another node put to its [`Relay`].
+    /// Answers a question that another node put to its [`ShardReader`].
     pub async fn answer(&self, question: Bytes) -> Bytes {
         self.loader.answer(&question).await
     }

@@ -10,7 +10,7 @@ use fencepost_core::{Commit, ContentHasher, Error, Head, Lsn, PageSet, Result, V
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::fetch::Claim;
+use crate::fetch::Requester;
 use crate::format::{
     Block, Cut, Cuts, Entry, Extent, Heads, Leaf, Ledger, LogBlock, ObjectId, Role, Row, RowBlock,
     Run, Section, fold, frame,
@@ -118,8 +118,8 @@ impl History {
 impl Audit<'_> {
     async fn run(mut self) -> Result<()> {
         let loader = &self.history.loader;
-        for &extent in &self.history.root(self.segment, Claim::LIVE).await?.leaves {
-            let leaf = loader.one::<Leaf>(extent, Claim::LIVE).await?;
+        for &extent in &self.history.root(self.segment, Requester::LIVE).await?.leaves {
+            let leaf = loader.one::<Leaf>(extent, Requester::LIVE).await?;
             let blocks = leaf.runs.iter().flat_map(|run| &run.blocks).map(|entry| entry.extent);
             let frames = loader.source.frames_once(blocks.collect()).await?;
             for run in &leaf.runs {

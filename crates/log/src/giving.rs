@@ -1,8 +1,8 @@
 //! Shows that a manifest is from before a move, when the receiver's manifest cannot.
 //!
 //! Before a lane gives shards away, it leaves a *notice* in the receiver's folder. The notice's key
-//! has the counter of the manifest that is to record the gift, so a listing is enough to read it.
-//! The gift may never be made. So a notice proves no damage, and only makes an earlier manifest wait
+//! has the counter of the manifest that is to record the transfer, so a listing is enough to read it.
+//! The transfer may never be made. So a notice proves no damage, and only makes an earlier manifest wait
 //! for the receiver's.
 
 use fencepost_bucket::{Listed, Store, envelope};
@@ -14,7 +14,7 @@ const NOTICE: &str = "A lane was about to give shards to this one.\n";
 /// Nodes that write an earlier format leave no notices.
 const FIRST_FORMAT: u16 = 4;
 
-/// Must succeed before the next write of `giver` records a gift to `receiver`.
+/// Must succeed before the next write of `giver` records a transfer to `receiver`.
 pub async fn give_notice(store: &Store, giver: &Manifest, receiver: Lane) -> Result<()> {
     let (from, counter) = (giver.lane, giver.counter + 1);
     let key = format!("{}{from}-{counter:020}", folder(receiver));

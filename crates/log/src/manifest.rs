@@ -118,7 +118,7 @@ impl Manifest {
         claims.filter_map(|(&shard, claim)| Some((shard, claim.moves, claim.history.as_ref()?)))
     }
 
-    /// Whether a gift with this many moves is new. An old one would bring back an old history.
+    /// Whether a transfer with this many moves is new. An old one would bring back an old history.
     pub fn may_adopt(&self, shard: Shard, moves: u32) -> bool {
         self.shards.get(&shard).is_none_or(|claim| claim.moves < moves)
     }

@@ -9,7 +9,7 @@
 pub mod access;
 mod api;
 mod bounds;
-mod crew;
+mod connection_task;
 mod front;
 mod grpc;
 mod http;

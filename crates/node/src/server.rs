@@ -14,7 +14,7 @@ use tokio_util::{io::InspectReader, sync::CancellationToken, task::TaskTracker};
 
 use crate::api::DEADLINE;
 use crate::bounds::{Budgets, Client, Outgoing, Pools};
-use crate::crew::Crew;
+use crate::connection_task::ConnectionTask;
 use crate::front::{self, Front, Parts};
 
 /// Room for thousands of subscribers that return at once.
@@ -90,8 +90,8 @@ impl Server {
     }
 }
 
-fn protocols(crew: Crew) -> Builder<Crew> {
-    let mut builder = Builder::new(crew);
+fn protocols(task: ConnectionTask) -> Builder<ConnectionTask> {
+    let mut builder = Builder::new(task);
     builder
         .http1()
         .timer(TokioTimer::new())
@@ -136,9 +136,9 @@ async fn greet(shared: Arc<Shared>, socket: TcpStream) -> Option<()> {
     if client.encrypted {
         let handshake = shared.front.get()?.parts.tls.acceptor.accept(socket);
         let socket = timeout(DEADLINE, handshake).await.ok()?.ok()?;
-        Crew::run(|crew| serve(shared, socket, client, crew)).await;
+        ConnectionTask::run(|task| serve(shared, socket, client, task)).await;
     } else {
-        Crew::run(|crew| serve(shared, socket, client, crew)).await;
+        ConnectionTask::run(|task| serve(shared, socket, client, task)).await;
     }
     Some(())
 }
@@ -147,12 +147,12 @@ async fn serve(
     shared: Arc<Shared>,
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     client: Arc<Client>,
-    crew: Crew,
+    task: ConnectionTask,
 ) {
     // A child, so that connections do not all contend for one lock.
-    let (protocols, stopping) = (protocols(crew.clone()), shared.stopping.child_token());
+    let (protocols, stopping) = (protocols(task.clone()), shared.stopping.child_token());
     let service = service_fn(|mut request: Request<Incoming>| {
-        request.extensions_mut().insert(crew.clone());
+        request.extensions_mut().insert(task.clone());
         match request.version() {
             Version::HTTP_2 => client.read_buffer.end(),
             _ => client.read_buffer.passed_on(),

@@ -17,7 +17,7 @@ use super::{turns::Turn, view::View};
 const HOLD_MAX: Duration = Duration::from_secs(120);
 
 /// What a transaction wants of a turn, going by its last attempt.
-pub struct Wish {
+pub struct LeaseRequest {
     /// The pages that it reads or writes.
     pub pages: PageSet,
     pub writes: PageSet,
@@ -25,7 +25,7 @@ pub struct Wish {
     pub losses: u32,
 }
 
-impl Wish {
+impl LeaseRequest {
     fn clashes(&self, other: &Self) -> bool {
         self.writes.overlaps(&other.pages) || other.writes.overlaps(&self.pages)
     }
@@ -35,7 +35,7 @@ impl Wish {
     }
 }
 
-pub type Waiter = (Wish, oneshot::Sender<Result<(View, Seat)>>);
+pub type Waiter = (LeaseRequest, oneshot::Sender<Result<(View, Seat)>>);
 
 /// A transaction's place in a turn. Dropping it lets its rivals run.
 pub struct Seat {
@@ -60,7 +60,7 @@ impl Drop for Seat {
 
 struct Runner {
     number: usize,
-    wish: Wish,
+    request: LeaseRequest,
     ends_at: Instant,
 }
 
@@ -89,7 +89,7 @@ impl Table {
             let look_at = {
                 let State { turn, standing, seated, .. } = &mut *table.state.lock();
                 let Some(turn) = turn else { return std::mem::take(standing) };
-                let soonest = standing.iter().map(|(wish, _)| wish.ends_at(now));
+                let soonest = standing.iter().map(|(request, _)| request.ends_at(now));
                 let ends = seated.iter().map(|runner| runner.ends_at).chain(soonest);
                 ends.fold(turn.keep_alive(now), Instant::min)
             };
@@ -106,8 +106,8 @@ impl Table {
             while let Some(next) = next_to_run(standing, seated)
                 && turn.as_ref().is_some_and(Turn::is_sound)
             {
-                let ((wish, waiter), number) = (standing.remove(next), standing.len());
-                seated.push(Runner { number, ends_at: wish.ends_at(Instant::now()), wish });
+                let ((request, waiter), number) = (standing.remove(next), standing.len());
+                seated.push(Runner { number, ends_at: request.ends_at(Instant::now()), request });
                 offers.push((waiter, chain.view(), number));
             }
             if seated.is_empty() && turn.take().is_some() {
@@ -123,7 +123,9 @@ impl Table {
 
 /// The first who clashes with nobody who is running.
 fn next_to_run(standing: &[Waiter], seated: &[Runner]) -> Option<usize> {
-    standing.iter().position(|(wish, _)| !seated.iter().any(|runner| runner.wish.clashes(wish)))
+    standing
+        .iter()
+        .position(|(request, _)| !seated.iter().any(|runner| runner.request.clashes(request)))
 }
 
 /// The tip of a grant, and the commits that this node has sent on top of it.

@@ -18,7 +18,7 @@ use super::commits::{Sending, Sent};
 use super::foresight;
 use super::peeks::Peeks;
 use super::replica::After;
-use super::table::{Seat, Wish};
+use super::table::{LeaseRequest, Seat};
 use super::turns::leave_queue;
 use super::view::{View, state_is_gone};
 use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
@@ -152,8 +152,8 @@ impl Attempt {
         if writes.is_empty() && !self.replica.waiting.lock().has_room_for_reader() {
             return Err(crowded());
         }
-        let wish = Wish { pages, writes, hold, losses: self.losses };
-        let turn = self.edge.await_turn(&self.replica, wish, self.waiter.take(), deadline);
+        let request = LeaseRequest { pages, writes, hold, losses: self.losses };
+        let turn = self.edge.await_turn(&self.replica, request, self.waiter.take(), deadline);
         let (view, seat) =
             self.edge.warm_if_queued(&self.replica, turn).await.ok_or_else(crowded)??;
         (self.view, self.seat, self.losses) = (view, Some(seat), self.losses + 1);
@@ -241,8 +241,8 @@ impl Transaction for Attempt {
         // for the turn only then would cost another round trip through the bucket.
         let mut queue_early = || {
             let (pages, losses) = (footprint.clone(), self.losses);
-            let wish = retry.map(|hold| Wish { pages, writes: writes(), hold, losses });
-            self.waiter = wish.map(|wish| self.edge.queue_early(&self.replica, wish));
+            let request = retry.map(|hold| LeaseRequest { pages, writes: writes(), hold, losses });
+            self.waiter = request.map(|request| self.edge.queue_early(&self.replica, request));
         };
         let sending = Sending::First(seat, peek, &mut queue_early);
         let outcome = self.edge.send(&proposal, sending, deadline).await;

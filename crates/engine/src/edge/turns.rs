@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::preview::LastGrant;
-use super::table::{Seat, Table, Waiter, Wish};
+use super::table::{LeaseRequest, Seat, Table, Waiter};
 use super::{Edge, out_of_time, replica::Replica, view::View};
 use crate::{links::Link, transport::Path};
 
@@ -43,7 +43,7 @@ const PLACE_KEPT: Duration = Duration::from_millis(500);
 const WHOLE_GRANTS_FOR: Duration = Duration::from_secs(5);
 
 /// A place in the queue, at which the seat arrives.
-type Place = oneshot::Receiver<Result<(View, Seat)>>;
+type SeatReceiver = oneshot::Receiver<Result<(View, Seat)>>;
 
 /// The transactions that wait for a turn on one volume.
 #[derive(Default)]
@@ -51,7 +51,7 @@ pub struct Waiting {
     waiters: Vec<Waiter>,
     /// The places of those who are to ask again, by the numbers that they gave. A place may hold a
     /// seat, so it must not be dropped under the lock.
-    kept: BTreeMap<NonZeroU64, Place>,
+    kept: BTreeMap<NonZeroU64, SeatReceiver>,
     has_task: bool,
     /// The pages of the turn that is awaited or held.
     pages: PageSet,
@@ -72,7 +72,7 @@ impl Waiting {
 
     pub fn has_room_for_reader(&mut self) -> bool {
         self.forget_abandoned();
-        self.waiters.iter().filter(|(wish, _)| wish.writes.is_empty()).count() < READERS_MAX
+        self.waiters.iter().filter(|(request, _)| request.writes.is_empty()).count() < READERS_MAX
     }
 
     /// Whether a turn is held or awaited here.
@@ -100,13 +100,13 @@ impl Waiting {
 
     /// The most turns that a waiter has lost.
     fn losses(&self) -> u32 {
-        self.waiters.iter().map(|(wish, _)| wish.losses).max().unwrap_or(0)
+        self.waiters.iter().map(|(request, _)| request.losses).max().unwrap_or(0)
     }
 
     /// The pages of those who would run in the next turn.
     fn wanted(&self) -> PageSet {
         let first = self.waiters.iter().take(RUNNERS_MAX);
-        first.flat_map(|(wish, _)| wish.pages.runs()).cloned().collect()
+        first.flat_map(|(request, _)| request.pages.runs()).cloned().collect()
     }
 
     /// Adds pages to the turn that is awaited, and lets its excerpt start at the replica's head.
@@ -136,12 +136,12 @@ impl Edge {
     pub(super) async fn await_turn(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
-        wish: Wish,
+        request: LeaseRequest,
         waiter: Option<NonZeroU64>,
         deadline: Instant,
     ) -> Option<Result<(View, Seat)>> {
         let kept = waiter.and_then(|waiter| replica.waiting.lock().kept.remove(&waiter));
-        let mut place = kept.unwrap_or_else(|| self.join_queue(replica, wish));
+        let mut place = kept.unwrap_or_else(|| self.join_queue(replica, request));
         if let Ok(seated) = timeout_at(deadline, &mut place).await {
             return Some(seated.unwrap_or_else(|_| Err(out_of_time())));
         }
@@ -150,15 +150,19 @@ impl Edge {
     }
 
     /// Joins the queue for a transaction that may soon want a turn, and gives its `waiter`.
-    pub(super) fn queue_early(self: &Arc<Self>, replica: &Arc<Replica>, wish: Wish) -> NonZeroU64 {
+    pub(super) fn queue_early(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        request: LeaseRequest,
+    ) -> NonZeroU64 {
         let waiter = NonZeroU64::MIN | self.env.host.random();
         // Its seat may idle until it knows.
-        let wish = Wish { hold: wish.hold + PLACE_KEPT, ..wish };
-        self.keep_place(replica.clone(), waiter, self.join_queue(replica, wish));
+        let request = LeaseRequest { hold: request.hold + PLACE_KEPT, ..request };
+        self.keep_place(replica.clone(), waiter, self.join_queue(replica, request));
         waiter
     }
 
-    fn keep_place(&self, replica: Arc<Replica>, waiter: NonZeroU64, place: Place) {
+    fn keep_place(&self, replica: Arc<Replica>, waiter: NonZeroU64, place: SeatReceiver) {
         let _replaced = replica.waiting.lock().kept.insert(waiter, place);
         self.env.host.detach(async move {
             sleep(PLACE_KEPT).await;
@@ -166,13 +170,13 @@ impl Edge {
         });
     }
 
-    fn join_queue(self: &Arc<Self>, replica: &Arc<Replica>, wish: Wish) -> Place {
+    fn join_queue(self: &Arc<Self>, replica: &Arc<Replica>, request: LeaseRequest) -> SeatReceiver {
         let ((waiter, place), mut waiting) = (oneshot::channel(), replica.waiting.lock());
         // It can run in the turn that is awaited, if that holds its pages too.
-        if waiting.waiters.len() < RUNNERS_MAX && !includes(&waiting.pages, &wish.pages) {
-            waiting.widen(replica, &wish.pages);
+        if waiting.waiters.len() < RUNNERS_MAX && !includes(&waiting.pages, &request.pages) {
+            waiting.widen(replica, &request.pages);
         }
-        waiting.waiters.push((wish, waiter));
+        waiting.waiters.push((request, waiter));
         if !mem::replace(&mut waiting.has_task, true) {
             self.env.host.detach(self.clone().take_turns(replica.clone()));
         }
@@ -256,7 +260,7 @@ impl Turn {
             Some(excerpt) => excerpt.pages.clone(),
             None => replica.waiting.lock().pages.clone(),
         };
-        let may_run = |(wish, _): &mut Waiter| includes(&held, &wish.pages);
+        let may_run = |(request, _): &mut Waiter| includes(&held, &request.pages);
         let standing =
             replica.waiting.lock().waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
         if held == PageSet::all() && grant.excerpt.is_none() {
@@ -346,7 +350,7 @@ mod tests {
         let join = |_| {
             let (pages, writes, (waiter, seat)) =
                 (PageSet::all(), PageSet::all(), oneshot::channel());
-            waiting.waiters.push((Wish { pages, writes, hold: LAPSE, losses: 0 }, waiter));
+            waiting.waiters.push((LeaseRequest { pages, writes, hold: LAPSE, losses: 0 }, waiter));
             seat
         };
         let mut seats: Vec<_> = (0..WAITERS_MAX).map(join).collect();

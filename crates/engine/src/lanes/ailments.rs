@@ -6,7 +6,7 @@ use fencepost_core::Error;
 use futures::future::select_all;
 use tokio::time::{Instant, sleep};
 
-use super::keeper::{FLUSH_BYTES, Keeper};
+use super::compactor::{Compactor, FLUSH_BYTES};
 use super::{Departure, pacers::BACKLOG_BYTES, start::Arrival};
 
 /// The least time between two offers. The standby reads the whole log for each.
@@ -28,7 +28,7 @@ impl Ailments {
     }
 }
 
-impl Keeper {
+impl Compactor {
     /// Ends the lane once one of these shards can be read. They are kept as damaged ones are, so only
     /// a takeover brings them back.
     pub(super) fn await_unread(&mut self, shards: Vec<Arrival>) {

@@ -8,8 +8,8 @@ use fencepost_log::Manifest;
 use fencepost_sequencer::Sequencer;
 use tokio::time::sleep;
 
-use super::chores::{Done, Holding};
-use super::{keeper::Keeper, start::condemn};
+use super::jobs::{Done, Holding};
+use super::{compactor::Compactor, start::condemn};
 
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -21,18 +21,18 @@ pub fn close_if_in_doubt(sequencer: &mut Sequencer, arrived: &[(Shard, Reach)], 
     }
 }
 
-impl Keeper {
+impl Compactor {
     /// Takes in shards that have arrived, each with how far its volumes had come.
     pub(super) fn inherit(&mut self, arrived: Vec<(Shard, Reach)>) {
         for (shard, reach) in arrived {
             let Some(Holding { tenure, history, .. }) =
                 self.holding(shard).filter(|held| held.history.is_in_doubt())
             else {
-                self.chores.inherit(shard, reach);
+                self.jobs.inherit(shard, reach);
                 continue;
             };
             let env = self.lane.env.clone();
-            self.chores.start(async move {
+            self.jobs.start(async move {
                 loop {
                     match env.history.settle(shard, &history, &reach).await {
                         Err(error) if error.is_transient() => {

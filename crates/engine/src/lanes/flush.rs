@@ -1,4 +1,4 @@
-//! Writes a lane's durable commits into segments, while its keeper goes on with other things.
+//! Writes a lane's durable commits into segments, while its compactor goes on with other things.
 
 use std::{collections::BTreeSet, future::pending, sync::Arc};
 
@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use super::{Running, chores::Holding, pacers::Pacers};
+use super::{Running, jobs::Holding, pacers::Pacers};
 
 /// The last LSN of each volume that a flush wrote.
 pub type Reached = Vec<(VolumeName, Lsn)>;
@@ -66,7 +66,7 @@ impl Flush {
         let Some(running) = flush else { return pending().await };
         let written = (&mut running.written).await;
         *flush = None;
-        // Its task ends early only with the lane, and then so does the keeper's.
+        // Its task ends early only with the lane, and then so does the compactor's.
         match written {
             Ok(written) => written,
             Err(_) => pending().await,

@@ -1,17 +1,16 @@
 //! The lanes that this node runs, and how it comes by them.
 //!
 //! A lane that was taken is rebuilt by [`start`]. It is then [`running`], with [`drive`] for its
-//! slots, [`watch`] for its health, and a [`keeper`] for its manifest, until its [`departure`].
+//! slots, [`watch`] for its health, and a [`compactor`] for its manifest, until its [`departure`].
 
 mod ailments;
-mod chores;
+mod compactor;
 mod departure;
 mod doubts;
 mod drive;
 mod fitness;
 mod flush;
-mod gifts;
-mod keeper;
+mod jobs;
 mod moves;
 mod pacers;
 mod retention;
@@ -19,6 +18,7 @@ mod roster;
 mod running;
 mod scans;
 mod start;
+mod transfers;
 mod watch;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -12,8 +12,8 @@ use fencepost_log::{Claim, Content, Fence, FenceKind, Manifest, Slot, give_notic
 use futures::future::{join, try_join_all};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::compactor::{Compactor, Flushed};
 use super::doubts::close_if_in_doubt;
-use super::keeper::{Flushed, Keeper};
 use super::{Departure, flush::Flush, flush::Reached, start::Arrival};
 use crate::transport::{Call, Order, call};
 
@@ -24,17 +24,17 @@ const LAST_FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 /// With this much to compact, a giver does so once before it closes shards, to leave a short tail.
 const TAIL_BYTES_MAX: usize = 4 << 20;
 
-impl Keeper {
+impl Compactor {
     pub(super) async fn obey(&mut self, order: Order) -> Result<(), Departure> {
         match order {
             Order::Give { moves, homes } => self.give(moves, &homes).await,
             Order::Expect { from, shards } => {
-                self.gifts.expect(from, shards);
+                self.transfers.expect(from, shards);
                 Ok(())
             }
             Order::Adopt { from, shard, moves } => {
                 if self.manifest.may_adopt(shard, moves) {
-                    self.gifts.load(from, &self.manifest);
+                    self.transfers.load(from, &self.manifest);
                 }
                 Ok(())
             }
@@ -111,7 +111,7 @@ impl Keeper {
         for (shard, to) in &moves {
             let claim = self.manifest.shards.get_mut(shard).expect("only held shards are given");
             (claim.moves, claim.lane) = (claim.moves + 1, *to);
-            self.chores.forget(*shard);
+            self.jobs.forget(*shard);
             self.damaged.remove(shard);
         }
         homes.iter().for_each(|(to, home)| self.foretell(*to, home.clone(), &moves));
@@ -139,8 +139,10 @@ impl Keeper {
 
     /// Tells a receiver what the manifest is about to give it, so that it can load the heads meanwhile.
     fn foretell(&self, to: Lane, home: String, moves: &BTreeMap<Shard, Lane>) {
-        let gifts = self.manifest.claimed_for(to).filter(|(shard, ..)| moves.contains_key(shard));
-        let shards = gifts.map(|(shard, moves, history)| (shard, moves, history.clone())).collect();
+        let transfers =
+            self.manifest.claimed_for(to).filter(|(shard, ..)| moves.contains_key(shard));
+        let shards =
+            transfers.map(|(shard, moves, history)| (shard, moves, history.clone())).collect();
         let (env, order) = (self.lane.env.clone(), Order::Expect { from: self.lane.lane, shards });
         self.lane.spawn(async move {
             drop(timeout(RECEIVE_PATIENCE, call::<()>(&env, &home, Call::Order(to, order))).await);
@@ -171,12 +173,13 @@ impl Keeper {
         Ok(())
     }
 
-    /// Drops the segments of gifts that their receivers now list. The claims stay for ever: they
-    /// lead nodes to the shard, and keep an old gift from being adopted again.
-    pub(super) async fn forget_adopted_gifts(&mut self) {
+    /// Drops the segments of transfers that their receivers now list. The claims stay for ever: they
+    /// lead nodes to the shard, and keep an old transfer from being adopted again.
+    pub(super) async fn forget_adopted_transfers(&mut self) {
         let here = self.lane.lane;
-        let is_gift = |claim: &&Claim| claim.lane != here && claim.history.is_some();
-        let Some(to) = self.manifest.shards.values().find(is_gift).map(|claim| claim.lane) else {
+        let is_transfer = |claim: &&Claim| claim.lane != here && claim.history.is_some();
+        let Some(to) = self.manifest.shards.values().find(is_transfer).map(|claim| claim.lane)
+        else {
             return;
         };
         let Ok(receiver) = Manifest::load(&self.lane.env.store, to).await else { return };

@@ -223,7 +223,7 @@ impl Roster {
     pub fn better_home(&self, now: Duration) -> Option<String> {
         let by_inbox = || self.links.values().filter(|linked| linked.hello.path == Path::Inbox);
         let near =
-            1 + self.lively(now, Path::Direct).count() + self.lively(now, Path::Relay).count();
+            1 + self.lively(now, Path::Direct).count() + self.lively(now, Path::Tunnel).count();
         // Under this node's own address, the lane would be no easier to reach.
         let own = self.links.values().find(|l| l.hello.path == Path::Local).map(|l| &l.hello.from);
         let mut fit = by_inbox()

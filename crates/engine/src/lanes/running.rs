@@ -109,7 +109,7 @@ impl Running {
         });
     }
 
-    /// Passes an order to the lane's keeper.
+    /// Passes an order to the lane's compactor.
     pub fn order(&self, order: Order) {
         drop(self.orders.send(order));
     }

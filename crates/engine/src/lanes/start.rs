@@ -8,7 +8,7 @@ use fencepost_log::Taken;
 use fencepost_sequencer::{LEASE, Sequencer};
 use futures::future::{join_all, try_join};
 
-use super::{Retention, Running, doubts::close_if_in_doubt, keeper::Keeper};
+use super::{Retention, Running, compactor::Compactor, doubts::close_if_in_doubt};
 use crate::config::Env;
 
 /// A successor waits this much longer than a lease, for clocks that run at different rates.
@@ -154,9 +154,9 @@ pub async fn start(
     let handed_over = leases_began_before.is_none();
     tracing::info!(%lane, epoch = epoch.number, recovered, handed_over, "took the lane");
     let (running, orders) = Running::start(env, &manifest, sequencer, speaks_at);
-    let mut keeper = Keeper::new(running.clone(), retention, manifest, fences, damaged);
-    keeper.inherit(inherited);
-    keeper.await_unread(unread);
-    running.spawn(keeper.run(orders));
+    let mut compactor = Compactor::new(running.clone(), retention, manifest, fences, damaged);
+    compactor.inherit(inherited);
+    compactor.await_unread(unread);
+    running.spawn(compactor.run(orders));
     Ok(running)
 }

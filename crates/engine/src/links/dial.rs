@@ -37,7 +37,7 @@ impl Linker {
             let (path, onward) = match via {
                 None if sequencer == self.env.config.address => (Path::Local, None),
                 None => (Path::Direct, None),
-                Some(_) => (Path::Relay, Some(sequencer.into())),
+                Some(_) => (Path::Tunnel, Some(sequencer.into())),
             };
             let hello = Hello { lane, from: self.env.config.address.clone(), path, onward };
             let pipe = if path == Path::Local {

@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 use fencepost_log::Epoch;
 use tokio::time::Instant;
 
-use super::Clues;
+use super::Hints;
 use crate::transport::Testimony;
 
 /// What has had no answer for this long was cut off, and not merely late.
 const OUTAGE_MIN: Duration = Duration::from_secs(2);
 
 pub struct Inquiry {
-    pub clues: Clues,
+    pub hints: Hints,
     me: String,
     /// When the search began, or learned of the last epoch.
     pub since: Instant,
@@ -25,9 +25,9 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    pub fn new(clues: Clues, me: String) -> Self {
+    pub fn new(hints: Hints, me: String) -> Self {
         Self {
-            clues,
+            hints,
             me,
             since: Instant::now(),
             unreached: false,
@@ -40,7 +40,7 @@ impl Inquiry {
     pub fn learn(&mut self, epoch: Epoch, sequencer: Option<&String>) -> bool {
         // A node that reaches no watcher will not reach the new sequencer either.
         let is_cut_off = self.is_unanswered() && self.jury().next().is_some();
-        let is_news = self.clues.learn(epoch, sequencer);
+        let is_news = self.hints.learn(epoch, sequencer);
         if is_news {
             (self.since, self.unreached) = (Instant::now(), is_cut_off);
         }
@@ -71,19 +71,19 @@ impl Inquiry {
     }
 
     pub fn sequencer(&self) -> Option<&String> {
-        self.clues.sequencer.as_ref().map(|(_, address)| address)
+        self.hints.sequencer.as_ref().map(|(_, address)| address)
     }
 
     /// The sequencer of `epoch` says that it has left. It may hear of its successor first.
     pub fn has_left(&mut self, epoch: Epoch, node: &String) {
-        self.clues.abandoned = Some(epoch);
-        if !self.clues.watchers.contains(node) {
-            self.clues.watchers.push(node.clone());
+        self.hints.abandoned = Some(epoch);
+        if !self.hints.watchers.contains(node) {
+            self.hints.watchers.push(node.clone());
         }
     }
 
     pub fn is_abandoned(&self) -> bool {
-        self.clues.abandoned.is_some() && self.clues.abandoned == self.clues.epoch()
+        self.hints.abandoned.is_some() && self.hints.abandoned == self.hints.epoch()
     }
 
     /// The watchers to ask.
@@ -91,18 +91,18 @@ impl Inquiry {
         let is_other = |node: &&String| {
             **node != self.me && (Some(*node) != self.sequencer() || self.is_abandoned())
         };
-        self.clues.watchers.iter().filter(is_other)
+        self.hints.watchers.iter().filter(is_other)
     }
 
     /// The nodes that may run the lane now, or soon.
     pub fn likely_homes(&self) -> Vec<String> {
-        let known = [&self.me].into_iter().chain(self.sequencer()).chain(&self.clues.heirs);
+        let known = [&self.me].into_iter().chain(self.sequencer()).chain(&self.hints.heirs);
         known.chain(self.takers()).cloned().collect()
     }
 
     /// The watchers that hear the sequencer.
     pub fn hearers(&self) -> impl Iterator<Item = &String> {
-        let epoch = self.clues.epoch().filter(|_| !self.is_abandoned());
+        let epoch = self.hints.epoch().filter(|_| !self.is_abandoned());
         self.who(move |word| matches!(word, Testimony::Hears(heard, _) if Some(*heard) == epoch))
     }
 
@@ -119,7 +119,7 @@ impl Inquiry {
 
     /// Whether this node had a direct link, and most watchers have lost theirs too.
     pub fn is_lost_to_most(&self) -> bool {
-        self.clues.direct == self.clues.epoch()
+        self.hints.direct == self.hints.epoch()
             && self.is_unclaimed()
             && self.who(|_| true).count() * 2 > self.jury().count()
     }
@@ -136,12 +136,12 @@ impl Inquiry {
 
     /// How many heirs come before this node, if it is one.
     pub fn rank(&self) -> Option<usize> {
-        self.clues.heirs.iter().position(|heir| *heir == self.me)
+        self.hints.heirs.iter().position(|heir| *heir == self.me)
     }
 
     /// Whether this node is the first heir that is there.
     pub fn is_next(&self) -> bool {
-        self.rank().is_some_and(|rank| self.clues.heirs[..rank].iter().all(|h| self.is_absent(h)))
+        self.rank().is_some_and(|rank| self.hints.heirs[..rank].iter().all(|h| self.is_absent(h)))
     }
 
     pub fn is_absent(&self, watcher: &str) -> bool {

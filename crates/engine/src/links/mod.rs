@@ -5,8 +5,8 @@
 //! and [`admission`] when work on it may start.
 
 mod admission;
-mod clues;
 mod dial;
+mod hints;
 mod inquiry;
 mod link;
 mod new_volumes;
@@ -23,7 +23,7 @@ use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
 use parking_lot::Mutex;
 
 use crate::{config::Env, lanes::Lanes, transport::Placement};
-use clues::Clues;
+use hints::Hints;
 pub use link::Link;
 pub use routes::Routes;
 
@@ -99,18 +99,18 @@ impl Linker {
 
     /// `home` is where the lane is said to run. If it does, the bucket need not be asked.
     async fn keep_link(self: Arc<Self>, lane: Lane, home: Option<String>) {
-        let (mut clues, mut found) = (Clues::default(), None);
+        let (mut hints, mut found) = (Hints::default(), None);
         if let Some(home) = home {
             found = self.dial(lane, &home, None, dial::DIAL_PATIENCE).await.ok();
         }
         loop {
             while let Some(opened) = found {
-                found = self.serve(lane, opened, &mut clues).await;
+                found = self.serve(lane, opened, &mut hints).await;
             }
             if !self.keeps(lane) {
                 return;
             }
-            found = self.search(lane, &mut clues).await;
+            found = self.search(lane, &mut hints).await;
         }
     }
 

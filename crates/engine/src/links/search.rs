@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::{DIAL_PATIENCE, DialError, Opened};
-use super::{Clues, Linker, inquiry::Inquiry};
+use super::{Hints, Linker, inquiry::Inquiry};
 use crate::config::Env;
 use crate::transport::{Call, call};
 use crate::waiting::wait_for;
@@ -59,9 +59,9 @@ pub(super) fn crowd(nodes: usize) -> f64 {
 
 impl Linker {
     /// Returns a link, or `None` once the lane has no shard left.
-    pub(super) async fn search(self: &Arc<Self>, lane: Lane, clues: &mut Clues) -> Option<Opened> {
-        let (me, nodes) = (&self.env.config.address, clues.members.max(self.routes.cluster_size()));
-        let is_watcher = clues.watchers.contains(me);
+    pub(super) async fn search(self: &Arc<Self>, lane: Lane, hints: &mut Hints) -> Option<Opened> {
+        let (me, nodes) = (&self.env.config.address, hints.members.max(self.routes.cluster_size()));
+        let is_watcher = hints.watchers.contains(me);
         let crowd = if is_watcher { 1.0 } else { crowd(nodes) };
         let spread = if self.env.may_sequence() { crowd.min(TAKERS_CROWD_MAX) } else { crowd };
         let jitter = self.env.host.jitter(HEIRS_LEAD.mul_f64(spread));
@@ -69,7 +69,7 @@ impl Linker {
             linker: self,
             env: &self.env,
             lane,
-            inquiry: Mutex::new(Inquiry::new(clues.clone(), me.clone())),
+            inquiry: Mutex::new(Inquiry::new(hints.clone(), me.clone())),
             changed: Notify::new(),
             lead: HEIRS_LEAD + jitter + self.env.detector.own_slack(),
             crowd,
@@ -87,7 +87,7 @@ impl Linker {
             opened = search.in_bucket() => opened,
         };
         let isolated = search.is_isolated(&search.inquiry.lock());
-        *clues = Clues { isolated, ..search.inquiry.into_inner().clues };
+        *hints = Hints { isolated, ..search.inquiry.into_inner().hints };
         found
     }
 }
@@ -113,7 +113,7 @@ impl Search<'_> {
     /// and can name the successor if the watchers have failed with the sequencer.
     fn bystander(&self, inquiry: &Inquiry, lot: u64) -> Option<String> {
         let mut heard = self.linker.routes.sequencers_heard();
-        heard.retain(|node| !inquiry.is_absent(node) && !inquiry.clues.watchers.contains(node));
+        heard.retain(|node| !inquiry.is_absent(node) && !inquiry.hints.watchers.contains(node));
         let drawn = (lot as usize).checked_rem(heard.len()).filter(|_| !self.is_watcher)?;
         Some(heard.swap_remove(drawn))
     }
@@ -157,10 +157,10 @@ impl Search<'_> {
         let slack = self.env.detector.health(&node).slack();
         // The epoch that it runs, as far as this node knows.
         let its_epoch =
-            |known: &Inquiry| known.clues.epoch().filter(|_| known.sequencer() == Some(&node));
+            |known: &Inquiry| known.hints.epoch().filter(|_| known.sequencer() == Some(&node));
         let (epoch, silent) = {
             let inquiry = self.inquiry.lock();
-            (its_epoch(&inquiry), inquiry.clues.silent.filter(|_| inquiry.returns == 0))
+            (its_epoch(&inquiry), inquiry.hints.silent.filter(|_| inquiry.returns == 0))
         };
         let answer_times = if epoch.is_some() && epoch == silent { 1 } else { 2 };
         let time = ANSWER_TIME.mul_f64(self.crowd.min(DIALS_CROWD_MAX)) * answer_times + slack;

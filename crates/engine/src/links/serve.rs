@@ -8,7 +8,7 @@ use futures::future::{Fuse, pending};
 use futures::{FutureExt, StreamExt};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::clues::{Clues, Ending};
+use super::hints::{Ending, Hints};
 use super::{
     Link, Linker,
     dial::{DIAL_PATIENCE, Opened},
@@ -27,19 +27,19 @@ const INBOX_SILENCE_MIN: Duration = Duration::from_millis(1500);
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
 
 impl Linker {
-    /// Serves a link until it ends, and leaves clues for finding the next. Returns a better link
+    /// Serves a link until it ends, and leaves hints for finding the next. Returns a better link
     /// if that is why it ended.
     pub(super) async fn serve(
         self: &Arc<Self>,
         lane: Lane,
         opened: Opened,
-        clues: &mut Clues,
+        hints: &mut Hints,
     ) -> Option<Opened> {
         let Opened { path, pipe, report } = opened;
         let (mut inbox, sequencer) = (pipe.inbox, report.sequencer.clone());
         let health = match path {
             Path::Local | Path::Direct => self.env.detector.health(&sequencer),
-            Path::Relay => self.env.detector.of_detour(PATIENCE_MIN),
+            Path::Tunnel => self.env.detector.of_detour(PATIENCE_MIN),
             Path::Inbox => self.env.detector.of_detour(INBOX_SILENCE_MIN),
         };
         health.heard();
@@ -53,7 +53,7 @@ impl Linker {
             pin!(self.superseded(lane, link.report().epoch, crowd(link.report().members)));
         let mut pings = interval(if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP });
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut upkeep, mut better) = (Upkeep::new(self, clues.isolated), None);
+        let (mut upkeep, mut better) = (Upkeep::new(self, hints.isolated), None);
         let mut borrowed = Borrowed::default();
         // A search for a new link runs while this one is in doubt.
         let mut doubt = pin!(Fuse::terminated());
@@ -87,7 +87,7 @@ impl Linker {
                 }
                 (found, learned) = &mut doubt => {
                     self.routes.remove(&link);
-                    *clues = learned;
+                    *hints = learned;
                     return found;
                 }
                 // Through the bucket, silence takes long to show.
@@ -99,16 +99,16 @@ impl Linker {
             }
         };
         self.routes.remove(&link);
-        *clues = Clues::after_link(&link.report(), path, ending);
+        *hints = Hints::after_link(&link.report(), path, ending);
         better
     }
 
     /// Searches as if the link had ended. It is kept meanwhile: if it is only full, a new one would
     /// have to carry everything again.
-    async fn doubt(self: &Arc<Self>, link: &Link) -> (Option<Opened>, Clues) {
+    async fn doubt(self: &Arc<Self>, link: &Link) -> (Option<Opened>, Hints) {
         tracing::debug!(lane = %link.lane, "the sequencer is silent");
-        let mut clues = Clues::after_link(&link.report(), link.path, Ending::Silent);
-        let found = self.search(link.lane, &mut clues).await;
+        let mut hints = Hints::after_link(&link.report(), link.path, Ending::Silent);
+        let found = self.search(link.lane, &mut hints).await;
         // A sequencer that only the bucket reaches takes its links for full, and may be deposed soon.
         if let Some(Opened { path, report, .. }) = &found
             && report.epoch == link.report().epoch
@@ -124,7 +124,7 @@ impl Linker {
             }
             sleep(health.patience()).await;
         }
-        (found, clues)
+        (found, hints)
     }
 
     /// Returns the goodbye, if there is one.

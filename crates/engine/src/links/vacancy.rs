@@ -62,12 +62,12 @@ impl Search<'_> {
     pub async fn in_bucket(&self) -> Option<Opened> {
         // Most nodes hear of the new sequencer from a watcher, and need not read.
         let has_other_heirs =
-            |known: &Inquiry| !known.clues.heirs.is_empty() && known.rank().is_none();
+            |known: &Inquiry| !known.hints.heirs.is_empty() && known.rank().is_none();
         if has_other_heirs(&self.inquiry.lock()) {
             self.peers_fail().await;
         }
         // Only a link tells how many members a lane has.
-        let (mut failed_since, mut is_vouched_for) = (None, self.inquiry.lock().clues.members > 0);
+        let (mut failed_since, mut is_vouched_for) = (None, self.inquiry.lock().hints.members > 0);
         while self.linker.routes.uses(self.lane) {
             let asked_at = failed_since.unwrap_or_else(Instant::now);
             let outcome = self.consult_bucket(asked_at, is_vouched_for).await;
@@ -114,8 +114,8 @@ impl Search<'_> {
         self.linker.lanes.fitness.check()?;
         // A sequencer speaks only once the manifest names its epoch.
         let (seen, counter) = {
-            let clues = &self.inquiry.lock().clues;
-            (clues.epoch().unwrap_or_default(), clues.counter)
+            let hints = &self.inquiry.lock().hints;
+            (hints.epoch().unwrap_or_default(), hints.counter)
         };
         let manifest = Manifest::load(&self.env.store, self.lane).await?;
         if (manifest.epoch.number, manifest.counter) < (seen.number, counter) {
@@ -128,7 +128,7 @@ impl Search<'_> {
         self.linker.learn(self.lane, &placements(&manifest));
         self.note(|known| {
             if known.learn(manifest.epoch, manifest.sequencer.as_ref()) {
-                known.clues.put_first(manifest.standby.clone());
+                known.hints.put_first(manifest.standby.clone());
             }
         });
         if !self.linker.routes.uses(self.lane) {
@@ -137,7 +137,7 @@ impl Search<'_> {
         let is_later = |epoch: Epoch| epoch.number > manifest.epoch.number;
         tokio::select! {
             biased;
-            () = self.until(|known| known.clues.epoch().is_some_and(is_later)) => {
+            () = self.until(|known| known.hints.epoch().is_some_and(is_later)) => {
                 sleep(MANIFEST_GAP.mul_f64(self.crowd)).await;
                 return Ok(None);
             }
@@ -171,7 +171,7 @@ impl Search<'_> {
     /// they would have to move again just as the backlog clears.
     fn lets_others_go_first(&self) -> bool {
         let known = self.inquiry.lock();
-        !known.clues.heirs.is_empty() && !known.is_next() && self.linker.lanes.has_any()
+        !known.hints.heirs.is_empty() && !known.is_next() && self.linker.lanes.has_any()
     }
 
     /// Waits until it is known that the manifest's sequencer is gone, and it is this node's turn.
@@ -187,7 +187,7 @@ impl Search<'_> {
         }
         let left = async {
             self.until(Inquiry::is_abandoned).await;
-            if !self.inquiry.lock().clues.heirs.is_empty() {
+            if !self.inquiry.lock().hints.heirs.is_empty() {
                 self.peers_fail().await;
             }
         };
@@ -207,14 +207,14 @@ impl Search<'_> {
             let (since, rank, is_in_doubt, is_full) = {
                 let known = self.inquiry.lock();
                 // A connection that was closed leaves no doubt.
-                let is_in_doubt = known.clues.silent.is_some() && !known.is_abandoned();
+                let is_in_doubt = known.hints.silent.is_some() && !known.is_abandoned();
                 let is_slow =
                     known.sequencer().is_some_and(|at| self.env.detector.health(at).was_slow());
                 (
                     known.since,
                     known.rank().unwrap_or(0),
                     is_in_doubt,
-                    is_slow || known.clues.was_full,
+                    is_slow || known.hints.was_full,
                 )
             };
             let hesitation = self.env.detector.hesitation(self.lane) * is_in_doubt.into();

@@ -113,9 +113,9 @@ async fn carry_out(first: Arc<Running>, routes: &Routes, loads: &[LaneLoad], pla
             }
             let mut homes = BTreeMap::from_iter(open);
             homes.extend(loads.iter().map(|lane| (lane.lane, lane.node.clone())));
-            for (giver, gifts) in &moves {
-                let homes = gifts.iter().map(|(_, to)| (*to, homes[to].clone())).collect();
-                order(*giver, Order::Give { moves: gifts.clone(), homes });
+            for (giver, transfers) in &moves {
+                let homes = transfers.iter().map(|(_, to)| (*to, homes[to].clone())).collect();
+                order(*giver, Order::Give { moves: transfers.clone(), homes });
             }
             let has_arrived = |(shard, to): &(Shard, Lane)| {
                 routes.link_now(*shard).is_some_and(|link| link.lane == *to)

@@ -36,7 +36,7 @@ pub enum Path {
     Local,
     Direct,
     /// Through another node.
-    Relay,
+    Tunnel,
     /// Through objects in the bucket.
     Inbox,
 }
@@ -73,7 +73,7 @@ pub enum Order {
     /// Give these shards to those lanes, which run on these nodes.
     Give { moves: Vec<(Shard, Lane)>, homes: BTreeMap<Lane, String> },
     /// The manifest of `from` is about to give you these.
-    Expect { from: Lane, shards: Vec<Gift> },
+    Expect { from: Lane, shards: Vec<Transfer> },
     /// The manifest of `from` gives this shard, and perhaps others, to you.
     Adopt { from: Lane, shard: Shard, moves: u32 },
     /// Have this node take over.
@@ -81,7 +81,7 @@ pub enum Order {
 }
 
 /// A shard on its way to another lane, with its moves and its segments.
-pub type Gift = (Shard, u32, Arc<ShardHistory>);
+pub type Transfer = (Shard, u32, Arc<ShardHistory>);
 
 /// From a lane to a node. The first is a report or a goodbye.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -220,7 +220,7 @@ async fn a_consumer_that_is_put_back_with_the_log_is_told() {
 }
 
 #[tokio::test]
-async fn gifts_are_not_adopted_again_when_their_receivers_folder_is_lost() {
+async fn transfers_are_not_adopted_again_when_their_receivers_folder_is_lost() {
     let mut shell = Shell::on(Options::new(BINARY, 2)).await;
     shell.ok("fencepost lanes --store $STORE --min-lanes 2");
     eventually("a second lane has shards", async || {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::{Commit, Head, Lsn, Result, Shard, VolumeName};
-use fencepost_history::{History, Priority, Relay, ShardHistory};
+use fencepost_history::{History, Priority, ShardHistory, ShardReader};
 use futures::future::try_join_all;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
@@ -161,7 +161,7 @@ struct Link {
 }
 
 #[async_trait]
-impl Relay for Link {
+impl ShardReader for Link {
     fn is_here(&self, shard: Shard) -> bool {
         shard.index() % SEQUENCERS == self.from
     }
@@ -175,7 +175,7 @@ impl Relay for Link {
 
 fn cluster(rig: &Rig, options: &Options, shared: bool) -> Vec<History> {
     let nodes = Arc::new(OnceLock::new());
-    let link = |from| Arc::new(Link { from, nodes: nodes.clone() }) as Arc<dyn Relay>;
+    let link = |from| Arc::new(Link { from, nodes: nodes.clone() }) as Arc<dyn ShardReader>;
     let count = options.nodes.max(SEQUENCERS);
     nodes.get_or_init(|| (0..count).map(|n| rig.node(shared.then(|| link(n)))).collect()).clone()
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use fencepost_bucket::{Host, Store, SystemHost};
 use fencepost_core::{Commit, Result, Shard, Tenure, VolumeName};
-use fencepost_history::{History, Horizon, Relay, ShardHistory, Tuning};
+use fencepost_history::{History, Horizon, ShardHistory, ShardReader, Tuning};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::bucket::SlowBucket;
@@ -39,12 +39,16 @@ impl Rig {
     }
 
     /// A node with an empty cache.
-    pub fn node(&self, relay: Option<Arc<dyn Relay>>) -> History {
-        self.node_on(SystemHost::shared(), relay)
+    pub fn node(&self, shard_reader: Option<Arc<dyn ShardReader>>) -> History {
+        self.node_on(SystemHost::shared(), shard_reader)
     }
 
-    pub fn node_on(&self, host: Arc<dyn Host>, relay: Option<Arc<dyn Relay>>) -> History {
-        History::new(Store::new(self.bucket.clone(), host), self.cache_bytes, relay)
+    pub fn node_on(
+        &self,
+        host: Arc<dyn Host>,
+        shard_reader: Option<Arc<dyn ShardReader>>,
+    ) -> History {
+        History::new(Store::new(self.bucket.clone(), host), self.cache_bytes, shard_reader)
             .with_tuning(self.tuning)
     }
 

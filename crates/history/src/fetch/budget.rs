@@ -35,14 +35,14 @@ pub enum Priority {
 
 /// On whose account a read is made.
 #[derive(Clone, Copy)]
-pub struct Claim {
+pub struct Requester {
     pub priority: Priority,
     /// Whether it is a large scan, whose bytes nobody else is about to want.
     pub is_solitary: bool,
     share: usize,
 }
 
-impl Claim {
+impl Requester {
     pub const LIVE: Self = Self { priority: Priority::Live, is_solitary: false, share: 0 };
 
     pub fn new(priority: Priority, owner: &impl Hash) -> Self {
@@ -72,18 +72,23 @@ impl Queue {
     }
 
     /// Runs a read of `extent` when its turn comes.
-    pub async fn run<T>(&self, claim: Claim, extent: Extent, read: impl Future<Output = T>) -> T {
-        self.admit(claim, self.cost(extent), self.cost(extent), read).await
+    pub async fn run<T>(
+        &self,
+        requester: Requester,
+        extent: Extent,
+        read: impl Future<Output = T>,
+    ) -> T {
+        self.admit(requester, self.cost(extent), self.cost(extent), read).await
     }
 
     /// Like [`Queue::run`], but one at a time: for reads that the first will make needless.
     pub async fn run_alone<T>(
         &self,
-        claim: Claim,
+        requester: Requester,
         extent: Extent,
         read: impl Future<Output = T>,
     ) -> T {
-        self.admit(claim, self.limits.share_reads_max, self.cost(extent), read).await
+        self.admit(requester, self.limits.share_reads_max, self.cost(extent), read).await
     }
 
     fn cost(&self, extent: Extent) -> u32 {
@@ -92,15 +97,15 @@ impl Queue {
 
     async fn admit<T>(
         &self,
-        claim: Claim,
+        requester: Requester,
         of_share: u32,
         of_all: u32,
         read: impl Future<Output = T>,
     ) -> T {
-        if claim.priority == Priority::Live {
+        if requester.priority == Priority::Live {
             return read.await;
         }
-        let _share = self.shares[claim.share].acquire_many(of_share).await;
+        let _share = self.shares[requester.share].acquire_many(of_share).await;
         let _turn = self.all.acquire_many(of_all).await;
         read.await
     }
@@ -144,10 +149,10 @@ impl Budget {
     /// The same for a read. A live one passes those that wait.
     pub async fn compute_for<T: Send + 'static>(
         &self,
-        claim: Claim,
+        requester: Requester,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        match claim.priority {
+        match requester.priority {
             Priority::Live => self.host.compute(work).await,
             Priority::CatchUp => self.compute(work).await,
         }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::cache::{self, AnyBlock, BlockCache};
 use super::source::Source;
 use super::span::{Reach, Span};
-use super::{Claim, Priority, Relay, relay};
+use super::{Priority, Requester, ShardReader, shard_reader};
 use crate::format::{Block, Extent, ObjectId, Role, frame};
 
 /// A live read decodes up to this much on its own task, rather than wait for a background thread.
@@ -86,9 +86,13 @@ pub struct Loader {
 }
 
 impl Loader {
-    pub fn new(store: Store, cache_bytes: usize, relay: Option<Arc<dyn Relay>>) -> Self {
+    pub fn new(
+        store: Store,
+        cache_bytes: usize,
+        shard_reader: Option<Arc<dyn ShardReader>>,
+    ) -> Self {
         Self {
-            source: Source::new(store, cache_bytes / 2, relay),
+            source: Source::new(store, cache_bytes / 2, shard_reader),
             blocks: cache::of_bytes(cache_bytes),
             passing: cache::of_bytes(cache_bytes / PASSING_SHARE),
             cache_bytes: cache_bytes as u64,
@@ -110,7 +114,7 @@ impl Loader {
     }
 
     pub async fn answer(&self, question: &[u8]) -> Bytes {
-        let answer = relay::answer(&self.source.young, question).await;
+        let answer = shard_reader::answer(&self.source.young, question).await;
         self.fit();
         answer
     }
@@ -130,18 +134,22 @@ impl Loader {
         }
     }
 
-    pub async fn one<B: Form>(self: &Arc<Self>, extent: Extent, claim: Claim) -> Result<Arc<B>> {
-        Ok(self.load(&[extent], claim).await?.swap_remove(0))
+    pub async fn one<B: Form>(
+        self: &Arc<Self>,
+        extent: Extent,
+        requester: Requester,
+    ) -> Result<Arc<B>> {
+        Ok(self.load(&[extent], requester).await?.swap_remove(0))
     }
 
     /// The block at each extent. Extents may repeat, and be in any order.
     pub async fn load<B: Form>(
         self: &Arc<Self>,
         extents: &[Extent],
-        claim: Claim,
+        requester: Requester,
     ) -> Result<Vec<Arc<B>>> {
         let mut blocks = Vec::with_capacity(extents.len());
-        for (extent, found) in extents.iter().zip(self.find::<B>(extents, claim)) {
+        for (extent, found) in extents.iter().zip(self.find::<B>(extents, requester)) {
             let block = match found {
                 Found::Cached(block) => block,
                 Found::Coming(flight, position) => {
@@ -156,11 +164,12 @@ impl Loader {
     }
 
     /// Starts to bring blocks into the cache.
-    pub fn prefetch<B: Form>(self: &Arc<Self>, extents: &[Extent], claim: Claim) {
-        let coming = self.find::<B>(extents, claim).into_iter().filter_map(|found| match found {
-            Found::Cached(_) => None,
-            Found::Coming(flight, _) => Some(flight),
-        });
+    pub fn prefetch<B: Form>(self: &Arc<Self>, extents: &[Extent], requester: Requester) {
+        let coming =
+            self.find::<B>(extents, requester).into_iter().filter_map(|found| match found {
+                Found::Cached(_) => None,
+                Found::Coming(flight, _) => Some(flight),
+            });
         let flights: Vec<_> = coming.collect();
         if !flights.is_empty() {
             let landed = tokio::time::timeout(PREFETCH_PATIENCE, join_all(flights));
@@ -173,7 +182,7 @@ impl Loader {
         self.passing.remove(extent);
     }
 
-    fn find<B: Form>(self: &Arc<Self>, extents: &[Extent], claim: Claim) -> Vec<Found> {
+    fn find<B: Form>(self: &Arc<Self>, extents: &[Extent], requester: Requester) -> Vec<Found> {
         if let Some(all) = extents.iter().map(|extent| self.cached::<B>(*extent)).collect() {
             return all;
         }
@@ -183,17 +192,17 @@ impl Loader {
                 let (flight, position) = flights.get(&(extent, priority, B::IS_PACKED))?;
                 Some(Found::Coming(flight.upgrade()?, *position))
             };
-            flight(Priority::Live).or_else(|| flight(claim.priority))
+            flight(Priority::Live).or_else(|| flight(requester.priority))
         };
         let found: Vec<_> = extents
             .iter()
             .map(|&at| self.cached::<B>(at).or_else(|| joined(&flights, at)))
             .collect();
         let missing = extents.iter().zip(&found).filter(|(_, found)| found.is_none());
-        let reach = |role| if claim.is_solitary { Reach::BUCKET } else { Reach::of(role) };
+        let reach = |role| if requester.is_solitary { Reach::BUCKET } else { Reach::of(role) };
         let spans = Span::cover(missing.map(|(extent, _)| *extent).collect(), reach);
         let _held: Vec<_> =
-            spans.into_iter().map(|span| self.launch::<B>(&mut flights, span, claim)).collect();
+            spans.into_iter().map(|span| self.launch::<B>(&mut flights, span, requester)).collect();
         let launched = |at| joined(&flights, at).expect("every missing block has a flight");
         extents
             .iter()
@@ -215,13 +224,13 @@ impl Loader {
         self: &Arc<Self>,
         flights: &mut Flights,
         span: Span,
-        claim: Claim,
+        requester: Requester,
     ) -> Shared<Flight> {
         let (mut done, flight) = oneshot::channel();
         let flight = flight.shared();
         let weak = flight.downgrade().expect("it has not been polled");
         for (position, block) in span.blocks.iter().enumerate() {
-            flights.insert((*block, claim.priority, B::IS_PACKED), (weak.clone(), position));
+            flights.insert((*block, requester.priority, B::IS_PACKED), (weak.clone(), position));
         }
         let loader = self.clone();
         self.source.store.host().detach(async move {
@@ -229,13 +238,13 @@ impl Loader {
                 biased;
                 // Otherwise callers who time out and try again would lengthen the queue for ever.
                 () = done.cancellation() => {}
-                blocks = loader.read::<B>(&span, claim) => {
-                    loader.land::<B>(&span, claim, |_| true);
+                blocks = loader.read::<B>(&span, requester) => {
+                    loader.land::<B>(&span, requester, |_| true);
                     return drop(done.send(blocks));
                 }
             }
             // A newer flight may have taken some of its blocks over.
-            loader.land::<B>(&span, claim, |flight| flight.upgrade().is_none());
+            loader.land::<B>(&span, requester, |flight| flight.upgrade().is_none());
         });
         flight
     }
@@ -243,35 +252,35 @@ impl Loader {
     fn land<B: Form>(
         &self,
         span: &Span,
-        claim: Claim,
+        requester: Requester,
         is_over: impl Fn(&WeakShared<Flight>) -> bool,
     ) {
         let mut flights = self.flights.lock();
-        for key in span.blocks.iter().map(|block| (*block, claim.priority, B::IS_PACKED)) {
+        for key in span.blocks.iter().map(|block| (*block, requester.priority, B::IS_PACKED)) {
             if flights.get(&key).is_some_and(|(flight, _)| is_over(flight)) {
                 flights.remove(&key);
             }
         }
     }
 
-    async fn read<B: Form>(&self, span: &Span, claim: Claim) -> Result<Arc<[AnyBlock]>> {
+    async fn read<B: Form>(&self, span: &Span, requester: Requester) -> Result<Arc<[AnyBlock]>> {
         let read_ahead = |at| Some(self.passing.get(at)?.0.downcast_ref::<Packed>()?.1.clone());
         let frames = match span.blocks.iter().map(read_ahead).collect() {
             Some(frames) => frames,
-            None => self.source.frames(span, claim).await?,
+            None => self.source.frames(span, requester).await?,
         };
         let small = frames.iter().map(Bytes::len).sum::<usize>() <= INLINE_BYTES_MAX;
         let extents = span.blocks.clone();
         let decode = move || -> Result<Vec<(B, usize)>> {
             extents.iter().zip(&frames).map(|(at, bytes)| B::of(*at, bytes)).collect()
         };
-        let blocks = match small && (B::IS_PACKED || claim.priority == Priority::Live) {
+        let blocks = match small && (B::IS_PACKED || requester.priority == Priority::Live) {
             true => decode(),
-            false => self.source.budget.compute_for(claim, decode).await,
+            false => self.source.budget.compute_for(requester, decode).await,
         };
         self.fit();
         // Only a scan comes back for a packed block.
-        let is_kept = !B::IS_PACKED || claim.priority == Priority::CatchUp;
+        let is_kept = !B::IS_PACKED || requester.priority == Priority::CatchUp;
         let keep = |(extent, (block, weight_bytes)): (&Extent, (B, usize))| {
             let block: AnyBlock = Arc::new(block);
             if is_kept {

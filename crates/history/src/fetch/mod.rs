@@ -4,15 +4,15 @@ mod budget;
 mod cache;
 mod loader;
 mod pace;
-mod relay;
+mod shard_reader;
 mod source;
 mod span;
 mod young;
 
-pub use budget::{Budget, Claim, Priority};
+pub use budget::{Budget, Priority, Requester};
 pub use cache::{Memo, memo};
 pub use loader::{Form, Loader, Packed};
-pub use relay::Relay;
+pub use shard_reader::ShardReader;
 
 use bytes::Bytes;
 use fencepost_bucket::{Store, Urgency};

@@ -12,10 +12,10 @@ use fencepost_bucket::Store;
 use fencepost_core::{Error, Result};
 use futures::future::try_join_all;
 
-use super::relay::{Asker, Relay};
+use super::shard_reader::{Asker, ShardReader};
 use super::span::{Reach, Span};
 use super::young::Young;
-use super::{Budget, Claim, Priority, get};
+use super::{Budget, Priority, Requester, get};
 use crate::format::{Extent, Role};
 
 pub struct Source {
@@ -26,23 +26,28 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn new(store: Store, young_bytes: usize, relay: Option<Arc<dyn Relay>>) -> Self {
+    pub fn new(
+        store: Store,
+        young_bytes: usize,
+        shard_reader: Option<Arc<dyn ShardReader>>,
+    ) -> Self {
         let budget = Arc::new(Budget::new(store.host().clone()));
         let young = Young::new(store.clone(), budget.clone(), young_bytes);
-        let asker = relay.map(|relay| Asker::new(relay, store.host().clone()));
+        let asker = shard_reader.map(|shard_reader| Asker::new(shard_reader, store.host().clone()));
         Self { store, budget, young, asker }
     }
 
     /// The checked frames of a span's blocks.
-    pub async fn frames(&self, span: &Span, claim: Claim) -> Result<Vec<Bytes>> {
+    pub async fn frames(&self, span: &Span, requester: Requester) -> Result<Vec<Bytes>> {
         if span.whole.object.role == Role::Young
-            && let Some(bytes) = self.shared(span.whole, claim).await?
+            && let Some(bytes) = self.shared(span.whole, requester).await?
             && let Ok(frames) = span.split(&bytes)
         {
             return Ok(frames);
         }
-        let queue = if claim.is_solitary { &self.budget.scans } else { &self.budget.reads };
-        let read = queue.run(claim, span.whole, get(&self.store, span.whole, claim.priority));
+        let queue = if requester.is_solitary { &self.budget.scans } else { &self.budget.reads };
+        let read =
+            queue.run(requester, span.whole, get(&self.store, span.whole, requester.priority));
         span.split(&read.await?)
     }
 
@@ -61,18 +66,24 @@ impl Source {
 
     /// Young bytes from the reader's copy. `None` if this node should read just those itself:
     /// were every node to fetch whole chunks when a reader is slow, that would swamp the store.
-    async fn shared(&self, extent: Extent, claim: Claim) -> Result<Option<Bytes>> {
+    async fn shared(&self, extent: Extent, requester: Requester) -> Result<Option<Bytes>> {
         if let Some(bytes) = self.young.cached(extent) {
             return Ok(Some(bytes));
         }
-        if claim.is_solitary {
+        if requester.is_solitary {
             return Ok(None);
         }
-        let Some(asker) = self.asker.as_ref().filter(|a| !a.relay.is_here(extent.object.shard))
+        let Some(asker) =
+            self.asker.as_ref().filter(|a| !a.shard_reader.is_here(extent.object.shard))
         else {
-            return self.young.read(extent, claim.priority).await;
+            return self.young.read(extent, requester.priority).await;
         };
-        match self.budget.questions.run(claim, extent, asker.ask(extent, claim.priority)).await {
+        match self
+            .budget
+            .questions
+            .run(requester, extent, asker.ask(extent, requester.priority))
+            .await
+        {
             Some(answer @ (Ok(_) | Err(Error::Damaged { .. }))) => answer.map(Some),
             _ => Ok(None),
         }

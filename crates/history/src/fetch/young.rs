@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
 use super::cache::{self, ByteCache, Memo};
-use super::{Budget, Claim, Priority, get};
+use super::{Budget, Priority, Requester, get};
 use crate::format::{Extent, ObjectId};
 
 pub const CHUNK_BYTES: u32 = 16 * SLICE_BYTES;
@@ -156,7 +156,7 @@ impl Young {
                 self.keep(chunk.object, chunk.offset, bytes).await;
                 Result::Ok(())
             });
-            self.budget.reads.run_alone(Claim::new(priority, &chunk), chunk, read).await?;
+            self.budget.reads.run_alone(Requester::new(priority, &chunk), chunk, read).await?;
         }
         if let Some(bytes) = self.slices.get(&slice) {
             return Ok(bytes);
@@ -165,7 +165,7 @@ impl Young {
             // The client's buffer may be larger than its content, and would escape the budget.
             get(&self.store, slice, priority).await.map(|bytes| Bytes::copy_from_slice(&bytes))
         });
-        self.budget.reads.run(Claim::new(priority, &slice), slice, read).await
+        self.budget.reads.run(Requester::new(priority, &slice), slice, read).await
     }
 
     /// Counts a live miss, and says whether it is one of very many.

@@ -56,10 +56,10 @@ impl Reader<'_> {
             let layer = self.layer(located).await?;
             let mut canvases: Vec<_> = pages.iter().copied().map(Canvas::new).collect();
             let uploads = move || layer.underlay(&mut canvases, at).map(|()| awaited(&canvases));
-            loader.prefetch::<Packed>(&self.compute(uploads).await?, self.claim);
+            loader.prefetch::<Packed>(&self.compute(uploads).await?, self.requester);
         } else if packed_bytes(&entries) <= 2 * room_bytes {
             let extents: Vec<_> = entries.iter().map(|entry| entry.extent).collect();
-            loader.prefetch::<Packed>(&extents, self.claim);
+            loader.prefetch::<Packed>(&extents, self.requester);
         }
         Ok(())
     }

@@ -42,7 +42,7 @@ impl Reader<'_> {
             let rows = found.iter().flatten().flat_map(|chain| &chain.rows);
             let uploads = uploads_of(rows);
             if uploads.len() <= DECODED_BLOCKS_MAX {
-                self.history.loader.prefetch::<RowBlock>(&uploads, self.claim);
+                self.history.loader.prefetch::<RowBlock>(&uploads, self.requester);
             }
             found
         };

@@ -122,7 +122,7 @@ impl History {
             // The read that needs these blocks reports any error.
             let entries = reader.log_entries(&shard, lsns, bytes_max).await.unwrap_or_default();
             let extents: Vec<_> = entries.iter().map(|(_, entry)| entry.extent).collect();
-            history.loader.prefetch::<LogBlock>(&extents, reader.claim);
+            history.loader.prefetch::<LogBlock>(&extents, reader.requester);
         });
     }
 }
@@ -192,7 +192,8 @@ impl Reader<'_> {
         let old_count = shard.segments.partition_point(|segment| !segment.is_young());
         let (old, young) = shard.segments.split_at(old_count);
         // Most subscribers are only a little behind, and need not load the older indexes.
-        let wave = if self.claim.priority == Priority::Live { usize::MAX } else { WAVE_SEGMENTS };
+        let wave =
+            if self.requester.priority == Priority::Live { usize::MAX } else { WAVE_SEGMENTS };
         let mut found: Vec<(_, Entry)> = Vec::new();
         for segments in young.rchunks(wave).chain([old]) {
             if found.first().is_none_or(|(_, entry)| entry.about.first.lsn > *lsns.start()) {

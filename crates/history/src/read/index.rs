@@ -5,7 +5,7 @@ use std::{cmp::Ordering, ops::RangeInclusive, sync::Arc};
 use fencepost_core::{Head, Lsn, PageNo, Result, VolumeName};
 
 use super::Reader;
-use crate::fetch::{Claim, Form};
+use crate::fetch::{Form, Requester};
 use crate::format::{Entry, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, RowBlock, Section};
 use crate::state::{Index, Segment};
 use crate::{History, ShardHistory};
@@ -28,23 +28,23 @@ impl History {
         Ok(heads)
     }
 
-    pub(crate) async fn root(&self, segment: &Segment, claim: Claim) -> Result<Arc<Root>> {
+    pub(crate) async fn root(&self, segment: &Segment, requester: Requester) -> Result<Arc<Root>> {
         match segment.index {
             Index::Leaf(leaf) => Ok(Arc::new(Root { leaves: vec![leaf], bounds: Vec::new() })),
-            Index::Root(root) => self.loader.one(root, claim).await,
+            Index::Root(root) => self.loader.one(root, requester).await,
         }
     }
 
     pub(crate) async fn ledger(&self, segment: &Segment) -> Result<Arc<Ledger>> {
         match segment.ledger {
-            Some(ledger) => self.loader.one(ledger, Claim::LIVE).await,
+            Some(ledger) => self.loader.one(ledger, Requester::LIVE).await,
             None => Ok(Arc::default()),
         }
     }
 
     /// The segment's own objects, without uploads.
     pub(crate) async fn parts(&self, segment: &Segment) -> Result<Vec<ObjectId>> {
-        let root = self.root(segment, Claim::LIVE).await?;
+        let root = self.root(segment, Requester::LIVE).await?;
         let mut parts: Vec<_> = root.leaves.iter().map(|leaf| leaf.object).collect();
         parts.push(segment.id());
         parts.dedup();
@@ -89,11 +89,11 @@ impl Reader<'_> {
         targets: &[Point],
         pick: impl Fn(&[Entry], Option<&Key>, usize) -> T,
     ) -> Result<Vec<T>> {
-        let root = self.history.root(segment, self.claim).await?;
+        let root = self.history.root(segment, self.requester).await?;
         let part_of = |target: &Point| self.part(&root, section, |point| point <= *target);
         let mut extents: Vec<_> = targets.iter().map(|to| root.leaves[part_of(to)]).collect();
         extents.dedup();
-        let leaves = self.history.loader.load::<Leaf>(&extents, self.claim).await?;
+        let leaves = self.history.loader.load::<Leaf>(&extents, self.requester).await?;
         let runs: Vec<_> = leaves.iter().map(|leaf| leaf.run(section, self.volume)).collect();
         let mut current = 0;
         let found = |target: &Point| {
@@ -111,7 +111,7 @@ impl Reader<'_> {
         if segment.ledger.is_none() {
             return Ok(());
         }
-        let root = self.history.root(segment, self.claim).await?;
+        let root = self.history.root(segment, self.requester).await?;
         let leaf_of = |&page: &PageNo| {
             let target = Point { place: page.into(), lsn: at };
             root.leaves[self.part(&root, Section::Pages, |point| point <= target)]
@@ -119,7 +119,7 @@ impl Reader<'_> {
         let leaves = self.load::<Leaf>(&Vec::from_iter(pages.iter().map(leaf_of))).await?;
         let block = |(leaf, &page): (&Arc<Leaf>, _)| leaf.shortcuts.find(self.volume, page, at);
         let blocks: Vec<_> = leaves.iter().zip(pages).filter_map(block).collect();
-        self.history.loader.prefetch::<RowBlock>(&blocks, self.claim);
+        self.history.loader.prefetch::<RowBlock>(&blocks, self.requester);
         Ok(())
     }
 
@@ -130,11 +130,11 @@ impl Reader<'_> {
         section: Section,
         lsns: RangeInclusive<Lsn>,
     ) -> Result<Vec<Entry>> {
-        let root = self.history.root(segment, self.claim).await?;
+        let root = self.history.root(segment, self.requester).await?;
         let (start, end) = lsns.into_inner();
         let part = |lsn| self.part(&root, section, |point| point.lsn <= lsn);
         let extents = root.leaves.get(part(start)..=part(end)).unwrap_or_default();
-        let leaves = self.history.loader.load::<Leaf>(extents, self.claim).await?;
+        let leaves = self.history.loader.load::<Leaf>(extents, self.requester).await?;
         let meeting = leaves.iter().flat_map(|leaf| {
             let run = leaf.run(section, self.volume);
             let run = &run[run.partition_point(|entry| entry.about.last.lsn < start)..];

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use fencepost_core::{Error, Head, Lsn, Result, VolumeName};
 
-use crate::fetch::{Claim, Form};
+use crate::fetch::{Form, Requester};
 use crate::format::Extent;
 use crate::{History, Priority, ShardHistory};
 
@@ -26,20 +26,25 @@ use crate::{History, Priority, ShardHistory};
 pub struct Reader<'a> {
     history: &'a History,
     volume: &'a VolumeName,
-    claim: Claim,
+    requester: Requester,
     /// Whether packed blocks leave the cache once they have been read.
     discards: bool,
 }
 
 impl History {
     pub(crate) fn reader<'a>(&'a self, volume: &'a VolumeName, priority: Priority) -> Reader<'a> {
-        Reader { history: self, volume, claim: Claim::new(priority, volume), discards: false }
+        Reader {
+            history: self,
+            volume,
+            requester: Requester::new(priority, volume),
+            discards: false,
+        }
     }
 }
 
 impl Reader<'_> {
     async fn load<B: Form>(self, extents: &[Extent]) -> Result<Vec<Arc<B>>> {
-        let blocks = self.history.loader.load(extents, self.claim).await?;
+        let blocks = self.history.loader.load(extents, self.requester).await?;
         if self.discards && B::IS_PACKED {
             // The next read of the scan may begin in the last block.
             let passed = extents.iter().filter(|extent| Some(*extent) != extents.last());
@@ -49,7 +54,7 @@ impl Reader<'_> {
     }
 
     async fn compute<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.history.budget().compute_for(self.claim, work).await
+        self.history.budget().compute_for(self.requester, work).await
     }
 
     /// The oldest state that retention has left.

@@ -55,7 +55,7 @@ impl History {
         priority: Priority,
     ) -> Result<Vec<Page>> {
         let mut reader = self.reader(volume, priority);
-        (reader.claim.is_solitary, reader.discards) = (true, true);
+        (reader.requester.is_solitary, reader.discards) = (true, true);
         reader.pages(shard, at, pages).await
     }
 
@@ -95,7 +95,7 @@ impl History {
             }
         }
         let mut reader = self.page_reader(volume, priority, pages);
-        reader.discards = reader.claim.is_solitary;
+        reader.discards = reader.requester.is_solitary;
         reader.apply(&chains, &mut rolled).await?;
         images.swap_with_slice(&mut rolled);
         Ok(())
@@ -108,7 +108,8 @@ impl History {
         pages: &[PageNo],
     ) -> Reader<'a> {
         let mut reader = self.reader(volume, priority);
-        reader.claim.is_solitary = priority == Priority::CatchUp && pages.len() >= SOLITARY_PAGES;
+        reader.requester.is_solitary =
+            priority == Priority::CatchUp && pages.len() >= SOLITARY_PAGES;
         reader
     }
 

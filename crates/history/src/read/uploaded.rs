@@ -50,7 +50,7 @@ impl History {
         if let Some(&start) = extents.iter().find(|extent| extent.offset == 0) {
             let count = self.loader.ahead_bytes() / self.tuning.long_block_bytes();
             let ahead: Vec<_> = layout.blocks_from(start).take(count).collect();
-            self.loader.prefetch::<Packed>(&ahead, reader.claim);
+            self.loader.prefetch::<Packed>(&ahead, reader.requester);
         }
         let add: Visit<Vec<Write>> =
             |writes, _, rows| writes.extend(rows.iter().filter_map(Row::to_write));
@@ -67,8 +67,8 @@ impl History {
             bytes += block.len as usize;
             bytes <= self.loader.ahead_bytes() / 2
         };
-        let claim = self.reader(volume, Priority::CatchUp).claim;
-        self.loader.prefetch::<Packed>(&Vec::from_iter(blocks.take_while(fits)), claim);
+        let requester = self.reader(volume, Priority::CatchUp).requester;
+        self.loader.prefetch::<Packed>(&Vec::from_iter(blocks.take_while(fits)), requester);
     }
 }
 
@@ -82,7 +82,7 @@ impl Reader<'_> {
         visit: Visit<S>,
     ) -> Result<S> {
         let extents = uploads_of(rows.iter().map(|(_, row)| row));
-        if extents.len() > if self.claim.is_solitary { 0 } else { DECODED_BLOCKS_MAX } {
+        if extents.len() > if self.requester.is_solitary { 0 } else { DECODED_BLOCKS_MAX } {
             return self.visit_in_passing(rows, state, visit).await;
         }
         let blocks = self.load::<RowBlock>(&extents).await?;

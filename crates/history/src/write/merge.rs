@@ -9,7 +9,7 @@ use futures::future::{OptionFuture, try_join_all};
 use super::part::Draft;
 use super::plan::{self, Job, YOUNG_LEVEL_MAX};
 use super::{Horizon, rewrite::rewrite};
-use crate::fetch::Claim;
+use crate::fetch::Requester;
 use crate::format::{Ledger, ObjectId, Role};
 use crate::state::{Change, Inputs, Merge, Segment};
 use crate::{Edit, History, ShardHistory};
@@ -128,7 +128,7 @@ impl History {
 
     async fn resume(&self, output: &Segment) -> Result<Draft> {
         let Segment { level, time, weight_bytes, has_cuts, trim, .. } = *output;
-        let root = Arc::unwrap_or_clone(self.root(output, Claim::LIVE).await?);
+        let root = Arc::unwrap_or_clone(self.root(output, Requester::LIVE).await?);
         let ledger = Arc::unwrap_or_clone(self.ledger(output).await?);
         Ok(Draft { level, time, weight_bytes, has_cuts, trim, root, ledger, ..Draft::default() })
     }

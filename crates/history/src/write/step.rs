@@ -7,7 +7,7 @@ use futures::future::{try_join, try_join_all};
 
 use super::rewrite::{Context, RunWork, Work, is_within};
 use super::{few_at_once, patches::Patches};
-use crate::fetch::Claim;
+use crate::fetch::Requester;
 use crate::format::{Cuts, Entry, Key, Leaf, Ledger, Point, Row, RowBlock, Section};
 use crate::state::Segment;
 use crate::{History, Priority};
@@ -75,10 +75,10 @@ impl History {
         segment: &Segment,
         resume: Option<&Key>,
     ) -> Result<(Vec<Candidate>, Option<Key>)> {
-        let root = self.root(segment, Claim::LIVE).await?;
+        let root = self.root(segment, Requester::LIVE).await?;
         let start = root.bounds.partition_point(|bound| Some(bound) <= resume);
         let end = root.leaves.len().min(start + 2);
-        let leaves = self.loader.load::<Leaf>(&root.leaves[start..end], Claim::LIVE).await?;
+        let leaves = self.loader.load::<Leaf>(&root.leaves[start..end], Requester::LIVE).await?;
         let mut candidates = Vec::new();
         for run in leaves.iter().flat_map(|leaf| &leaf.runs) {
             let key = |point| Key { section: run.section, volume: run.volume.clone(), point };
@@ -117,7 +117,7 @@ impl History {
         let rows = rows.filter(|row| is_within(row, (from, until))).chain(&earlier);
         let extents = rows.filter(|row| row.refers_to_patches()).filter_map(Row::upload);
         let extents = Vec::from_iter(BTreeSet::from_iter(extents));
-        let packed = self.loader.load(&extents, Claim::LIVE).await?;
+        let packed = self.loader.load(&extents, Requester::LIVE).await?;
         let packed = extents.into_iter().zip(packed).collect();
         Ok(Context { cuts, earlier, patches: Patches::new(packed, self.tuning.decoded_bytes()) })
     }

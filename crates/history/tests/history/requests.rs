@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::Store;
 use fencepost_core::{Lsn, Resize, Shard, zero_page};
-use fencepost_history::{History, Priority, Relay, Tuning};
+use fencepost_history::{History, Priority, ShardReader, Tuning};
 use futures::future::join_all;
 use rand::RngExt;
 use tokio::time::Instant;
@@ -25,7 +25,7 @@ enum Link {
 }
 
 #[async_trait]
-impl Relay for Link {
+impl ShardReader for Link {
     fn is_here(&self, _: Shard) -> bool {
         false
     }

@@ -217,7 +217,7 @@ async fn a_lane_that_runs_with_a_shard_of_a_stale_one_is_not_passed_by() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_manifest_that_has_its_gifts_passes_by_and_only_the_last_notice_stays() {
+async fn a_manifest_that_has_its_transfers_passes_by_and_only_the_last_notice_stays() {
     let (bucket, store) = after_a_move(false).await;
     for _ in 0..3 {
         give_notice(&store, &Manifest::load(&store, LANE).await.unwrap(), OTHER).await.unwrap();

@@ -26,7 +26,7 @@ use tower::ServiceExt;
 use self::messages::Messages;
 use crate::api::{Caller, Consumer, Restore, new_id};
 use crate::bounds::{Client, method_at};
-use crate::crew::Crew;
+use crate::connection_task::ConnectionTask;
 
 /// A streamed commit that sends nothing for this long is given up.
 const PART_WAIT_MAX: Duration = Duration::from_secs(60);
@@ -167,12 +167,12 @@ impl Fencepost for Face {
         &self,
         request: Request<Streaming<proto::Calls>>,
     ) -> Reply<Self::SessionStream> {
-        let crew = request
+        let task = request
             .extensions()
-            .get::<Crew>()
-            .expect("the server names every request's crew")
+            .get::<ConnectionTask>()
+            .expect("the server names every request's task")
             .clone();
-        serve(streamed(request), async move |caller, calls| session::start(caller, calls, &crew))
+        serve(streamed(request), async move |caller, calls| session::start(caller, calls, &task))
             .await
     }
 

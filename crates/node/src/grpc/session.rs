@@ -18,7 +18,7 @@ use super::updates::{Previews, Updates};
 use super::{Replies, calls};
 use crate::api::{Attempt, Caller, DEADLINE, Ending, new_id, since};
 use crate::bounds::{Budget, Hold, SMALL_BYTES_MAX, Ticket};
-use crate::{crew::Crew, server::STREAM_WINDOW_BYTES};
+use crate::{connection_task::ConnectionTask, server::STREAM_WINDOW_BYTES};
 
 /// With this many answers unsent, the client has stopped reading, and so does the session.
 const UNSENT_MAX: usize = 4096;
@@ -60,7 +60,11 @@ struct Session {
     fetching: Arc<()>,
 }
 
-pub fn start(caller: Caller, calls: Messages, crew: &Crew) -> Result<Replies<proto::Answers>> {
+pub fn start(
+    caller: Caller,
+    calls: Messages,
+    task: &ConnectionTask,
+) -> Result<Replies<proto::Answers>> {
     let (sender, mut receiver) = mpsc::channel(1);
     let (previews, previewed) = mpsc::channel(1);
     let session = Session {
@@ -78,7 +82,7 @@ pub fn start(caller: Caller, calls: Messages, crew: &Crew) -> Result<Replies<pro
         fetching: Arc::default(),
     };
     // Not part of the stream: calls must run to their end even if their answers are not read.
-    crew.execute(session.run(calls, sender));
+    task.execute(session.run(calls, sender));
     let batches = stream::poll_fn(move |cx| receiver.poll_recv(cx));
     Ok(batches.map(|batch| batch.map(|(answers, _hold)| answers)).boxed())
 }

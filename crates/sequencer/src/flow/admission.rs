@@ -207,17 +207,17 @@ impl Admission {
         let weight_max = offered.max(capacity / 2.0);
         let mut heavy = Vec::from_iter(self.heavy.iter_mut().map(|(name, (queue, _))| {
             let offered = self.offered.get(name).map_or(RATE_IDLE, |rate| rate.mean);
-            Claim { weight: offered.min(weight_max), offered, queue }
+            Bid { weight: offered.min(weight_max), offered, queue }
         }));
         heavy.sort_by(|a, b| a.need().total_cmp(&b.need()));
-        let mut weight_left = heavy.iter().map(|claim| claim.weight).sum::<f64>();
-        let wanted = heavy.iter().map(|claim| claim.need() * claim.weight).sum::<f64>();
+        let mut weight_left = heavy.iter().map(|bid| bid.weight).sum::<f64>();
+        let wanted = heavy.iter().map(|bid| bid.need() * bid.weight).sum::<f64>();
         let in_proportion = capacity * offered / (offered + weight_left);
         let allowed = reserved.max(in_proportion).max(capacity - wanted);
         let rate = self.light.wanted().min(allowed / offered);
         self.light.admit(rate);
         let mut left = (capacity - rate * offered).max(reserved * HEAVY_KEEP);
-        for Claim { weight, offered, queue } in heavy {
+        for Bid { weight, offered, queue } in heavy {
             let rate = queue.wanted().min(left * weight / weight_left / offered);
             queue.admit(rate);
             (left, weight_left) = ((left - rate * offered).max(0.0), weight_left - weight);
@@ -225,14 +225,14 @@ impl Admission {
     }
 }
 
-/// One queue's claim on the capacity.
-struct Claim<'a> {
+/// One queue's bid for the capacity.
+struct Bid<'a> {
     queue: &'a mut Queue,
     offered: f64,
     weight: f64,
 }
 
-impl Claim<'_> {
+impl Bid<'_> {
     /// What it could use, for each unit of its weight.
     fn need(&self) -> f64 {
         self.offered * self.queue.wanted() / self.weight

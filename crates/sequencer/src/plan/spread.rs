@@ -113,13 +113,13 @@ fn relieve_busiest(deal: &mut Deal, loads: &ByShard, enough: f64) -> Option<()> 
 }
 
 fn moves(lanes: &[LaneLoad], deal: &Deal) -> BTreeMap<Lane, Vec<(Shard, Lane)>> {
-    let gifts = |lane: &LaneLoad| {
+    let transfers = |lane: &LaneLoad| {
         let own = shards_of(lane);
         let others = deal.iter().filter(|(to, _)| **to != lane.lane);
         let dealt = others.flat_map(|(to, shards)| shards.iter().map(|shard| (*shard, *to)));
         (lane.lane, Vec::from_iter(dealt.filter(|(shard, _)| own.contains(shard))))
     };
-    lanes.iter().map(gifts).filter(|(_, gifts)| !gifts.is_empty()).collect()
+    lanes.iter().map(transfers).filter(|(_, transfers)| !transfers.is_empty()).collect()
 }
 
 fn lane_counts<'a>(lanes: &[LaneLoad], hubs: &'a [String]) -> Vec<(&'a str, usize)> {

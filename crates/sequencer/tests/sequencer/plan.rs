@@ -115,8 +115,8 @@ impl Cluster {
                 for (lane, node) in &open {
                     assert_eq!(self.homes.insert(*lane, node.clone()), None, "it runs already");
                 }
-                for (from, gifts) in moves {
-                    for (shard, to) in gifts {
+                for (from, transfers) in moves {
+                    for (shard, to) in transfers {
                         assert_eq!(self.lanes[shard.index()], from);
                         assert!(to != from && self.homes.contains_key(&to));
                         self.lanes[shard.index()] = to;

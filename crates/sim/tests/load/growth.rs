@@ -38,9 +38,9 @@ fn lanes_settle_on_a_store_like_s3() {
         let lanes = chain.cluster.lanes_seen_by(0).len();
         chain.close().await;
 
-        let gifts = |span| chain.counted("gave shards to other lanes", span);
-        assert!(lanes >= 7 && gifts(&growing) > 0, "{lanes} lanes");
-        assert_eq!(gifts(&settled), 0);
+        let transfers = |span| chain.counted("gave shards to other lanes", span);
+        assert!(lanes >= 7 && transfers(&growing) > 0, "{lanes} lanes");
+        assert_eq!(transfers(&settled), 0);
         let (longest, p99) =
             (chain.all(&growing).percentile(1.0), chain.all(&settled).percentile(0.99));
         println!("the longest sale while lanes split: {longest:?}; the p99 after: {p99:?}");

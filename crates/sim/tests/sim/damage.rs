@@ -151,11 +151,11 @@ fn a_shard_that_arrives_during_a_flush_keeps_its_quarantine() {
 
         // The first lane's own flush and the shop's way back to it are held, and let go in turn.
         let is_manifest = |request: Request<'_>| request.key.ends_with("/manifest");
-        let gifts = Trap::hold(cluster, move |r| {
+        let transfers = Trap::hold(cluster, move |r| {
             is_manifest(r) && r.kind == Kind::Put && !r.key.contains("/00/")
         });
         set_min_lanes(cluster, 1).await;
-        gifts.sprung().await;
+        transfers.sprung().await;
         let first = manifest(cluster).await;
         let names = (0..).map(|number| format!("depot-{number}").parse::<VolumeName>().unwrap());
         let depot =
@@ -163,7 +163,7 @@ fn a_shard_that_arrives_during_a_flush_keeps_its_quarantine() {
         let flush = Trap::hold(cluster, |request| touches_a_segment(Kind::Put, request));
         clients.sell(&cluster.node(0), &depot).await.unwrap().unwrap();
         flush.sprung().await;
-        gifts.release().await;
+        transfers.release().await;
         sleep(ms(1000)).await;
         assert_eq!(lane_of_shop().await, Lane::FIRST);
         flush.release().await;

@@ -29,9 +29,9 @@ fn the_buckets_setting_wins_over_the_nodes_and_outlives_the_planner() {
         assert_eq!(lanes_after_a_while(cluster, others[0]).await, 4);
 
         cluster.kill(planner);
-        let gifts = trace::counted("gave shards to other lanes");
+        let transfers = trace::counted("gave shards to other lanes");
         assert_eq!(lanes_after_a_while(cluster, others[0]).await, 4);
-        assert_eq!(trace::counted("gave shards to other lanes"), gifts);
+        assert_eq!(trace::counted("gave shards to other lanes"), transfers);
 
         // Damage leaves the last setting in force, and with none the nodes' own applies.
         cluster.store.tamper("plan", Some("rubbish".into()));

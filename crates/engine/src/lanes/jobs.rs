@@ -1,4 +1,4 @@
-//! A keeper's work in the background: merging segments, and deleting what is no longer listed.
+//! A compactor's work in the background: merging segments, and deleting what is no longer listed.
 
 use std::collections::BTreeMap;
 use std::{mem, sync::Arc, time::Duration};
@@ -26,7 +26,7 @@ pub struct Holding {
     pub history: Arc<ShardHistory>,
 }
 
-/// What a chore came to.
+/// What a job came to.
 pub enum Done {
     Merge(Shard, Tenure, Result<Option<Box<Edit>>>),
     /// The epoch that this fence ended is deleted.
@@ -39,7 +39,7 @@ pub enum Done {
     Settled(Shard, Tenure, Result<Box<Edit>>),
 }
 
-pub struct Chores {
+pub struct Jobs {
     lane: Arc<Running>,
     retention: Arc<Retention>,
     merges: BTreeMap<Shard, Task>,
@@ -53,7 +53,7 @@ pub struct Chores {
     reports: UnboundedReceiver<Done>,
 }
 
-impl Chores {
+impl Jobs {
     pub fn new(lane: Arc<Running>, retention: Arc<Retention>, pacers: Arc<Pacers>) -> Self {
         let (report, reports) = unbounded_channel();
         Self {
@@ -111,7 +111,7 @@ impl Chores {
         self.collecting = fences.to_vec();
     }
 
-    /// Starts a merge, unless the shard has one that [`Chores::end_merge`] has not ended.
+    /// Starts a merge, unless the shard has one that [`Jobs::end_merge`] has not ended.
     pub fn merge(&mut self, Holding { shard, tenure, history }: Holding) {
         self.merges.entry(shard).or_insert_with(|| {
             let (retention, report) = (self.retention.clone(), self.report.clone());
@@ -127,10 +127,10 @@ impl Chores {
         self.merges.remove(&shard);
     }
 
-    /// Runs a chore of the keeper's own.
-    pub fn start(&self, chore: impl Future<Output = Done> + Send + 'static) {
+    /// Runs a job of the compactor's own.
+    pub fn start(&self, job: impl Future<Output = Done> + Send + 'static) {
         let report = self.report.clone();
-        self.lane.spawn(async move { drop(report.send(chore.await)) });
+        self.lane.spawn(async move { drop(report.send(job.await)) });
     }
 
     /// Notes how far a shard's volumes had come when it got here.

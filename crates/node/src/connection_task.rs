@@ -18,20 +18,20 @@ const ROUNDS_MAX: usize = 8;
 
 /// Adds work to a connection's task. The work is dropped when the connection ends.
 #[derive(Clone)]
-pub struct Crew(mpsc::UnboundedSender<BoxFuture<'static, bool>>);
+pub struct ConnectionTask(mpsc::UnboundedSender<BoxFuture<'static, bool>>);
 
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Crew {
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for ConnectionTask {
     fn execute(&self, work: F) {
         let _ = self.0.unbounded_send(work.map(|()| false).boxed());
     }
 }
 
-impl Crew {
+impl ConnectionTask {
     /// Runs a connection, and the work that it adds, until the connection ends.
     pub async fn run<F: Future + Send + 'static>(connection: impl FnOnce(Self) -> F) {
-        let (crew, mut added) = mpsc::unbounded();
+        let (task, mut added) = mpsc::unbounded();
         let mut running =
-            FuturesUnordered::from_iter([connection(Self(crew)).map(|_| true).boxed()]);
+            FuturesUnordered::from_iter([connection(Self(task)).map(|_| true).boxed()]);
         let work = poll_fn(|cx| {
             while let Poll::Ready(Some(work)) = added.poll_next_unpin(cx) {
                 running.push(work);

@@ -31,7 +31,7 @@ const PATIENCE_MAX: Duration = Duration::from_secs(4);
 
 /// A way to the node that reads a shard's young objects for all.
 #[async_trait]
-pub trait Relay: Send + Sync {
+pub trait ShardReader: Send + Sync {
     /// Whether that is this node.
     fn is_here(&self, shard: Shard) -> bool;
 
@@ -64,14 +64,14 @@ struct Line {
 }
 
 pub struct Asker {
-    pub relay: Arc<dyn Relay>,
+    pub shard_reader: Arc<dyn ShardReader>,
     host: Arc<dyn Host>,
     lines: [[Mutex<Line>; 2]; Shard::COUNT],
 }
 
 impl Asker {
-    pub fn new(relay: Arc<dyn Relay>, host: Arc<dyn Host>) -> Arc<Self> {
-        Arc::new(Self { relay, host, lines: std::array::from_fn(|_| Default::default()) })
+    pub fn new(shard_reader: Arc<dyn ShardReader>, host: Arc<dyn Host>) -> Arc<Self> {
+        Arc::new(Self { shard_reader, host, lines: std::array::from_fn(|_| Default::default()) })
     }
 
     /// The reader's answer. `None` if there is none in time.
@@ -125,12 +125,14 @@ impl Asker {
 
     async fn call(&self, shard: Shard, question: Question) -> Option<Vec<Result<Bytes>>> {
         let began = Instant::now();
-        let mut answer = pin!(self.relay.ask(shard, postcard::to_stdvec(&question).ok()?.into()));
+        let mut answer =
+            pin!(self.shard_reader.ask(shard, postcard::to_stdvec(&question).ok()?.into()));
         loop {
             if let Ok(answer) = timeout(LIVE_PATIENCE, &mut answer).await {
                 return postcard::from_bytes::<Answers>(&answer?).ok()?.ok();
             }
-            let may_wait = question.priority == Priority::CatchUp || self.relay.is_heard(shard);
+            let may_wait =
+                question.priority == Priority::CatchUp || self.shard_reader.is_heard(shard);
             if !may_wait || began.elapsed() >= PATIENCE_MAX {
                 return None;
             }

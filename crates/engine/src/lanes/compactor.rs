@@ -12,10 +12,10 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::ailments::Ailments;
-use super::chores::{Chores, Done, Holding};
 use super::flush::{Flush, Reached, Written};
+use super::jobs::{Done, Holding, Jobs};
 use super::pacers::{BACKLOG_BYTES, Pacers};
-use super::{Departure, Retention, Running, gifts::Gifts, start::DamagedShards};
+use super::{Departure, Retention, Running, start::DamagedShards, transfers::Transfers};
 use crate::transport::{Order, placements};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -39,10 +39,10 @@ pub(super) struct Flushed {
     pub failure: Option<Error>,
 }
 
-pub struct Keeper {
+pub struct Compactor {
     pub(super) lane: Arc<Running>,
-    pub(super) chores: Chores,
-    pub(super) gifts: Gifts,
+    pub(super) jobs: Jobs,
+    pub(super) transfers: Transfers,
     pub(super) ailments: Ailments,
     pub(super) flush: Option<Flush>,
     pacers: Arc<Pacers>,
@@ -59,7 +59,7 @@ pub struct Keeper {
     flushed_at: Instant,
 }
 
-impl Keeper {
+impl Compactor {
     pub(super) fn new(
         lane: Arc<Running>,
         retention: Arc<Retention>,
@@ -69,9 +69,9 @@ impl Keeper {
     ) -> Self {
         let pacers = Arc::new(Pacers::new(lane.env.config.tuning.flush_gap));
         Self {
-            chores: Chores::new(lane.clone(), retention, pacers.clone()),
+            jobs: Jobs::new(lane.clone(), retention, pacers.clone()),
             pacers,
-            gifts: Gifts::new(lane.clone()),
+            transfers: Transfers::new(lane.clone()),
             ailments: Ailments::new(),
             flush: None,
             lane,
@@ -91,14 +91,14 @@ impl Keeper {
         let (lane, pacers) = (self.lane.clone(), self.pacers.clone());
         let reason = tokio::select! {
             biased;
-            Err(reason) = self.keep(orders) => reason,
+            Err(reason) = self.serve(orders) => reason,
             never = make_room(&lane) => match never {},
             never = pacers.give_way(&lane) => match never {},
         };
         self.lane.end(reason);
     }
 
-    async fn keep(
+    async fn serve(
         &mut self,
         mut orders: UnboundedReceiver<Order>,
     ) -> Result<Infallible, Departure> {
@@ -109,9 +109,9 @@ impl Keeper {
             tokio::select! {
                 biased;
                 Some(order) = orders.recv() => self.obey(order).await?,
-                arrivals = self.gifts.arrivals() => self.adopt(arrivals).await?,
+                arrivals = self.transfers.arrivals() => self.adopt(arrivals).await?,
                 written = Flush::written(&mut self.flush) => self.save_flush(written).await?,
-                Some(done) = self.chores.next_done() => self.note(done),
+                Some(done) = self.jobs.next_done() => self.note(done),
                 _ = ticks.tick() => {
                     if self.manifest.held().next().is_some() {
                         occupied_at = Instant::now();
@@ -152,7 +152,7 @@ impl Keeper {
             || slots - self.first_uncompacted_slot() > FLUSH_SLOTS
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
-            self.forget_adopted_gifts().await;
+            self.forget_adopted_transfers().await;
             self.start_flush();
             Ok(())
         } else if self.unsaved || inbox != self.manifest.inbox {
@@ -280,14 +280,14 @@ impl Keeper {
                 }
             }
         });
-        self.chores.delete(mem::take(&mut self.garbage));
-        self.chores.collect_epochs(&self.manifest.ended);
+        self.jobs.delete(mem::take(&mut self.garbage));
+        self.jobs.collect_epochs(&self.manifest.ended);
         for shard in reached.into_keys() {
             self.start_merge(shard);
             // Until the floor has passed the fences, the log may hold an earlier tenure's upload.
             let may_sweep = self.fences.is_empty() && !self.damaged.contains_key(&shard);
             if let Some(holding) = self.holding(shard).filter(|_| may_sweep) {
-                self.chores.sweep(holding);
+                self.jobs.sweep(holding);
             }
         }
         Ok(())
@@ -330,7 +330,7 @@ impl Keeper {
     /// A merge deletes its inputs, which the right manifest may list if this one is stale.
     fn start_merge(&mut self, shard: Shard) {
         if let Some(holding) = self.holding(shard).filter(|held| !held.history.is_in_doubt()) {
-            self.chores.merge(holding);
+            self.jobs.merge(holding);
         }
     }
 
@@ -342,7 +342,7 @@ impl Keeper {
             Done::Unswept(swept, reach, error) => {
                 if let Some(held) = self.holding(swept.shard).filter(|it| it.tenure == swept.tenure)
                 {
-                    self.chores.end_sweep(swept, held, reach, &error);
+                    self.jobs.end_sweep(swept, held, reach, &error);
                 }
             }
             Done::Settled(shard, tenure, verdict) => self.settle(shard, tenure, verdict),
@@ -350,7 +350,7 @@ impl Keeper {
             Done::Merge(shard, tenure, _)
                 if self.holding(shard).is_none_or(|held| held.tenure != tenure) => {}
             Done::Merge(shard, _, merged) => {
-                self.chores.end_merge(shard);
+                self.jobs.end_merge(shard);
                 match merged {
                     Ok(None) => {}
                     Ok(Some(edit)) => {

@@ -14,7 +14,7 @@ pub enum Ending {
 
 /// What a node knows of a lane that it has no link to.
 #[derive(Clone, Default)]
-pub struct Clues {
+pub struct Hints {
     /// The last epoch known, and its sequencer.
     pub sequencer: Option<(Epoch, String)>,
     /// The last counter that its manifest is known to have had in that epoch.
@@ -37,10 +37,10 @@ pub struct Clues {
     pub isolated: bool,
 }
 
-impl Clues {
+impl Hints {
     pub fn after_link(report: &Report, path: Path, ending: Ending) -> Self {
         let epoch = Some(report.epoch);
-        let mut clues = Self {
+        let mut hints = Self {
             sequencer: Some((report.epoch, report.sequencer.clone())),
             counter: report.counter,
             heirs: report.standby.iter().chain(&report.deputies).cloned().collect(),
@@ -52,10 +52,10 @@ impl Clues {
             ..Self::default()
         };
         if let Ending::Goodbye(successor) = ending {
-            clues.abandoned = epoch;
-            clues.put_first(successor);
+            hints.abandoned = epoch;
+            hints.put_first(successor);
         }
-        clues
+        hints
     }
 
     pub fn epoch(&self) -> Option<Epoch> {

@@ -13,9 +13,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
 use super::{Running, start::Arrival};
-use crate::transport::Gift;
+use crate::transport::Transfer;
 
-pub struct Gifts {
+pub struct Transfers {
     lane: Arc<Running>,
     /// The givers that are being read.
     givers: BTreeSet<Lane>,
@@ -25,14 +25,14 @@ pub struct Gifts {
     reports: UnboundedReceiver<(Lane, Vec<Arrival>)>,
 }
 
-impl Gifts {
+impl Transfers {
     pub fn new(lane: Arc<Running>) -> Self {
         let (report, reports) = unbounded_channel();
         Self { lane, givers: BTreeSet::new(), expected: BTreeMap::new(), report, reports }
     }
 
     /// Starts to load the heads of shards that `from` is about to give.
-    pub fn expect(&mut self, from: Lane, shards: Vec<Gift>) {
+    pub fn expect(&mut self, from: Lane, shards: Vec<Transfer>) {
         let (env, (report, loaded)) = (self.lane.env.clone(), oneshot::channel());
         self.expected.insert(from, loaded);
         self.lane.spawn(async move {
@@ -41,7 +41,7 @@ impl Gifts {
         });
     }
 
-    /// Starts to load the gifts of `from` that `own` does not list yet.
+    /// Starts to load the transfers of `from` that `own` does not list yet.
     pub fn load(&mut self, from: Lane, own: &Manifest) {
         if !self.givers.insert(from) {
             return;
@@ -56,16 +56,17 @@ impl Gifts {
                     check_passers_by(&env.store, &giver).await?;
                     Shard::all().for_each(|shard| giver.put_in_doubt(shard));
                 }
-                let gifts = giver.claimed_for(own.lane);
-                let new = gifts.filter(|(shard, moves, _)| own.may_adopt(*shard, *moves));
+                let transfers = giver.claimed_for(own.lane);
+                let new = transfers.filter(|(shard, moves, _)| own.may_adopt(*shard, *moves));
                 let early = OptionFuture::from(expected).await.and_then(|early| early.ok());
                 let all = Arrival::load_rest(&env, new.collect(), early.unwrap_or_default()).await;
                 all.iter().find_map(Arrival::unread).map_or(Ok(all), Err)
             }
             .await;
             // Nodes repeat the order for as long as the shards are not served.
-            let loaded = loaded
-                .inspect_err(|error| tracing::warn!(%from, "a gift will be read again: {error}"));
+            let loaded = loaded.inspect_err(
+                |error| tracing::warn!(%from, "a transfer will be read again: {error}"),
+            );
             drop(report.send((from, loaded.unwrap_or_default())));
         });
     }
