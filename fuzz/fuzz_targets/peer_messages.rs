@@ -1,9 +1,7 @@
 //! What nodes send each other.
 #![no_main]
 
-#[allow(dead_code, reason = "the engine keeps these types private, and only they are needed")]
-#[path = "../../crates/engine/src/transport/wire.rs"]
-mod wire;
+use fencepost_wire::peers as wire;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     drop(postcard::from_bytes::<wire::Hello>(bytes));

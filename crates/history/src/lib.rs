@@ -18,7 +18,6 @@
 mod fetch;
 mod format;
 mod read;
-mod state;
 mod tuning;
 mod unlisted;
 mod verify;
@@ -29,14 +28,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_bucket::Store;
 
+pub use fencepost_wire::segments::{Edit, ShardHistory};
 pub use fetch::{Priority, ShardReader};
-pub use format::check_upload;
 #[doc(hidden)]
 pub use format::decode_as_every_block;
 pub use read::upload_stretches;
-pub use state::{Edit, ShardHistory, stored_history};
 pub use tuning::Tuning;
-pub use unlisted::{MIXED_TIMES, Reach};
+pub use unlisted::{MIXED_TIMES, Reach, doubt_after_sweep};
 pub use verify::Verified;
 pub use write::Horizon;
 

@@ -4,14 +4,13 @@
 //! its lane's log has the same commits, unless the manifest is older than the folder.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use fencepost_bucket::Listed;
 use fencepost_core::{Error, Head, Lsn, Result, Shard, VolumeCommit, VolumeName};
+use fencepost_wire::segments::{Change, Doubt};
 
 use crate::format::{Block, Extent, Heads, Leaf, ObjectId, QuarantineBlock, Role, frame};
-use crate::state::{Change, Doubt};
 use crate::write::few_at_once;
 use crate::{Edit, History, ShardHistory};
 
@@ -37,25 +36,11 @@ impl Reach {
     }
 }
 
-impl ShardHistory {
-    /// Whether it must pass [`History::settle`] before it is served.
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubt.is_some()
-    }
-
-    /// The same history, in doubt.
-    pub fn in_doubt(&self) -> Arc<Self> {
-        Arc::new(Self { doubt: self.doubt.or(Some(Doubt::Unchecked)), ..self.clone() })
-    }
-}
-
-impl Edit {
-    /// If a sweep failed with `error` for commits that the history lacks, the edit that records it.
-    pub fn after_sweep(shard: Shard, error: &Error) -> Option<Self> {
-        let Error::Damaged { object, reason } = error else { return None };
-        let object = ObjectId::parse(shard, object).filter(|_| reason.ends_with(MIXED_TIMES))?;
-        Some(Self { change: Change::Doubt(Some(Doubt::Lost(object))), garbage: Vec::new() })
-    }
+/// If a sweep failed with `error` for commits that the history lacks, the edit that records it.
+pub fn doubt_after_sweep(shard: Shard, error: &Error) -> Option<Edit> {
+    let Error::Damaged { object, reason } = error else { return None };
+    let object = ObjectId::parse(shard, object).filter(|_| reason.ends_with(MIXED_TIMES))?;
+    Some(Edit { change: Change::Doubt(Some(Doubt::Lost(object))), garbage: Vec::new() })
 }
 
 impl History {

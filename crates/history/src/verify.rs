@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use fencepost_core::{Commit, ContentHasher, Error, Head, Lsn, PageSet, Result, VolumeName, Write};
+use fencepost_wire::segments::Segment;
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -16,7 +17,6 @@ use crate::format::{
     Run, Section, fold, frame,
 };
 use crate::read::{Visit, upload_stretches};
-use crate::state::Segment;
 use crate::{History, Priority, ShardHistory};
 
 const OBJECTS_AT_ONCE: usize = 4;

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
 use fencepost_core::{Error, Lane, Result, Shard};
 use fencepost_history::ShardHistory;
+use fencepost_wire::peers::Placement;
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Position};
@@ -43,7 +44,7 @@ pub struct Claim {
     /// The manifest's own lane if it carries the shard, else the lane that it gave the shard to.
     pub lane: Lane,
     /// The shard's segments. A giver drops them once the receiver has them.
-    #[serde(with = "fencepost_history::stored_history")]
+    #[serde(with = "fencepost_wire::segments::stored_history")]
     pub history: Option<Arc<ShardHistory>>,
 }
 
@@ -116,6 +117,12 @@ impl Manifest {
     ) -> impl Iterator<Item = (Shard, u32, &Arc<ShardHistory>)> {
         let claims = self.shards.iter().filter(move |(_, claim)| claim.lane == lane);
         claims.filter_map(|(&shard, claim)| Some((shard, claim.moves, claim.history.as_ref()?)))
+    }
+
+    /// Its claims, without their segments.
+    pub fn placements(&self) -> Vec<Placement> {
+        let place = |(&shard, &Claim { moves, lane, .. })| Placement { shard, moves, lane };
+        self.shards.iter().map(place).collect()
     }
 
     /// Whether a transfer with this many moves is new. An old one would bring back an old history.

@@ -5,61 +5,16 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-use fencepost_core::{Shard, VolumeName};
+use fencepost_core::Shard;
 
-use crate::{LinkId, plan::median};
+use crate::{Demand, LinkId, plan::median};
 
 /// While a lane rations, its shards are taken to want at most this many times what they get. Each
 /// refusal brings a repeat, so a higher figure would mostly count those.
 const WANTED_FACTOR_MAX: f64 = 3.0;
 /// A round trip is late if it takes this much longer than its link's quickest.
 const LATE_TRIP: Duration = Duration::from_millis(10);
-
-/// A lane's recent load.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Load {
-    /// Commits accepted.
-    pub commits_per_s: f64,
-    /// The bytes of those commits, each counted once.
-    pub commit_bytes_per_s: f64,
-    /// What each shard is offered.
-    pub shards: Vec<(Shard, Demand)>,
-    /// Whether the lane rations, as it does when its link or its processor is full.
-    pub is_full: bool,
-    /// The bytes that it sent, counted as in [`Demand`].
-    pub sent_bytes_per_s: f64,
-    /// For what share of the time a queue stood in most of its links, or starts waited for room in them.
-    pub queued_share: f64,
-    /// What share of the round trips were late on its median direct link. So no few slow nodes count.
-    pub late_trips_share: f64,
-    /// How many volumes the lane holds.
-    pub volumes: usize,
-    /// The busiest of them, with their commits a second.
-    pub hottest: Vec<(VolumeName, f64)>,
-    /// Memory in durable commits that are not in segments yet.
-    pub uncompacted_bytes: usize,
-}
-
-impl Load {
-    /// How many times more commits it is offered than it accepts.
-    pub(crate) fn shortfall(&self) -> f64 {
-        let offered: f64 = self.shards.iter().map(|(_, demand)| f64::from(demand.commits)).sum();
-        (offered / self.commits_per_s.max(1.0)).max(1.0)
-    }
-}
-
-/// What a shard would cost its sequencer in a second, if nothing were refused.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Demand {
-    /// Commits.
-    pub commits: f32,
-    /// Frames that arrive and leave. TCP acknowledges each, so it is a packet in both directions.
-    pub packets: f32,
-    /// Bytes that leave, for nodes and for the bucket, by their size in memory.
-    pub bytes: f32,
-}
 
 /// One shard's counts since the load was last measured.
 #[derive(Default)]

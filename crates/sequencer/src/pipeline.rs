@@ -2,14 +2,14 @@
 //!
 //! Each batch has a slot of its own, with the same number. That slot also carries the batches
 //! before it that are not durable yet, so a key that hangs holds up nothing.
-//! [`fencepost_log::overlap`] has the rule that makes this safe. When a put or the probes are late
+//! [`fencepost_wire::overlap`] has the rule that makes this safe. When a put or the probes are late
 //! and no commit is waiting, a slot starts with an empty batch, to get past their key.
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use fencepost_core::VolumeCommit;
-use fencepost_log::Batch;
-use fencepost_log::overlap::{REACH, is_stored};
+use fencepost_wire::Batch;
+use fencepost_wire::overlap::{REACH, is_stored};
 
 use crate::put_queue::PutQueue;
 

@@ -1,6 +1,7 @@
 //! The cluster as one node sees it.
 
 use fencepost_core::{Shard, VolumeName};
+pub use fencepost_wire::peers::Member;
 use serde::{Deserialize, Serialize};
 
 /// A snapshot for operators. It may be a second old.
@@ -22,15 +23,6 @@ pub struct Status {
     pub disk_cache_bytes: u64,
     /// Lanes that this node has taken since it started.
     pub takeovers: u64,
-}
-
-/// One node of the cluster.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    /// The address that it advertises.
-    pub address: String,
-    /// Whether it offers to carry lanes.
-    pub sequences: bool,
 }
 
 /// One lane.

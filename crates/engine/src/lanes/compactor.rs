@@ -16,7 +16,7 @@ use super::flush::{Flush, Reached, Written};
 use super::jobs::{Done, Holding, Jobs};
 use super::pacers::{BACKLOG_BYTES, Pacers};
 use super::{Departure, Retention, Running, start::DamagedShards, transfers::Transfers};
-use crate::transport::{Order, placements};
+use crate::transport::Order;
 
 const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow one write a second to a key. Only moves and takeovers write sooner.
@@ -272,7 +272,7 @@ impl Compactor {
         self.write_manifest().await?;
         (self.unsaved, self.saved_at) = (false, Instant::now());
         self.lane.with(|core| {
-            (core.claims, core.counter) = (placements(&self.manifest), self.manifest.counter);
+            (core.claims, core.counter) = (self.manifest.placements(), self.manifest.counter);
             for (shard, claim) in &self.manifest.shards {
                 if let Some(history) = claim.history.clone() {
                     let upto = reached.get(shard).map_or(&[][..], Vec::as_slice);

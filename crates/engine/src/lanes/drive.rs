@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::RequestKind;
 use fencepost_core::{Error, VolumeName};
-use fencepost_log::{Content, Slot};
+use fencepost_log::{Content, PackedBatch, Slot};
 use fencepost_sequencer::{Probe, Put, Reply};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -81,7 +81,7 @@ impl Running {
     }
 
     async fn put(self: Arc<Self>, Put { slot, durable, batches }: Put) {
-        let batches = batches.into_iter().map(|batch| batch.packed()).collect();
+        let batches = batches.into_iter().map(|batch| PackedBatch::of(&batch)).collect();
         let (position, content) = (self.epoch.slot(slot), Content::Commits { durable, batches });
         // A later slot may make this one's batch durable first.
         let (lane, began) = (self.clone(), Instant::now());

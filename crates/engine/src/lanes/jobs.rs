@@ -5,7 +5,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::Task;
 use fencepost_core::{Error, Result, Shard, Tenure};
-use fencepost_history::{Edit, Reach, ShardHistory};
+use fencepost_history::{Edit, Reach, ShardHistory, doubt_after_sweep};
 use fencepost_log::{Position, collect_epoch};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
@@ -149,7 +149,7 @@ impl Jobs {
             let delay = env.config.tuning.collect_delay;
             sleep(delay + env.host.jitter(delay)).await;
             while let Err(error) = env.history.sweep(shard, tenure, &history, &[], &reach).await {
-                if let Some(edit) = Edit::after_sweep(shard, &error) {
+                if let Some(edit) = doubt_after_sweep(shard, &error) {
                     drop(report.send(Done::Lost(shard, Box::new(edit))));
                     return lane.with(|core| condemn(&mut core.sequencer, shard, error));
                 }

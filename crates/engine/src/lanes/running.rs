@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Departure, roster::Roster};
 use crate::config::Env;
-use crate::transport::{FromLane, Hello, Order, Path, Pipe, Placement, Report, ToLane, placements};
+use crate::transport::{FromLane, Hello, Order, Path, Pipe, Placement, Report, ToLane};
 use crate::waiting::wait_for;
 
 /// All of a lane that changes. It is reached through [`Running::with`].
@@ -64,7 +64,7 @@ impl Running {
             speaks_at,
             core: Mutex::new(Core {
                 sequencer,
-                claims: placements(manifest),
+                claims: manifest.placements(),
                 counter: manifest.counter,
                 ..Core::default()
             }),

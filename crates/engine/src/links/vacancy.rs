@@ -17,7 +17,7 @@ use super::dial::{DialError, Opened, greet};
 use super::search::{ANSWER_TIME, DIAL_GAP, Search};
 use super::{Linker, inquiry::Inquiry};
 use crate::transport::mailbox::{self, Rung};
-use crate::transport::{Call, Hello, Path, Pipe, Testimony, decode, encode, placements};
+use crate::transport::{Call, Hello, Path, Pipe, Testimony, decode, encode};
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
 /// How long an heir waits for each one before it, which may only be late in answering.
@@ -125,7 +125,7 @@ impl Search<'_> {
         }
         self.note(|known| known.is_back(asked_at));
         self.linker.routes.set_trouble(self.lane, None);
-        self.linker.learn(self.lane, &placements(&manifest));
+        self.linker.learn(self.lane, &manifest.placements());
         self.note(|known| {
             if known.learn(manifest.epoch, manifest.sequencer.as_ref()) {
                 known.hints.put_first(manifest.standby.clone());

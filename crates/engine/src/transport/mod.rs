@@ -6,10 +6,9 @@ mod detector;
 pub mod mailbox;
 mod pipe;
 mod reach;
-mod wire;
 
 pub use bounds::{Bounded, take};
 pub use calls::{call, connect};
 pub use detector::{Detector, Health, PATIENCE_MIN};
+pub use fencepost_wire::peers::*;
 pub use pipe::{Pipe, decode, encode};
-pub use wire::*;

@@ -6,34 +6,10 @@ use bytes::Bytes;
 use fencepost_core::{Head, Lsn, VolumeName};
 use serde::{Deserialize, Serialize};
 
-use super::{Block, Extent, ObjectId, Shortcuts};
+use super::{Block, Extent, Key, ObjectId, Point, Section, Shortcuts};
 
 /// What a volume's name costs in memory, roughly.
 const NAME_BYTES: usize = 64;
-
-/// The three kinds of content, in the order in which a segment holds them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Section {
-    Log,
-    Cuts,
-    Pages,
-}
-
-/// A position within one volume's share of a section.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Point {
-    /// In the log the commit's time, among pages the page's number, among cuts 0.
-    pub place: u64,
-    pub lsn: Lsn,
-}
-
-/// A position in a segment.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Key {
-    pub section: Section,
-    pub volume: VolumeName,
-    pub point: Point,
-}
 
 /// What the index says of one block.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -30,6 +30,12 @@ pub enum Content {
 }
 
 impl Row {
+    /// The row that stands for an upload's writes to `page`, which must be one of its pages.
+    pub fn uploaded(layout: &super::Layout, page: PageNo, lsn: Lsn) -> Self {
+        let (block, whole) = layout.block_of(page);
+        Self { page, lsn, content: Content::Upload { block, whole } }
+    }
+
     const OVERHEAD_BYTES: usize = 64;
 
     pub fn new(lsn: Lsn, Write { page, offset, data }: Write) -> Self {

@@ -6,12 +6,12 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result};
+use fencepost_wire::segments::Segment;
 use futures::future::{try_join, try_join_all};
 
 use super::{Reader, Visit, canvas::Canvas, chains::Located, uploaded::uploads_of};
 use crate::fetch::Packed;
 use crate::format::{Cuts, Entry, Extent, RowBlock};
-use crate::state::Segment;
 
 /// Segments are read together, newest first, until their packed blocks have this much for each page.
 const WAVE_BYTES_PER_PAGE: usize = 2 * PAGE_BYTES;

@@ -1,13 +1,13 @@
 //! Finds the rows that make up pages. Each segment gives at most one block for a page.
 
 use fencepost_core::{Lsn, PageNo, Result};
+use fencepost_wire::segments::Segment;
 use futures::future::try_join;
 use futures::stream::{FuturesOrdered, StreamExt};
 
 use super::Reader;
 use super::uploaded::{DECODED_BLOCKS_MAX, uploads_of};
 use crate::format::{Cuts, Entry, Point, Row, RowBlock, Section, needed};
-use crate::state::Segment;
 
 /// What is known of one page from some neighbouring segments.
 #[derive(Default)]

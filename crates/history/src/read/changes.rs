@@ -1,11 +1,11 @@
 //! Finds the next commit that changed some pages, without reading the log up to it.
 
 use fencepost_core::{Head, Lsn, PageNo, PageSet, Result, VolumeName};
+use fencepost_wire::segments::Segment;
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 
 use super::Reader;
 use crate::format::{Cuts, Entry, Point, RowBlock, Section};
-use crate::state::Segment;
 use crate::{History, Priority, ShardHistory};
 
 /// Segments that are searched side by side. The first that has a change ends the search.

@@ -5,12 +5,12 @@ use std::{ops::RangeInclusive, sync::Arc};
 use fencepost_core::{
     Attributes, Changes, Commit, Error, Head, Lsn, Result, Timestamp, VolumeName, Write,
 };
+use fencepost_wire::segments::Segment;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Reader;
 use crate::format::{Entry, LogBlock, Logged, Point, Row, RowBlock, Section};
-use crate::state::Segment;
 use crate::{History, Priority, ShardHistory};
 
 /// One call returns about this much, and always at least one commit.

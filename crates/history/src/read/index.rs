@@ -3,11 +3,11 @@
 use std::{cmp::Ordering, ops::RangeInclusive, sync::Arc};
 
 use fencepost_core::{Head, Lsn, PageNo, Result, VolumeName};
+use fencepost_wire::segments::{Index, Segment};
 
 use super::Reader;
 use crate::fetch::{Form, Requester};
 use crate::format::{Entry, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, RowBlock, Section};
-use crate::state::{Index, Segment};
 use crate::{History, ShardHistory};
 
 impl History {

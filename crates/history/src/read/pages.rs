@@ -90,7 +90,7 @@ impl History {
             if let Some(bulk) = commit.changes.bulk() {
                 let layout = Layout::of(volume, bulk)?;
                 for &(page, position) in sorted.iter().filter(|(p, _)| bulk.pages.contains(*p)) {
-                    chains[position].push(layout.row(page, commit.lsn()));
+                    chains[position].push(Row::uploaded(&layout, page, commit.lsn()));
                 }
             }
         }

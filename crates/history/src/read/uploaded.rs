@@ -27,7 +27,8 @@ pub fn uploads_of<'r>(rows: impl IntoIterator<Item = &'r Row>) -> Vec<Extent> {
 pub fn upload_stretches(volume: &VolumeName, bulk: &Bulk, blocks: usize) -> Vec<Vec<PageNo>> {
     // The read of a stretch reports a layout that is wrong.
     let Ok(layout) = Layout::of(volume, bulk) else { return vec![bulk.pages.iter().collect()] };
-    let by_block = bulk.pages.iter().chunk_by(|page| layout.row(*page, Lsn::EMPTY).upload());
+    let by_block =
+        bulk.pages.iter().chunk_by(|page| Row::uploaded(&layout, *page, Lsn::EMPTY).upload());
     let stretches = by_block.into_iter().map(|(_, pages)| Vec::from_iter(pages)).chunks(blocks);
     stretches.into_iter().map(Itertools::concat).collect()
 }
@@ -43,7 +44,7 @@ impl History {
         let layout = Layout::of(volume, bulk)?;
         let below_end = pages.iter().take_while(|page| *page < bulk.pages.end());
         let written = below_end.filter(|page| bulk.pages.contains(*page));
-        let rows: Vec<_> = written.map(|page| layout.row(page, Lsn::EMPTY)).collect();
+        let rows: Vec<_> = written.map(|page| Row::uploaded(&layout, page, Lsn::EMPTY)).collect();
         let reader = self.reader(volume, Priority::CatchUp);
         let extents = uploads_of(&rows);
         // A feed reads an upload from end to end, so the start of each part says what comes next.

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_bucket::Pace;
 use fencepost_core::{Changes, Commit, Result, Shard, Tenure, VolumeCommits, VolumeName};
+use fencepost_wire::segments::{Change, Segment};
 use itertools::Itertools;
 use tokio::time::timeout;
 
 use super::part::{Draft, PartWriter};
 use crate::format::{Cut, Cuts, Layout, Logged, ObjectId, Role, Row};
-use crate::state::{Change, Segment};
 use crate::{Edit, History, ShardHistory, Tuning};
 
 /// A flush tries at most this many keys.
@@ -125,7 +125,7 @@ fn rows(volume: &VolumeName, commits: &[Arc<Commit>]) -> Result<impl Iterator<It
             }
             Changes::Bulk(bulk) => {
                 let layout = Layout::of(volume, bulk)?;
-                uploads.push(bulk.pages.iter().map(move |page| layout.row(page, lsn)));
+                uploads.push(bulk.pages.iter().map(move |page| Row::uploaded(&layout, page, lsn)));
             }
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fencepost_bucket::{Pace, Pacer};
 use fencepost_core::{Result, Shard, Tenure};
+use fencepost_wire::segments::{Change, Inputs, Merge, Segment};
 use futures::future::{OptionFuture, try_join_all};
 
 use super::part::Draft;
@@ -11,7 +12,6 @@ use super::plan::{self, Job, YOUNG_LEVEL_MAX};
 use super::{Horizon, rewrite::rewrite};
 use crate::fetch::Requester;
 use crate::format::{Ledger, ObjectId, Role};
-use crate::state::{Change, Inputs, Merge, Segment};
 use crate::{Edit, History, ShardHistory};
 
 impl History {

@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, mem};
 
 use bytes::Bytes;
 use fencepost_core::{Result, Timestamp, VolumeName};
+use fencepost_wire::segments::{Index, Segment, Trim};
 
 use crate::Tuning;
 use crate::format::{
     About, Block, Cut, Cuts, Extent, Heads, Key, Layout, Leaf, Ledger, LogBlock, Logged, ObjectId,
     Root, Row, RowBlock, Run, Section, Shortcuts, fold, frame,
 };
-use crate::state::{Index, Segment, Trim};
 
 /// Takes content in the order of its keys.
 pub struct PartWriter {

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use fencepost_core::Timestamp;
+use fencepost_wire::segments::{Merge, Segment};
 
 use super::Horizon;
-use crate::state::{Merge, Segment};
 use crate::{ShardHistory, Tuning};
 
 /// Segments up to this level are young.

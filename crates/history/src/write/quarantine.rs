@@ -5,9 +5,9 @@
 
 use fencepost_bucket::Pace;
 use fencepost_core::{Commit, Result, Shard, Tenure, VolumeCommit, VolumeName};
+use fencepost_wire::segments::Change;
 
 use crate::format::{Extent, Layout, QuarantineBlock, Role, frame};
-use crate::state::Change;
 use crate::{Edit, History, ShardHistory};
 
 impl History {
@@ -51,13 +51,5 @@ impl History {
     /// Fails with the damage that [`History::flush`] would meet in this commit.
     pub fn check_flushable(volume: &VolumeName, commit: &Commit) -> Result<()> {
         commit.changes.bulk().map_or(Ok(()), |bulk| Layout::of(volume, bulk).map(drop))
-    }
-}
-
-impl ShardHistory {
-    /// The edit that empties the quarantine, for when segments hold all of its commits.
-    pub fn end_quarantine(&self) -> Edit {
-        let garbage = self.quarantine.iter().map(|block| block.object).collect();
-        Edit { change: Change::EndQuarantine, garbage }
     }
 }

@@ -5,9 +5,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_core::{Lsn, Result, Timestamp, VolumeName};
+use fencepost_wire::segments::{Change, Segment, Trim};
 
 use crate::format::{Heads, Ledger};
-use crate::state::{Change, Segment, Trim};
 use crate::{Edit, History, ShardHistory, Tuning};
 
 /// A pass rewrites every live page, so it waits for this share of that, or of the retention.

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use fencepost_core::{Lsn, PageNo, Result, VolumeName};
+use fencepost_wire::segments::Segment;
 use futures::future::{try_join, try_join_all};
 
 use super::rewrite::{Context, RunWork, Work, is_within};
 use super::{few_at_once, patches::Patches};
 use crate::fetch::Requester;
 use crate::format::{Cuts, Entry, Key, Leaf, Ledger, Point, Row, RowBlock, Section};
-use crate::state::Segment;
 use crate::{History, Priority};
 
 /// What a step holds for each block besides its content, so that tiny blocks fill it too.

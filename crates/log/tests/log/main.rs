@@ -11,7 +11,7 @@ use fencepost_core::{
     Write,
 };
 use fencepost_log::overlap::REACH;
-use fencepost_log::{Batch, Content, Epoch, Fence, FenceKind, Manifest, Slot};
+use fencepost_log::{Batch, Content, Epoch, Fence, FenceKind, Manifest, PackedBatch, Slot};
 use fencepost_log::{Save, Taken, Takeover, collect_epoch};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -41,7 +41,7 @@ fn slot(epoch: Epoch, number: u64, durable: u64) -> Slot {
 
 fn carrier(epoch: Epoch, numbers: RangeInclusive<u64>, durable: u64) -> Slot {
     let position = epoch.slot(*numbers.end());
-    let batches = numbers.map(|number| Batch::new(batch(number)).packed()).collect();
+    let batches = numbers.map(|number| PackedBatch::of(&Batch::new(batch(number)))).collect();
     Slot { position, content: Content::Commits { durable, batches } }
 }
 

@@ -22,15 +22,14 @@ mod limit;
 pub(crate) mod outflow;
 mod queue;
 pub(crate) mod shaper;
-mod terms;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
+pub use fencepost_wire::{Gate, Terms};
 pub use outflow::Inflow;
 pub use queue::WAIT_MAX;
-pub use terms::{Gate, Terms};
 
 /// How often [`Sequencer::tick`](crate::Sequencer::tick) is to be called.
 pub const TICK: Duration = Duration::from_millis(100);

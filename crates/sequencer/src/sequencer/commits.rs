@@ -20,7 +20,7 @@ impl Sequencer {
     /// every reader of the volume, so the node's own check is not relied on.
     pub(super) fn propose(&mut self, submission: Submission) {
         let Submission { asker, ref proposal, .. } = submission;
-        let check_upload = |bulk| fencepost_history::check_upload(&proposal.volume, bulk);
+        let check_upload = |bulk| fencepost_wire::segments::check_upload(&proposal.volume, bulk);
         let checked = proposal.check().and(proposal.changes.bulk().map_or(Ok(()), check_upload));
         if let Err(flaw) = checked {
             return self.answer(asker, Err(flaw));

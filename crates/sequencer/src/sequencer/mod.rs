@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Head, Proposal, Result, Shard, Tenure, Timestamp, VolumeName};
-use fencepost_history::ShardHistory;
+use fencepost_wire::segments::ShardHistory;
 use rustc_hash::FxHashMap;
 
 use crate::FanOut;

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_core::{Commit, CommitId, Error, Lsn, Proposal, Result, VolumeName};
-use fencepost_history::ShardHistory;
+use fencepost_wire::segments::ShardHistory;
 
 use super::{Deferred, Sequencer, Submission};
 use crate::{LinkId, Wanted, scan::Scan};

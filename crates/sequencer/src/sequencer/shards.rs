@@ -5,7 +5,7 @@ use std::{mem, sync::Arc};
 use fencepost_core::{
     Commit, Error, Head, Lsn, Result, Shard, Tenure, VolumeCommit, VolumeCommits, VolumeName,
 };
-use fencepost_history::ShardHistory;
+use fencepost_wire::segments::ShardHistory;
 
 use super::{Carried, Sequencer};
 use crate::{Answer, Reply, load::ShardCounts, volume::Volume};

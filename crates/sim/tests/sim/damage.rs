@@ -195,7 +195,7 @@ fn a_commit_that_no_segment_can_take_is_set_aside() {
                         bulk.layout = Bytes::new();
                     }
                 }
-                batches[0] = fencepost_log::Batch::new(commits).packed();
+                batches[0] = fencepost_log::PackedBatch::of(&fencepost_log::Batch::new(commits));
                 cluster.store.tamper(&key, Some(slot.seal()));
             }
             assert_suffers_alone(&clients, &upload.volume).await;

@@ -1,28 +1,28 @@
 //! The value that says which objects make up a shard's history.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use fencepost_core::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Extent, Key, ObjectId, Role};
+use super::{Extent, Key, ObjectId, Role};
 
 /// All compacted history of one shard. Its size grows with the logarithm of that history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardHistory {
     /// Oldest first, so levels never rise.
-    pub(crate) segments: Vec<Segment>,
+    pub segments: Vec<Segment>,
     /// Merges that need more steps. Readers use their inputs.
-    pub(crate) merges: Vec<Merge>,
+    pub merges: Vec<Merge>,
     /// Blocks of commits that came after the segments, and could not join them for damage.
-    pub(crate) quarantine: Vec<Extent>,
+    pub quarantine: Vec<Extent>,
     /// Why the shard's folder must be listed before the shard is served again.
-    pub(crate) doubt: Option<Doubt>,
+    pub doubt: Option<Doubt>,
 }
 
 /// A reason to think that a history is older than its shard's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Doubt {
+pub enum Doubt {
     /// The two have not been compared.
     Unchecked,
     /// This object has commits that the history lacks, though it may have others with their LSNs.
@@ -82,7 +82,7 @@ pub mod stored_history {
 
 /// The commits of a stretch of time, in one object or several parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Segment {
+pub struct Segment {
     /// 0 for a flush, one more than its inputs for a merge, or [`Segment::TRIMMED`].
     pub level: u8,
     /// The time of its latest commit.
@@ -101,7 +101,7 @@ pub(crate) struct Segment {
 
 /// The top of a segment's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Index {
+pub enum Index {
     /// The leaf of its only part.
     Leaf(Extent),
     /// The list of its parts' leaves.
@@ -110,7 +110,7 @@ pub(crate) enum Index {
 
 /// The pass of retention that made a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Trim {
+pub struct Trim {
     /// The horizon at the time.
     pub before: Timestamp,
     /// Whether a cursor kept commits that were otherwise due to go.
@@ -133,14 +133,14 @@ impl Segment {
 
 /// Neighbouring segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Inputs {
+pub struct Inputs {
     pub first: ObjectId,
     pub count: usize,
 }
 
 /// A merge between two steps. Any later tenure can go on with it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Merge {
+pub struct Merge {
     pub inputs: Inputs,
     /// Holds all that sorts before `resume`.
     pub output: Segment,
@@ -150,12 +150,12 @@ pub(crate) struct Merge {
 /// A change to a [`ShardHistory`], whose objects are already in the bucket.
 #[derive(Clone, Debug)]
 pub struct Edit {
-    pub(crate) change: Change,
-    pub(crate) garbage: Vec<ObjectId>,
+    pub change: Change,
+    pub garbage: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum Change {
+pub enum Change {
     Nothing,
     Append(Segment),
     Advance(Merge),
@@ -201,7 +201,23 @@ impl ShardHistory {
         !self.quarantine.is_empty()
     }
 
-    pub(crate) fn position(&self, inputs: Inputs) -> Option<Range<usize>> {
+    /// Whether it must pass [`History::settle`] before it is served.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// The same history, in doubt.
+    pub fn in_doubt(&self) -> Arc<Self> {
+        Arc::new(Self { doubt: self.doubt.or(Some(Doubt::Unchecked)), ..self.clone() })
+    }
+
+    /// The edit that empties the quarantine, for when segments hold all of its commits.
+    pub fn end_quarantine(&self) -> Edit {
+        let garbage = self.quarantine.iter().map(|block| block.object).collect();
+        Edit { change: Change::EndQuarantine, garbage }
+    }
+
+    pub fn position(&self, inputs: Inputs) -> Option<Range<usize>> {
         let start = self.segments.iter().position(|segment| segment.id() == inputs.first)?;
         let end = start.checked_add(inputs.count)?;
         (start < end && end <= self.segments.len()).then_some(start..end)

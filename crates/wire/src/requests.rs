@@ -5,10 +5,9 @@ use std::{sync::Arc, time::Duration};
 use fencepost_core::{
     Commit, CommitId, Head, Lsn, PageSet, Proposal, Result, Shard, Tenure, Timestamp, VolumeName,
 };
-use fencepost_history::ShardHistory;
 use serde::{Deserialize, Serialize};
 
-use crate::flow::Terms;
+use crate::{Terms, segments::ShardHistory};
 
 /// The volumes in one answer to [`Question::List`] or [`Question::Heads`].
 pub const LISTED_MAX: usize = 1024;
@@ -204,7 +203,7 @@ pub struct Grant {
     /// The state after the last queued commit. It may never become durable.
     pub tip: Head,
     /// The commits from the head to the tip. Those that an earlier grant brought are left out until
-    /// [`Borrowed::complete`](crate::Borrowed::complete).
+    /// the node puts them back.
     pub queued: Vec<Arc<Commit>>,
     /// If set, `queued` has these changes instead, up to the tip, as commits cut down to them.
     pub excerpt: Option<Excerpt>,
@@ -278,7 +277,7 @@ pub enum Reply {
 
 impl Reply {
     /// What any reply counts as, beside the commits in it.
-    pub(crate) const BYTES_MIN: usize = 32;
+    pub const BYTES_MIN: usize = 32;
 
     /// Roughly what it takes on a link. Both ends must come to the same figure.
     pub fn size_bytes(&self) -> usize {

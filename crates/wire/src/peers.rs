@@ -1,14 +1,15 @@
 //! What travels between nodes, beside the sequencer's own requests and replies.
 
+#![allow(missing_docs, reason = "a bare variant or field is what its name and type say")]
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use fencepost_core::{Lane, Lsn, PageNo, Shard, VolumeName};
-use fencepost_history::ShardHistory;
-use fencepost_log::{Claim, Epoch, Manifest};
-use fencepost_sequencer::{Load, Reply, Request};
-use fencepost_service::Member;
 use serde::{Deserialize, Serialize};
+
+use crate::requests::{Reply, Request};
+use crate::{Epoch, Load, segments::ShardHistory};
 
 /// The first frame of a connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,12 +144,6 @@ pub struct Placement {
     pub lane: Lane,
 }
 
-/// A manifest's claims, without their segments.
-pub fn placements(manifest: &Manifest) -> Vec<Placement> {
-    let place = |(&shard, &Claim { moves, lane, .. })| Placement { shard, moves, lane };
-    manifest.shards.iter().map(place).collect()
-}
-
 /// What a node says when it is asked about a lane.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Testimony {
@@ -176,4 +171,13 @@ pub enum Call {
     Pages(VolumeName, Lsn, Vec<PageNo>),
     /// Are you there? Answered at once, by nothing.
     Ping,
+}
+
+/// One node of the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The address that it advertises.
+    pub address: String,
+    /// Whether it offers to carry lanes.
+    pub sequences: bool,
 }

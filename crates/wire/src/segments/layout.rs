@@ -1,10 +1,10 @@
 //! Where in an upload each page lies. The commit carries this, so an upload needs no index.
 
 use bytes::Bytes;
-use fencepost_core::{Bulk, Error, Lsn, PageNo, Result, VolumeName};
+use fencepost_core::{Bulk, Error, PageNo, Result, VolumeName};
 use serde::{Deserialize, Serialize};
 
-use super::{Content, Extent, ObjectId, Role, Row};
+use super::{Extent, ObjectId, Role};
 
 /// One block of an upload.
 #[derive(Serialize, Deserialize)]
@@ -51,10 +51,11 @@ impl Layout {
         if end == bulk.pages.end() { Ok(Self(blocks)) } else { Err(damaged()) }
     }
 
-    /// The row that stands for the upload's writes to `page`, which must be one of its pages.
-    pub fn row(&self, page: PageNo, lsn: Lsn) -> Row {
+    /// The block with the writes to `page`, which must be one of the upload's pages, and whether all
+    /// its writes are whole pages.
+    pub fn block_of(&self, page: PageNo) -> (Extent, bool) {
         let (_, block, whole) = self.0[self.0.partition_point(|(end, ..)| *end <= page)];
-        Row { page, lsn, content: Content::Upload { block, whole } }
+        (block, whole)
     }
 
     /// The upload's blocks from `first` on.

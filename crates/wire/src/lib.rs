@@ -1,0 +1,27 @@
+//! What nodes say to each other, and the parts of the stored format that those messages name.
+//!
+//! It is plain data. Nothing here does I/O or links a runtime, so the state machines that speak
+//! these messages need none either.
+//!
+//! | module | has |
+//! |---|---|
+//! | [`requests`] | What a node asks a sequencer about volumes, and the replies. |
+//! | [`peers`] | The links that carry those, and the calls between nodes. |
+//! | [`segments`] | The list of a shard's segments, and the names of their objects. |
+//! | [`overlap`] | The rule that says which slots make a batch durable. |
+
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod batch;
+mod epoch;
+mod load;
+pub mod overlap;
+pub mod peers;
+pub mod requests;
+pub mod segments;
+mod terms;
+
+pub use batch::Batch;
+pub use epoch::{Epoch, Position};
+pub use load::{Demand, Load};
+pub use terms::{Gate, Terms};

@@ -1,0 +1,48 @@
+//! How busy a lane is, as it tells the planner.
+
+use fencepost_core::{Shard, VolumeName};
+use serde::{Deserialize, Serialize};
+
+/// A lane's recent load.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// Commits accepted.
+    pub commits_per_s: f64,
+    /// The bytes of those commits, each counted once.
+    pub commit_bytes_per_s: f64,
+    /// What each shard is offered.
+    pub shards: Vec<(Shard, Demand)>,
+    /// Whether the lane rations, as it does when its link or its processor is full.
+    pub is_full: bool,
+    /// The bytes that it sent, counted as in [`Demand`].
+    pub sent_bytes_per_s: f64,
+    /// For what share of the time a queue stood in most of its links, or starts waited for room in them.
+    pub queued_share: f64,
+    /// What share of the round trips were late on its median direct link. So no few slow nodes count.
+    pub late_trips_share: f64,
+    /// How many volumes the lane holds.
+    pub volumes: usize,
+    /// The busiest of them, with their commits a second.
+    pub hottest: Vec<(VolumeName, f64)>,
+    /// Memory in durable commits that are not in segments yet.
+    pub uncompacted_bytes: usize,
+}
+
+impl Load {
+    /// How many times more commits it is offered than it accepts.
+    pub fn shortfall(&self) -> f64 {
+        let offered: f64 = self.shards.iter().map(|(_, demand)| f64::from(demand.commits)).sum();
+        (offered / self.commits_per_s.max(1.0)).max(1.0)
+    }
+}
+
+/// What a shard would cost its sequencer in a second, if nothing were refused.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Demand {
+    /// Commits.
+    pub commits: f32,
+    /// Frames that arrive and leave. TCP acknowledges each, so it is a packet in both directions.
+    pub packets: f32,
+    /// Bytes that leave, for nodes and for the bucket, by their size in memory.
+    pub bytes: f32,
+}
