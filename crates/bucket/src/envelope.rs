@@ -13,7 +13,7 @@ use fencepost_core::{Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of the stored format that this release writes, and the newest that it reads.
-pub const FORMAT_VERSION: u16 = 4;
+pub const FORMAT_VERSION: u16 = 5;
 
 const HEADER_BYTES: usize = 6;
 /// In place of the size of an encoding that is not compressed.

@@ -17,6 +17,8 @@ pub struct Consumer {
     pub positions: Vec<Position>,
     /// What it has [skipped](Client::skip). Only [`Client::consumer`] tells that.
     pub gaps: Vec<Gap>,
+    /// Whether it waits to be [confirmed](Client::confirm_consumer).
+    pub unconfirmed: bool,
 }
 
 /// A consumer's place in one volume.
@@ -77,7 +79,8 @@ impl Client {
                 Ok(Gap { volume: gap.volume.parse()?, first, last, time, reason: gap.reason })
             });
             let gaps = gaps.collect::<Result<_>>()?;
-            consumers.push(Consumer { name: consumer.name, positions, gaps });
+            let (name, unconfirmed) = (consumer.name, consumer.unconfirmed);
+            consumers.push(Consumer { name, positions, gaps, unconfirmed });
         }
         Ok(consumers)
     }
@@ -107,6 +110,21 @@ impl Client {
     pub async fn remove_consumer(&self, name: &str) -> Result<()> {
         let request = &only(name)?;
         self.change_consumer(async |mut rpc| rpc.remove_consumer(request.clone()).await).await
+    }
+
+    /// Lets a named consumer go on from its saved cursors after the bucket has been copied or put
+    /// back. Until then it gets [`ErrorKind::Unconfirmed`](crate::ErrorKind::Unconfirmed).
+    pub async fn confirm_consumer(&self, name: &str) -> Result<()> {
+        self.confirm(&only(name)?).await
+    }
+
+    /// The same for every consumer, those that do not exist yet included.
+    pub async fn confirm_all_consumers(&self) -> Result<()> {
+        self.confirm(&ConsumersRequest::default()).await
+    }
+
+    async fn confirm(&self, request: &ConsumersRequest) -> Result<()> {
+        self.change_consumer(async |mut rpc| rpc.confirm_consumers(request.clone()).await).await
     }
 
     /// Once a try may have taken effect, only success settles it.

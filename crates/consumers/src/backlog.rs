@@ -5,20 +5,26 @@
 //! free, and is right for a quiet volume. So a lag is never overstated.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cmp::Reverse, pin::pin, time::Duration};
+use std::{cmp::Reverse, ops::Bound, pin::pin, time::Duration};
 
 use fencepost_core::{Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_service::{At, Service};
 use futures::{StreamExt, stream};
 
+use crate::{Roll, Standing};
+
 /// Of one measurement, for the cursors that are the most commits behind.
 const LOOKS_MAX: usize = 1024;
 const LOOKS_AT_ONCE: usize = 32;
 const LOOKING_TIME_MAX: Duration = Duration::from_secs(1);
+/// The volumes that are listed at a time, of which only those under the consumers' prefixes are kept.
+const LISTED_AT_ONCE: usize = 20_000;
 
 /// Fresh heads, and the times of some commits before them.
 pub struct Backlog {
     heads: BTreeMap<VolumeName, Head>,
+    /// The volumes under the consumers' prefixes.
+    listed: BTreeSet<VolumeName>,
     /// By cursor, the time of the next commit.
     times: BTreeMap<VolumeName, BTreeMap<Lsn, Timestamp>>,
     now: Timestamp,
@@ -31,12 +37,59 @@ impl Backlog {
         volumes: BTreeSet<VolumeName>,
         now: Timestamp,
     ) -> Result<Self> {
-        Ok(Self { heads: service.heads(volumes).await?, times: BTreeMap::new(), now })
+        let (heads, (listed, times)) = (service.heads(volumes).await?, Default::default());
+        Ok(Self { heads, listed, times, now })
+    }
+
+    /// Fetches all that the lag of these consumers needs.
+    pub async fn of(service: &dyn Service, roll: &Roll, now: Timestamp) -> Result<Self> {
+        let mut volumes = BTreeSet::new();
+        volumes.extend(roll.iter().flat_map(|(_, it)| it.cursors.keys().cloned()));
+        let mut backlog = Self::new(service, volumes, now).await?;
+        let prefixes = roll.iter().flat_map(|(_, it)| it.prefixes.iter().map(String::as_str));
+        backlog.list(service, prefixes.collect()).await?;
+        backlog.date(service, roll).await;
+        Ok(backlog)
+    }
+
+    /// Lists what the prefixes have in common, as each of thousands of consumers may have its own.
+    async fn list(&mut self, service: &dyn Service, prefixes: BTreeSet<&str>) -> Result<()> {
+        let (Some(first), Some(last)) = (prefixes.first(), prefixes.last()) else { return Ok(()) };
+        let shared = first.chars().zip(last.chars()).take_while(|(a, b)| a == b);
+        let (shared, mut after) = (String::from_iter(shared.map(|(a, _)| a)), String::new());
+        loop {
+            let (page, _) = service.list_partly(&shared, &after, LISTED_AT_ONCE).await?;
+            let next = page.get(LISTED_AT_ONCE - 1).map(|(volume, _)| volume.to_string());
+            for (volume, head) in page {
+                let name = volume.as_str();
+                if (0..=name.len()).any(|end| prefixes.contains(&name[..end])) {
+                    self.listed.insert(volume.clone());
+                    self.heads.insert(volume, head);
+                }
+            }
+            let Some(next) = next else { return Ok(()) };
+            after = next;
+        }
+    }
+
+    /// A consumer's cursors, and then 0 for each volume that it follows and has no cursor in.
+    pub fn cursors<'a>(
+        &'a self,
+        Standing { cursors, prefixes, .. }: &'a Standing,
+    ) -> impl Iterator<Item = (&'a VolumeName, Lsn)> + Clone {
+        let followed = prefixes.iter().flat_map(|prefix| {
+            let from = (Bound::Included(prefix.as_str()), Bound::Unbounded);
+            let later = self.listed.range::<str, _>(from);
+            later.take_while(move |volume| volume.as_str().starts_with(prefix))
+        });
+        let new = followed.filter(|volume| !cursors.contains_key(*volume));
+        cursors.iter().map(|(volume, &after)| (volume, after)).chain(new.map(|it| (it, Lsn::EMPTY)))
     }
 
     /// Looks up when the commits after these cursors were made.
-    pub async fn date(&mut self, service: &dyn Service, cursors: &[&crate::Cursors]) {
-        let ranked = cursors.iter().copied().flatten().filter_map(|(volume, &after)| {
+    pub async fn date(&mut self, service: &dyn Service, roll: &Roll) {
+        let cursors = roll.iter().flat_map(|(_, standing)| self.cursors(standing));
+        let ranked = cursors.filter_map(|(volume, after)| {
             let commits = self.commits(volume, after);
             let is_head_next = commits == 1 && self.head_time(volume).is_some();
             (commits > 0 && !is_head_next).then_some((Reverse(commits), volume, after))

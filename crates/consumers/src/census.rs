@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Cursors, cell::Value, record::Record};
+use crate::{Standing, cell::Value, record::Record};
 
 pub const FOLDER: &str = "consumers/";
 /// As many as the store runs in the background. 6,000 consumers then take 94 round trips.
@@ -21,8 +21,8 @@ const ENTRIES_PER_READ: usize = 80;
 /// So much rest may be owed, which lets a store with few consumers never wait.
 const REST_OWED_MAX: Duration = Duration::from_secs(1);
 
-/// Every consumer with its cursors, in name order.
-pub type Roll = Vec<(String, Arc<Cursors>)>;
+/// Every consumer, in name order.
+pub type Roll = Vec<(String, Arc<Standing>)>;
 
 #[derive(Default)]
 pub struct Census {
@@ -46,7 +46,7 @@ struct Object {
     /// version the object has not changed.
     version: Option<Version>,
     /// `None` for a consumer that was removed.
-    cursors: Option<Arc<Cursors>>,
+    standing: Option<Arc<Standing>>,
 }
 
 impl Census {
@@ -61,7 +61,7 @@ impl Census {
             known.count = count;
         }
         let entry = |(key, object): (&String, &Object)| {
-            Some((key[FOLDER.len()..].to_owned(), object.cursors.clone()?))
+            Some((key[FOLDER.len()..].to_owned(), object.standing.clone()?))
         };
         Ok(known.objects.iter().filter_map(entry).collect())
     }
@@ -83,8 +83,7 @@ impl Census {
             let found = store.get_unhurried(&key).await?;
             let opened = found.map(|found| Record::open_stamped(&key, &found.bytes)).transpose()?;
             let record = opened.map(|stamped| stamped.value).unwrap_or_default();
-            let cursors = record.exists().then(|| Arc::new(record.lsns()));
-            Result::Ok((key, Object { version, cursors }))
+            Result::Ok((key, Object { version, standing: record.into_standing().map(Arc::new) }))
         });
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
         while let Some((key, object)) = reads.try_next().await? {

@@ -15,7 +15,8 @@ use tokio::{sync::oneshot, time::timeout};
 use crate::census::{Census, FOLDER, Roll};
 use crate::expiry::{Defence, Oldest};
 use crate::handover::{Handover, Peers, RECENT};
-use crate::record::{CheckedCursors, Cursors, Occasion, Record};
+use crate::lineage::{CopyId, Lineage};
+use crate::record::{CheckedCursors, Cursors, Occasion, Record, Standing};
 use crate::{Heartbeat, cell::Cell, turn::Turn};
 
 /// Of a node's requests to the bucket. Reads of pages keep some connections, and the log keeps more.
@@ -59,15 +60,16 @@ pub struct Consumers {
     turns: Arc<Mutex<BTreeMap<String, Turn>>>,
     census: Arc<Census>,
     defence: Arc<Defence>,
+    lineage: Arc<Lineage>,
     peers: Option<Arc<dyn Peers>>,
 }
 
 impl Consumers {
     /// Sends no request.
     pub fn new(store: Store) -> Self {
-        let (waiting, defended, turns, census, defence) = Default::default();
+        let (waiting, defended, turns, census, defence, lineage) = Default::default();
         let store = store.at_most(Urgency::Data).queueing_past(REQUESTS_MAX);
-        Self { store, waiting, defended, turns, census, defence, peers: None }
+        Self { store, waiting, defended, turns, census, defence, lineage, peers: None }
     }
 
     /// Shares writes with other nodes too.
@@ -127,7 +129,7 @@ impl Consumers {
 
     /// What a consumer has skipped, the oldest first.
     pub async fn gaps(&self, name: &str) -> Result<Vec<Gap>> {
-        Ok(Cell::<Record>::read(&self.store, key(name)?).await?.into_value().gaps)
+        Ok(self.read(name).await?.into_value().gaps)
     }
 
     /// By the clock that dates leases and gaps.
@@ -165,8 +167,55 @@ impl Consumers {
 
     /// A consumer's cursors, if it exists.
     pub async fn load(&self, name: &str) -> Result<Option<CheckedCursors>> {
-        let record: Record = Cell::read(&self.store, key(name)?).await?.into_value();
+        let record = self.read(name).await?.into_value();
         Ok(record.exists().then_some(record.cursors))
+    }
+
+    /// The same for a consumer that means to go on from them, which it may not in a copied store
+    /// until an operator has confirmed that. If its feed has a prefix, that is stored.
+    pub async fn resume(&self, name: &str, prefix: Option<&str>) -> Result<Option<CheckedCursors>> {
+        let record = self.read(name).await?.into_value();
+        // Even one that does not exist: it may have been made after the copy was taken.
+        if self.lineage.unconfirmed(&self.store, record.confirmed).await?.is_some() {
+            return Err(Error::Unconfirmed(format!(
+                "the bucket has been copied or put back, so the consumer {name} may have handled \
+                 commits that are lost, whose LSNs now name others. Check what it has kept, and \
+                 then run `fencepost consumers {name} --confirm`, or `--confirm-all` without a name"
+            )));
+        }
+        if let Some(prefix) = prefix.filter(|prefix| !record.has_prefix(prefix)) {
+            self.write(name, CheckedCursors::new(), Occasion::Prefix(prefix.into())).await?;
+        }
+        Ok(record.exists().then_some(record.cursors))
+    }
+
+    /// What a consumer's lag is measured from, if it exists.
+    pub async fn standing(&self, name: &str) -> Result<Option<Standing>> {
+        Ok(self.read(name).await?.into_value().into_standing())
+    }
+
+    /// The copying of the store for which not all consumers are confirmed, if any.
+    ///
+    /// A node calls this when it starts, so that a later copying shows even if it serves no consumer.
+    pub async fn unconfirmed(&self) -> Result<Option<CopyId>> {
+        self.lineage.unconfirmed(&self.store, None).await
+    }
+
+    /// Lets a consumer go on in a copied store. Without a name, all may.
+    pub async fn confirm(&self, name: Option<&str>) -> Result<()> {
+        in_time(async {
+            let Some(name) = name else { return self.lineage.confirm_all(&self.store).await };
+            let (mut cell, copy) = (self.read(name).await?, self.unconfirmed().await?);
+            if copy.is_some() {
+                cell.update(|record| record.confirmed = copy).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn read(&self, name: &str) -> Result<Cell<Record>> {
+        Cell::read(&self.store, key(name)?).await
     }
 
     /// Every consumer, in name order. It costs a listing, and a read for each consumer that has
@@ -183,7 +232,7 @@ impl Consumers {
     /// Forgets a consumer, even a damaged one, and tells whether there was one. A later save makes it anew.
     pub async fn remove(&self, name: &str) -> Result<bool> {
         in_time(async {
-            let mut cell = match Cell::<Record>::read(&self.store, key(name)?).await {
+            let mut cell = match self.read(name).await {
                 Err(Error::Damaged { object, .. }) => {
                     let mut removed = Record::default();
                     removed.remove();

@@ -1,7 +1,7 @@
 //! Named consumers' cursors, and the settings of retention and lanes, kept in the bucket.
 //!
-//! Each consumer is one object that any node changes by compare-and-swap. Nothing here deletes an
-//! object: a delete can land late, and would then hit a consumer that was made again.
+//! Each consumer is one object that any node changes by compare-and-swap. None is ever
+//! deleted: a delete can land late, and would then hit a consumer that was made again.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -12,6 +12,7 @@ mod consumers;
 mod expiry;
 mod handover;
 mod lanes;
+mod lineage;
 mod record;
 mod retention;
 mod turn;
@@ -23,6 +24,7 @@ pub use consumers::Consumers;
 pub use expiry::{Oldest, check_expiry, expire};
 pub use handover::Peers;
 pub use lanes::LanePlan;
-pub use record::{CURSORS_MAX, CheckedCursors, Cursors};
+pub use lineage::{CopyId, mark_copied};
+pub use record::{CURSORS_MAX, CheckedCursors, Cursors, Standing};
 pub use retention::{horizon, retention, set_retention};
 pub use workers::{Heartbeat, LEASE};

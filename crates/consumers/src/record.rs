@@ -1,18 +1,21 @@
 //! What the bucket holds for one consumer, and the changes to it. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fencepost_bucket::envelope::Stored;
 use fencepost_core::{Cursor, Error, Gap, Lsn, Result, Share, Timestamp, VolumeName};
 use serde::{Deserialize, Serialize};
 
 use crate::cell::{Stamped, Value};
+use crate::lineage::CopyId;
 use crate::workers::{Heartbeat, Workers};
 
 /// Volumes in one consumer, whose object is written whole. A save past this is `too_large`.
 pub const CURSORS_MAX: usize = 100_000;
 /// The same for its gaps.
 const GAPS_MAX: usize = 10_000;
+/// The same for the prefixes that it has followed.
+const PREFIXES_MAX: usize = 10_000;
 
 /// For each volume, the last LSN that a consumer has handled.
 pub type Cursors = BTreeMap<VolumeName, Lsn>;
@@ -31,6 +34,35 @@ pub struct Record {
     pub gaps: Vec<Gap>,
     /// The address of the node that saved last, if others can hand their saves to it.
     pub writer: Option<String>,
+    /// Those that its feeds have followed. They only serve to measure its lag.
+    prefixes: BTreeSet<String>,
+    /// The last copying of the store after which an operator has let this consumer go on.
+    pub confirmed: Option<CopyId>,
+}
+
+/// What a consumer's lag is measured from.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Standing {
+    /// Its saved cursors.
+    pub cursors: Cursors,
+    /// It is at LSN 0 in each other volume that has one of these prefixes.
+    pub prefixes: BTreeSet<String>,
+    confirmed: Option<CopyId>,
+}
+
+impl Standing {
+    /// Whether it waits for an operator, given what [`Consumers::unconfirmed`] has found.
+    ///
+    /// [`Consumers::unconfirmed`]: crate::Consumers::unconfirmed
+    pub fn is_unconfirmed(&self, copy: Option<CopyId>) -> bool {
+        copy.is_some() && copy != self.confirmed
+    }
+}
+
+impl From<Cursors> for Standing {
+    fn from(cursors: Cursors) -> Self {
+        Self { cursors, ..Self::default() }
+    }
 }
 
 /// Why cursors are saved.
@@ -44,6 +76,8 @@ pub enum Occasion {
     Heartbeat(Heartbeat),
     /// An operator moves a cursor past these commits.
     Skip(Gap),
+    /// There are none. A feed starts to follow this prefix.
+    Prefix(String),
 }
 
 impl Record {
@@ -51,13 +85,21 @@ impl Record {
         self.has_begun || !self.cursors.is_empty()
     }
 
-    pub fn lsns(&self) -> Cursors {
-        self.cursors.iter().map(|(volume, cursor)| (volume.clone(), cursor.lsn)).collect()
+    /// `None` unless it exists.
+    pub fn into_standing(self) -> Option<Standing> {
+        let (exists, Self { cursors, prefixes, confirmed, .. }) = (self.exists(), self);
+        let cursors = cursors.into_iter().map(|(volume, cursor)| (volume, cursor.lsn)).collect();
+        exists.then_some(Standing { cursors, prefixes, confirmed })
     }
 
-    /// Forgets all but the count of removals.
+    /// Whether it has followed every volume that has this prefix.
+    pub fn has_prefix(&self, prefix: &str) -> bool {
+        self.prefixes.iter().any(|known| prefix.starts_with(known))
+    }
+
+    /// Forgets all but the count of removals, and an operator's confirmation.
     pub fn remove(&mut self) {
-        *self = Self { removals: self.removals + 1, ..Self::default() };
+        *self = Self { removals: self.removals + 1, confirmed: self.confirmed, ..Self::default() };
     }
 
     /// Gives a worker's share, and an empty one on other occasions.
@@ -75,12 +117,25 @@ impl Record {
                 self.has_begun = true;
             }
             Occasion::Skip(gap) => self.skip(cursors, gap)?,
+            Occasion::Prefix(prefix) => self.add_prefix(prefix)?,
             Occasion::Heartbeat(heartbeat) => {
                 self.advance(cursors)?;
                 return self.workers.hear(heartbeat, now);
             }
         }
         Ok(Share::default())
+    }
+
+    fn add_prefix(&mut self, prefix: &str) -> Result<()> {
+        if !self.has_prefix(prefix) {
+            self.prefixes.retain(|known| !known.starts_with(prefix));
+            if self.prefixes.len() >= PREFIXES_MAX {
+                let why = format!("a consumer follows at most {PREFIXES_MAX} prefixes");
+                return Err(Error::TooLarge(why));
+            }
+            self.prefixes.insert(prefix.into());
+        }
+        Ok(())
     }
 
     fn skip(&mut self, cursors: &CheckedCursors, gap: &Gap) -> Result<()> {
@@ -119,6 +174,17 @@ impl Record {
 }
 
 impl Stored for Record {
+    const KIND: [u8; 4] = *b"FPCP";
+}
+
+/// A consumer of format 4. Its next save replaces it.
+#[derive(Serialize, Deserialize)]
+struct PrefixlessRecord {
+    older: UnsignedRecord,
+    writer: Option<String>,
+}
+
+impl Stored for PrefixlessRecord {
     const KIND: [u8; 4] = *b"FPCN";
 }
 
@@ -166,9 +232,13 @@ impl Value for Record {
             workers,
             ..Self::default()
         };
-        if bytes.starts_with(&UnsignedRecord::KIND) {
-            let upgrade = |UnsignedRecord { older, gaps }| Self { gaps, ..upgrade(older) };
+        let with_gaps = |UnsignedRecord { older, gaps }| Self { gaps, ..upgrade(older) };
+        if bytes.starts_with(&PrefixlessRecord::KIND) {
+            let upgrade = |PrefixlessRecord { older, writer }| Self { writer, ..with_gaps(older) };
             return Ok(Stamped::open(key, bytes)?.map(upgrade));
+        }
+        if bytes.starts_with(&UnsignedRecord::KIND) {
+            return Ok(Stamped::open(key, bytes)?.map(with_gaps));
         }
         if bytes.starts_with(&GaplessRecord::KIND) {
             return Ok(Stamped::open(key, bytes)?.map(upgrade));

@@ -47,8 +47,8 @@ pub async fn horizon(consumers: &Consumers) -> Result<Horizon> {
     let mut horizon = Horizon { keep, ..Horizon::default() };
     let keep_us = u64::try_from(keep.as_micros()).unwrap_or(u64::MAX);
     horizon.before = Some(Timestamp(store.host().now().0.saturating_sub(keep_us)));
-    for (_, cursors) in consumers.list().await? {
-        for (volume, &cursor) in &*cursors {
+    for (_, standing) in consumers.list().await? {
+        for (volume, &cursor) in &standing.cursors {
             let lowest = horizon.keep_after.entry(volume.clone()).or_insert(cursor);
             *lowest = cursor.min(*lowest);
         }

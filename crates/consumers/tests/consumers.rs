@@ -113,7 +113,10 @@ async fn cursors_only_move_forward_until_removed() {
     assert_eq!(south.remove("audit").await, Ok(false));
     assert_eq!(north.list().await, Ok(vec![]));
     north.save("audit", cursors(&[("a", 1)])).await.unwrap();
-    assert_eq!(south.list().await, Ok(vec![("audit".into(), cursors(&[("a", 1)]).into())]));
+    assert_eq!(
+        south.list().await,
+        Ok(vec![("audit".into(), Arc::new(cursors(&[("a", 1)]).into()))])
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,7 +163,10 @@ async fn a_bad_save_fails_alone() {
     );
     assert_eq!((large.unwrap_err().code(), small), ("too_large", Ok(())));
     assert_eq!(node.save("../identity", many(1)).await.unwrap_err().code(), "invalid");
-    assert_eq!(node.list().await, Ok(vec![("audit".into(), cursors(&[("a", 1)]).into())]));
+    assert_eq!(
+        node.list().await,
+        Ok(vec![("audit".into(), Arc::new(cursors(&[("a", 1)]).into()))])
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -321,7 +327,8 @@ async fn a_list_reads_only_the_consumers_that_have_changed() {
     assert_eq!(store.counts().reads, 6003);
     assert!(store.counts().writes <= 3, "callers share their listings");
     for list in lists.into_iter().map(Result::unwrap) {
-        let start = Vec::from_iter(list[..3].iter().map(|(name, at)| (&**name, (**at).clone())));
+        let start =
+            Vec::from_iter(list[..3].iter().map(|(name, at)| (&**name, at.cursors.clone())));
         let at = |lsn| cursors(&[("a", lsn)]);
         assert_eq!(
             (list.len(), start),

@@ -72,6 +72,10 @@ pub enum Error {
     /// The volume's pages are as they were committed, but break SQLite's file format.
     #[error("{0}")]
     MalformedDatabase(String),
+    /// The bucket is a copy, so a named consumer may have handled commits that are lost. It waits for
+    /// an operator. The code is that of [`Error::Diverged`].
+    #[error("{0}")]
+    Unconfirmed(String),
 }
 
 impl Error {
@@ -97,7 +101,7 @@ impl Error {
             Self::NoSuchPage { .. } => "no_such_page",
             Self::NoSuchLsn { .. } => "no_such_lsn",
             Self::Conflict { .. } | Self::Identical { .. } => "conflict",
-            Self::Diverged { .. } => "diverged",
+            Self::Diverged { .. } | Self::Unconfirmed(_) => "diverged",
             Self::Expired { .. } | Self::ExpiredIn { .. } => "expired",
             Self::Overloaded(_) => "overloaded",
             Self::Unavailable(_) => "unavailable",

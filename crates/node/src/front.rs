@@ -53,6 +53,9 @@ impl Front {
             peer::PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
         let peers = peer::Savers { network, service: service.clone() };
         let consumers = Consumers::new(store.clone()).among(Arc::new(peers));
+        // If this fails, the first consumer's request tries again.
+        let early = consumers.clone();
+        store.host().detach(async move { drop(early.unconfirmed().await) });
         let observer = Observer::new(service.clone(), store.clone(), consumers, tls.clone());
         let node = Arc::new(Node::new(service.clone(), observer, budgets, stopping));
         let sql = http::Sql::new(&parts, budgets);

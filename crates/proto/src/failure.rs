@@ -21,9 +21,10 @@ pub fn status_of(error: Error) -> Status {
             Code::NotFound
         }
         Error::Conflict { .. } | Error::Identical { .. } => Code::Aborted,
-        Error::Diverged { .. } | Error::NotADatabase(_) | Error::MalformedDatabase(_) => {
-            Code::FailedPrecondition
-        }
+        Error::Diverged { .. }
+        | Error::Unconfirmed(_)
+        | Error::NotADatabase(_)
+        | Error::MalformedDatabase(_) => Code::FailedPrecondition,
         Error::Expired { .. } | Error::ExpiredIn { .. } => Code::OutOfRange,
         Error::Overloaded(_) => Code::ResourceExhausted,
         Error::Unavailable(_) => Code::Unavailable,
@@ -87,6 +88,7 @@ impl From<Failure> for Error {
             ("conflict", ..) if failure.identical == 0 => Self::Conflict { head },
             ("conflict", ..) => Self::Identical { head, lsn: Lsn(failure.identical) },
             ("diverged", Ok(volume), _) => Self::Diverged { volume, lsn: Lsn(failure.lsn) },
+            ("diverged", ..) => Self::Unconfirmed(message),
             ("expired", Ok(volume), _) => Self::ExpiredIn { volume, oldest: Lsn(failure.oldest) },
             ("expired", ..) => Self::Expired { oldest: Lsn(failure.oldest) },
             ("overloaded", ..) => Self::Overloaded(message),
@@ -126,6 +128,7 @@ mod tests {
             Error::damaged("key", "why"),
             Error::NotADatabase(text()),
             Error::MalformedDatabase(text()),
+            Error::Unconfirmed(text()),
         ];
         for error in errors {
             assert_eq!(error_of(&status_of(error.clone())), Some(error));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{Sink, stream::BoxStream};
 
 /// Rises with any change to the engine's messages that an earlier release cannot read.
-pub const PEER_PROTOCOL: u32 = 4;
+pub const PEER_PROTOCOL: u32 = 5;
 
 /// The kind of error with which a [`Network`] reports a node of another [`PEER_PROTOCOL`].
 pub const OTHER_PROTOCOL: io::ErrorKind = io::ErrorKind::Unsupported;

@@ -297,6 +297,12 @@ class Client:
             for consumer in reply.consumers
         }
 
+    def confirm_consumer(self, consumer: str) -> None:
+        """Lets a consumer go on from its saved cursors after the bucket was copied or put back."""
+        if not consumer:
+            raise Invalid("name the consumer to confirm")
+        self._nodes.call("ConfirmConsumers", pb.ConsumersRequest(consumer=consumer), pb.Empty)
+
     def remove_consumer(self, consumer: str) -> None:
         """Forgets a named consumer, which then no longer holds retention back.
 

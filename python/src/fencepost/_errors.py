@@ -72,6 +72,8 @@ class Diverged(Error):
     """`lsn` of `volume` no longer has the checksum that a feed, a cursor or a snapshot knew.
 
     The bucket was put back from a copy. Drop what you kept of the volume, and read it afresh.
+
+    With an empty `volume`, a named consumer waits for an operator: see `Client.confirm_consumer`.
     """
 
     code = "diverged"

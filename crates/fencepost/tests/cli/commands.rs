@@ -159,3 +159,26 @@ async fn an_unknown_outcome_has_its_own_exit_code() {
     shell.cluster.control().heal().await.unwrap();
     assert_eq!(shell.json(write)[0]["lsn"], 2);
 }
+
+#[tokio::test]
+async fn a_consumers_lag_counts_the_shops_that_open_while_it_is_stopped() {
+    let shell = Shell::new().await;
+    shell.ok("fencepost sql shop-1 'CREATE TABLE t(x)'");
+    shell.ok("fencepost follow --prefix shop- --consumer audit --limit 1");
+    shell.ok("fencepost sink lake --prefix shop- --consumer lake --once");
+    shell.ok("fencepost follow shop-1 --consumer named --limit 1");
+    shell.ok("for name in shop-0 other; do fencepost sql $name 'CREATE TABLE t(x)'; done");
+    let lags = |command| {
+        let lag = |at: &Value| format!("{} {}", at["volume"].as_str().unwrap(), at["lag"]);
+        let all = shell.json(command).remove(0)["consumers"].take();
+        let lags = |it: &Value| Vec::from_iter(it["positions"].as_array().unwrap().iter().map(lag));
+        Vec::from_iter(all.as_array().unwrap().iter().map(|it| lags(it).join(", ")))
+    };
+    let behind = "shop-0 1, shop-1 0";
+    assert_eq!(lags("fencepost consumers"), [behind, behind, "shop-1 0"]);
+    assert_eq!(lags("fencepost consumers audit"), [behind]);
+    let metrics = format!("curl -sf --noproxy '*' {}/metrics", shell.cluster.node(0).url());
+    shell.ok(&format!(
+        r#"{metrics} | grep -x 'fencepost_consumer_lag_commits{{consumer="audit"}} 1'"#
+    ));
+}

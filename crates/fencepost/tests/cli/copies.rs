@@ -181,6 +181,7 @@ async fn a_consumer_that_is_past_the_head_does_not_look_up_to_date() {
     shell.remove("shards/").await;
     shell.overwrite(&copy).await;
     shell.restart().await;
+    shell.ok("fencepost consumers --confirm-all");
     shell.ok("fencepost consumers | grep diverged && fencepost consumers audit | grep diverged");
     let shown = shell.json("fencepost consumers").remove(0);
     assert_eq!(shown["consumers"][0]["positions"][0]["diverged"], true);
@@ -190,33 +191,49 @@ async fn a_consumer_that_is_past_the_head_does_not_look_up_to_date() {
         .ok(&format!(r#"{metrics} | grep -x 'fencepost_consumer_diverged{{consumer="audit"}} 1'"#));
 }
 
-/// Nothing of the lost history is then left anywhere.
-#[tokio::test]
-#[should_panic(expected = "it goes on unawares")]
-async fn a_consumer_that_is_put_back_with_the_log_is_told() {
-    let mut shell = Shell::new().await;
-    let client = fencepost::Client::new(&shell.cluster.node(0).url()).unwrap();
-    let sell_and_handle = async |shell: &Shell| {
-        shell.sell(1);
-        let client = fencepost::Client::new(&shell.cluster.node(0).url()).unwrap();
-        let cursors = [("shop".parse().unwrap(), client.head("shop").await.unwrap())];
-        client.save_cursors("audit", cursors).await.unwrap();
-        shell.cluster.stop_nodes().await;
-    };
-    sell_and_handle(&shell).await;
+/// Its own cursors go back too, so no object's bytes show that anything was lost.
+async fn a_consumer_that_is_put_back_with_the_log_is_told(store: StoreKind) {
+    let mut shell = Shell::on(Options { store, ..Options::new(BINARY, 1) }).await;
+    let next = |name| format!("fencepost follow shop --consumer {name} --limit 1");
+    shell.sell(1);
+    shell.ok(&next("audit"));
+    shell.cluster.stop_nodes().await;
     let copy = shell.objects().await;
     shell.restart().await;
-    sell_and_handle(&shell).await;
+    shell.sell(1);
+    assert!(shell.ok(&next("audit")).contains("LSN 2"), "a restart alone must stop nobody");
+    shell.ok(&next("made-later"));
+    shell.cluster.stop_nodes().await;
 
     shell.remove("").await;
     shell.overwrite(&copy).await;
     shell.restart().await;
     shell.ok("printf other | fencepost write shop 0 - --offset 0");
-    let resumed =
-        async { client.follow(fencepost::Follow::new().consumer("audit")).await?.next().await };
-    let resumed = resumed.await;
-    drop(shell);
-    assert!(resumed.is_err(), "it goes on unawares");
+    for name in ["audit", "made-later"] {
+        shell.fails(&format!("{} --json", next(name)), r#""error":"diverged""#);
+    }
+    let client = fencepost::Client::new(&shell.cluster.node(0).url()).unwrap();
+    let saved = client.save_cursors("audit", [("shop".parse().unwrap(), fencepost::Lsn(2))]).await;
+    assert_eq!(saved.unwrap_err().code(), "diverged");
+    shell.fails("fencepost skip shop 2 --consumer audit", "consumers audit --confirm");
+    shell.ok("fencepost consumers | grep diverged && fencepost status | grep 'audit.*diverged'");
+
+    shell.ok("fencepost consumers audit --confirm");
+    assert!(shell.ok(&next("audit")).contains("LSN 2"));
+    shell.fails(&next("made-later"), "--confirm-all");
+    shell.ok("fencepost consumers --confirm-all");
+    shell.ok(&next("made-later"));
+    assert!(!shell.ok("fencepost consumers").contains("diverged"));
+}
+
+#[tokio::test]
+async fn a_consumer_that_is_put_back_is_told_on_the_stand_in() {
+    a_consumer_that_is_put_back_with_the_log_is_told(StoreKind::Memory).await;
+}
+
+#[tokio::test]
+async fn a_consumer_that_is_put_back_is_told_on_minio() {
+    a_consumer_that_is_put_back_with_the_log_is_told(StoreKind::Minio).await;
 }
 
 #[tokio::test]

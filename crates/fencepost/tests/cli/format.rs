@@ -158,6 +158,8 @@ async fn opens_whole_and_takes_commits(format: u16) {
     let client = start_node(&mut shell).await;
     assert_histories(&client, &histories).await;
     assert_eq!(client.consumer("audit").await.unwrap().unwrap().positions[0].after, OLDEST);
+    let resumed = client.follow(Follow::new().consumer("audit")).await.unwrap();
+    assert!(resumed.cursors().any(|(volume, after)| (volume.as_str(), after) == ("aged", OLDEST)));
 
     let mut written = Vec::new();
     for last in histories.iter().filter_map(|history| history.last()) {
@@ -207,7 +209,7 @@ async fn with_newer(chosen: impl Fn(&str, &[u8]) -> bool) -> (Shell, String) {
             make_newer(key, bytes);
         }
     };
-    let (shell, version) = (planted(FORMAT_VERSION, alter).await, FORMAT_VERSION + 1);
+    let (shell, version) = (planted(4, alter).await, FORMAT_VERSION + 1);
     let cause = format!(
         "has format version {version}, and this release reads up to {FORMAT_VERSION}; upgrade"
     );

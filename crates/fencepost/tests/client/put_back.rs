@@ -43,6 +43,7 @@ async fn nothing_goes_on_from_a_state_that_was_lost() {
     for feed in [&mut feed, &mut from_now] {
         assert_eq!(patiently(feed.next()).await.unwrap_err().into_kind(), diverged);
     }
+    client.confirm_all_consumers().await.unwrap();
     assert_eq!(feed.save().await.unwrap_err().into_kind(), diverged);
     assert_eq!(client.consumer("audit").await.unwrap(), None);
     assert_eq!(lost.read(0).await.unwrap_err().into_kind(), diverged);
@@ -88,6 +89,7 @@ async fn a_consumer_whose_saved_cursor_outlives_its_history_is_told() {
     for _ in 0..2 {
         bump(&client, "shop", 1).await;
     }
+    client.confirm_consumer("audit").await.unwrap();
     let resumed = async { client.follow(Follow::new().consumer("audit")).await?.next().await };
     let diverged = ErrorKind::Diverged { volume: "shop".parse().unwrap(), lsn: Lsn(2) };
     assert_eq!(patiently(resumed).await.unwrap_err().into_kind(), diverged);

@@ -69,12 +69,17 @@ impl Grant {
 
     /// Moving a consumer's cursors can make it skip commits, so reading them is not enough.
     pub(crate) fn may_steer(&self, consumer: &str) -> Result<()> {
-        if self.consumer.as_deref() == Some(consumer) || (self.write && self.may_observe().is_ok())
-        {
+        if self.consumer.as_deref() == Some(consumer) || self.may_steer_all().is_ok() {
             return Ok(());
         }
         let why = "this token is not for that consumer; see `fencepost token --consumer`";
         Err(Error::Forbidden(why.into()))
+    }
+
+    pub(crate) fn may_steer_all(&self) -> Result<()> {
+        self.may_observe()?;
+        let why = "only a token that commits to every volume is for all consumers";
+        if self.write { Ok(()) } else { Err(Error::Forbidden(why.into())) }
     }
 
     /// The prefix of the names that both start with `asked` and may be covered.

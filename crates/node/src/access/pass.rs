@@ -42,6 +42,10 @@ impl Pass {
         self.grant.may_observe()
     }
 
+    pub(crate) fn may_steer_all(&self) -> Result<()> {
+        self.held()?.may_steer_all()
+    }
+
     pub(crate) fn may_steer(&self, consumer: &str) -> Result<()> {
         self.held()?.may_steer(consumer)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fencepost_consumers::{Backlog, CheckedCursors, Heartbeat, Roll};
+use fencepost_consumers::{Backlog, CheckedCursors, CopyId, Heartbeat, Roll, Standing};
 use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Shard, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
 use futures::future::{try_join, try_join_all};
@@ -20,9 +20,12 @@ const CHECKS_AT_ONCE: usize = 512;
 const SENT_CURSOR_BYTES: usize = 24;
 
 /// A consumer, with those of its volumes that the caller may read.
-#[derive(serde::Serialize)]
+#[derive(Default, serde::Serialize)]
 pub struct Consumer {
     pub name: String,
+    /// Whether it waits for an operator, as the bucket is a copy.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unconfirmed: bool,
     pub positions: Vec<Position>,
     /// Empty in a list of all consumers.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -41,6 +44,7 @@ pub struct Position {
 pub struct Survey {
     found: <Roll as IntoIterator>::IntoIter,
     backlog: Backlog,
+    copy: Option<CopyId>,
     gaps: Vec<Gap>,
 }
 
@@ -48,15 +52,17 @@ impl Iterator for Survey {
     type Item = Consumer;
 
     fn next(&mut self) -> Option<Consumer> {
-        let (name, cursors) = self.found.next()?;
-        let position = |(volume, &after): (&VolumeName, &Lsn)| Position {
+        let (name, standing) = self.found.next()?;
+        let position = |(volume, after): (&VolumeName, Lsn)| Position {
             head: self.backlog.head(volume),
             lag_seconds: self.backlog.seconds(volume, after),
             volume: volume.clone(),
             after,
         };
-        let positions = cursors.iter().map(position).collect();
-        Some(Consumer { name, positions, gaps: self.gaps.clone() })
+        let mut positions = Vec::from_iter(self.backlog.cursors(&standing).map(position));
+        positions.sort_by(|a, b| a.volume.cmp(&b.volume));
+        let unconfirmed = standing.is_unconfirmed(self.copy);
+        Some(Consumer { name, unconfirmed, positions, gaps: self.gaps.clone() })
     }
 }
 
@@ -111,7 +117,8 @@ impl Caller {
             let gap = Gap { volume, first, last, time: consumers.now(), reason };
             gap.check(head.lsn)?;
             // A skip must not carry a cursor of a lost history over into this one.
-            if let Some(&saved) = consumers.load(name).await?.unwrap_or_default().get(&gap.volume)
+            let saved = consumers.resume(name, None).await?.unwrap_or_default();
+            if let Some(&saved) = saved.get(&gap.volume)
                 && let Err(diverged @ Error::Diverged { .. }) =
                     self.compare(&gap.volume, saved).await
             {
@@ -140,7 +147,7 @@ impl Caller {
         self.grant().may_steer(name)?;
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
         let heads = self.heads_or_damage(&cursors);
-        let (heads, saved) = try_join(heads, self.node().consumers.load(name)).await?;
+        let (heads, saved) = try_join(heads, self.node().consumers.resume(name, None)).await?;
         let saved = saved.unwrap_or_default();
         let mut checks = Vec::new();
         for (volume, cursor) in &mut cursors {
@@ -212,42 +219,50 @@ impl Caller {
     pub async fn consumers(&self, name: Option<&str>) -> Result<Survey> {
         let find = async {
             let found = match name {
-                Some(name) => Vec::from_iter(self.cursors(name).await?.map(|cursors| {
-                    let lsns = cursors.into_iter().map(|(volume, at)| (volume, at.lsn));
-                    (name.into(), Arc::new(lsns.collect()))
-                })),
+                Some(name) => {
+                    Vec::from_iter(self.standing(name).await?.map(|it| (name.into(), Arc::new(it))))
+                }
                 None => {
                     self.grant().may_observe()?;
                     self.node().consumers.list().await?
                 }
             };
-            let mut volumes = BTreeSet::new();
-            volumes.extend(found.iter().flat_map(|(_, cursors)| cursors.keys().cloned()));
-            let (service, now) = (&**self.service(), self.node().consumers.now());
-            let mut backlog = Backlog::new(service, volumes, now).await?;
-            let all = Vec::from_iter(found.iter().map(|(_, cursors)| &**cursors));
-            backlog.date(service, &all).await;
+            let copy = self.node().consumers.unconfirmed().await?;
+            let backlog =
+                Backlog::of(&**self.service(), &found, self.node().consumers.now()).await?;
             let mut gaps = match name {
                 Some(name) => self.node().consumers.gaps(name).await?,
                 None => Vec::new(),
             };
             gaps.retain(|gap| self.grant().covers(&gap.volume));
-            Ok(Survey { found: found.into_iter(), backlog, gaps })
+            Ok(Survey { found: found.into_iter(), backlog, copy, gaps })
         };
         self.answer(LOOKUP_BYTES, find).await
     }
 
     /// Counts a survey that is to be spelled out all at once.
     pub fn admit_whole(&self, survey: &Survey) -> Result<Ticket> {
-        let positions = survey.found.as_slice().iter().map(|(_, cursors)| cursors.len());
+        let positions =
+            survey.found.as_slice().iter().map(|(_, it)| survey.backlog.cursors(it).count());
         self.client().check_room()?;
         self.node().large_reads.admit(positions.sum::<usize>() * CURSOR_BYTES)
     }
 
-    /// Tells whether there was such a consumer.
+    /// Tells whether there was such a consumer. One that starts afresh needs no confirmation.
     pub async fn remove_consumer(&self, name: &str) -> Result<bool> {
         self.grant().may_steer(name)?;
-        self.change(Instant::now(), self.node().consumers.remove(name)).await
+        let consumers = &self.node().consumers;
+        let remove = async {
+            let existed = consumers.remove(name).await?;
+            consumers.confirm(Some(name)).await.map(|()| existed)
+        };
+        self.change(Instant::now(), remove).await
+    }
+
+    /// Lets the consumer with this name go on in a bucket that is a copy. Without a name, all may.
+    pub async fn confirm_consumers(&self, name: Option<&str>) -> Result<()> {
+        name.map_or(self.grant().may_steer_all(), |name| self.grant().may_steer(name))?;
+        self.change(Instant::now(), self.node().consumers.confirm(name)).await
     }
 
     /// Fills in a consumer's saved cursors for the volumes that `follow` covers and has no cursor
@@ -262,7 +277,9 @@ impl Caller {
             }
             None => return Ok(()),
         };
-        let mut saved = match self.cursors(name).await? {
+        // A token that only watches the consumer changes nothing of it.
+        let prefix = follow.prefix.as_deref().filter(|_| self.grant().may_steer(name).is_ok());
+        let mut saved = match self.cursors(name, prefix).await? {
             None if follow.start_at_head => self.begin_at_heads(name, follow).await?,
             saved => saved.unwrap_or_default(),
         };
@@ -290,12 +307,27 @@ impl Caller {
         };
         self.node().consumers.begin(name, heads.into_iter().collect()).await?;
         // Another feed may have made it first.
-        Ok(self.cursors(name).await?.unwrap_or_default())
+        Ok(self.cursors(name, None).await?.unwrap_or_default())
     }
 
-    async fn cursors(&self, name: &str) -> Result<Option<CheckedCursors>> {
-        self.grant().may_observe().or_else(|_| self.grant().may_steer(name))?;
-        let mut cursors = self.node().consumers.load(name).await?;
+    fn may_watch(&self, name: &str) -> Result<()> {
+        self.grant().may_observe().or_else(|_| self.grant().may_steer(name))
+    }
+
+    async fn standing(&self, name: &str) -> Result<Option<Standing>> {
+        self.may_watch(name)?;
+        let mut standing = self.node().consumers.standing(name).await?;
+        if let Some(Standing { cursors, prefixes, .. }) = &mut standing {
+            cursors.retain(|volume, _| self.grant().covers(volume));
+            let covered = prefixes.iter().filter_map(|it| self.grant().narrow_feed(it).ok());
+            *prefixes = covered.map(String::from).collect();
+        }
+        Ok(standing)
+    }
+
+    async fn cursors(&self, name: &str, prefix: Option<&str>) -> Result<Option<CheckedCursors>> {
+        self.may_watch(name)?;
+        let mut cursors = self.node().consumers.resume(name, prefix).await?;
         if let Some(cursors) = &mut cursors {
             cursors.retain(|volume, _| self.grant().covers(volume));
         }

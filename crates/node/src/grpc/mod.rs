@@ -285,6 +285,17 @@ impl Fencepost for Face {
         })
         .await
     }
+
+    async fn confirm_consumers(
+        &self,
+        request: Request<proto::ConsumersRequest>,
+    ) -> Reply<proto::Empty> {
+        serve(request, async |caller, request| {
+            let name = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
+            caller.confirm_consumers(name).await.map(|()| proto::Empty {})
+        })
+        .await
+    }
 }
 
 fn cursors_to_save(cursors: &[proto::Cursor]) -> Result<CheckedCursors> {
@@ -296,7 +307,9 @@ fn cursors_to_save(cursors: &[proto::Cursor]) -> Result<CheckedCursors> {
     cursors.iter().map(cursor).collect()
 }
 
-fn consumer(Consumer { name, positions, gaps }: Consumer) -> proto::consumers_reply::Consumer {
+fn consumer(
+    Consumer { name, unconfirmed, positions, gaps }: Consumer,
+) -> proto::consumers_reply::Consumer {
     let positions = positions.into_iter().map(|position| proto::consumers_reply::Position {
         volume: position.volume.to_string(),
         lag_seconds: position.lag_seconds,
@@ -310,7 +323,12 @@ fn consumer(Consumer { name, positions, gaps }: Consumer) -> proto::consumers_re
         time_us: gap.time.0,
         reason: gap.reason,
     });
-    proto::consumers_reply::Consumer { name, positions: positions.collect(), gaps: gaps.collect() }
+    proto::consumers_reply::Consumer {
+        name,
+        unconfirmed,
+        positions: positions.collect(),
+        gaps: gaps.collect(),
+    }
 }
 
 async fn next_part(parts: &mut Messages) -> Result<proto::CommitPart> {

@@ -75,7 +75,7 @@ pub async fn list(Extension(caller): Extension<Caller>, params: Params) -> Answe
 pub async fn one(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Consumer>> {
     let name = name(params)?;
     let found = caller.consumers(Some(&name)).await?.next();
-    Ok(Json(found.unwrap_or(Consumer { name, positions: Vec::new(), gaps: Vec::new() })))
+    Ok(Json(found.unwrap_or(Consumer { name, ..Consumer::default() })))
 }
 
 pub async fn save(
@@ -111,6 +111,11 @@ fn parse(cursors: BTreeMap<VolumeName, CursorBody>) -> fencepost_core::Result<Ch
 
 pub async fn remove(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Value>> {
     Ok(Json(json!({"removed": caller.remove_consumer(&name(params)?).await?})))
+}
+
+pub async fn confirm(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Value>> {
+    caller.confirm_consumers(Some(&name(params)?)).await?;
+    Ok(Json(json!({"confirmed": true})))
 }
 
 fn name(params: Params) -> fencepost_core::Result<String> {

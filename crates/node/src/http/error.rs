@@ -51,9 +51,10 @@ impl IntoResponse for Refusal {
             Error::NotADatabase(_) | Error::MalformedDatabase(_) => {
                 StatusCode::UNPROCESSABLE_ENTITY
             }
-            Error::Conflict { .. } | Error::Identical { .. } | Error::Diverged { .. } => {
-                StatusCode::CONFLICT
-            }
+            Error::Conflict { .. }
+            | Error::Identical { .. }
+            | Error::Diverged { .. }
+            | Error::Unconfirmed(_) => StatusCode::CONFLICT,
             Error::Expired { .. } | Error::ExpiredIn { .. } => StatusCode::GONE,
             Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,

@@ -37,6 +37,7 @@ pub fn router(sql: Arc<Sql>) -> Router {
             get(consumers::one).post(consumers::save).delete(consumers::remove),
         )
         .route("/v1/consumers/{consumer}/heartbeat", post(consumers::heartbeat))
+        .route("/v1/consumers/{consumer}/confirm", post(consumers::confirm))
         .route("/v1/feed", get(feed::many))
         .route("/v1/volumes", get(reads::list))
         .route(

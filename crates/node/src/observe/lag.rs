@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
-use fencepost_consumers::{Backlog, Consumers, Cursors, Roll};
+use fencepost_consumers::{Backlog, Consumers, Standing};
 use fencepost_core::{Result, Timestamp};
 use fencepost_service::Service;
 
@@ -19,10 +19,12 @@ pub async fn of_subscribers(
 ) -> Result<Lag> {
     let (all, mut volumes) = (subscribers.all(), BTreeSet::new());
     all.iter().for_each(|each| volumes.extend(each.cursors.lock().keys().cloned()));
-    let backlog = Backlog::new(&*service, volumes, now).await?;
+    let mut backlog = Backlog::new(&*service, volumes, now).await?;
     // The cursors are read after the heads, so that a subscriber that keeps up shows no lag.
-    let all = all.iter().map(|each| (each.name.clone(), Arc::new(each.cursors.lock().clone())));
-    let mut measured = measure(&*service, backlog, all.collect()).await;
+    let all = all.iter().map(|it| (it.name.clone(), Arc::new(it.cursors.lock().clone().into())));
+    let all = Vec::from_iter(all);
+    backlog.date(&*service, &all).await;
+    let mut measured = Vec::from_iter(all.iter().map(|(name, it)| behind(name, it, &backlog)));
     // For that reason, a cursor past a head means nothing here.
     measured.iter_mut().for_each(|each| each.diverged = false);
     measured.sort_by_key(|each| Reverse(each.commits));
@@ -33,29 +35,27 @@ pub async fn of_consumers(service: Arc<dyn Service>, consumers: Consumers) -> Re
     // Taken first, as the cursors may move while they are listed.
     let now = consumers.now();
     let all = consumers.list().await?;
-    let volumes = all.iter().flat_map(|(_, cursors)| cursors.keys().cloned()).collect();
-    let backlog = Backlog::new(&*service, volumes, now).await?;
-    let mut measured = measure(&*service, backlog, all).await;
+    let (copy, backlog) =
+        (consumers.unconfirmed().await?, Backlog::of(&*service, &all, now).await?);
+    let mut measured = Vec::from_iter(all.iter().map(|(name, standing)| {
+        let behind = behind(name, standing, &backlog);
+        Behind { diverged: behind.diverged || standing.is_unconfirmed(copy), ..behind }
+    }));
     // One that has stopped in a quiet volume is few commits behind.
     measured.sort_by_key(|each| Reverse((each.diverged, each.seconds, each.commits)));
     Ok(shorten(measured, CONSUMERS_SHOWN_MAX))
 }
 
-async fn measure(service: &dyn Service, mut backlog: Backlog, all: Roll) -> Vec<Behind> {
-    let cursors = Vec::from_iter(all.iter().map(|(_, cursors)| &**cursors));
-    backlog.date(service, &cursors).await;
-    all.iter().map(|(name, cursors)| behind(name, cursors, &backlog)).collect()
-}
-
-fn behind(name: &str, cursors: &Cursors, backlog: &Backlog) -> Behind {
-    let lags = cursors.iter().map(|(volume, &after)| (backlog.commits(volume, after), volume));
-    let seconds = cursors.iter().map(|(volume, &after)| backlog.seconds(volume, after));
+fn behind(name: &str, standing: &Standing, backlog: &Backlog) -> Behind {
+    let cursors = backlog.cursors(standing);
+    let lags = cursors.clone().map(|(volume, after)| (backlog.commits(volume, after), volume));
+    let seconds = cursors.clone().map(|(volume, after)| backlog.seconds(volume, after));
     Behind {
         name: name.into(),
-        volumes: cursors.len(),
+        volumes: cursors.clone().count(),
         commits: lags.clone().map(|(lag, _)| lag).sum(),
         seconds: seconds.max().unwrap_or(0),
-        diverged: cursors.iter().any(|(volume, &after)| after > backlog.head(volume)),
+        diverged: cursors.clone().any(|(volume, after)| after > backlog.head(volume)),
         worst_volume: lags.max().filter(|(lag, _)| *lag > 0).map(|(_, volume)| volume.clone()),
     }
 }

@@ -196,7 +196,7 @@ impl Sheet {
             let each = lag.furthest.iter().map(|each| (&each.name, each.seconds as usize));
             self.gauges("consumer_lag_seconds", "Age of the oldest of those", "consumer", each);
             let each = lag.furthest.iter().map(|each| (&each.name, usize::from(each.diverged)));
-            self.gauges("consumer_diverged", "Whether a cursor is past its head", "consumer", each);
+            self.gauges("consumer_diverged", "Whether it waits for an operator", "consumer", each);
         }
     }
 

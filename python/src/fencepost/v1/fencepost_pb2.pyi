@@ -696,14 +696,16 @@ class ConsumersReply(_message.Message):
         lag_seconds: int
         def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., head: _Optional[int] = ..., lag_seconds: _Optional[int] = ...) -> None: ...
     class Consumer(_message.Message):
-        __slots__ = ("name", "positions", "gaps")
+        __slots__ = ("name", "positions", "gaps", "unconfirmed")
         NAME_FIELD_NUMBER: _ClassVar[int]
         POSITIONS_FIELD_NUMBER: _ClassVar[int]
         GAPS_FIELD_NUMBER: _ClassVar[int]
+        UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
         name: str
         positions: _containers.RepeatedCompositeFieldContainer[ConsumersReply.Position]
         gaps: _containers.RepeatedCompositeFieldContainer[Gap]
-        def __init__(self, name: _Optional[str] = ..., positions: _Optional[_Iterable[_Union[ConsumersReply.Position, _Mapping]]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ...) -> None: ...
+        unconfirmed: bool
+        def __init__(self, name: _Optional[str] = ..., positions: _Optional[_Iterable[_Union[ConsumersReply.Position, _Mapping]]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., unconfirmed: bool = ...) -> None: ...
     CONSUMERS_FIELD_NUMBER: _ClassVar[int]
     consumers: _containers.RepeatedCompositeFieldContainer[ConsumersReply.Consumer]
     def __init__(self, consumers: _Optional[_Iterable[_Union[ConsumersReply.Consumer, _Mapping]]] = ...) -> None: ...

@@ -15,11 +15,22 @@ pub struct Args {
     /// Forgets the consumer and its cursors.
     #[arg(long, env = "FENCEPOST_REMOVE", value_parser = FalseyValueParser::new())]
     remove: bool,
+    /// Lets the consumer go on from its saved cursors, after the bucket was copied or put back.
+    ///
+    /// First make it forget whatever it has handled beyond them: those commits may be lost.
+    #[arg(long, requires = "name", conflicts_with = "remove")]
+    confirm: bool,
+    /// The same for every consumer, those that do not exist yet included.
+    #[arg(long, conflicts_with_all = ["name", "remove"])]
+    confirm_all: bool,
 }
 
 impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
         ensure!(self.name.is_some() || !self.remove, "name the consumer to remove");
+        if self.confirm || self.confirm_all {
+            return confirm(self.name.as_deref(), client, out).await;
+        }
         let consumers = match &self.name {
             Some(name) => Vec::from_iter(client.consumer(name).await?),
             None => client.consumers().await?,
@@ -36,18 +47,18 @@ impl Run for Args {
                     at.volume.to_string(),
                     at.after.to_string(),
                     at.head.to_string(),
-                    shown_lag(std::slice::from_ref(at)),
+                    shown_lag(std::slice::from_ref(at), consumers[0].unconfirmed),
                     at.lag_time.as_secs().to_string(),
                 ]
             });
             table(["VOLUME", "CURSOR", "HEAD", "LAG", "SECONDS"], rows) + &gaps(&consumers[0].gaps)
         } else {
-            let rows = consumers.iter().map(|Consumer { name, positions, .. }| {
+            let rows = consumers.iter().map(|Consumer { name, positions, unconfirmed, .. }| {
                 let seconds = positions.iter().map(|at| at.lag_time.as_secs()).max().unwrap_or(0);
                 [
                     printable(name),
                     positions.len().to_string(),
-                    shown_lag(positions),
+                    shown_lag(positions, *unconfirmed),
                     seconds.to_string(),
                 ]
             });
@@ -60,14 +71,24 @@ impl Run for Args {
     }
 }
 
+async fn confirm(name: Option<&str>, client: &Client, out: &mut Output) -> Result<()> {
+    match name {
+        Some(name) => client.confirm_consumer(name).await?,
+        None => client.confirm_all_consumers().await?,
+    }
+    let who = name.unwrap_or("Every consumer");
+    out.receipt(json!({"confirmed": name.unwrap_or("*")}), format_args!("{who} may go on."));
+    Ok(())
+}
+
 /// In commits.
 fn lag(position: &Position) -> u64 {
     position.head.since(position.after)
 }
 
 /// A cursor can be past its head only if the bucket was put back, and its feed then fails.
-fn shown_lag(positions: &[Position]) -> String {
-    match positions.iter().any(|at| at.after > at.head) {
+fn shown_lag(positions: &[Position], is_unconfirmed: bool) -> String {
+    match is_unconfirmed || positions.iter().any(|at| at.after > at.head) {
         true => "diverged".into(),
         false => positions.iter().map(lag).sum::<u64>().to_string(),
     }
@@ -99,6 +120,9 @@ fn to_json(consumer: &Consumer) -> Value {
         shown
     });
     let mut shown = json!({"name": consumer.name, "positions": positions.collect::<Value>()});
+    if consumer.unconfirmed {
+        shown["unconfirmed"] = json!(true);
+    }
     if !consumer.gaps.is_empty() {
         shown["gaps"] = json!(consumer.gaps);
     }

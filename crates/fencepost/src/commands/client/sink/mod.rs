@@ -15,7 +15,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::builder::{BoolishValueParser, FalseyValueParser};
-use fencepost::{Client, ErrorKind, Feed, Follow, HUNG_AFTER, Lease, Lsn, VolumeName};
+use fencepost::{Client, ErrorKind, Feed, Follow, HUNG_AFTER, Lease, Lsn, Share, VolumeName};
 use futures::FutureExt;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -86,6 +86,7 @@ impl Run for Args {
         let role = if self.worker { Role::Worker } else { Role::Alone };
         let target = Target::open(&self.target, role, self.role_credentials, give_up).await;
         let target = target.with_context(|| self.cannot_write())?;
+        self.declare(client, &interrupted).await?;
         let lease = self.join(client, &interrupted).await?;
         let (args, notes) = (&self, run::Notes::default());
         let sink = Sink { args, client, out, target, lease: lease.as_ref(), interrupted, notes };
@@ -101,6 +102,14 @@ impl Args {
         format!("cannot write to {}", self.target.display())
     }
 
+    /// Has the consumer record the prefix, so that its lag counts the volumes made later. The sink's
+    /// own feeds cannot: they name no consumer, as they start from the target's cursors.
+    async fn declare(&self, client: &Client, interrupted: &CancellationToken) -> Result<()> {
+        let (Some(name), Some(prefix)) = (&self.consumer, &self.prefix) else { return Ok(()) };
+        let of_nothing = Follow::new().consumer(name.as_str()).prefix(prefix).share(Share(0));
+        self.persist(interrupted, || client.follow(of_nothing.clone())).await.map(drop)
+    }
+
     /// `None` for a sink that is no worker, or that was interrupted first.
     async fn join(
         &self,
@@ -108,10 +117,20 @@ impl Args {
         interrupted: &CancellationToken,
     ) -> Result<Option<Lease>> {
         let Some(name) = self.consumer.as_ref().filter(|_| self.worker) else { return Ok(None) };
+        let hung_after = Duration::from_secs(self.hung_after);
+        self.persist(interrupted, || client.join(name.as_str(), hung_after)).await
+    }
+
+    /// Calls until a node answers, unless the sink runs once. `None` if it was interrupted first.
+    async fn persist<T, F: Future<Output = fencepost::Result<T>>>(
+        &self,
+        interrupted: &CancellationToken,
+        call: impl Fn() -> F,
+    ) -> Result<Option<T>> {
         while !interrupted.is_cancelled() {
-            match client.join(name.as_str(), Duration::from_secs(self.hung_after)).await {
-                Err(error) if error.kind().is_transient() => warn(&error),
-                lease => return Ok(Some(lease?)),
+            match call().await {
+                Err(error) if error.kind().is_transient() && !self.once => warn(&error),
+                answer => return Ok(Some(answer?)),
             }
             sleep(RETRY_AFTER).await;
         }

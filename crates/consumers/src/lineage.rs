@@ -1,0 +1,118 @@
+//! Notices that the prefix has been copied, or put back from a copy.
+//!
+//! A consumer's cursors go back with the bucket, so nothing in the objects' bytes can show that it
+//! has handled commits which the copy lacks. But the store dates each object itself, and a tool that
+//! copies one gets a new date. So `lineage` names a witness, an object that is never written again,
+//! together with its `Last-Modified`. If the witness is gone or has another date, the prefix is a copy,
+//! and every consumer is refused until an operator confirms that it may go on.
+//!
+//! Each node replaces the witness when it starts. A tool that copies only what differs must then
+//! write the copy's witness again too.
+
+use fencepost_bucket::{Store, envelope::Stored};
+use fencepost_core::{Error, Result, Timestamp};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+
+use crate::cell::{Cell, Value};
+use crate::turn::Turn;
+
+const KEY: &str = "lineage";
+const WITNESSES: &str = "witnesses/";
+
+/// Tells one copying of the prefix from any other, so that a confirmation covers no later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyId(u64);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Record {
+    /// Its key and its date. `None` until a node has started.
+    witness: Option<(String, Timestamp)>,
+    /// The last copying, until it has been confirmed for all consumers.
+    unconfirmed: Option<CopyId>,
+}
+
+impl Stored for Record {
+    const KIND: [u8; 4] = *b"FPLI";
+}
+
+impl Value for Record {}
+
+impl Record {
+    fn copied(store: &Store) -> Self {
+        Self { witness: None, unconfirmed: Some(CopyId(store.host().random())) }
+    }
+
+    /// Damage hides whether the prefix is a copy, so it counts as one.
+    async fn read(store: &Store) -> Result<Cell<Self>> {
+        match Cell::read(store, KEY.into()).await {
+            Err(Error::Damaged { .. }) => Cell::mend(store, KEY, Self::copied(store)).await?,
+            cell => return cell,
+        }
+        Cell::read(store, KEY.into()).await
+    }
+}
+
+/// Marks a prefix on which no node runs yet as a copy, for a tool that has brought no witness along.
+pub async fn mark_copied(store: &Store) -> Result<()> {
+    let copied = Record::copied(store);
+    Record::read(store).await?.update(|record| *record = copied.clone()).await
+}
+
+/// What one node knows of the last copying. A prefix is only put back while no node runs.
+#[derive(Default)]
+pub struct Lineage(OnceCell<Mutex<Option<CopyId>>>);
+
+impl Lineage {
+    /// The copying that still needs a confirmation, unless it is `confirmed`. After the first call,
+    /// this reads the bucket only if there seems to be one.
+    pub async fn unconfirmed(
+        &self,
+        store: &Store,
+        confirmed: Option<CopyId>,
+    ) -> Result<Option<CopyId>> {
+        let known = self.0.get_or_try_init(async || inspect(store).await.map(Mutex::new)).await?;
+        let is_open = |copy: &CopyId| Some(*copy) != confirmed;
+        if known.lock().filter(is_open).is_none() {
+            return Ok(None);
+        }
+        let stored = Record::read(store).await?.value().unconfirmed;
+        *known.lock() = stored;
+        Ok(stored.filter(is_open))
+    }
+
+    /// Lets every consumer go on, those that do not exist yet included.
+    pub async fn confirm_all(&self, store: &Store) -> Result<()> {
+        // First, or this node could find out only afterwards that the prefix is a copy.
+        self.unconfirmed(store, None).await?;
+        Record::read(store).await?.update(|record| record.unconfirmed = None).await
+    }
+}
+
+/// Checks the witness and replaces it. Many nodes may do so at once: the first one's verdict counts.
+async fn inspect(store: &Store) -> Result<Option<CopyId>> {
+    let date = async |key: &str| Result::Ok(store.get(key).await?.map(|found| found.modified));
+    let mut cell = Record::read(store).await?;
+    let old = cell.value().witness.clone();
+    let is_copy = match &old {
+        Some((key, modified)) => date(key).await? != Some(*modified),
+        None => false,
+    };
+    // Whoever made one of these has read `lineage` already, so only they or this node can change it.
+    let stale = Vec::from_iter(store.list(WITNESSES).await?.into_iter().map(|listed| listed.key));
+    let nonce = store.host().random();
+    let key = format!("{WITNESSES}{nonce:016x}");
+    store.create(&key, "Its date shows whether this prefix has been copied.\n".into()).await?;
+    // If it is gone, another node has come first, and the change below is never made.
+    let new = date(&key).await?.map(|modified| (key.clone(), modified));
+    let is_replaced = |record: &Record, _| (record.witness != old).then_some(());
+    let replace = |record: &mut Record| {
+        record.witness = new.clone();
+        record.unconfirmed = is_copy.then_some(CopyId(nonce)).or(record.unconfirmed);
+    };
+    let outcome = cell.update_in_turn(&mut Turn::default(), is_replaced, replace).await?;
+    let (needless, deleter) = (outcome.map_or(vec![key], |()| stale), store.clone());
+    store.host().detach(async move { drop(deleter.delete(&needless).await) });
+    Ok(cell.value().unconfirmed)
+}
