@@ -15,9 +15,8 @@ A lone `CREATE`, `ALTER` or `DROP` in a transaction now counts as unable to comm
 A rollback now goes to the holder with the real baton. If it cannot, it bans the commit, or else fails.
 And the outside check took these refusals for answers, with errors that no fault excuses, when a teller met a starting or cut-off node. Its record showed that the nodes had answered as the manual says. It now knows them.
 
-**Rejected.** `OUTCOME_UNKNOWN` for the refusal is true, but the half is still saved. Where a request may have committed, that stays the answer, with its 504, as a statement's error would be read as "not saved".
-There, and after a broken connection, the client keeps its baton, and must send the same request again or roll back.
+**Rejected.** `OUTCOME_UNKNOWN` for the refusal is true, but the half is still saved. [Later](serverless-driver-saves-half-a-sale.md), every refusal on a stream took this form.
 
 **Test.** `test_sql_spent_batons.py`. Its ten cases with a `COMMIT` failed without the fix, and the two of a rollback without theirs.
 
-**Cost.** A balancer does not retry such a refusal. A node that waits for its bucket reads up to 256 KiB of a SQL request before it refuses it. The path of a commit is unchanged.
+**Cost.** A balancer does not retry such a refusal. A node that waits for its bucket reads up to 16 KiB of a SQL request before it refuses it. The path of a commit is unchanged.

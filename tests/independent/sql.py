@@ -123,7 +123,7 @@ class Http:
         sent = self.wire.call("sql", self._node, path, "POST", body, volume=self.volume)
         answer: Entry = sent["answer"]
         self._baton = answer.get("baton")
-        # A refusal that could not end its transaction has the status 200, and a spent baton.
+        # On a stream that goes on, a refusal has the status 200.
         if sent["status"] != 200 or "code" in answer:
             self._baton = None
             self._node = self.rng.choice(self.wire.target.nodes)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::http::{HeaderValue, StatusCode, Uri, header};
+use axum::http::{HeaderValue, StatusCode, Uri, header, request};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body, extract::Request};
 use fencepost_bucket::Store;
@@ -62,15 +62,17 @@ impl Front {
         Self { parts, node, http: http::router(sql.clone()), sql, grpc: grpc::Service::new() }
     }
 
+    /// It leaves the `body` of a request that it refuses.
     async fn route(
         &self,
-        mut request: Request,
+        mut head: request::Parts,
+        body: &mut Body,
         client: &Arc<Client>,
         is_grpc: bool,
     ) -> Result<Response> {
         let Parts { address, keys, gate, .. } = &self.parts;
-        trim_final_slash(request.uri_mut());
-        let path = request.uri().path();
+        trim_final_slash(&mut head.uri);
+        let path = head.uri.path();
         // Load balancers have no token, so these give no cause: it would name the store.
         if path == "/readyz" && !self.node.observer.reaches_store().await {
             let why = "this node cannot read its bucket\n";
@@ -87,12 +89,12 @@ impl Front {
             ));
         }
         if path.starts_with(peer::ROUTES) {
+            let request = Request::from_parts(head, std::mem::take(body));
             return peer::answer(&self.parts, self.node.clone(), self.sql.clone(), request).await;
         }
-        let (mut head, body) = request.into_parts();
         let caller = Caller::new(self.node.clone(), gate.admit(keys, &head).await?, client.clone());
         head.extensions.insert(caller);
-        let request = Request::from_parts(head, body);
+        let request = Request::from_parts(head, std::mem::take(body));
         if is_grpc {
             return Ok(self.grpc.answer(request, client).await);
         }
@@ -113,13 +115,10 @@ pub async fn answer(front: Option<&Front>, request: Request, client: &Arc<Client
         request.map(|body| Body::new(http::Lingering(body, client.clone())))
     };
     let event_source = http::EventSource::behind(&request);
-    let (uri, mut unread) = (request.uri().clone(), Body::empty());
+    let (uri, (head, mut unread)) = (request.uri().clone(), request.into_parts());
     let routed = match front {
-        Some(front) => front.route(request, client, is_grpc).await,
-        None => {
-            unread = request.into_body();
-            Err(Error::Unavailable("this node is waiting for its object store".into()))
-        }
+        Some(front) => front.route(head, &mut unread, client, is_grpc).await,
+        None => Err(Error::Unavailable("this node is waiting for its object store".into())),
     };
     let code = match &routed {
         Ok(response) => response.extensions().get().map(|http::Refusal(error)| error.code()),

@@ -164,6 +164,11 @@ impl Failure {
         Self::new("STREAM_EXPIRED", Error::Invalid, message)
     }
 
+    /// See [`Failure::expired`].
+    pub fn is_expired(&self) -> bool {
+        self.code == Self::expired().code
+    }
+
     pub(crate) fn lost(head: Lsn) -> Self {
         Error::Conflict { head }.into()
     }

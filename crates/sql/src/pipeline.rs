@@ -221,12 +221,6 @@ impl Pipeline<'_> {
         self.bind(&mut statement, stmt)?;
         let result = self.step_through(&mut statement, stmt.want_rows.unwrap_or(true))?;
         self.session.connection.keep(sql, statement);
-        // This was the ROLLBACK. It has ended the transaction, but must not make its results final.
-        if self.stream.expired == Some(Expired::OnUnsavedState) {
-            let message = "the transaction is rolled back, but it had expired, and commits that it \
-                           saw have not been saved; disregard its results and errors, and run it again";
-            return Err(Stop::statement("STREAM_EXPIRED", message));
-        }
         Ok(result)
     }
 
@@ -358,6 +352,12 @@ impl Pipeline<'_> {
                 }
                 rows.push(hrana::Row { values });
             }
+        }
+        // This was the ROLLBACK. It has ended the transaction, but must not make its results final.
+        if self.stream.expired == Some(Expired::OnUnsavedState) {
+            let message = "the transaction is rolled back, but it had expired, and commits that it \
+                           saw have not been saved; disregard its results and errors, and run it again";
+            return Err(Stop::statement("STREAM_EXPIRED", message));
         }
         self.session.is_read_only |= statement.begins_read_only;
         let (changes, total) = self.session.connection.changes();

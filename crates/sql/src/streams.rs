@@ -90,7 +90,8 @@ impl Number {
         Lsn((self.0 >> 64) as u64)
     }
 
-    fn commit_id(self) -> CommitId {
+    /// See [`Baton::commit_id`].
+    pub fn commit_id(self) -> CommitId {
         CommitId::from_random(self.0 & !u128::from(u16::MAX))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use crate::hrana::{Stmt, StreamRequest};
+use crate::hrana::{self, BatchCond, BatchStep, StreamRequest};
 pub use crate::sqlite::is_complete;
 use crate::sqlite::{Judge, judging};
 
@@ -53,21 +53,36 @@ pub fn run_statements(requests: &[StreamRequest]) -> bool {
     requests.iter().any(|request| matches!(request, Execute(_) | Batch(_) | Sequence(_)))
 }
 
-/// Whether all that the requests run is one ROLLBACK, if even that.
+/// Whether all that the requests do is to run one ROLLBACK, or to close their stream.
 pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
-    let rolls_back = |stmt: &Stmt| {
-        let sql = stmt.sql.as_deref().unwrap_or_default();
+    use StreamRequest::{Batch, Close, CloseSql, Execute, GetAutocommit, Sequence};
+    let rolls_back = |sql: &Option<String>| {
+        let sql = sql.as_deref().unwrap_or_default();
         spells(sql, &["ROLLBACK"]) || spells(sql, &["ROLLBACK", "TRANSACTION"])
     };
-    let is_idle =
-        |request: &_| matches!(request, StreamRequest::GetAutocommit(_) | StreamRequest::Close(_));
-    match requests.split_first().filter(|(_, rest)| rest.iter().all(is_idle)) {
-        Some((StreamRequest::Execute(execute), _)) => rolls_back(&execute.stmt),
-        Some((StreamRequest::Batch(batch), _)) => {
-            matches!(&batch.batch.steps[..], [step] if step.condition.is_none() && rolls_back(&step.stmt))
+    let mut work =
+        requests.iter().filter(|it| !matches!(it, GetAutocommit(_) | CloseSql(_) | Close(_)));
+    match (work.next(), work.next()) {
+        (None, _) => requests.iter().any(|request| matches!(request, Close(_))),
+        (Some(Execute(execute)), None) => rolls_back(&execute.stmt.sql),
+        (Some(Sequence(sequence)), None) => rolls_back(&sequence.sql),
+        (Some(Batch(batch)), None) => matches!(
+            steps(&batch.batch), [step] if step.condition.is_none() && rolls_back(&step.stmt.sql)
+        ),
+        _ => false,
+    }
+}
+
+/// A batch's steps, without the last if that only shows whether a transaction is open. A cursor has
+/// no other way to ask.
+fn steps(batch: &hrana::Batch) -> &[BatchStep] {
+    match &batch.steps[..] {
+        [steps @ .., BatchStep { condition: Some(BatchCond::IsAutocommit {}), stmt }]
+            if stmt.sql.as_deref().is_some_and(|sql| spells(sql, &["SELECT", "1"])) =>
+        {
+            steps
         }
-        Some((first, _)) => matches!(first, StreamRequest::Close(_)),
-        None => false,
+        steps => steps,
     }
 }
 
@@ -104,7 +119,7 @@ fn statements(requests: &[StreamRequest]) -> Option<Vec<&str>> {
         match request {
             StreamRequest::Execute(execute) => statements.push(&execute.stmt),
             StreamRequest::Batch(batch) => {
-                statements.extend(batch.batch.steps.iter().map(|step| &step.stmt))
+                statements.extend(steps(&batch.batch).iter().map(|step| &step.stmt))
             }
             StreamRequest::Sequence(_) => return None,
             _ => {}

@@ -14,7 +14,7 @@ COUNT_TO = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE
 
 
 class SqlError(Exception):
-    """Of a statement, or with a status that is not 200, of a whole request."""
+    """Of a statement, or of a whole request. Only the latter's `body` has an `error`."""
 
     def __init__(self, body, status=200):
         super().__init__(f"{body.get('code', body.get('error'))}: {body['message']}")
@@ -33,9 +33,12 @@ class Stream:
             with HTTP.open(Request(url, body, headers), timeout=30) as answer:
                 self.lsn = int(answer.headers.get("Fencepost-Lsn", -1))
                 self.home = answer.headers.get("Fencepost-Home")
-                return answer.read()
+                body = answer.read()
         except HTTPError as error:
             raise SqlError(json.load(error), error.code) from None
+        if "error" in (head := json.loads(body.partition(b"\n")[0])):
+            raise SqlError(head)
+        return body
 
     def send(self, *requests):
         body, self.baton = {"baton": self.baton, "requests": requests}, None

@@ -25,9 +25,9 @@ def test_without_the_store_nothing_is_saved_or_shown(own_cluster, stream):
         while own_cluster.store_puts() == puts and not sent[0].done():
             time.sleep(0.002)
         sent.append(pool.submit(stream(on=own_cluster).run, *reader))
-    failures = [(done.exception().status, done.exception().code) for done in sent]
-    assert set(failures) <= {(503, "UNAVAILABLE"), (504, "OUTCOME_UNKNOWN")}, failures
-    assert failures[2][0] == 503
+    failures = [done.exception().code for done in sent]
+    assert set(failures) <= {"UNAVAILABLE", "OUTCOME_UNKNOWN"}, failures
+    assert failures[2] == "UNAVAILABLE"
 
 
 def test_a_lost_node_takes_only_open_transactions_with_it(own_cluster, stream):
@@ -55,8 +55,8 @@ def test_every_answer_holds_when_a_busy_volume_loses_its_sequencer(start_cluster
             try:
                 _, rows, [(row,)], _ = stream(node, cluster).run("BEGIN", last, sale, ending)
             except SqlError as error:
-                assert error.status in (429, 503, 504), error
-                refused.update([receipt] * (error.status != 504))
+                assert error.code in ("OVERLOADED", "UNAVAILABLE", "OUTCOME_UNKNOWN"), error
+                refused.update([receipt] * (error.code != "OUTCOME_UNKNOWN"))
             except (OSError, HTTPException):
                 node = (node + 1) % 3
             else:
@@ -138,7 +138,7 @@ def test_only_an_open_writer_is_shown_an_unsaved_commit(unsaved_rice, stream, st
         answer = pool.submit(stream(home, cluster).run, *statements)
         # Whatever comes in this time must be a refusal of the whole request.
         with suppress(FutureTimeout):
-            assert answer.exception(timeout=1).status != 200
+            assert "error" in answer.exception(timeout=1).body
         cluster.nodes[home].kill()
 
 

@@ -20,7 +20,7 @@ def saved_at(till, *statements):
     """The LSN at which an earlier sending of the statements was saved."""
     with pytest.raises(SqlError, match="ALREADY_SAVED") as refusal:
         till.run(*statements)
-    assert (refusal.value.status, refusal.value.body["error"]) == (409, "already_saved")
+    assert refusal.value.body["error"] == "already_saved"
     return refusal.value.body["lsn"]
 
 
@@ -81,7 +81,7 @@ def test_only_a_commit_uses_an_id_up_but_any_commit_does(till):
 def test_a_misused_id_ends_the_request(till, statements, cause):
     with pytest.raises(SqlError, match=cause) as refusal:
         till.run(*statements)
-    assert refusal.value.status == 400 and till.one(TEA) == 10
+    assert refusal.value.body["error"] == "invalid" and till.one(TEA) == 10
     till.run(*sale("a"))
 
 

@@ -78,13 +78,10 @@ def test_the_baton_of_a_refusal_can_only_roll_back(chain, stream, refused):
     till.run("BEGIN", TEA)
     request = {"type": "execute", "stmt": {"sql": refused}}
     body = {"baton": till.baton, "requests": [request]}
-    with cut_off():
-        try:
-            answer = json.loads(till.post("v3/pipeline", json.dumps(body).encode()))
-            assert [result["type"] for result in answer["results"]] == ["error"]
-            body = answer
-        except SqlError:
-            pass
+    with cut_off(), pytest.raises(SqlError) as refusal:
+        till.post("v3/pipeline", json.dumps(body).encode())
+    body = refusal.value.body
+    assert [result["type"] for result in body["results"]] == ["error"]
     till.baton = body["baton"]
     with pytest.raises(SqlError, match="STREAM_EXPIRED"):
         till.run(RICE, "COMMIT")
@@ -130,8 +127,9 @@ def test_a_rollback_with_a_spent_baton_stops_a_commit_that_is_late(chain, stream
     till.node, cut_off, direct = chain
     till.run("BEGIN IMMEDIATE", SELL)
     first = till.baton
-    with cut_off(), pytest.raises(SqlError, match="UNAVAILABLE"):
+    with cut_off(), pytest.raises(SqlError, match="UNAVAILABLE") as refusal:
         till.run("COMMIT")
+    till.baton = refusal.value.body["baton"]
     assert till.baton != first
     till.run("ROLLBACK")
     till.baton = first

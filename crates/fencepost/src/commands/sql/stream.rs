@@ -183,7 +183,7 @@ fn up_to_error(result: hrana::BatchResult) -> (Vec<StmtResult>, Option<hrana::Er
 /// Once a request may have left, only a node can say that it saved nothing. A proxy may answer in
 /// the place of a node that has done the work, unless it turns the request itself down.
 ///
-/// A refusal that has another `baton` for the client comes with the status 200.
+/// On a stream that goes on, a refusal comes with the status 200 and the next `baton`.
 async fn answer(
     response: reqwest::Result<Response>,
     baton: &mut Option<String>,
@@ -198,13 +198,13 @@ async fn answer(
     let response = response.map_err(lost)?;
     let (status, body) = (response.status(), response.bytes().await.map_err(lost)?);
     let foreign = format!("{status} is no node's answer; check --node");
-    let Outline { error: code, message, baton: spent } =
+    let Outline { error: code, message, baton: next } =
         serde_json::from_slice(&body).unwrap_or_default();
     if status.is_success() && code.is_none() {
         return serde_json::from_slice(&body).map_err(|_| unknown(&foreign));
     }
     match (status.as_u16(), code.as_deref()) {
-        (200, _) if spent.is_some() => *baton = spent,
+        (200, Some(_)) => *baton = next,
         (500, Some("damaged")) | (503, Some("unavailable")) | (504, Some("outcome_unknown")) => {}
         // Proxies also give these two when a connection times out or ends.
         (408 | 499, _) => return Err(unknown(&foreign)),

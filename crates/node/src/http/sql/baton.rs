@@ -2,12 +2,16 @@
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use fencepost_core::{Error, Result};
-use fencepost_sql::Baton;
+use fencepost_sql::{Baton, Failure};
 
+use super::refusal::Refused;
 use crate::access::Keys;
 
-/// Starts a spent baton. Base64 has no such sign.
+/// Starts a *spent* baton, which can only roll its transaction back. That takes nothing from anyone
+/// but the client, so it needs no key. Base64 has no such sign.
 const SPENT: char = '~';
+/// Starts a spent baton whose transaction may have been saved.
+const IN_DOUBT: char = '?';
 
 /// `holder` is the address of the node that holds the stream, if one does.
 pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
@@ -17,20 +21,45 @@ pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
     BASE64_URL_SAFE_NO_PAD.encode(keys.seal(content))
 }
 
-/// A baton that can only roll the transaction back, if one is open. That takes nothing from anyone
-/// but the client, so it needs no key.
-pub fn spend(text: &str) -> Option<String> {
-    let (baton, _) = postcard::take_from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()?;
-    matches!(baton, Baton::Held { is_open: true, .. }).then(|| format!("{SPENT}{text}"))
+/// The baton with which a client goes on after a refusal, if it can, and what it is told.
+pub fn after_refusal(
+    sent: String,
+    refused: Refused,
+    keys: Option<&Keys>,
+) -> (Option<String>, Failure) {
+    let is_ended = matches!(refused, Refused::Ended(_));
+    let (Refused::Ended(mut failure) | Refused::Unended(mut failure)) = refused;
+    let bare = sent.trim_start_matches([SPENT, IN_DOUBT]);
+    let sealed = BASE64_URL_SAFE_NO_PAD.decode(bare).unwrap_or_default();
+    let id = match postcard::take_from_bytes(&sealed) {
+        Ok((Baton::Held { number, is_open: true, .. }, _)) => number.commit_id(),
+        Ok((Baton::Free(_), _)) if keys.is_none_or(|keys| open(keys, &sent).is_ok()) => {
+            return (Some(sent), failure);
+        }
+        // Its stored SQL is gone, or it is of another store. It would fail its stream for ever.
+        _ => return (None, failure),
+    };
+    let is_unknown = matches!(failure.error, Error::OutcomeUnknown { .. });
+    let was_unknown = sent.starts_with(IN_DOUBT);
+    // Drivers roll back after a failed COMMIT, and may raise that error in its place.
+    if was_unknown && !is_unknown && !failure.is_expired() {
+        failure = Failure::unknown(id);
+    }
+    let next = match is_unknown || was_unknown {
+        true => format!("{IN_DOUBT}{bare}"),
+        false if is_ended => sent,
+        false => format!("{SPENT}{bare}"),
+    };
+    (Some(next), failure)
 }
 
 pub fn is_spent(text: &str) -> bool {
-    text.starts_with(SPENT)
+    text.starts_with([SPENT, IN_DOUBT])
 }
 
 /// A spent baton gives the one that it was made from, which is fit only to end the transaction.
 pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
-    let text = text.strip_prefix(SPENT).unwrap_or(text);
+    let text = text.trim_start_matches([SPENT, IN_DOUBT]);
     let sealed = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
     let decode = |content| {
         let ((mut baton, holder), rest): ((Baton, _), _) =

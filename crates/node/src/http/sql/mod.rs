@@ -3,9 +3,9 @@
 mod baton;
 mod cursor;
 mod escapes;
-mod refused;
+mod refusal;
 mod relay;
-mod unended;
+mod searched;
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -14,7 +14,7 @@ use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
+use axum::{Extension, Router};
 use bytes::Bytes;
 use fencepost_core::{CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
@@ -27,14 +27,15 @@ use fencepost_sql::{
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::LSN_HEADER;
 use super::request::{self, Params};
-use super::{LSN_HEADER, Refusal, error};
 use crate::access::Keys;
 use crate::api::Caller;
 use crate::bounds::{Budgets, Hold, SMALL_BYTES_MAX, Shares, Ticket};
 use crate::{Parts, PeerNetwork};
-use refused::Searched;
-use unended::{refuse_unended, refuse_unread};
+pub use refusal::refuse_at;
+use refusal::{Outline, Refused, refuse_unread};
+use searched::Searched;
 
 /// Names the node that ran a request.
 const HOME_HEADER: &str = "fencepost-home";
@@ -85,22 +86,16 @@ struct Answered {
 struct Decoded {
     request: Request,
     holder: Option<String>,
+    sent_baton: Option<String>,
     /// Whether its baton is spent. It then has a holder only if it rolls back.
     is_spent: bool,
     _ticket: Ticket,
 }
 
-/// Why a call has no answer.
-enum Refused {
-    Ended(Failure),
-    /// Another node may still have its transaction, and be able to commit that.
-    Unended(Failure),
-}
-
 pub fn router(sql: Arc<Sql>) -> Router {
     let answer = |endpoint| {
         post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| async move {
-            sql.serve(endpoint, caller, params, body).await.unwrap_or_else(refuse)
+            sql.serve(endpoint, caller, params, body).await
         })
     };
     let routes = Router::new()
@@ -142,9 +137,12 @@ impl Sql {
         caller: Caller,
         params: Params,
         body: Body,
-    ) -> Result<Response, Failure> {
-        let (began, volume) = (Instant::now(), params.volume()?);
-        caller.grant().may_ask(&volume)?;
+    ) -> Response {
+        let began = Instant::now();
+        let volume = match params.volume().and_then(|it| caller.grant().may_ask(&it).map(|()| it)) {
+            Ok(volume) => volume,
+            Err(error) => return refuse_unread(endpoint, body, error).await,
+        };
         let (may_write, id) =
             (caller.grant().may_write(&volume), CommitId::from_random(rand::random()));
         let mut call = Call { endpoint, volume: volume.clone(), may_write, id, body: Bytes::new() };
@@ -170,26 +168,32 @@ impl Sql {
         let (decoded, _hold, arrived_at) = match read.await {
             Ok(read) => read,
             Err(failure) => {
-                return match self.end_stream(call.clone(), searched.clone()).await {
-                    true => Err(failure),
-                    false => Ok(refuse_unended(endpoint, searched, call.body, failure).await),
-                };
+                let is_ended = self.end_stream(call.clone(), searched.clone()).await;
+                let refused = if is_ended { Refused::Ended } else { Refused::Unended };
+                let outline = Outline::guess(endpoint, searched, &call.body).await;
+                return outline.refuse(refused(failure), Some(&self.keys));
             }
         };
-        let body = call.body.clone();
-        let answered = match self.route(call, decoded, arrived_at).await {
-            Ok(answered) => answered,
-            Err(Refused::Ended(failure)) => return Err(failure),
-            Err(Refused::Unended(failure)) => {
-                return Ok(refuse_unended(endpoint, searched, body, failure).await);
-            }
-        };
+        let outline = Outline::of(endpoint, &decoded.request.requests, decoded.sent_baton.clone());
+        let answered = self.route(call, decoded, arrived_at).await;
+        answered
+            .and_then(|answered| self.respond(&caller, &volume, answered, began))
+            .unwrap_or_else(|refused| outline.refuse(refused, Some(&self.keys)))
+    }
+
+    fn respond(
+        &self,
+        caller: &Caller,
+        volume: &VolumeName,
+        answered: Answered,
+        began: Instant,
+    ) -> Result<Response, Refused> {
         let (length, has_only_read) =
             (answered.body.len(), answered.lsn.is_some() && !answered.has_saved);
         let body = match (length > SMALL_BYTES_MAX).then(|| caller.client().transfer(length)) {
             Some(Ok(hold)) => in_pieces(answered.body, hold),
             // As with pages, only a large read is refused, so that downloads do not stop sales.
-            Some(Err(error)) if has_only_read => return Err(error.into()),
+            Some(Err(error)) if has_only_read => return Err(Refused::Ended(error.into())),
             Some(Err(_)) | None => answered.body.into(),
         };
         let headers = [
@@ -202,7 +206,7 @@ impl Sql {
         }
         if let Some(lsn) = answered.lsn {
             response.headers_mut().insert(LSN_HEADER, lsn.0.into());
-            self.service.homes().inspect(|homes| homes.note_lsn(&volume, lsn));
+            self.service.homes().inspect(|homes| homes.note_lsn(volume, lsn));
         }
         if answered.has_saved {
             caller.count_commit(began);
@@ -246,13 +250,16 @@ impl Sql {
             let _ticket =
                 sql.requests.admit(&volume, 3 * body.len() + VALUE_BYTES * count_values(&body)?)?;
             let body = escapes::undo_needless(&body);
-            let PipelineReqBody { baton, requests } = match endpoint {
+            let PipelineReqBody { baton: sent_baton, requests } = match endpoint {
                 Endpoint::Pipeline => request::decode(&body)?,
                 Endpoint::Cursor => cursor::as_pipeline(request::decode::<CursorReqBody>(&body)?),
             };
-            let is_spent = baton.as_deref().is_some_and(baton::is_spent);
-            let (baton, mut holder) =
-                baton.map(|text| baton::open(&sql.keys, &text)).transpose()?.unwrap_or_default();
+            let is_spent = sent_baton.as_deref().is_some_and(baton::is_spent);
+            let (baton, mut holder) = sent_baton
+                .as_ref()
+                .map(|text| baton::open(&sql.keys, text))
+                .transpose()?
+                .unwrap_or_default();
             let will_write = may_write.is_ok() && will_write(&requests);
             let mut request = Request {
                 volume,
@@ -266,7 +273,7 @@ impl Sql {
             if is_spent && !request.only_rolls_back() {
                 (request.baton, holder) = (baton.spent(), None);
             }
-            Ok::<_, Error>(Decoded { request, holder, is_spent, _ticket })
+            Ok::<_, Error>(Decoded { request, holder, sent_baton, is_spent, _ticket })
         };
         let decoded = off_thread_if(is_large, decode).await;
         decoded.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
@@ -352,30 +359,4 @@ async fn off_thread_if<T: Send + 'static>(
         // The runtime is shutting down, and this request ends with it.
         Err(_) => std::future::pending().await,
     }
-}
-
-/// Refuses a request for `path` that does not reach its route.
-pub async fn refuse_at(path: &str, body: Body, error: Error) -> Response {
-    match path.strip_prefix("/v1/volumes/").and_then(|rest| rest.split('/').nth(1)) {
-        Some("sql" | "v2" | "v3") => refuse_unread(path.trim_end_matches('/'), body, error).await,
-        _ => Refusal(error).into_response(),
-    }
-}
-
-fn refuse(failure: Failure) -> Response {
-    let body = error_body(&failure);
-    let (mut parts, _) = Refusal(failure.error).into_response().into_parts();
-    parts.headers.remove(header::CONTENT_LENGTH);
-    (parts, Json(body)).into_response()
-}
-
-/// An error as on every route, with the `code` that libSQL's clients show.
-fn error_body(Failure { error, code, message }: &Failure) -> serde_json::Value {
-    let mut body = match error {
-        // Some clients show only `error`, and a conflict would be run again.
-        Error::Identical { lsn, .. } => serde_json::json!({"error": "already_saved", "lsn": lsn}),
-        _ => error::body(error),
-    };
-    (body["code"], body["message"]) = (code.as_str().into(), message.as_str().into());
-    body
 }

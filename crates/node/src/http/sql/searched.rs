@@ -1,7 +1,7 @@
-//! Ends the stream of a request that is refused before it is decoded.
+//! Finds the baton of a request that is refused before it is decoded.
 //!
-//! Its client still has the baton, and a `COMMIT` with that would save a transaction that lacks a
-//! statement. The body may be no JSON, or too large to keep, so it is searched as it goes by.
+//! A `COMMIT` with that baton would save a transaction that lacks a statement. The body may be no
+//! JSON, or too large to keep, so it is searched as it goes by.
 
 use std::task::{Context, Poll, ready};
 use std::{future::poll_fn, pin::Pin, sync::Arc, time::Duration};

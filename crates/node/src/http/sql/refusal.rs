@@ -1,0 +1,148 @@
+//! How a client is told that its whole request has failed.
+//!
+//! At any status but 200, Turso's drivers forget their baton, so that their next statement commits
+//! by itself, and they show no code. So a client that goes on with its stream gets the status 200,
+//! with the error in each result and a baton under which a failed transaction can only roll back.
+
+use std::iter::once;
+
+use axum::Json;
+use axum::body::{Body, to_bytes};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use fencepost_core::Error;
+use fencepost_sql::{Failure, hrana::StreamRequest};
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::searched::{SEARCH_TIME_MAX, Searched};
+use super::{Endpoint, baton};
+use crate::access::Keys;
+use crate::http::{Refusal, error};
+
+/// What is kept of a body whose sender has not been let in.
+const UNREAD_BYTES_MAX: usize = 16 << 10;
+/// A request with more parts gets only the code in each result. If it was never decoded, it gets
+/// one result, which its client takes for an error too.
+const MESSAGES_MAX: usize = 256;
+
+/// Why a call has no answer.
+pub enum Refused {
+    Ended(Failure),
+    /// Another node may still have its transaction. That cannot tell that a request went missing,
+    /// so a `COMMIT` with the same baton would save the rest.
+    Unended(Failure),
+}
+
+/// What a refusal must know of its request.
+pub struct Outline {
+    pub endpoint: Endpoint,
+    pub baton: Option<String>,
+    /// How many requests its pipeline has, or steps its cursor, if that is known.
+    pub parts: Option<usize>,
+    /// Whether it is known not to close its stream.
+    pub goes_on: bool,
+}
+
+impl Outline {
+    /// Of a request that was not decoded. `body` is empty unless it has been read whole.
+    pub async fn guess(endpoint: Endpoint, searched: Searched, body: &[u8]) -> Self {
+        #[derive(Deserialize)]
+        struct Parts {
+            #[serde(default, alias = "steps")]
+            requests: Vec<IgnoredAny>,
+            batch: Option<Box<Parts>>,
+        }
+        let count = |it: Parts| it.batch.map_or(it.requests, |batch| batch.requests).len();
+        let parts = serde_json::from_slice(body).ok().map(count);
+        let parts = parts.filter(|count| (1..=MESSAGES_MAX).contains(count));
+        Self { endpoint, baton: searched.baton().await, parts, goes_on: false }
+    }
+
+    pub fn of(endpoint: Endpoint, requests: &[StreamRequest], baton: Option<String>) -> Self {
+        let parts = match (endpoint, requests) {
+            (Endpoint::Cursor, [StreamRequest::Batch(cursor)]) => cursor.batch.steps.len(),
+            _ => requests.len(),
+        };
+        let goes_on = !requests.iter().any(|request| matches!(request, StreamRequest::Close(_)));
+        Self { endpoint, baton, parts: Some(parts), goes_on }
+    }
+
+    /// A node that is still starting has no `keys`.
+    pub fn refuse(self, refused: Refused, keys: Option<&Keys>) -> Response {
+        let starts_stream = self.baton.is_none() && self.goes_on;
+        let (baton, failure) = match self.baton {
+            Some(sent) => baton::after_refusal(sent, refused, keys),
+            None => match refused {
+                Refused::Ended(failure) | Refused::Unended(failure) => (None, failure),
+            },
+        };
+        let mut head = error_body(&failure);
+        let (mut parts, _) = Refusal(failure.error).into_response().into_parts();
+        parts.headers.remove(header::CONTENT_LENGTH);
+        if baton.is_none() && !starts_stream {
+            return (parts, Json(head)).into_response();
+        }
+        parts.status = StatusCode::OK;
+        parts.headers.remove(header::RETRY_AFTER);
+        parts.headers.remove(header::WWW_AUTHENTICATE);
+        // Turso's driver for Python shows only the message.
+        let Failure { code, message, .. } = failure;
+        let count = self.parts.unwrap_or(1);
+        let message =
+            if count > MESSAGES_MAX { code.clone() } else { format!("{message} ({code})") };
+        let error = json!({"code": code, "message": message});
+        let result = json!({"type": "error", "error": error}).to_string();
+        (head["baton"], head["base_url"]) = (baton.into(), Value::Null);
+        let head = head.to_string();
+        let text = match self.endpoint {
+            Endpoint::Pipeline => {
+                format!(
+                    r#"{{"results":[{}],{}"#,
+                    vec![result.as_str(); count].join(","),
+                    &head[1..]
+                )
+            }
+            // libSQL's clients for Rust and Python cannot read a cursor's own `error`. But without
+            // it, a step that has no line would count as skipped.
+            Endpoint::Cursor => {
+                let step = |step| json!({"type": "step_error", "step": step, "error": error});
+                let steps = (0..count).map(|number| step(number).to_string());
+                let lines = once(head).chain(steps).chain(self.parts.is_none().then_some(result));
+                lines.map(|line| line + "\n").collect::<String>()
+            }
+        };
+        Response::from_parts(parts, text.into())
+    }
+}
+
+/// Refuses a request for `path` that does not reach its route.
+pub async fn refuse_at(path: &str, body: Body, error: Error) -> Response {
+    let part = path.strip_prefix("/v1/volumes/").and_then(|rest| rest.split('/').nth(1));
+    if !matches!(part, Some("sql" | "v2" | "v3")) {
+        return Refusal(error).into_response();
+    }
+    let is_cursor = path.trim_end_matches('/').ends_with("/cursor");
+    let endpoint = if is_cursor { Endpoint::Cursor } else { Endpoint::Pipeline };
+    refuse_unread(endpoint, body, error).await
+}
+
+/// Its sender has no right to the volume, and so cannot have a transaction ended there.
+pub async fn refuse_unread(endpoint: Endpoint, body: Body, error: Error) -> Response {
+    let searched = Searched::new(body);
+    let read = timeout(SEARCH_TIME_MAX, to_bytes(Body::new(searched.clone()), UNREAD_BYTES_MAX));
+    let body = read.await.ok().and_then(Result::ok).unwrap_or_default();
+    Outline::guess(endpoint, searched, &body).await.refuse(Refused::Unended(error.into()), None)
+}
+
+/// An error as on every route, with the `code` that libSQL's clients show.
+fn error_body(Failure { error, code, message }: &Failure) -> Value {
+    let mut body = match error {
+        // Some clients show only `error`, and a conflict would be run again.
+        Error::Identical { lsn, .. } => json!({"error": "already_saved", "lsn": lsn}),
+        _ => error::body(error),
+    };
+    (body["code"], body["message"]) = (code.as_str().into(), message.as_str().into());
+    body
+}

@@ -1,0 +1,74 @@
+"""Turso's serverless drivers, which forget their baton at any status but 200."""
+
+import subprocess
+from itertools import product
+from pathlib import Path
+
+import pytest
+import turso_serverless
+from hrana import ITEMS, RICE, SELL, SHOP, TEA, SqlError, Stream
+from turso_serverless import OperationalError
+
+
+def test_the_javascript_driver(guarded, volume):
+    env = {**guarded.env, "NODE_EXTRA_CA_CERTS": guarded.env["FENCEPOST_CA_FILE"]}
+    env["URL"] = f"{guarded.urls[0]}/v1/volumes/{volume}/sql/"
+    command, here = ["node", "serverless.test.js"], Path(__file__).parent
+    done = subprocess.run(command, cwd=here, env=env, capture_output=True)
+    assert done.returncode == 0, (done.stdout + done.stderr).decode()
+
+
+def test_the_python_driver_cannot_save_the_rest_of_a_failed_sale(cluster, volume, till):
+    db = turso_serverless.connect(f"{cluster.urls[1]}/v1/volumes/{volume}/sql/")
+    db.execute("BEGIN")
+    db.execute(TEA)
+    till.run(SELL)
+    with pytest.raises(OperationalError, match="SQLITE_BUSY"):
+        db.execute(SELL)
+    with pytest.raises(OperationalError, match="STREAM_EXPIRED"):
+        db.execute(RICE)
+    with pytest.raises(OperationalError, match="STREAM_EXPIRED"):
+        db.commit()
+    db.rollback()
+    with db:
+        db.execute(SELL)
+    assert till.run(ITEMS, TEA) == [[("tea",)], [(8,)]]
+
+
+def test_every_refusal_hands_back_a_baton_that_cannot_commit(start_cluster, volume):
+    cluster = start_cluster(nodes=1)
+    own, others = (cluster.run("token", "--volume", it, "--write").strip() for it in (volume, "x"))
+    till = Stream(cluster.urls[0], volume, own).script(SHOP)
+    tokens = {"INVALID": own, "UNAUTHENTICATED": None, "FORBIDDEN": others}
+    for route, code in product(["v2/pipeline", "v3/pipeline", "v3/cursor"], tokens):
+        till.run("BEGIN", SELL)
+        till.token = tokens[code]
+        with pytest.raises(SqlError, match=code) as refusal:
+            till.post(route, b'{"baton": "%s", "requests": [NaN]}' % till.baton.encode())
+        assert refusal.value.status == 200
+        till.token, till.baton = own, refusal.value.body["baton"]
+        with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+            till.run(RICE, "COMMIT")
+    assert till.run(ITEMS, TEA) == [[("tea",)], [(10,)]]
+
+
+def test_a_request_without_a_stream_keeps_its_status(stream):
+    infinite = {"type": "execute", "stmt": {"sql": "SELECT 9e999"}}
+    with pytest.raises(SqlError, match="INVALID") as refusal:
+        stream().send(infinite, {"type": "close"})
+    assert refusal.value.status == 400
+
+
+def test_a_rollback_does_not_call_a_commit_in_doubt_unsaved(start_cluster, volume):
+    cluster = start_cluster(nodes=1)
+    token = cluster.run("token", "--all", "--write").strip()
+    till = Stream(cluster.urls[0], volume, token).script(SHOP)
+    till.run("BEGIN", SELL)
+    baton = till.baton
+    till.run("COMMIT")
+    till.baton = baton
+    with pytest.raises(SqlError, match="OUTCOME_UNKNOWN") as refusal:
+        till.run("COMMIT")
+    till.baton, till.token = refusal.value.body["baton"], None
+    with pytest.raises(SqlError, match="OUTCOME_UNKNOWN"):
+        till.run("ROLLBACK")
