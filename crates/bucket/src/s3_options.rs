@@ -41,7 +41,7 @@ impl S3Options {
     }
 
     /// A blank variable counts as one that is not set.
-    fn from_variables(
+    pub fn from_variables(
         url: &str,
         role_credentials: bool,
         variables: impl Iterator<Item = (String, String)>,

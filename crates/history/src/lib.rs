@@ -12,9 +12,11 @@
 //! | `fetch` | Brings blocks from the caches, another node or the bucket. |
 //! | `read` | Finds commits, heads and pages. |
 //! | `write` | Flushes, merges, retention, uploads, quarantine and sweeping. |
+//! | `copy` | Whole objects and the log's tail, for a backup. |
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod copy;
 mod fetch;
 mod format;
 mod read;
@@ -28,6 +30,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_bucket::Store;
 
+pub use copy::{Part, SealedTail, Tail};
 pub use fencepost_wire::segments::{Edit, ShardHistory};
 pub use fetch::{Priority, ShardReader};
 #[doc(hidden)]

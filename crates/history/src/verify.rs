@@ -107,10 +107,7 @@ impl History {
     /// Gives the object with its size.
     async fn check_frames(&self, object: ObjectId) -> Result<(ObjectId, u64)> {
         let bytes = self.store().get(&object.key()).await?.ok_or_else(|| object.missing())?.bytes;
-        let mut rest = &bytes[frame::check(object, &bytes)?..];
-        while !rest.is_empty() {
-            rest = &rest[frame::check(object, rest)?..];
-        }
+        frame::check_all(object, &bytes)?;
         Ok((object, bytes.len() as u64))
     }
 }

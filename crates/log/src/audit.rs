@@ -37,6 +37,13 @@ pub(crate) struct Audit<'a> {
 /// The folders of the shards that a lane carries or has been given.
 pub(crate) struct Folders(BTreeMap<Shard, Result<Vec<Listed>>>);
 
+impl Folders {
+    /// For a check that does without them.
+    pub fn unlisted() -> Self {
+        Self(Shard::all().map(|shard| (shard, Ok(Vec::new()))).collect())
+    }
+}
+
 /// The shards whose folders or heads could not be read.
 pub(crate) type Unchecked = BTreeMap<Shard, Error>;
 

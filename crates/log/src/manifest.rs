@@ -82,6 +82,16 @@ impl Manifest {
             .ok_or_else(|| Error::damaged(Self::key(lane), "it is missing"))
     }
 
+    /// The one manifest of a cluster that is recovered from these histories, each with the moves
+    /// that it had made. One more move puts all their objects in earlier tenures.
+    pub fn recovered(shards: impl Iterator<Item = (Shard, u32, Arc<ShardHistory>)>) -> Self {
+        let lane = Lane::FIRST;
+        let claim = |(shard, moves, history): (_, u32, _)| {
+            (shard, Claim { moves: moves + 1, lane, history: Some(history) })
+        };
+        Self { counter: 1, shards: shards.map(claim).collect(), ..Self::blank(lane) }
+    }
+
     /// Writes this manifest over the version that it was read as.
     pub async fn save(&mut self, store: &Store) -> Result<Save> {
         self.counter += 1;

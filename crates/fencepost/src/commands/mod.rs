@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+mod backup;
 mod bench;
 mod client;
 mod completions;
@@ -10,6 +11,7 @@ mod lanes;
 mod migrate;
 mod node;
 mod output;
+mod recover;
 mod retention;
 mod signals;
 mod sql;
@@ -35,6 +37,10 @@ pub enum Command {
     Store(store::Args),
     /// Checks that every history in a bucket is whole. No node needs to run.
     Verify(verify::Args),
+    /// Copies a cluster to another bucket, while its nodes run.
+    Backup(backup::Args),
+    /// Makes an empty prefix a whole cluster, from a backup.
+    Recover(recover::Args),
     /// Shows or sets how long history is kept.
     Retention(retention::Args),
     /// Show or set how a store's lanes are planned.
@@ -67,6 +73,8 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Token(args) => token::run(args),
             Self::Verify(args) => verify::run(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Recover(args) => recover::run(args),
             Self::Store(args) => store::run(args),
         }
     }

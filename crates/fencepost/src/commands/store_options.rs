@@ -28,6 +28,23 @@ impl StoreOptions {
         Ok(Store::new(Arc::new(bucket), SystemHost::shared()))
     }
 
+    /// Opens the bucket of a backup. If any `FENCEPOST_BACKUP_AWS_` variable is set, only those
+    /// apply, so that one store's keys are never mixed with another's settings.
+    pub fn open_backup(&self, url: &str) -> anyhow::Result<Store> {
+        let own = std::env::vars_os().filter_map(|(name, value)| {
+            let name = name.to_str()?.strip_prefix("FENCEPOST_BACKUP_")?.to_owned();
+            Some((name, value.into_string().ok()?))
+        });
+        let own = S3Options::from_variables(url, self.role_credentials, own);
+        let bucket = match own.settings.is_empty() {
+            true => S3Bucket::new(&S3Options::from_env(url, self.role_credentials))?,
+            false => S3Bucket::new(&own).context(
+                "the backup's bucket takes only the variables that start with FENCEPOST_BACKUP_AWS_",
+            )?,
+        };
+        Ok(Store::new(Arc::new(bucket), SystemHost::shared()))
+    }
+
     /// Refuses a prefix that no node has set up, as its name is probably mistyped.
     pub async fn open_existing(&self) -> anyhow::Result<(Store, Identity)> {
         let store = self.open()?;

@@ -11,10 +11,10 @@ use super::{waiting::eventually, *};
 const VERIFY: &str = "fencepost verify --store $STORE";
 const MANIFEST: &str = "lanes/00/manifest";
 
-type Objects = BTreeMap<String, Bytes>;
+pub type Objects = BTreeMap<String, Bytes>;
 
 impl Shell {
-    async fn objects(&self) -> Objects {
+    pub async fn objects(&self) -> Objects {
         let (store, mut objects) = (self.store(), Objects::new());
         for listed in store.list("").await.unwrap() {
             let found = store.get(&listed.key).await.unwrap();
@@ -24,7 +24,7 @@ impl Shell {
     }
 
     /// Writes as a copying tool does, which deletes nothing.
-    async fn overwrite(&self, objects: &Objects) {
+    pub async fn overwrite(&self, objects: &Objects) {
         let store = self.store();
         for (key, bytes) in objects {
             let found = store.get(key).await.unwrap();
@@ -33,16 +33,16 @@ impl Shell {
         }
     }
 
-    async fn remove(&self, prefix: &str) {
+    pub async fn remove(&self, prefix: &str) {
         let keys = self.objects().await.into_keys().filter(|key| key.starts_with(prefix));
         self.store().delete(&Vec::from_iter(keys)).await.unwrap();
     }
 
-    fn sell(&self, times: usize) {
+    pub fn sell(&self, times: usize) {
         self.ok(&"printf sold | fencepost write shop 0 - --offset 0\n".repeat(times));
     }
 
-    fn head(&self) -> u64 {
+    pub fn head(&self) -> u64 {
         self.json("fencepost head shop")[0]["head"].as_u64().unwrap()
     }
 

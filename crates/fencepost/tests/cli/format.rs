@@ -24,7 +24,7 @@ fn fixture(format: impl Display) -> PathBuf {
 }
 
 /// A store that holds a fixture, and no node. `alter` sees each object on its way there.
-async fn planted(format: impl Display, alter: impl Fn(&str, &mut [u8])) -> Shell {
+pub async fn planted(format: impl Display, alter: impl Fn(&str, &mut [u8])) -> Shell {
     let shell = Shell::on(Options::new(BINARY, 0)).await;
     let (store, bucket) = (shell.store(), fixture(format).join("bucket"));
     let entries = walkdir::WalkDir::new(&bucket).into_iter().map(Result::unwrap);
@@ -37,14 +37,14 @@ async fn planted(format: impl Display, alter: impl Fn(&str, &mut [u8])) -> Shell
     shell
 }
 
-async fn start_node(shell: &mut Shell) -> Client {
+pub async fn start_node(shell: &mut Shell) -> Client {
     let node = shell.cluster.spawn_node(&[]).unwrap();
     shell.cluster.wait_for(node).await.unwrap();
     Client::new(&shell.cluster.node(node).url()).unwrap()
 }
 
 /// Each volume's commits, as their writer recorded them.
-fn histories(format: u16) -> Vec<Vec<Value>> {
+pub fn histories(format: u16) -> Vec<Vec<Value>> {
     let lines = fs::read_to_string(fixture(format).join("commits.jsonl")).unwrap();
     let commits: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
     commits.chunk_by(|a, b| a["volume"] == b["volume"]).map(Vec::from).collect()
@@ -98,7 +98,7 @@ async fn assert_history(client: &Client, history: &[Value]) {
     }
 }
 
-async fn assert_histories(client: &Client, histories: &[Vec<Value>]) {
+pub async fn assert_histories(client: &Client, histories: &[Vec<Value>]) {
     let all = join_all(histories.iter().map(|history| assert_history(client, history)));
     tokio::time::timeout(2 * PATIENCE, all).await.expect("a feed stops short");
 }

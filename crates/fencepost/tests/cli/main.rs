@@ -1,6 +1,7 @@
 //! The client commands, run from a shell against real nodes.
 
 mod aside;
+mod backup;
 mod commands;
 mod copies;
 mod files;

@@ -83,6 +83,15 @@ pub fn check(object: ObjectId, bytes: &[u8]) -> Result<usize> {
     Ok(frame.len())
 }
 
+/// Checks every frame of a whole object.
+pub fn check_all(object: ObjectId, bytes: &[u8]) -> Result<()> {
+    let mut rest = &bytes[check(object, bytes)?..];
+    while !rest.is_empty() {
+        rest = &rest[check(object, rest)?..];
+    }
+    Ok(())
+}
+
 /// Reads the frame that was stored at `at`.
 pub fn open<B: Block>(at: Extent, bytes: &[u8]) -> Result<B> {
     let len = check(at.object, bytes)?;

@@ -54,6 +54,10 @@ impl Shortcuts {
         }
     }
 
+    pub fn blocks(&self) -> impl Iterator<Item = Extent> {
+        self.0.values().flatten().map(|one| one.block)
+    }
+
     pub fn are_worth_storing(&self) -> bool {
         (1..=LEAF_SHORTCUTS_MAX).contains(&self.count())
     }

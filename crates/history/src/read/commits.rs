@@ -69,15 +69,8 @@ impl History {
             return Ok(Head::default());
         }
         let reader = self.reader(volume, Priority::Live);
-        let point_of = |segment| async move {
-            let entries = reader.entries_in(segment, Section::Log, at..=at).await?;
-            let blocks = reader.blocks::<LogBlock>(&entries).await?;
-            let mut heads = blocks.iter().flat_map(|block| &block.0).map(|l| l.commit.head);
-            Ok(heads.find(|head| head.lsn == at))
-        };
-        let found = try_join_all(shard.segments.iter().map(point_of));
-        let (oldest, found) = try_join(reader.oldest(shard), found).await?;
-        match found.into_iter().flatten().next() {
+        let (oldest, found) = try_join(reader.oldest(shard), reader.head(shard, at)).await?;
+        match found {
             Some(head) => Ok(head),
             None if at == oldest.lsn => Ok(oldest),
             None if at < oldest.lsn => Err(Error::Expired { oldest: oldest.lsn }),
@@ -128,6 +121,17 @@ impl History {
 }
 
 impl Reader<'_> {
+    /// The head of the commit at `at`, if the log has that.
+    pub async fn head(self, shard: &ShardHistory, at: Lsn) -> Result<Option<Head>> {
+        let point_of = |segment| async move {
+            let entries = self.entries_in(segment, Section::Log, at..=at).await?;
+            let blocks = self.blocks::<LogBlock>(&entries).await?;
+            let mut heads = blocks.iter().flat_map(|block| &block.0).map(|l| l.commit.head);
+            Result::Ok(heads.find(|head| head.lsn == at))
+        };
+        Ok(try_join_all(shard.segments.iter().map(point_of)).await?.into_iter().flatten().next())
+    }
+
     /// The first records of the log that meet `lsns`.
     async fn logged(
         self,

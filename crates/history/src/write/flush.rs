@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fencepost_bucket::Pace;
-use fencepost_core::{Changes, Commit, Result, Shard, Tenure, VolumeCommits, VolumeName};
+use fencepost_core::{
+    Changes, Commit, Result, Shard, Tenure, Timestamp, VolumeCommits, VolumeName,
+};
 use fencepost_wire::segments::{Change, Segment};
 use itertools::Itertools;
 use tokio::time::timeout;
@@ -47,14 +49,14 @@ impl History {
         if commits.is_empty() {
             return Ok(Edit { change: Change::Nothing, garbage: Vec::new() });
         }
-        let time = history.segments.last().map(|segment| segment.time).unwrap_or_default();
+        let time = history.time();
         let weights = commits.iter().flat_map(|(_, run)| run).map(|commit| commit.weight_bytes());
         let is_small = weights.sum::<usize>() <= INLINE_BYTES_MAX;
         let (commits, mut tries) = (Arc::new(commits), 0);
         loop {
             let (object, tuning) = (self.new_object(shard, tenure, Role::Young), self.tuning);
-            let (draft, commits) = (Draft { time, ..Draft::default() }, commits.clone());
-            let work = move || build(object, draft, &commits, tuning);
+            let commits = commits.clone();
+            let work = move || build_segment(object, time, &commits, tuning);
             let (bytes, segment) =
                 if is_small { work()? } else { self.store().host().compute(work).await? };
             tries += 1;
@@ -82,14 +84,15 @@ impl History {
     }
 }
 
-fn build(
+/// `time` is that of the history's latest commit.
+pub(crate) fn build_segment(
     object: ObjectId,
-    mut draft: Draft,
+    time: Timestamp,
     all: &[VolumeCommits],
     tuning: Tuning,
 ) -> Result<(Bytes, Segment)> {
     assert!(all.is_sorted_by(|a, b| a.0 < b.0), "a flush's volumes are sorted");
-    let mut writer = PartWriter::new(tuning);
+    let (mut writer, mut draft) = (PartWriter::new(tuning), Draft { time, ..Draft::default() });
     for (volume, commits) in all {
         assert!(commits.is_sorted_by(|a, b| a.lsn().next() == b.lsn()), "a flush skips an LSN");
         let logged: Vec<_> =

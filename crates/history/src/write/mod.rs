@@ -12,6 +12,7 @@ mod step;
 mod sweep;
 mod upload;
 
+pub(crate) use flush::build_segment;
 pub use retention::Horizon;
 
 use bytes::Bytes;

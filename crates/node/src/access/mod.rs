@@ -14,5 +14,5 @@ pub use grant::{Grant, Scope};
 pub use keys::Keys;
 pub use marker::{Tokens, guard};
 pub(crate) use pass::Pass;
-pub use revoked::revoke;
+pub use revoked::{merge_revoked, revoke};
 pub use tls::{Authority, Tls};

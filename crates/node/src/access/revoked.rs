@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use fencepost_bucket::{Condition, Race, Store, envelope::Stored};
 use fencepost_core::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -56,4 +57,10 @@ pub async fn revoke(store: &Store, keys: &Keys, token: &str) -> Result<()> {
             return Ok(());
         }
     }
+}
+
+/// The stored list `newer`, with any token that only `older` has.
+pub fn merge_revoked(older: &[u8], newer: Bytes) -> Result<Bytes> {
+    let (Revoked(old), Revoked(new)) = (Revoked::open(KEY, older)?, Revoked::open(KEY, &newer)?);
+    Ok(if new.is_superset(&old) { newer } else { Revoked(&old | &new).seal() })
 }

@@ -196,6 +196,11 @@ impl ShardHistory {
         self.segments.len()
     }
 
+    /// The time of its segments' latest commit.
+    pub fn time(&self) -> Timestamp {
+        self.segments.last().map(|segment| segment.time).unwrap_or_default()
+    }
+
     /// Whether any commits are in quarantine.
     pub fn has_quarantine(&self) -> bool {
         !self.quarantine.is_empty()

@@ -1,0 +1,264 @@
+//! Makes an empty prefix a cluster, from one generation.
+//!
+//! The prefix first gets a *marker* that names the generation, so that a recovery which was killed
+//! is known from a prefix in use, and goes on with the same one. The identity comes last, and no node
+//! starts on data without it. If the backup turns out to be damaged, all is deleted again. Changing
+//! the marker decides between those two ends, so of two recoveries at once, one cannot delete what
+//! the other has finished.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
+use fencepost_core::{Error, Lane, Result, Timestamp};
+use fencepost_history::History;
+use fencepost_log::Manifest;
+use fencepost_node::access::merge_revoked;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::copier::{self, Copier, SEAL_BYTES};
+use crate::settings::{IDENTITY, REVOKED, Settings};
+use crate::{Progress, generation::Generation, shard::of_backup};
+
+/// In this folder it counts as data, so no node sets the prefix up meanwhile.
+pub const MARKER: &str = "shards/recovering";
+const CACHE_BYTES: usize = 64 << 20;
+const AT_ONCE: usize = 16;
+
+/// The generation that a recovery takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Recovery {
+    /// Its number.
+    pub generation: u64,
+    /// It has every commit that was acknowledged before this time.
+    pub as_of: Timestamp,
+}
+
+/// A backup to recover from.
+pub struct Source {
+    backup: Store,
+    time: Option<Timestamp>,
+    copier: Copier,
+    chosen: Generation,
+    /// Those of the newest generation.
+    settings: Settings,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Marker {
+    cluster: u128,
+    time: Option<Timestamp>,
+    generation: u64,
+    stage: Stage,
+    nonce: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Stage {
+    Copying,
+    /// All under `shards/` is there.
+    Finishing,
+    Abandoned,
+}
+
+impl Stored for Marker {
+    const KIND: [u8; 4] = *b"FPBR";
+}
+
+impl Source {
+    /// Chooses the newest generation, or the newest without a commit after `time`. Only in the
+    /// second case does it pass over damaged generations, and `warn` is told of each.
+    pub async fn open(
+        backup: Store,
+        time: Option<Timestamp>,
+        progress: Arc<Progress>,
+        warn: impl Fn(&Error),
+    ) -> Result<Self> {
+        let numbers = Generation::numbers(&backup).await?.into_iter().rev();
+        let loads = Vec::from_iter(numbers.map(|number| Generation::load(&backup, number)));
+        let mut loads = stream::iter(loads).buffered(if time.is_some() { AT_ONCE } else { 1 });
+        let (mut newest, mut earliest) = (None, None);
+        while let Some(loaded) = loads.next().await {
+            let chosen = match loaded {
+                Err(damage @ Error::Damaged { .. }) if time.is_some() => {
+                    warn(&of_backup(damage));
+                    continue;
+                }
+                loaded => loaded.map_err(of_backup)?,
+            };
+            let settings = newest.get_or_insert_with(|| chosen.settings.clone()).clone();
+            if time.is_none_or(|time| chosen.last_commit() <= time) {
+                let (backup, copier) = (backup.clone(), Copier::new(progress));
+                return Ok(Self { backup, time, copier, chosen, settings });
+            }
+            earliest = Some(chosen.last_commit());
+        }
+        Err(Error::Invalid(match earliest {
+            Some(time) => {
+                format!("the backup does not go back that far; its earliest time is {time}")
+            }
+            None => "there is no backup under that prefix, or its first has not finished".into(),
+        }))
+    }
+
+    /// Reads all that a recovery would, and writes nothing.
+    pub async fn check(self) -> Result<Recovery> {
+        let read = |(key, size_bytes): (String, usize)| {
+            let backup = self.backup.clone();
+            (size_bytes, async move { Ok(copier::read(&backup, &key, size_bytes).await?.len()) })
+        };
+        let objects = self.objects().await.map_err(of_backup)?;
+        self.copier.run(objects.into_iter().map(read).collect()).await.map_err(of_backup)?;
+        Ok(self.recovery())
+    }
+
+    /// Recovers to `store`, which must be empty, or hold what the same recovery has left.
+    pub async fn recover(mut self, store: &Store) -> Result<Recovery> {
+        let (mut marker, version) = match store.load::<Marker>(MARKER).await? {
+            Some((marker, _)) if marker.stage == Stage::Abandoned => {
+                empty(store).await?;
+                self.begin(store).await?
+            }
+            Some(found) => found,
+            None => self.begin(store).await?,
+        };
+        if (marker.cluster, marker.time) != (self.chosen.cluster, self.time) {
+            return Err(Error::Invalid(
+                "a recovery from another backup or to another time has begun under that prefix; \
+                 run that one again, or delete all that is there"
+                    .into(),
+            ));
+        }
+        let copied = async {
+            if marker.generation != self.chosen.number {
+                self.chosen = Generation::load(&self.backup, marker.generation).await?;
+            }
+            if marker.stage == Stage::Copying { self.copy(store).await } else { Ok(()) }
+        };
+        match copied.await {
+            Err(damage @ Error::Damaged { .. }) if marker.stage == Stage::Copying => {
+                if marker.enter(store, version, Stage::Abandoned).await? {
+                    empty(store).await?;
+                }
+                return Err(of_backup(damage));
+            }
+            copied => copied.map_err(of_backup)?,
+        }
+        if !marker.enter(store, version, Stage::Finishing).await? {
+            return Err(Error::Unavailable("another recovery has found the backup damaged".into()));
+        }
+        if store.get(IDENTITY).await?.is_none() {
+            self.finish(store).await?;
+        }
+        let identity = store.get(IDENTITY).await?.map(|object| object.bytes);
+        if identity.as_ref() != self.settings.0.get(IDENTITY) {
+            return Err(in_use(IDENTITY));
+        }
+        store.delete(&[MARKER.into()]).await?;
+        Ok(self.recovery())
+    }
+
+    async fn begin(&self, store: &Store) -> Result<(Marker, Version)> {
+        // An empty object is some tool's marker of a folder.
+        let is_foreign = |it: &fencepost_bucket::Listed| it.size_bytes > 0 && it.key != MARKER;
+        if let Some(object) = store.list("").await?.into_iter().find(is_foreign) {
+            return Err(in_use(&object.key));
+        }
+        self.objects().await.map_err(of_backup)?;
+        let Generation { cluster, number: generation, .. } = self.chosen;
+        let (stage, nonce) = (Stage::Copying, store.host().random());
+        let marker = Marker { cluster, time: self.time, generation, stage, nonce };
+        match store.create(MARKER, marker.seal()).await? {
+            Race::Won(version) => Ok((marker, version)),
+            Race::Lost(_) => {
+                Err(Error::Unavailable("another recovery has just begun there".into()))
+            }
+        }
+    }
+
+    /// The objects under `shards/` that the generation needs, with their sizes.
+    async fn objects(&self) -> Result<BTreeMap<String, usize>> {
+        let history = History::new(self.backup.clone(), CACHE_BYTES, None);
+        let reads =
+            self.chosen.shards.values().map(|it| history.needed_parts(&it.history, |_| false));
+        let (parts, listed) =
+            futures::try_join!(try_join_all(Vec::from_iter(reads)), self.backup.list("shards/"))?;
+        let sized = |key: String| match listed.binary_search_by(|object| object.key.cmp(&key)) {
+            Ok(at) => Ok((key, (listed[at].size_bytes as usize).saturating_sub(SEAL_BYTES))),
+            Err(_) => Err(Error::damaged(key, "it is missing")),
+        };
+        parts.iter().flatten().map(|part| sized(part.key())).collect()
+    }
+
+    async fn copy(&self, store: &Store) -> Result<()> {
+        check_unused(store).await?;
+        let (mut objects, there) = futures::try_join!(self.objects(), store.list("shards/"))?;
+        there.iter().for_each(|object| _ = objects.remove(&object.key));
+        let copy = |(key, size_bytes): (String, usize)| {
+            let (backup, store) = (self.backup.clone(), store.clone());
+            let copy = async move {
+                let bytes = copier::read(&backup, &key, size_bytes).await?;
+                store.create(&key, bytes).await.map(|_| size_bytes)
+            };
+            (size_bytes, copy)
+        };
+        self.copier.run(objects.into_iter().map(copy).collect()).await
+    }
+
+    /// Nothing here replaces an object, since nodes may run once another recovery has finished.
+    async fn finish(&self, store: &Store) -> Result<()> {
+        let Settings(mut objects) = self.chosen.settings.clone().with_lasting(&self.settings);
+        let shards = self.chosen.shards.iter();
+        let manifest =
+            Manifest::recovered(shards.map(|(n, it)| (*n, it.moves, it.history.clone())));
+        objects.insert(Manifest::key(Lane::FIRST), manifest.seal());
+        let identity = objects.remove(IDENTITY).ok_or_else(|| {
+            of_backup(Error::damaged(Generation::key(self.chosen.number), "it has no identity"))
+        })?;
+        let puts = Vec::from_iter(objects.into_iter().map(|(key, bytes)| add(store, key, bytes)));
+        stream::iter(puts).buffer_unordered(4 * AT_ONCE).try_collect::<()>().await?;
+        store.create(IDENTITY, identity).await.map(drop)
+    }
+
+    fn recovery(&self) -> Recovery {
+        Recovery { generation: self.chosen.number, as_of: self.chosen.as_of() }
+    }
+}
+
+impl Marker {
+    /// Says whether the marker is then at that stage, by this call or by another.
+    async fn enter(&mut self, store: &Store, version: Version, stage: Stage) -> Result<bool> {
+        self.stage = stage;
+        Ok(matches!(store.put(MARKER, self.seal(), Condition::Is(version)).await?, Race::Won(_)))
+    }
+}
+
+/// Tokens may have been revoked since an earlier try stored the list.
+async fn add(store: &Store, key: String, mut bytes: Bytes) -> Result<()> {
+    let mut condition = Condition::Absent;
+    while let Race::Lost(found) = store.put(&key, bytes.clone(), condition).await?
+        && key == REVOKED
+    {
+        (bytes, condition) = (merge_revoked(&bytes, found.bytes)?, Condition::Is(found.version));
+    }
+    Ok(())
+}
+
+/// Deletes what an abandoned recovery has written.
+async fn empty(store: &Store) -> Result<()> {
+    let keys = store.list("shards/").await?.into_iter().map(|object| object.key);
+    check_unused(store).await?;
+    store.delete(&Vec::from_iter(keys.filter(|key| key != MARKER))).await?;
+    store.delete(&[MARKER.into()]).await
+}
+
+/// A node that started at the same moment as the recovery may have missed the marker.
+async fn check_unused(store: &Store) -> Result<()> {
+    store.get(IDENTITY).await?.map_or(Ok(()), |_| Err(in_use(IDENTITY)))
+}
+
+fn in_use(key: &str) -> Error {
+    Error::Invalid(format!("that prefix is in use, as it has {key:?}; recover to an empty one"))
+}

@@ -1,0 +1,105 @@
+//! A cluster's small objects, which each generation holds byte for byte.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use fencepost_bucket::{Identity, Listed, Store, Version, envelope, envelope::Stored};
+use fencepost_core::{Error, Result};
+use fencepost_node::access::merge_revoked;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
+
+pub const IDENTITY: &str = "identity";
+pub const REVOKED: &str = "revoked";
+const GUARDED: &str = "guarded";
+const BANS: &str = "bans/";
+
+/// Read before the logs, so that no cursor is past its volume's head.
+pub const BEFORE_LOGS: &[&str] = &["consumers/"];
+/// Read after them, so that `expiry/` covers all that the segments have lost to retention.
+pub const AFTER_LOGS: &[&str] = &[IDENTITY, GUARDED, REVOKED, "retention", "plan", "expiry/", BANS];
+/// These say what must not happen, so they never go back in time.
+const LASTING: [&str; 4] = [IDENTITY, GUARDED, REVOKED, BANS];
+
+const READS_AT_ONCE: usize = 64;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Settings(pub BTreeMap<String, Bytes>);
+
+/// What the source's listings showed of the objects that [`Settings`] has.
+pub type Versions = BTreeMap<String, Version>;
+
+impl Settings {
+    /// Takes in what has changed among these keys and folders, and gives the damage that it met.
+    ///
+    /// An object that is damaged or gone keeps its earlier copy. Nodes delete only bans.
+    pub async fn update(
+        &mut self,
+        source: &Store,
+        (names, cluster): (&[&str], u128),
+        versions: &mut Versions,
+    ) -> Result<Vec<Error>> {
+        let listed = try_join_all(names.iter().map(|name| list(source, name))).await?.concat();
+        if names.contains(&BANS) {
+            let is_listed = |key: &str| listed.iter().any(|object| object.key == key);
+            self.0.retain(|key, _| !key.starts_with(BANS) || is_listed(key));
+        }
+        versions.retain(|key, _| self.0.contains_key(key));
+        let is_new =
+            |it: &Listed| it.version.is_none() || it.version.as_ref() != versions.get(&it.key);
+        let read = |object: Listed| async move {
+            Ok::<_, Error>((source.get_unhurried(&object.key).await?, object))
+        };
+        let reads = Vec::from_iter(listed.into_iter().filter(is_new).map(read));
+        let found: Vec<_> = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
+        let mut damage = Vec::new();
+        for (found, Listed { key, version, .. }) in found {
+            let Some(found) = found else { continue };
+            match self.checked(&key, found.bytes, cluster) {
+                Ok(bytes) => {
+                    versions.extend(version.map(|version| (key.clone(), version)));
+                    self.0.insert(key, bytes);
+                }
+                // Without the list, a recovered cluster would accept revoked tokens.
+                Err(error @ Error::Damaged { .. })
+                    if key != REVOKED || self.0.contains_key(&key) =>
+                {
+                    damage.push(error);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(damage)
+    }
+
+    /// These settings, but with the keys, the revoked tokens and the bans of `newest`.
+    pub fn with_lasting(mut self, newest: &Self) -> Self {
+        let lasts = |(key, _): &(String, Bytes)| LASTING.iter().any(|name| key.starts_with(name));
+        self.0.extend(newest.0.clone().into_iter().filter(lasts));
+        self
+    }
+
+    fn checked(&self, key: &str, bytes: Bytes, cluster: u128) -> Result<Bytes> {
+        if key != GUARDED && !key.starts_with(BANS) {
+            envelope::version(key, &bytes)?;
+        }
+        match (key, self.0.get(key)) {
+            (IDENTITY, _) if Identity::open(key, &bytes)?.id != cluster => Err(another_cluster()),
+            (REVOKED, Some(earlier)) => merge_revoked(earlier, bytes),
+            _ => Ok(bytes),
+        }
+    }
+}
+
+pub fn another_cluster() -> Error {
+    Error::Invalid("the backup is of another cluster; give each cluster a prefix of its own".into())
+}
+
+/// A single key is given without a version, so it is always read.
+async fn list(source: &Store, name: &str) -> Result<Vec<Listed>> {
+    if name.ends_with('/') {
+        // An empty object is some tool's marker of a folder.
+        return Ok(source.list(name).await?.into_iter().filter(|it| it.size_bytes > 0).collect());
+    }
+    Ok(vec![Listed { key: name.into(), size_bytes: 0, version: None }])
+}

@@ -1,0 +1,122 @@
+//! What `recover` refuses, and what stays true across it.
+
+use fencepost_bucket::Condition;
+
+use super::{damage::flipped, *};
+
+async fn replace(store: &Store, key: &str, bytes: Option<bytes::Bytes>) {
+    store.delete(&[key.into()]).await.unwrap();
+    if let Some(bytes) = bytes {
+        store.put(key, bytes, Condition::Absent).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_backup_and_a_prefix_in_use_are_refused_with_nothing_changed() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    shell.ok("head -c 2M /dev/urandom > a; fencepost import large a");
+    shell.sell(1);
+    shell.succeeds(&spare.backup());
+    let bucket = spare.bucket();
+    for key in [spare.keys("shards/").await, spare.keys("generations/").await].concat() {
+        let sound = bucket.get(&key).await.unwrap().unwrap().bytes;
+        let first_frame = u32::from_le_bytes(sound[3..7].try_into().unwrap()) as usize;
+        let cut = sound.slice(..first_frame.min(sound.len() - 1));
+        for damaged in [Some(flipped(&sound)), Some(cut), None] {
+            let is_none_left = damaged.is_none() && key.starts_with("generations/");
+            let cause = if is_none_left { "no backup".into() } else { format!("{key} is damaged") };
+            replace(&bucket, &key, damaged).await;
+            spare.0.fails(RECOVER, &cause);
+            spare.0.fails(&format!("{RECOVER} --dry-run"), &cause);
+            assert_eq!(spare.0.objects().await, Objects::new());
+        }
+        replace(&bucket, &key, Some(sound)).await;
+    }
+    spare.0.succeeds(&format!("{RECOVER} --dry-run"));
+    spare.0.overwrite(&Objects::from([("notes".into(), "mine".into())])).await;
+    spare.0.fails(RECOVER, "in use, as it has \"notes\"");
+    assert_eq!(spare.0.objects().await.len(), 1);
+    spare.0.remove("notes").await;
+    spare.0.succeeds(RECOVER);
+    let recovered = spare.0.objects().await;
+    spare.0.fails(RECOVER, "in use");
+    assert!(spare.0.objects().await == recovered);
+}
+
+#[tokio::test]
+async fn a_recovery_that_was_killed_keeps_nodes_out_and_can_be_run_again() {
+    let (shell, mut spare) = (Shell::new().await, Spare::new().await);
+    shell.ok("head -c 2M /dev/urandom > a; fencepost import large a");
+    shell.succeeds(&spare.backup());
+    let control = spare.0.cluster.control().clone();
+    for path in [".upload0", "lanes/00/manifest", "identity"] {
+        let faulted = control.stats().await.unwrap().faulted;
+        control.set_faults(&[Fault::new(FaultKind::Conflict).path(path)]).await.unwrap();
+        let mut command = spare.0.cluster.command();
+        command.args(["recover", "--from", BACKUP_URL, "--store", &spare.0.cluster.store().url()]);
+        let killed = Process::spawn(command, &spare.0.cluster.dir().join("recover.log")).unwrap();
+        eventually("it is stuck", async || control.stats().await.unwrap().faulted > faulted).await;
+        killed.kill();
+        control.heal().await.unwrap();
+        spare
+            .0
+            .fails("fencepost node --store $STORE --listen 127.0.0.1:0 --cache-dir c", "identity");
+        spare
+            .0
+            .fails(&format!("{RECOVER} --time 2999-01-01T00:00:00Z"), "to another time has begun");
+    }
+    spare.0.succeeds(RECOVER);
+    assert_eq!(spare.0.volumes(), shell.volumes());
+    start_node(&mut spare.0).await;
+    spare.0.sell(1);
+}
+
+#[tokio::test]
+async fn an_earlier_time_gives_earlier_commits_but_no_revoked_token_back() {
+    let (shell, mut spare) = (Shell::new().await, Spare::new().await);
+    shell.sell(2);
+    shell.succeeds(&spare.backup());
+    let (early, time) = (shell.volumes(), jiff::Timestamp::now());
+    shell.sell(1);
+
+    let issue =
+        |hours| shell.ok(&format!("fencepost token --store $STORE --all --expires {hours}h"));
+    let [good, stolen] = [1, 2].map(|hours| issue(hours).trim().to_owned());
+    let unrevoked = Objects::from([("revoked".into(), shell.objects().await["revoked"].clone())]);
+    shell.ok(&format!("fencepost token --store $STORE --revoke {stolen}"));
+    shell.succeeds(&spare.backup());
+    shell.overwrite(&unrevoked).await;
+    shell.succeeds(&spare.backup());
+
+    spare.0.fails(&format!("{RECOVER} --time 2001-01-01T00:00:00Z"), "does not go back that far");
+    assert_eq!(spare.recovered("").await, shell.volumes());
+    spare.0.succeeds(&format!("{RECOVER} --time {time}"));
+    assert_eq!(spare.0.volumes(), early);
+    start_node(&mut spare.0).await;
+    spare.0.fails("fencepost head shop", "token");
+    spare.0.fails(&format!("fencepost head shop --token {stolen}"), "revoked");
+    spare.0.ok(&format!("fencepost head shop --token {good}"));
+}
+
+#[tokio::test]
+async fn those_who_saw_more_than_the_backup_are_told_and_the_backup_goes_on() {
+    let (shell, mut spare) = (Shell::new().await, Spare::new().await);
+    shell.sell(2);
+    shell.ok("fencepost follow shop --consumer audit --limit 2");
+    shell.succeeds(&spare.backup());
+    shell.sell(1);
+    shell.ok("fencepost follow shop --consumer audit --limit 1");
+    let lost = shell.json("fencepost head shop")[0]["checksum"].take();
+
+    spare.0.succeeds(RECOVER);
+    start_node(&mut spare.0).await;
+    spare.0.ok(&"printf other | fencepost write shop 0 - --offset 0\n".repeat(2));
+    let cursor = format!("3-{}", lost.as_str().unwrap());
+    spare.0.fails(&format!("fencepost follow shop --after {cursor} --limit 1"), "put back");
+
+    spare.0.succeeds(&spare.backup());
+    spare.0.cluster.stop_nodes().await;
+    let volumes = spare.0.volumes();
+    spare.0.remove("").await;
+    assert_eq!(spare.recovered("").await, volumes);
+}

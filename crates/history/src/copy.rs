@@ -1,0 +1,253 @@
+//! What it takes to copy a shard's history elsewhere, as whole objects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fencepost_core::{Commit, Error, Head, Result, Shard, Tenure};
+use fencepost_core::{VolumeCommit, VolumeName};
+use fencepost_wire::segments::{Index, Segment};
+use futures::future::try_join;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::fetch::Requester;
+use crate::format::{Extent, Layout, Leaf, ObjectId, Role, Row, RowBlock, frame};
+
+use crate::write::{build_segment, few_at_once};
+use crate::{History, ShardHistory};
+
+/// What a part of a segment is taken to hold if its index does not say: a compressed step of a merge.
+const PART_BYTES: usize = 32 << 20;
+const UPLOAD_PART_BYTES: usize = 8 << 20;
+
+/// One object that a history needs.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    object: ObjectId,
+    /// The end of the last frame that the history refers to, if that is known.
+    end: Option<u64>,
+}
+
+impl Part {
+    /// Its key.
+    pub fn key(&self) -> String {
+        self.object.key()
+    }
+
+    /// Its size, or a guess.
+    pub fn size_bytes(&self) -> usize {
+        let guess = if self.is_upload() { UPLOAD_PART_BYTES } else { PART_BYTES };
+        self.end.map_or(guess, |end| end as usize)
+    }
+
+    /// Whether a merge will delete it within minutes.
+    pub fn is_young(&self) -> bool {
+        self.object.role == Role::Young
+    }
+
+    fn is_upload(&self) -> bool {
+        matches!(self.object.role, Role::Upload(_))
+    }
+
+    fn ending_with(last: Extent) -> Self {
+        Self { object: last.object, end: Some(last.range().end) }
+    }
+
+    fn last_of(segment: &Segment) -> Self {
+        Self::ending_with(segment.ledger.unwrap_or(segment.heads))
+    }
+
+    /// Checksums alone would pass an object that is cut short between two frames.
+    fn check(&self, bytes: &[u8]) -> Result<()> {
+        let Self { object, end } = *self;
+        frame::check_all(object, bytes)?;
+        let size = bytes.len() as u64;
+        let is_whole = match (end, object.role) {
+            (Some(end), Role::Upload(_)) => size >= end,
+            (Some(end), _) => size == end,
+            (None, Role::Young | Role::Old) => {
+                let at = Extent::start_of(object).next(frame::size(bytes).unwrap_or_default());
+                let Leaf { runs, .. } = frame::open(at, &bytes[..at.len as usize])?;
+                let last = runs.iter().flat_map(|run| &run.blocks).next_back();
+                last.is_none_or(|block| block.extent.range().end <= size)
+            }
+            (None, _) => true,
+        };
+        is_whole.then_some(()).ok_or_else(|| object.damaged("its size is wrong"))
+    }
+}
+
+/// The commits that follow a shard's segments, in a quarantine or in the log.
+pub struct Tail {
+    /// The heads that the segments lead to.
+    compacted: BTreeMap<VolumeName, Head>,
+    runs: BTreeMap<VolumeName, Vec<Arc<Commit>>>,
+}
+
+/// A [`Tail`] as one more segment, which is in no bucket yet.
+pub struct SealedTail {
+    /// The segment's one object.
+    pub part: Part,
+    /// Its content.
+    pub bytes: Bytes,
+    /// The uploads that it refers to.
+    pub uploads: Vec<Part>,
+}
+
+impl Tail {
+    /// The heads after it.
+    pub fn heads(&self) -> BTreeMap<VolumeName, Head> {
+        let last = |(volume, run): (&VolumeName, &Vec<Arc<Commit>>)| {
+            Some((volume.clone(), run.last()?.head))
+        };
+        self.compacted.clone().into_iter().chain(self.runs.iter().filter_map(last)).collect()
+    }
+}
+
+impl History {
+    /// The objects of a history's segments and unfinished merges. A segment is left out if its
+    /// last object's key `is_known`.
+    pub async fn needed_parts(
+        &self,
+        history: &ShardHistory,
+        is_known: impl Fn(&str) -> bool,
+    ) -> Result<Vec<Part>> {
+        let unfinished = history.merges.iter().map(|merge| &merge.output);
+        let all = history.segments.iter().chain(unfinished);
+        let segments = Vec::from_iter(all.filter(|segment| !is_known(&segment.id().key())));
+        let reads = segments.iter().map(|it| try_join(self.parts(it), self.ledger(it)));
+        let mut parts = BTreeMap::new();
+        for (own, ledger) in few_at_once(reads.collect()).await? {
+            let objects = own.iter().chain(&ledger.uploads);
+            parts.extend(objects.map(|&object| (object, Part { object, end: None })));
+        }
+        parts.extend(segments.into_iter().map(|segment| (segment.id(), Part::last_of(segment))));
+        Ok(parts.into_values().collect())
+    }
+
+    /// Finds out how long the uploads among `parts` must be. An upload has no index of its own.
+    pub async fn measure_uploads(&self, history: &ShardHistory, parts: &mut [Part]) -> Result<()> {
+        let uploads = parts.iter_mut().filter(|part| part.is_upload());
+        let mut uploads = BTreeMap::from_iter(uploads.map(|part| (part.object, &mut part.end)));
+        for segment in &history.segments {
+            if !self.ledger(segment).await?.uploads.iter().any(|it| uploads.contains_key(it)) {
+                continue;
+            }
+            let root = self.root(segment, Requester::LIVE).await?;
+            let reads = Vec::from_iter(root.leaves.iter().map(|leaf| self.uploaded_blocks(*leaf)));
+            for block in few_at_once(reads).await?.into_iter().flatten() {
+                if let Some(end) = uploads.get_mut(&block.object) {
+                    **end = Some(block.range().end).max(**end);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The uploaded blocks that a part's rows refer to. Its shortcuts name those of whole pages.
+    async fn uploaded_blocks(&self, leaf: Extent) -> Result<BTreeSet<Extent>> {
+        let leaf = self.loader.one::<Leaf>(leaf, Requester::LIVE).await?;
+        let mut blocks = BTreeSet::from_iter(leaf.shortcuts.blocks());
+        let entries = leaf.runs.iter().flat_map(|run| &run.blocks);
+        let patched = entries.filter(|it| it.about.refers_to_patches).map(|it| it.extent);
+        for (at, bytes) in self.loader.source.frames_once(patched.collect()).await? {
+            blocks.extend(frame::open::<RowBlock>(at, &bytes)?.rows.iter().filter_map(Row::upload));
+        }
+        Ok(blocks)
+    }
+
+    /// Reads a whole object, and checks it.
+    pub async fn read_part(&self, part: Part) -> Result<Bytes> {
+        let found = self.store().get_large(&part.key(), part.size_bytes()).await?;
+        let bytes = found.ok_or_else(|| part.object.missing())?.bytes;
+        part.check(&bytes)?;
+        self.loader.remember(part.object, bytes.clone()).await;
+        Ok(bytes)
+    }
+
+    /// Picks what follows the segments from the quarantine and from `logged`, in which each commit
+    /// has the key of its slot.
+    pub async fn tail(
+        &self,
+        history: &ShardHistory,
+        logged: Vec<(String, VolumeCommit)>,
+    ) -> Result<Tail> {
+        let (heads, quarantined) =
+            try_join(self.heads(&history.segments), self.quarantined(history)).await?;
+        let mut tail = Tail { compacted: heads.0, runs: BTreeMap::new() };
+        for (key, (volume, commit)) in quarantined.into_iter().chain(logged) {
+            let last = tail.runs.get(&volume).and_then(|run| run.last()).map(|last| &last.head);
+            let head = last.or(tail.compacted.get(&volume)).copied().unwrap_or_default();
+            if commit.follows(&head) {
+                tail.runs.entry(volume).or_default().push(commit);
+            } else if commit.lsn() > head.lsn {
+                let reason =
+                    format!("LSN {} of {volume} does not follow {}", commit.lsn(), head.lsn);
+                return Err(Error::damaged(key, reason));
+            }
+        }
+        Ok(tail)
+    }
+
+    /// The first volume of which `history` and its tail lack the state in `heads`, where `earlier`
+    /// has led. A state that retention has dropped cannot be compared, and passes.
+    pub async fn first_lost(
+        &self,
+        (earlier, heads): (&ShardHistory, &BTreeMap<VolumeName, Head>),
+        (history, tail): (&ShardHistory, &Tail),
+    ) -> Result<Option<(VolumeName, Head)>> {
+        let shared = BTreeSet::from_iter(earlier.segments.iter().map(Segment::id));
+        let new = history.segments.iter().filter(|segment| !shared.contains(&segment.id()));
+        let new = &ShardHistory { segments: new.cloned().collect(), ..ShardHistory::default() };
+        let check = |(volume, old): (&VolumeName, &Head)| {
+            let (volume, old) = (volume.clone(), *old);
+            async move {
+                let compacted = tail.compacted.get(&volume).copied().unwrap_or_default();
+                let is_kept = if old.lsn < compacted.lsn {
+                    let found = self.reader(&volume, crate::Priority::Live).head(new, old.lsn);
+                    found.await?.is_none_or(|head| head.is_same(&old))
+                } else {
+                    let run = tail.runs.get(&volume).into_iter().flatten();
+                    run.map(|commit| commit.head).chain([compacted]).any(|head| head.is_same(&old))
+                };
+                Ok((!is_kept).then_some((volume, old)))
+            }
+        };
+        Ok(few_at_once(heads.iter().map(check).collect()).await?.into_iter().flatten().next())
+    }
+
+    /// Gives a history that has the tail's commits as its last segment, and neither a quarantine
+    /// nor a doubt. Equal segments get equal keys, in a tenure that no sequencer has.
+    pub async fn seal_tail(
+        &self,
+        (shard, moves): (Shard, u32),
+        history: &ShardHistory,
+        tail: Tail,
+    ) -> Result<(ShardHistory, Option<SealedTail>)> {
+        let mut history = ShardHistory { quarantine: Vec::new(), doubt: None, ..history.clone() };
+        if tail.runs.is_empty() {
+            return Ok((history, None));
+        }
+        let mut uploads = BTreeMap::new();
+        for (volume, run) in &tail.runs {
+            for bulk in run.iter().filter_map(|commit| commit.changes.bulk()) {
+                let blocks = Layout::of(volume, bulk)?.into_blocks();
+                uploads.extend(blocks.map(|block| (block.object, Part::ending_with(block))));
+            }
+        }
+        let tenure = Tenure { moves, epoch: 0 };
+        let unnamed = ObjectId { shard, tenure, nonce: 0, role: Role::Young };
+        let (time, runs, tuning) = (history.time(), Vec::from_iter(tail.runs), self.tuning);
+        let build = move || build_segment(unnamed, time, &runs, tuning);
+        let (bytes, mut segment) = self.store().host().compute(build).await?;
+        // A segment of one part does not hold its own name.
+        let (Index::Leaf(top) | Index::Root(top)) = &mut segment.index;
+        let nonce = xxh3_64(&bytes);
+        for extent in [top, &mut segment.heads].into_iter().chain(&mut segment.ledger) {
+            extent.object.nonce = nonce;
+        }
+        let (part, uploads) = (Part::last_of(&segment), uploads.into_values().collect());
+        history.segments.push(segment);
+        Ok((history, Some(SealedTail { part, bytes, uploads })))
+    }
+}
