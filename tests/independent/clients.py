@@ -145,7 +145,7 @@ class User:
         rng, node, key = self.rng, self.node(), self.key()
         volume, pages = self.busy_volume()
         reads, hold_ms = rng.sample(range(pages), 2), rng.choice((20, 100, 250))
-        turn = self.wire.turn(node, volume, reads, hold_ms)
+        turn = self.wire.turn(node, volume, reads, hold_ms, unsaved=hold_ms < 250)
         dice, shown = rng.random(), turn["answer"]
         if turn["status"] != 200 or dice < 0.03:
             return

@@ -170,7 +170,8 @@ def cashiers(wire: Wire, way: str, index: int, seed: int, stop: Event) -> list[C
         nodes = user.rng.sample(wire.target.nodes, len(wire.target.nodes))
         nodes = list(map(far_away, nodes)) if trait == "far" else nodes
         size = "256KiB" if trait == "small cache" else None
-        extension = Extension(wire, shop, nodes, page_cache=size)
+        unsaved = 1 if shop == rush or (shop == busy and not trait) else None
+        extension = Extension(wire, shop, nodes, page_cache=size, unsaved=unsaved)
         link = Http(wire, shop, user.rng) if way == "http" else extension
         shares = (8, 0, 0, 8, 0, 0, 2, 0) if shop == rush else (8, 2, 1, 3, 1, 1, 3, 1)
         jobs.append(partial(Cashier(user, shop, link).work, stop, pause_s, shares))

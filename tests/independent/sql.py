@@ -45,6 +45,7 @@ class Extension:
         query = urlencode({"node": ",".join(nodes), "timeout": 8, **given}, safe=":/,")
         self._uri = f"file:{volume}?vfs=fencepost&{query}"
         self._db: sqlite3.Connection | None = None
+        self._sees_unsaved = "unsaved" in given
 
     def run(self, statements: Sequence[Statement], is_last: bool) -> tuple[list[Rows], int | None]:
         """The rows of each statement and, at a transaction's end, its LSN."""
@@ -53,27 +54,27 @@ class Extension:
             results = [[list(row) for row in self._db.execute(*bound(s))] for s in statements]
             if statements[-1] == "ROLLBACK":
                 self._confirm(self._db)
-        except (sqlite3.Error, MemoryError) as error:
+        except sqlite3.Error as error:
             raise self._roll_back(error) from error
         if not is_last:
             return results, None
         return results, self._db.execute("SELECT fencepost_lsn()").fetchone()[0]
 
     def _confirm(self, db: sqlite3.Connection) -> None:
-        """No rollback can fail. The next statement tells whether what was read has been lost."""
-        db.execute("SELECT max(number) FROM sales").fetchall()
+        """No rollback can fail, so one that has opted in to unsaved commits must ask. The next
+        statement tells whether what was read has been lost. By default nothing read is lost."""
+        if self._sees_unsaved:
+            db.execute("SELECT max(number) FROM sales").fetchall()
 
-    def _roll_back(self, error: sqlite3.Error | MemoryError) -> Failure:
-        """Only a lost read excuses SQLITE_NOMEM, and then the next statement tells of that too."""
-        code = error.sqlite_errorname if isinstance(error, sqlite3.Error) else "SQLITE_NOMEM"
-        failure = Failure(code, str(error))
+    def _roll_back(self, error: sqlite3.Error) -> Failure:
+        failure = Failure(error.sqlite_errorname, str(error))
         if self._db:
             with suppress(sqlite3.Error):
                 cause = self._db.execute("SELECT fencepost_error()").fetchone()[0]
                 failure = Failure(failure.code, f"{error}: {cause}")
             try:
                 self._db.rollback()
-                if failure.code.startswith(("SQLITE_CONSTRAINT", "SQLITE_NOMEM")):
+                if failure.code.startswith("SQLITE_CONSTRAINT"):
                     self._confirm(self._db)
             except sqlite3.Error as later:
                 return Failure(later.sqlite_errorname, f"{later}, after {failure}")

@@ -116,8 +116,9 @@ class Wire:
         path = f"/v1/volumes/{volume}{tail}".rstrip("/") + "?" + urlencode(query, safe=",")
         return self.call(kind, node, path, "GET", None, volume=volume, tail=tail, query=query)
 
-    def turn(self, node: str, volume: str, pages: list[int], hold_ms: int) -> Entry:
+    def turn(self, node: str, volume: str, pages: list[int], hold_ms: int, unsaved: bool) -> Entry:
         path = f"/v1/volumes/{volume}/turns?page={','.join(map(str, pages))}&hold_ms={hold_ms}"
+        path += "&unsaved=1" * unsaved
         return self.call("turn", node, path, "POST", None, volume=volume, pages=pages)
 
     def consumer(

@@ -115,9 +115,11 @@ impl Http {
         node: &str,
         volume: &VolumeName,
         pages: &[PageNo],
+        shows_unsaved: bool,
     ) -> Result<(String, Vec<Page>)> {
         let list = Vec::from_iter(pages.iter().map(PageNo::to_string)).join(",");
-        let url = format!("{node}/v1/volumes/{volume}/turns?page={list}");
+        let unsaved = if shows_unsaved { "&unsaved=1" } else { "" };
+        let url = format!("{node}/v1/volumes/{volume}/turns?page={list}{unsaved}");
         let reply = send(self.0.post(url), unreachable).await?;
         let token = reply.headers().get("fencepost-turn").and_then(|token| token.to_str().ok());
         let (token, content) = (token.map(String::from), reply.bytes().await.map_err(unreachable)?);

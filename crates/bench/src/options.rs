@@ -248,6 +248,9 @@ pub(crate) struct Variations {
     /// Writers and subscribers use HTTP and server-sent events.
     #[arg(long, env = "FENCEPOST_BENCH_HTTP", value_parser = BoolishValueParser::new())]
     pub http: bool,
+    /// Tills with the extension, and turns over HTTP, do not opt in to seeing unsaved commits.
+    #[arg(long, env = "FENCEPOST_BENCH_SAVED_ONLY", value_parser = BoolishValueParser::new())]
+    pub saved_only: bool,
 }
 
 #[derive(Clone, Debug, clap::Args)]

@@ -25,6 +25,11 @@ pub struct Options {
     pub page_cache: ByteSize,
     /// How long a write transaction may keep other writers waiting.
     pub turn: Duration,
+    /// Whether a write transaction may see commits that are not in the bucket yet. That takes a busy
+    /// volume from one commit for each put to hundreds a second. It is off because no rollback can
+    /// fail, so a program could act on a commit that is then lost. Turn it on for one that acts only
+    /// after COMMIT or `PRAGMA fencepost_confirm`. See journal/unsaved-commits.md.
+    pub shows_unsaved: bool,
 }
 
 impl Options {
@@ -60,6 +65,7 @@ impl Options {
             at,
             page_cache: given.setting("page_cache")?.unwrap_or(PAGE_CACHE_DEFAULT),
             turn: given.setting("turn")?.map_or(TURN_DEFAULT, |Seconds(time)| time),
+            shows_unsaved: given.take("unsaved")?.is_some_and(|Switch(is_on)| is_on),
         };
         given.refuse_others()?;
         Ok(options)
@@ -89,7 +95,7 @@ impl Parameters {
         self.0.into_keys().find(|key| !harmless(key)).map_or(Ok(()), |key| {
             Err(Fault::refused(format!(
                 "a volume has no parameter {key:?}; it takes node, lsn, time, token, ca_file, \
-                 timeout, turn, page_cache and mode"
+                 timeout, turn, unsaved, page_cache and mode"
             )))
         })
     }
@@ -97,6 +103,21 @@ impl Parameters {
 
 fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T> {
     text.trim().parse().map_err(|error| Fault::refused(format!("{name} is not valid: {error}")))
+}
+
+/// In the words that SQLite takes for its own parameters.
+struct Switch(bool);
+
+impl FromStr for Switch {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.to_lowercase().as_str() {
+            "1" | "true" | "yes" | "on" => Ok(Self(true)),
+            "0" | "false" | "no" | "off" => Ok(Self(false)),
+            _ => Err("give 1 or 0"),
+        }
+    }
 }
 
 struct Seconds(Duration);

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// How long, and how often, to ask whether a tip has become durable.
-const DURABLE_WAIT: Duration = Duration::from_secs(1);
+pub const DURABLE_WAIT: Duration = Duration::from_secs(1);
 const DURABLE_POLL: Duration = Duration::from_millis(5);
 /// The tops of the trees may take 16 MiB, or an eighth of the cache if that is less.
 const TOP_PAGES_MAX: u64 = 4096;
@@ -58,20 +58,36 @@ impl Remote {
 
     /// A fresh head, once it has reached `lsn` or has had the time to.
     pub fn head_from(&mut self, lsn: Lsn) -> Result<Head> {
-        let deadline = Instant::now() + DURABLE_WAIT;
+        self.head_within(lsn, DURABLE_WAIT, || Ok(()))
+    }
+
+    /// A fresh head, once it has reached `lsn` or `wait` has passed. `check` may end the wait.
+    pub fn head_within(
+        &mut self,
+        lsn: Lsn,
+        wait: Duration,
+        check: impl Fn() -> Result<()>,
+    ) -> Result<Head> {
+        let deadline = Instant::now() + wait;
         loop {
             let head = self.head(At::Head)?;
             if head.lsn >= lsn || Instant::now() >= deadline {
                 return Ok(head);
             }
+            check()?;
             std::thread::sleep(DURABLE_POLL);
         }
     }
 
     /// Whether `state` is in the durable history, or gets there in a short time.
     pub fn comes_to(&mut self, state: &State) -> Result<bool> {
+        self.comes_to_within(state, DURABLE_WAIT)
+    }
+
+    pub fn comes_to_within(&mut self, state: &State, wait: Duration) -> Result<bool> {
         let lsn = state.head.lsn;
-        Ok(self.head_from(lsn)?.lsn >= lsn && state.is(&self.head(At::Lsn(lsn))?))
+        let head = self.head_within(lsn, wait, || Ok(()))?;
+        Ok(state.is(&head) || (head.lsn > lsn && state.is(&self.head(At::Lsn(lsn))?)))
     }
 
     /// Whether it is there now.

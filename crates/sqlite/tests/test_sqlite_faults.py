@@ -90,7 +90,8 @@ def test_forty_writers_keep_exact_totals(
         tills = []
         for index in range(TILLS):
             nodes = ",".join(cluster.urls[index % 3 :] + cluster.urls[: index % 3])
-            arguments = [extension, uri(volume, nodes), f"till{index}", tmp_path / f"{index}.log"]
+            place = uri(volume, nodes, unsaved=int(index > 0))
+            arguments = [extension, place, f"till{index}", tmp_path / f"{index}.log"]
             command = [sys.executable, Path(__file__).with_name("till.py"), *arguments]
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
             tills.append(stack.enter_context(subprocess.Popen(command, **pipes)))

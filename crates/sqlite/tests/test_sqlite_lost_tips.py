@@ -1,15 +1,17 @@
-"""What a connection makes of commits that it has read, and that are then lost."""
+"""Commits that are on their way to the bucket as a connection begins, and are then lost."""
 
+import asyncio
 import sqlite3
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 
 import django
 import pytest
 from django.conf import settings
-from django.db import OperationalError, transaction
+from django.db import transaction
 from django.db.utils import ConnectionHandler
 from volumes import fails, one, uri
 
@@ -23,7 +25,9 @@ class Tip:
 
     def __init__(self, cluster, writer):
         self._cluster, self._writer, self._is_stuck = cluster, writer, threading.Event()
-        self.uri = uri("shop", cluster.urls[0])
+        self.node = cluster.urls[0]
+        # A connection takes `timeout` to give up on a lost commit.
+        self.uri = uri("shop", self.node, unsaved=1, timeout=2)
         shop = "CREATE TABLE orders(id UNIQUE); INSERT INTO orders VALUES (1), (2)"
         cluster.run("sql", "shop", shop)
 
@@ -35,15 +39,21 @@ class Tip:
 
     def follow(self, db, statement="BEGIN IMMEDIATE"):
         """Runs a statement in the turn after the order's."""
+        self.before(lambda: db.execute(statement), is_lost=False)
+
+    def before(self, work, is_lost=True):
+        """Gives the result of work that takes the turn after the order's."""
         self._writer.executescript("BEGIN IMMEDIATE; INSERT INTO orders VALUES (7)")
         with ThreadPoolExecutor(1) as pool:
             self._cluster.set_store_faults({"kind": "conflict"})
-            waiting = pool.submit(db.execute, statement)
+            waiting = pool.submit(work)
             time.sleep(0.3)
             with fails("SQLITE_IOERR_COMMIT_ATOMIC"):
                 self._writer.commit()
             self._is_stuck.set()
-            waiting.result()
+            if is_lost:
+                self.lose()
+            return waiting.result()
 
     def lose(self):
         assert self._is_stuck.wait(60)
@@ -56,6 +66,41 @@ class Tip:
 def tip(start_cluster, connect):
     cluster = start_cluster(nodes=1, latency="0")
     return Tip(cluster, connect(on=cluster, name="shop", timeout=1))
+
+
+@pytest.mark.parametrize("begin", ["BEGIN IMMEDIATE", "BEGIN", ""])
+def test_by_default_no_error_rests_on_a_lost_commit(tip, begin):
+    def record():
+        with tip.open(uri("shop", tip.node)) as db:
+            db.execute(begin)
+            db.execute("INSERT INTO orders VALUES (7)")
+            db.commit()
+            return one(db, "SELECT max(id) FROM orders")
+
+    assert tip.before(record) == 7
+
+
+@pytest.mark.parametrize(("end", "code"), [("timeout", "SQLITE_IOERR"), ("busy", "SQLITE_BUSY")])
+def test_the_wait_for_a_commit_that_is_stuck_ends(tip, end, code):
+    with tip.open(uri("shop", tip.node, timeout=1.5 if end == "timeout" else 30)) as db:
+        db.execute(f"PRAGMA busy_timeout = {1000 if end == 'busy' else 0}")
+        with fails(code):
+            tip.follow(db)
+        assert not db.in_transaction
+
+
+def test_a_commit_that_is_only_slow_fails_no_writer(start_cluster, connect):
+    cluster = start_cluster(nodes=1, latency="0")
+    first, second = connect(on=cluster), connect(on=cluster)
+    first.executescript("CREATE TABLE t(x); BEGIN IMMEDIATE; INSERT INTO t VALUES (1)")
+    cluster.set_store_faults({"kind": "conflict"})
+    with ThreadPoolExecutor(2) as pool:
+        waiting = [pool.submit(second.execute, "BEGIN IMMEDIATE"), pool.submit(first.commit)]
+        time.sleep(1.3)
+        assert not waiting[0].done()
+        cluster.set_store_faults()
+        assert [work.exception() for work in waiting] == [None, None]
+    assert one(second, "SELECT count(*) FROM t") == 1
 
 
 def test_an_open_cursor_keeps_no_lost_row_readable(tip):
@@ -85,9 +130,9 @@ def test_a_commit_that_fails_keeps_nothing_in_an_earlier_database(tip):
         assert one(db, "SELECT count(*) FROM copies") == 0
 
 
-def test_a_lone_statement_gives_no_constraint_error_for_a_lost_row(tip, capfd):
+def test_a_driver_that_opts_in_hears_of_the_loss_when_it_asks(tip, capfd):
     with tip.open() as db:
-        with pytest.raises(MemoryError):
+        with pytest.raises(sqlite3.IntegrityError):
             tip.follow(db, REPEAT)
         assert "do not rely on it" in capfd.readouterr().err
         with fails("SQLITE_BUSY_SNAPSHOT"):
@@ -95,48 +140,65 @@ def test_a_lone_statement_gives_no_constraint_error_for_a_lost_row(tip, capfd):
         assert one(db, "SELECT max(id) FROM orders") == 2
 
 
-@pytest.mark.parametrize("end", ["alone", "inside", "rollback", "close"])
+@pytest.mark.parametrize("end", ["alone", "inside", "rollback", "close", "ROLLBACK"])
 def test_the_packages_connection_raises_the_loss_itself(tip, end):
     with tip.open(factory=fencepost.Connection) as db, fails("SQLITE_BUSY_SNAPSHOT"):
         tip.follow(db, REPEAT if end == "alone" else "BEGIN IMMEDIATE")
         if end == "inside":
             db.execute(REPEAT)
         one(db, "SELECT lose(max(id)) FROM orders")
-        getattr(db, end)()
+        db.execute(end) if end.isupper() else getattr(db, end)()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="SQLite ignores what a rollback and a close return",
-)
-def test_another_driver_hears_of_the_loss_before_it_closes(tip):
-    with fails("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_UNLOCK"), tip.open() as db:
-        tip.follow(db)
-        with suppress(sqlite3.IntegrityError):
-            db.execute(REPEAT)
-        db.rollback()
+def leave_a_block(tip, leave):
+    """Gives what gets out of a block that has seen the lost order."""
+    db = fencepost.connect("shop", tip.node, timeout=2, check_same_thread=False)
+    db.set_authorizer(lambda _, name, *rest: int(name == "fencepost_confirm"))
 
-
-def test_an_exit_gets_out_of_a_block_whose_reads_are_lost(tip):
-    with tip.open(factory=fencepost.Connection) as db:
-        tip.follow(db)
-        with pytest.raises(KeyboardInterrupt), db:
+    def work():
+        with pytest.raises(BaseException) as raised, db:
+            assert one(db, "SELECT max(id) FROM orders") == 7
             tip.lose()
-            raise KeyboardInterrupt
-        with fails("SQLITE_BUSY_SNAPSHOT"):
-            db.rollback()
+            leave(db)
+        return raised.value
+
+    with closing(db):
+        return tip.before(work, is_lost=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite rolls back by itself")
-def test_a_lost_commit_leaves_its_transaction_for_the_driver_to_end(tip):
-    """With `autocommit=False`, Python begins the next transaction only as it ends one."""
-    with tip.open() as db:
-        tip.follow(db)
-        tip.lose()
+class Done(BaseException):
+    pass
+
+
+def raises(error):
+    def leave(_):
+        raise error
+
+    return leave
+
+
+@pytest.mark.parametrize(
+    "leave",
+    [lambda _: None, lambda _: sys.exit(0), raises(KeyError), raises(GeneratorExit), raises(Done)],
+    ids=["return", "exit", "error", "generator", "own"],
+)
+def test_every_way_out_of_a_block_raises_the_loss(tip, leave):
+    assert leave_a_block(tip, leave).sqlite_errorname == "SQLITE_BUSY_SNAPSHOT"
+
+
+@pytest.mark.parametrize("interrupt", [KeyboardInterrupt, asyncio.CancelledError])
+def test_an_interrupt_gets_out_of_a_block_with_the_loss_as_its_cause(tip, interrupt):
+    error = leave_a_block(tip, raises(interrupt))
+    assert type(error) is interrupt and error.__cause__.sqlite_errorname == "SQLITE_BUSY_SNAPSHOT"
+
+
+@pytest.mark.parametrize("read", ["SELECT max(id) FROM orders", "DELETE FROM orders RETURNING id"])
+def test_outside_a_block_no_row_rests_on_a_lost_commit(tip, read):
+    """The program may exit, and never end that transaction."""
+    with closing(fencepost.connect("shop", tip.node, timeout=2, check_same_thread=False)) as db:
+        tip.follow(db, "INSERT INTO orders VALUES (0)")
         with fails("SQLITE_BUSY_SNAPSHOT"):
-            db.commit()
-        assert db.in_transaction
+            db.execute(read)
 
 
 @pytest.mark.parametrize("factory", [fencepost.Connection, sqlite3.Connection])
@@ -175,28 +237,22 @@ def test_an_open_cursor_hides_no_loss(tip, end, is_attached):
             getattr(db, end)()
 
 
-@pytest.mark.parametrize("leave", [KeyError, KeyboardInterrupt])
-def test_django_hears_of_the_loss_when_it_rolls_back(tip, leave, monkeypatch):
+def test_django_sees_no_lost_commit(tip, monkeypatch):
     if not settings.configured:
         settings.configure()
         django.setup()
-    database = {"ENGINE": "django.db.backends.sqlite3", "NAME": tip.uri}
-    options = {"factory": fencepost.Connection, "transaction_mode": "DEFERRED"}
-    handler = ConnectionHandler({"default": database | {"OPTIONS": options}})
+    database = {
+        "ENGINE": "django.db.backends.sqlite3",
+        "OPTIONS": {"transaction_mode": "IMMEDIATE"},
+    }
+    handler = ConnectionHandler(
+        {"default": database | {"NAME": fencepost.sqlite_uri("shop", tip.node)}}
+    )
     monkeypatch.setattr(transaction, "connections", handler)
-    receipts = []
-    with closing(handler["default"]) as wrapper:
-        told = OperationalError if leave is KeyError else leave
-        with pytest.raises(told) as caught, transaction.atomic():
-            tip.follow(wrapper.connection, "INSERT INTO orders VALUES (8)")
-            transaction.on_commit(lambda: receipts.append(8))
-            tip.lose()
-            raise leave
-        with transaction.atomic():
-            assert one(wrapper.connection, "SELECT max(id) FROM orders") == 2
-    assert receipts == []
-    # Error pages and trackers follow this chain.
-    error = caught.value
-    for _ in range(10):
-        error = error.__cause__ or error.__context__ or error
-    assert type(error) is leave
+
+    def newest_at_exit():
+        with closing(handler["default"]), pytest.raises(SystemExit) as left, transaction.atomic():
+            sys.exit(one(handler["default"].connection, "SELECT max(id) FROM orders"))
+        return left.value.code
+
+    assert tip.before(newest_at_exit) == 2

@@ -8,6 +8,13 @@ from contextlib import suppress
 _WAIT_SECONDS = 30
 
 
+def _caller() -> tuple[threading.Thread, object]:
+    task = None
+    with suppress(RuntimeError):
+        task = asyncio.current_task()
+    return threading.current_thread(), task
+
+
 class Blocks:
     """They all belong to one thread or task, whose outermost block alone commits."""
 
@@ -18,11 +25,13 @@ class Blocks:
         # Not reentrant, since a framework may end a block in another thread than began it.
         self._lock = threading.Lock()
 
+    def is_caller(self) -> bool:
+        """Whether the calling thread or task has a block open."""
+        return _caller() == (self._thread, self._task)
+
     def enter(self) -> None:
-        thread, task = threading.current_thread(), None
-        with suppress(RuntimeError):
-            task = asyncio.current_task()
-        if (thread, task) != (self._thread, self._task):
+        if not self.is_caller():
+            thread, task = _caller()
             # A task that waited would stop the one that it waits for.
             if not self._lock.acquire(timeout=0 if thread is self._thread else _WAIT_SECONDS):
                 raise sqlite3.OperationalError(

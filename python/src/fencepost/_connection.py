@@ -5,12 +5,12 @@ import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
-from copy import copy as duplicate
 from typing import Any, Literal, cast
 
 from ._blobs import Blob, ReadBlob
 from ._blocks import Blocks
 from ._cursors import Cursor, guarded
+from ._errors import INTERRUPTS
 from ._guard import Guard, StaleError
 from ._statements import kind, makes_copy, only_asks, quoted, rolls_back, split
 
@@ -31,7 +31,13 @@ class Connection(Guard):
     Elsewhere a read sees the latest commits, and a write begins a transaction for `commit` to end.
     However a transaction begins, its first write fails if the volume has changed since a read that
     came between it and the last transaction.
+
+    If the URI has `unsaved=1`, a transaction may read commits that are not in the bucket yet. The
+    end of a block, `commit`, `rollback` and `close` wait for them, and raise if they are lost.
     """
+
+    # Whether rows outside a block wait for that too. Such a transaction may never be ended.
+    _confirms_rows = False
 
     def __init__(self, *arguments: Any, **named: Any) -> None:
         super().__init__(*arguments, **named)
@@ -94,11 +100,13 @@ class Connection(Guard):
             volumes = [own for own in self._volumes().values() if own.lower() == name.lower()]
             if readonly and not self._commits_by_itself():
                 self._remember(frozenset(map(self._look, volumes)))
+            self._confirm_rows()
             blob = cast(Any, super()).blobopen(*place, readonly=readonly, name=name)
             if readonly:
                 return ReadBlob(self, blob, frozenset(map(self._look, volumes)))
             try:
                 self._check(volumes)
+                self._confirm_rows()
             except BaseException:
                 blob.close()
                 raise
@@ -137,13 +145,7 @@ class Connection(Guard):
                 self._give_up()
                 self._end("rollback")
                 self._hold()
-        try:
-            self._confirm()
-        except sqlite3.OperationalError as error:
-            # An exit, such as Ctrl-C, must not turn into an error that a loop retries.
-            if isinstance(error.__context__, Exception | None):
-                vars(error)["_rollback_of"] = id(self)
-            raise
+        self._confirm()
 
     def close(self) -> None:
         try:
@@ -152,13 +154,6 @@ class Connection(Guard):
             self._confirm()
         finally:
             super().close()
-        # Django wraps the error of a rollback in one of the same name, closes, and drops it.
-        handled = sys.exc_info()[1]
-        cause = handled and handled.__cause__
-        is_ours = getattr(cause, "_rollback_of", None) == id(self)
-        if cause and is_ours and type(handled).__name__ == type(cause).__name__:
-            # The error itself would become its own cause, and lose the program's exception.
-            raise duplicate(cause)
 
     def _begin_block(self) -> None:
         if self._was_undone():
@@ -181,6 +176,8 @@ class Connection(Guard):
         try:
             if failure is None and not is_undone:
                 with self._call():
+                    if not self.in_transaction:
+                        self._confirm()
                     self._commit_or_roll_back()
                 self._let_go()
                 is_inner = False
@@ -190,8 +187,12 @@ class Connection(Guard):
             # An inner block that found no savepoint has undone the outer one's work too.
             self._is_undone = is_inner
             self._hold()
-        if failure is None or isinstance(failure, Exception):
+        try:
             self._confirm()
+        except sqlite3.OperationalError as loss:
+            if isinstance(failure, INTERRUPTS):
+                raise failure from loss
+            raise
         if failure is None:
             raise _undone()
 
@@ -308,14 +309,16 @@ class Connection(Guard):
                     self._give_up()
                 if not self._is_undone:
                     self._let_go()
+                if rolls_back(sql):
+                    self._confirm()
         except StaleError:
             self._is_undone |= self._is_held
             self._end("rollback")
             self._end_reads(goes_on=False)
             self._confirm()
             raise _refusal() from None
-        except (sqlite3.IntegrityError, MemoryError):
-            # A constraint's error gets out only if the commits that it rests on are saved.
+        except sqlite3.DatabaseError:
+            # An error, such as a constraint's, gets out only if the commits that it rests on are saved.
             self._confirm()
             raise
         finally:
@@ -324,6 +327,11 @@ class Connection(Guard):
                     self._hold()
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=bool(self._blocks))
+
+    def _confirm_rows(self) -> None:
+        """Waits for what the transaction sees, unless the end of the caller's block will."""
+        if self._confirms_rows and self.in_transaction and not self._owner.is_caller():
+            self._confirm()
 
     def _confirm(self) -> None:
         """Raises a failure that SQLite or `sqlite3` has dropped."""
@@ -335,13 +343,14 @@ class Connection(Guard):
     def _is_interrupted(self, pragma: str) -> bool:
         """Runs it. The extension interrupts open cursors whose commits are lost."""
         try:
-            self._run(pragma)
+            with self._lock, self._asking():
+                self._run(pragma)
         except sqlite3.OperationalError as error:
             if str(error) != "interrupted":
                 raise
             return True
         except sqlite3.DatabaseError:
-            pass  # The connection is closed, or its authorizer refuses. The next statement fails.
+            pass  # The connection is closed, or is another thread's.
         return False
 
 

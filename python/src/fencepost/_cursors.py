@@ -20,6 +20,11 @@ class Statements(sqlite3.Cursor):
             if self.description is not None:
                 rows._guarded_sql, rows._facts = sql, facts
                 db._unfinished.add(rows)
+                try:
+                    db._confirm_rows()
+                except sqlite3.Error:
+                    self._start()
+                    raise
                 if kind(sql) == "write" and db.in_transaction:
                     rows._facts = db._read(sql)
                 elif kind(sql) == "write":

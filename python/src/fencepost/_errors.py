@@ -1,5 +1,6 @@
 """Every way in which a call fails, sorted by what the caller does next."""
 
+import asyncio
 from collections.abc import Callable, Iterable
 from typing import cast
 
@@ -8,6 +9,9 @@ import grpc
 from .v1 import fencepost_pb2 as pb
 
 _FAILURE_TRAILER = "fencepost-failure-bin"
+# These come from outside the work that they end, and claim nothing about what it read. They must
+# never turn into an error that a loop retries.
+INTERRUPTS = (KeyboardInterrupt, asyncio.CancelledError)
 
 
 class Error(Exception):

@@ -9,7 +9,7 @@ from contextlib import closing
 from typing import TypeVar
 
 from ._commit import MESSAGE_BYTES_MAX, plain
-from ._errors import Conflict, Error, OutcomeUnknown, Unreachable, from_failure
+from ._errors import INTERRUPTS, Conflict, Error, OutcomeUnknown, Unreachable, from_failure
 from ._nodes import Node, Nodes, Patience
 from ._transaction import Transaction
 from ._values import MESSAGE_PAGES_MAX, Committed, in_messages
@@ -136,8 +136,14 @@ def _call(
     """Holds an exception back: it may stem from a state that is stale, or never becomes durable."""
     try:
         value = function(transaction)
-    except Exception as error:
+    except INTERRUPTS:
+        raise
+    except BaseException as error:
         failure = error
+        if not isinstance(error, Exception):
+            # A signal's handler may have raised this exit, and would not raise it in another run.
+            # So the state need only be saved, and later commits are no conflict.
+            transaction._reads.clear()
 
         def fail() -> T:
             raise failure

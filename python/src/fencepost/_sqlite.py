@@ -61,14 +61,18 @@ def connect(
     detect_types: int = 0,
     isolation_level: Literal["DEFERRED", "IMMEDIATE", "EXCLUSIVE"] | None = "IMMEDIATE",
     check_same_thread: bool = True,
+    unsaved: bool | None = None,
     **parameters: object,
 ) -> Connection:
     """Opens a volume as an SQLite database. Its first commit makes the volume.
 
     `nodes` and `parameters` are as for `sqlite_uri`, and the others as for `sqlite3.connect`.
+
+    A `with` block may read commits that are not in the bucket yet, since its end waits for them.
+    Rows elsewhere wait first, unless `unsaved` is true. If it is false, blocks wait first too.
     """
     db = sqlite3.connect(
-        sqlite_uri(volume, nodes, **parameters),
+        sqlite_uri(volume, nodes, unsaved=unsaved is None or unsaved, **parameters),
         uri=True,
         factory=Connection,
         isolation_level=isolation_level,
@@ -76,4 +80,5 @@ def connect(
         check_same_thread=check_same_thread,
     )
     db._is_in_the_past = any(parameters.get(name) is not None for name in ("lsn", "time"))
+    db._confirms_rows = unsaved is None
     return db

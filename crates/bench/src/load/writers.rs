@@ -69,6 +69,8 @@ pub struct Writers {
     clients: Vec<Client>,
     /// With `--http`, each node's URL and its fallbacks.
     http: Option<(Http, Vec<Vec<String>>, Places)>,
+    /// Whether turns over HTTP opt in to seeing unsaved commits.
+    shows_unsaved: bool,
     content: Content,
     patience: Micros,
     /// For each volume.
@@ -88,6 +90,7 @@ impl Writers {
         Arc::new(Self {
             clients,
             http: rig.options.traffic.http.then(|| (rig.http.clone(), routes(), places())),
+            shows_unsaved: !rig.options.traffic.saved_only,
             content: rig.options.content(),
             patience: clock::micros(rig.options.patience),
             samples: chain.ledgers.iter().map(|_| Mutex::default()).collect(),
@@ -277,7 +280,8 @@ impl Writers {
             answer
         };
         let (base, turn, seen) = if in_turn {
-            let (turn, seen) = http.turn(node, &ledger.name, sale.reads()).await?;
+            let (turn, seen) =
+                http.turn(node, &ledger.name, sale.reads(), self.shows_unsaved).await?;
             (Default::default(), Some(turn), seen)
         } else {
             let (base, first) = get(sale.reads()[0], None).await?;

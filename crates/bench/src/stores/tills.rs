@@ -55,6 +55,7 @@ impl Till {
 pub struct Wiring {
     /// `None` if they send SQL over HTTP.
     extension: Option<PathBuf>,
+    shows_unsaved: bool,
     /// For each node, the URLs that its tills use.
     routes: Vec<String>,
     access: fencepost_client::Options,
@@ -77,6 +78,7 @@ impl Wiring {
         };
         Ok(Self {
             extension: extension(&rig.options)?,
+            shows_unsaved: !rig.options.traffic.saved_only,
             routes: (0..urls.len()).map(route).collect(),
             access: rig.access.clone(),
             _distances: distances,
@@ -96,6 +98,7 @@ impl Wiring {
         let parameters = [
             ("node", Some(self.routes[node].clone())),
             ("timeout", Some(timeout.as_secs_f64().to_string())),
+            ("unsaved", self.shows_unsaved.then(|| "1".into())),
             ("token", token.clone()),
             ("ca_file", ca_file.as_ref().map(|path| path.display().to_string())),
         ];

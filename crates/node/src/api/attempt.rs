@@ -2,15 +2,19 @@
 
 use std::{num::NonZeroU64, time::Duration};
 
-use fencepost_core::{Base, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName};
+use fencepost_core::{
+    At, Base, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName,
+};
 use fencepost_service::{CommitsSince, Outcome, Transaction};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Caller, read_bytes, settle};
 use crate::observe::Operation;
 
 /// A reader needs a turn to finish on a busy volume, but may not keep its writers waiting.
 const READER_TURN_MAX: Duration = Duration::from_millis(100);
+/// How often to ask whether the commits that an attempt sees have been saved.
+const SAVED_POLL: Duration = Duration::from_millis(5);
 
 /// One attempt at a transaction.
 pub struct Attempt {
@@ -83,6 +87,27 @@ impl Caller {
         }
         let read = self.observer().time(Operation::Read, attempt.transaction.read(pages));
         self.answer(read_bytes(pages)?, read).await
+    }
+
+    /// Waits until all that the attempt sees is in the bucket, and keeps its turn meanwhile. A lost
+    /// commit shows only when another takes its LSN, so the caller must set a deadline.
+    pub async fn await_saved(&self, attempt: &Attempt) -> Result<()> {
+        let since = attempt.commits_since(Have::default()).await?;
+        let tip = since.commits.last().map(|commit| commit.head);
+        let Some(tip) = tip.filter(|tip| tip.lsn > since.durable) else { return Ok(()) };
+        loop {
+            match self.service().head(&attempt.volume, At::Lsn(tip.lsn)).await {
+                Ok(state) if state.is_same(&tip) => return Ok(()),
+                Ok(_) => {
+                    let why = "the commits before this turn were lost; take another";
+                    return Err(Error::Unavailable(why.into()));
+                }
+                Err(Error::NoSuchLsn { .. } | Error::NoSuchVolume { .. }) => {
+                    sleep(SAVED_POLL).await
+                }
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     pub async fn commit_in(

@@ -32,6 +32,7 @@ pub async fn take(
 ) -> Answer {
     let (volume, pages) = (params.volume()?, params.list::<PageNo>("page")?);
     let hold_ms = params.optional("hold_ms")?.unwrap_or(HOLD_MS);
+    let shows_unsaved = params.flag("unsaved")?;
     params.finish()?;
     if !(1..=HOLD_MS_MAX).contains(&hold_ms) {
         return Err(Error::Invalid(format!("`hold_ms` is from 1 to {HOLD_MS_MAX}")).into());
@@ -39,6 +40,10 @@ pub async fn take(
     let (began, hold) = (Instant::now(), Duration::from_millis(hold_ms));
     let attempt = caller.begin(volume, Some(hold), &pages).await?;
     let contents = api::since(began, caller.read_in(&attempt, &pages)).await?;
+    if !shows_unsaved {
+        // A writer that finds nothing to do just leaves, and would never hear of a loss.
+        api::since(began, caller.await_saved(&attempt)).await?;
+    }
     // No LSN is given: as a plain `base` it could come to mean another commit after a takeover.
     let headers = [
         ("fencepost-page-count", attempt.page_count().to_string()),

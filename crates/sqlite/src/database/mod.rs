@@ -37,6 +37,9 @@ use untold::Untold;
 
 /// The turn taken in case a transaction goes on to write. It is short because that is a guess.
 const SPARE_TURN: Duration = Duration::from_secs(1);
+/// How long a transaction that has seen unsaved commits waits for them before it gives up. It
+/// cannot start again by itself, so this is enough for a very slow bucket.
+const SAVE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 enum Phase {
     Unlocked,
@@ -219,12 +222,13 @@ impl Database {
         [0].into_iter().chain(self.lens.schema_pages().filter(|page| *page > 0)).collect()
     }
 
-    fn take_turn(&mut self, length: Duration) -> Result<Turn> {
+    fn take_turn(&mut self, length: Duration, must_be_saved: bool) -> Result<Turn> {
         self.end_other_guesses()?;
         let may_wait_for_itself = self.remote.process().thread_may_write(&self.remote.options);
         let (wanted, patience) =
             (self.first_pages(), Patience::new(&self.connection, may_wait_for_itself));
-        Turn::take(&mut self.remote, &wanted, length, &patience)
+        let take = if must_be_saved { Turn::take_saved } else { Turn::take };
+        take(&mut self.remote, &wanted, length, &patience)
     }
 
     fn begin(&mut self) -> Result<Phase> {
@@ -240,7 +244,7 @@ impl Database {
             && process.may_claim(self.connection.id(), &self.remote.options).is_ok()
         {
             let length = if writes { self.remote.options.turn } else { SPARE_TURN };
-            match self.take_turn(length) {
+            match self.take_turn(length, writes && !self.remote.options.shows_unsaved) {
                 Ok(turn) => return self.enter(turn, !writes),
                 // A token for reading is enough if the statement writes to another database.
                 Err(fault) if fault.code == sys::SQLITE_PERM => {}
@@ -299,7 +303,8 @@ impl Database {
             Phase::Failed(fault) => return Err(fault.clone()),
             Phase::Turn(_) => {}
             Phase::Unlocked | Phase::Reading => {
-                let turn = self.take_turn(self.remote.options.turn)?;
+                // Only the state that it has read will do, and that one is saved.
+                let turn = self.take_turn(self.remote.options.turn, false)?;
                 if !turn.state.is(&self.durable.state.head) {
                     self.lost_race = true;
                     self.backup_lost_race = self.connection.start_backup_again();
@@ -450,7 +455,8 @@ impl Database {
         if let Phase::Turn(turn) = &mut self.phase
             && turn.is_provisional
         {
-            if !self.remote.comes_to(&turn.state)? {
+            let wait = SAVE_WAIT_MAX.min(self.remote.options.client.timeout);
+            if !self.remote.comes_to_within(&turn.state, wait)? {
                 return Err(Fault::lost(
                     "the commits that the transaction read were not saved in time",
                 ));

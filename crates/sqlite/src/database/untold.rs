@@ -50,7 +50,6 @@ impl Database {
         let what = "what the last transaction read before it failed or rolled back could not be \
                     confirmed, so do not rely on it";
         self.keep_untold(what, fault);
-        self.connection.replace_statements_error();
     }
 
     /// A statement that has returned rows commits when it is reset, and a blob when it is closed.

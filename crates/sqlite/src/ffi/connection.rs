@@ -194,14 +194,6 @@ impl Connection {
         }
     }
 
-    /// Makes a statement that is failing and rolling back give `SQLITE_NOMEM` in place of its own
-    /// error, which may rest on lost commits. SQLite lets nothing else overrule that error.
-    pub fn replace_statements_error(&self) {
-        if self.running().any(writes) {
-            _ = self.column("SELECT fencepost_fail()");
-        }
-    }
-
     /// The busy timeout, if the application has set one.
     pub fn busy_timeout(&self) -> Option<Duration> {
         /// The drivers of Python, Rust, Go and Node set this unasked.

@@ -9,7 +9,7 @@ use std::{
 use fencepost_client::Lsn;
 use libsqlite3_sys as sys;
 
-use super::{api, methods, python, routines::Scalar, text};
+use super::{api, methods, python, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -61,37 +61,23 @@ unsafe extern "C" fn opening(
 }
 
 unsafe fn register(db: *mut sys::sqlite3) -> c_int {
-    let create = |name: &CStr, arguments, function: *const Function, call: Scalar| unsafe {
+    let create = |function: &Function, schemas: usize| unsafe {
         (api().sqlite3_create_function_v2)(
             db,
-            name.as_ptr(),
-            arguments,
+            function.name.as_ptr(),
+            (function.arguments + schemas) as c_int,
             sys::SQLITE_UTF8 | sys::SQLITE_DIRECTONLY,
-            function.cast_mut().cast(),
+            std::ptr::from_ref(function).cast_mut().cast(),
             call,
             None,
             None,
             None,
         )
     };
-    let variants = FUNCTIONS.iter().flat_map(|function| [(function, 0), (function, 1)]);
-    let mut codes = variants
-        .map(|(function, schema)| {
-            create(function.name, function.arguments as c_int + schema, function, call)
-        })
-        .chain([create(c"fencepost_fail", 0, null(), fail)]);
+    let mut codes = FUNCTIONS.iter().flat_map(|function| [0, 1].map(|n| create(function, n)));
     // Busy means that they are there already, and that a statement is loading the extension again.
     let failed = codes.find(|code| ![sys::SQLITE_OK, sys::SQLITE_BUSY].contains(code));
     failed.unwrap_or(sys::SQLITE_OK)
-}
-
-/// Only for [`Connection::replace_statements_error`](super::Connection::replace_statements_error).
-unsafe extern "C" fn fail(
-    context: *mut sys::sqlite3_context,
-    _: c_int,
-    _: *mut *mut sys::sqlite3_value,
-) {
-    unsafe { (api().sqlite3_result_error_nomem)(context) }
 }
 
 unsafe extern "C" fn call(

@@ -25,7 +25,7 @@ const LONG_TABLE_SINCE: c_int = 3_039_000;
 
 type Table = *const sys::sqlite3_api_routines;
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, Table) -> c_int;
-pub type Scalar = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+type Scalar = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 type BusyHandler = unsafe extern "C" fn(*mut c_void, c_int) -> c_int;
 type DbName = unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char;
 type Unused = Option<unsafe extern "C" fn()>;
@@ -88,7 +88,6 @@ routines! {
         *mut sqlite3, *const c_char, c_int, *mut *mut sqlite3_stmt, *mut *const c_char
     ) -> c_int;
     127 sqlite3_file_control(*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int;
-    137 sqlite3_result_error_nomem(*mut sqlite3_context);
     141 sqlite3_vfs_find(*const c_char) -> *mut sqlite3_vfs;
     142 sqlite3_vfs_register(*mut sqlite3_vfs, c_int) -> c_int;
     149 sqlite3_context_db_handle(*mut sqlite3_context) -> *mut sqlite3;
