@@ -8,3 +8,4 @@
 - **Test:** `test_django_hears_of_the_loss_when_it_rolls_back`, which failed without the fix. It also holds that no hook runs.
 - **Attempts and wrong guesses:** None. Confirming before rows are given would hold a busy volume to one commit for each put.
 - **Cost:** The fix rests on how Django wraps errors, which the test holds.
+- **Since:** Django [sees no unsaved commit](../unsaved-commits.md), so this fix and its test are gone. `test_django_sees_no_lost_commit` replaces them.

@@ -7,3 +7,4 @@
 - **Test:** `test_django_hears_of_the_loss_when_it_rolls_back` follows the chain to its end, and failed before the fix.
 - **Attempts and wrong guesses:** None.
 - **Cost:** None.
+- **Since:** Django [sees no unsaved commit](../unsaved-commits.md), so this fix and its test are gone. `test_django_sees_no_lost_commit` replaces them.

@@ -10,12 +10,19 @@
 
 A pragma that names the volume checks the mode too, as it is prepared.
 
-**Still open.** SQLite never offers the first page. So a small schema, and a pragma that was prepared before, stay stale until a table is read. SQLite then makes no call at all, unless that page has left its cache.
-`test_nor_does_exclusive_mode_keep_the_first_page_stale` is expected to fail.
+SQLite never offers the first page. So a small schema, and a pragma that was prepared before, still stayed stale. SQLite then makes no call at all, unless that page has left its cache.
+
+**Second fix.** Only an authorizer hears of the pragma in time, so the extension gives one to each connection as it opens, and denies the pragma there.
+If ours does not hear the `ATTACH`, the program has replaced it, and the attach is refused.
+Asking at each lock whether ours is still called refused every attach: SQLite calls no authorizer while it loads a schema, or resolves a view.
+Attaching only to another volume would have needed no guard at all, but it breaks the documented attaching to a file.
+
+**Still open.** A connection that is older than the extension, such as the shell's after `.load`. No call tells whether it has an authorizer, and replacing a program's own would silently lift its restrictions.
+Refusing such connections would break `.load` and then `ATTACH`. They keep the first fix, and the case of the first page is expected to fail. So does a connection that sets its authorizer after it has attached.
 
 **Tried and undone.** A `cache_size` of 0, set as a query takes its lock, with the mode checked at each read of the first page. That caught `user_version`. But a join on an attached volume took 27 ms for 8, in a debug build,
 and the application's own setting was gone. That pragma also loads the schema, so it cannot be run under the lock of a statement that has none, as `user_version` itself.
 
 **Cost.** A call for each page used, and a pragma for each table opened, on attached volumes only. Not measured.
 
-**Test.** The last three in `crates/sqlite/tests/test_sqlite_other_databases.py`.
+**Test.** Those on exclusive mode in `crates/sqlite/tests/test_sqlite_other_databases.py`.

@@ -11,8 +11,8 @@
 `serialize` first prepares `PRAGMA page_count`, which can fail. That pragma now waits until the transaction's state is durable, so a lost commit fails the call with any driver.
 
 That left zeros for other drivers if a token or an LSN expired during the transaction, or a page was damaged. So the pragma now fetches every page if `sqlite3_serialize` is on the stack,
-and the copy is made from those. Before 3.39 SQLite does not show an extension that function, and only the next transaction fails, as before.
+and the copy is made from those. Before 3.39 SQLite does not show an extension that function. We first took that for "not on the stack", and 13 of 14 pages were zeros after a token expired. Now it counts as there.
 
-**Cost.** `serialize` waits for as long as the outage lasts, and the volume's pages stay in memory until its transaction ends. `PRAGMA page_count` in a write transaction may wait for one put.
+**Cost.** `serialize` waits for as long as the outage lasts, and the volume's pages stay in memory until its transaction ends. `PRAGMA page_count` in a write transaction may wait for one put. Before 3.39, in any transaction, it fetches the volume.
 
 **Test.** The three on `serialize` in `crates/sqlite/tests/test_sqlite_dropped_errors.py`, and the last in `crates/sqlite/tests/test_sqlite_lost_tips.py`.

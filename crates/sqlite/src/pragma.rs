@@ -45,6 +45,14 @@ pub fn unauthorized() -> Fault {
     )
 }
 
+pub fn own_authorizer() -> Fault {
+    Fault::refused(
+        "set_authorizer has replaced the check that keeps an attached volume out of exclusive \
+         locking mode, where it would go stale; open the volume as the main database, and attach \
+         the other",
+    )
+}
+
 /// SQLite would share it by name alone, whatever the node and the LSN.
 pub fn shared_cache() -> Fault {
     Fault::refused("a volume cannot use the shared cache; give cache=private")

@@ -1,7 +1,7 @@
 """A volume beside other databases: settings that reach it, and transactions that span them."""
 
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 
 import pytest
 from volumes import assert_sound, fails, fill, in_another_thread, one, sell, tea, uri
@@ -72,18 +72,15 @@ def test_no_pragma_gives_a_stale_read_or_a_partial_statement(start_cluster, conn
     ],
 )
 def test_a_setting_for_all_databases_is_refused_and_works_for_one(
-    cluster, volume, shop, tmp_path, pragma, cause
+    cluster, volume, shop, tmp_path, capfd, pragma, cause
 ):
     for scope in "", "main.":
         with opened(tmp_path / "local.db") as db:
             db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
-            db.execute(f"PRAGMA {scope}{pragma}")
-            if scope:
+            with nullcontext() if scope else fails("SQLITE_ERROR", "SQLITE_AUTH"):
+                db.execute(f"PRAGMA {scope}{pragma}")
                 sell(db)
-            else:
-                with fails("SQLITE_ERROR"):
-                    sell(db)
-                assert cause in one(db, "SELECT fencepost_error('shop')")
+            assert scope or cause in capfd.readouterr().err
     assert tea(shop) == 9
 
 

@@ -108,7 +108,6 @@ def test_serialize_gives_no_zeros_after_its_token_has_expired(extension, guarded
             db.serialize()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that serialize runs")
 def test_nor_does_it_with_an_old_sqlite(extension, guarded):
     guarded.run("sql", "shop", "CREATE TABLE t AS SELECT randomblob(50000)")
     token = guarded.run("token", "--all", "--expires", "8s").strip()

@@ -163,7 +163,7 @@ def test_an_outcome_that_stays_unknown_is_reported_as_such(own_cluster, own_shop
 @pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
 def test_a_tip_that_is_lost_is_reported_and_leaves_no_trace(start_cluster, connect, end):
     cluster = start_cluster(nodes=1, latency="0")
-    first, second = (connect(on=cluster, timeout=2) for _ in range(2))
+    first, second = (connect(on=cluster, timeout=2, unsaved=1) for _ in range(2))
     first.executescript("CREATE TABLE kept(x)")
     first.executescript("BEGIN; CREATE TABLE lost(x); INSERT INTO lost VALUES('lost')")
     with ThreadPoolExecutor(1) as pool:

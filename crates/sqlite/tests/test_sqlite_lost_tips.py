@@ -80,11 +80,9 @@ def test_by_default_no_error_rests_on_a_lost_commit(tip, begin):
     assert tip.before(record) == 7
 
 
-@pytest.mark.parametrize(("end", "code"), [("timeout", "SQLITE_IOERR"), ("busy", "SQLITE_BUSY")])
-def test_the_wait_for_a_commit_that_is_stuck_ends(tip, end, code):
-    with tip.open(uri("shop", tip.node, timeout=1.5 if end == "timeout" else 30)) as db:
-        db.execute(f"PRAGMA busy_timeout = {1000 if end == 'busy' else 0}")
-        with fails(code):
+def test_the_wait_for_a_commit_that_is_stuck_ends(tip):
+    with tip.open(uri("shop", tip.node, timeout=1.5)) as db:
+        with fails("SQLITE_IOERR"):
             tip.follow(db)
         assert not db.in_transaction
 
@@ -197,6 +195,7 @@ def test_outside_a_block_no_row_rests_on_a_lost_commit(tip, read):
     """The program may exit, and never end that transaction."""
     with closing(fencepost.connect("shop", tip.node, timeout=2, check_same_thread=False)) as db:
         tip.follow(db, "INSERT INTO orders VALUES (0)")
+        tip.lose()
         with fails("SQLITE_BUSY_SNAPSHOT"):
             db.execute(read)
 

@@ -1,9 +1,7 @@
 """A note ends with its transaction, however that began and ended."""
 
-import sqlite3
-
 import pytest
-from volumes import sell
+from volumes import fails, one, sell
 
 import fencepost
 
@@ -33,7 +31,6 @@ def test_the_note_of_a_rollback_goes_with_no_commit(cluster, volume, shop, work,
         assert [event.note for event in client.log(volume, after=3)] == [""]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lock seems to change")
 def test_nor_does_it_after_a_write_to_a_temporary_table(cluster, volume, shop):
     shop.executescript("CREATE TEMP TABLE jobs(x); INSERT INTO stock VALUES ('jam', 1)")
     cursor = shop.execute("SELECT * FROM stock")
@@ -46,10 +43,19 @@ def test_nor_does_it_after_a_write_to_a_temporary_table(cluster, volume, shop):
         assert [event.note for event in client.log(volume, after=2)] == [""]
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError, reason="the note holds a lock")
-@pytest.mark.parametrize("pragma", ["temp_store = MEMORY", "wal_checkpoint"])
-def test_a_note_keeps_no_pragma_from_running(shop, pragma):
-    shop.executescript(f"BEGIN; {NOTE}; PRAGMA {pragma}; COMMIT")
+def test_a_note_does_not_lock_the_temporary_database(shop):
+    shop.executescript(f"BEGIN; {NOTE}; PRAGMA temp_store = MEMORY; COMMIT")
+    assert (one(shop, "PRAGMA temp_store"), one(shop, "SELECT fencepost_head()")) == (2, 1)
+
+
+def test_a_note_fails_where_a_write_would(connect, shop):
+    shop.executescript("BEGIN; SELECT * FROM stock")
+    sell(connect(1))
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        shop.execute(NOTE)
+    shop.executescript("ROLLBACK; PRAGMA query_only = 1; BEGIN")
+    with fails("SQLITE_ERROR"):
+        shop.execute(NOTE)
 
 
 def test_a_note_outlasts_the_savepoint_that_it_was_set_in(cluster, volume, shop):

@@ -116,27 +116,69 @@ def test_a_commit_that_fails_for_a_temporary_file_is_not_saved(connect, shop):
 
 
 @pytest.mark.parametrize(
-    "read", ["SELECT count FROM stock", "PRAGMA shop.user_version", "PRAGMA shop.table_info(stock)"]
+    "read", ["PRAGMA shop.user_version", "SELECT count(*) FROM shop.sqlite_schema"]
 )
-def test_exclusive_mode_set_inside_a_read_gives_no_stale_read(shop, attached, read):
-    attached.executescript("BEGIN; SELECT * FROM stock; PRAGMA locking_mode = EXCLUSIVE; COMMIT")
-    shop.executescript("UPDATE stock SET count = 9; PRAGMA user_version = 9")
-    with fails("SQLITE_ERROR"):
-        one(attached, read)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="SQLite tells nothing of the first page"
-)
-@pytest.mark.parametrize("read", ["PRAGMA shop.user_version", "SELECT 1 FROM shop.sqlite_schema"])
-def test_nor_does_exclusive_mode_keep_the_first_page_stale(shop, attached, read):
+def test_exclusive_mode_is_refused_inside_a_read(shop, attached, read, capfd):
     attached.execute("BEGIN")
-    attached.execute(read).fetchall()
-    attached.execute("PRAGMA locking_mode = EXCLUSIVE").fetchall()
+    before = one(attached, read)
+    with fails("SQLITE_AUTH"):
+        attached.execute("pragma Locking_Mode('Exclusive')")
+    assert "exclusive locking" in capfd.readouterr().err
     attached.execute("COMMIT")
-    shop.executescript("CREATE TABLE jobs(x); PRAGMA user_version = 9")
-    with fails("SQLITE_ERROR"):
-        attached.execute(read).fetchall()
+    shop.executescript("CREATE TABLE jobs(x); PRAGMA user_version = 1")
+    assert one(attached, read) == before + 1
+
+
+def test_exclusive_mode_is_allowed_beside_a_past_state(cluster, volume, shop, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "local.db", uri=True)) as db:
+        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0], lsn=1)])
+        db.set_authorizer(None)
+        assert (one(db, "PRAGMA locking_mode = EXCLUSIVE"), tea(db)) == ("exclusive", 10)
+
+
+def test_a_connection_with_its_own_authorizer_attaches_only_to_a_volume(
+    cluster, volume, shop, capfd
+):
+    attach = f"ATTACH '{uri(volume, cluster.urls[0])}' AS shop"
+    with closing(sqlite3.connect(":memory:", uri=True)) as db:
+        for connection in db, shop:
+            connection.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+        with fails("SQLITE_ERROR"):
+            db.execute(attach)
+        assert "set_authorizer" in capfd.readouterr().err
+        db.execute("VACUUM INTO ?", [uri(f"{volume}-2", cluster.urls[0])])
+    shop.execute(attach)
+
+
+FIRST_PAGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the extension sets no authorizer on this connection"
+)
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        "SELECT count FROM stock",
+        "PRAGMA shop.user_version",
+        pytest.param("SELECT count(*) FROM shop.sqlite_schema", marks=FIRST_PAGE),
+    ],
+)
+def test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_extension(
+    binary, extension, cluster, volume, shop, tmp_path, read
+):
+    (tmp_path / "change.sql").write_text("UPDATE stock SET count = 9; CREATE TABLE jobs(x)")
+    script = [
+        f".load {extension}",
+        f"ATTACH '{uri(volume, cluster.urls[0])}' AS shop",
+        "BEGIN; SELECT * FROM stock WHERE 0; PRAGMA locking_mode = EXCLUSIVE; COMMIT",
+        f".shell {binary} sql --node {cluster.urls[0]} {volume} <change.sql",
+        read,
+    ]
+    command = ["sqlite3", ":memory:", *script]
+    done = subprocess.run(command, cwd=tmp_path, text=True, capture_output=True)
+    if tea(shop) != 9:
+        pytest.fail(done.stderr)
+    assert "exclusive locking" in done.stderr
 
 
 @pytest.mark.parametrize("verdict", [sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE])
@@ -144,7 +186,6 @@ def test_an_authorizer_does_not_hide_exclusive_mode(shop, attached, verdict):
     def authorize(action, *_):
         return verdict if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK
 
-    attached.execute("PRAGMA locking_mode = EXCLUSIVE")
     attached.set_authorizer(authorize)
     with fails("SQLITE_ERROR"):
         tea(attached)

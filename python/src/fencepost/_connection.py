@@ -318,7 +318,7 @@ class Connection(Guard):
             self._confirm()
             raise _refusal() from None
         except sqlite3.DatabaseError:
-            # An error, such as a constraint's, gets out only if the commits that it rests on are saved.
+            # An error gets out only if the commits that it rests on are saved.
             self._confirm()
             raise
         finally:

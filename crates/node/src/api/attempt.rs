@@ -2,10 +2,8 @@
 
 use std::{num::NonZeroU64, time::Duration};
 
-use fencepost_core::{
-    At, Base, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName,
-};
-use fencepost_service::{CommitsSince, Outcome, Transaction};
+use fencepost_core::{Base, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName};
+use fencepost_service::{At, CommitsSince, Outcome, Transaction};
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, read_bytes, settle};

@@ -139,6 +139,11 @@ impl Database {
         self.read_only
     }
 
+    /// Whether it follows the head, as opposed to staying at a past state.
+    pub fn is_live(&self) -> bool {
+        self.remote.options.at == At::Head
+    }
+
     /// The last durable LSN that this connection read or committed.
     pub fn lsn(&self) -> Lsn {
         self.committed.unwrap_or(self.durable.state.head.lsn)
@@ -150,13 +155,19 @@ impl Database {
     }
 
     pub fn set_note(&mut self, text: String) -> Result<()> {
-        self.note = Note::new(text, &self.connection)?;
+        if self.lacks_lock_for_note() {
+            return Err(Fault::refused(
+                "a note in a transaction needs the write lock, which query_only or an authorizer \
+                 has refused; begin with BEGIN IMMEDIATE",
+            ));
+        }
+        self.note = Note::new(text, self.connection.is_in_transaction())?;
         Ok(())
     }
 
-    /// Whether a transaction is open that could end without a word to the volume.
-    pub fn needs_mark(&self) -> bool {
-        self.claim.is_none() && self.connection.is_in_transaction()
+    /// Without the write lock a transaction ends unheard, and its note would go with the next one.
+    pub fn lacks_lock_for_note(&self) -> bool {
+        !self.read_only && self.claim.is_none() && self.connection.is_in_transaction()
     }
 
     /// Fixes the state that SQLite sees until it unlocks.
@@ -171,13 +182,15 @@ impl Database {
 
     fn start_reading(&mut self) -> Result<()> {
         self.remote.follow_fork()?;
-        self.note.end_with_transaction(&self.connection);
         self.tell_untold()?;
         if self.connection.is_shared {
             return Err(pragma::shared_cache());
         }
         let may_go_stale = self.may_go_stale();
         if may_go_stale {
+            if !self.has_locked {
+                self.connection.check_attaching()?;
+            }
             self.connection.check_unlocking()?;
         }
         self.phase = self.begin()?;
@@ -196,7 +209,7 @@ impl Database {
 
     /// Whether exclusive locking mode could keep the volume at an old state without its hearing.
     fn may_go_stale(&self) -> bool {
-        self.remote.options.at == At::Head && !self.connection.is_main()
+        self.is_live() && !self.connection.is_main()
     }
 
     /// SQLite keeps its cache only for the very state that it last saw, and its schema for as long
@@ -232,7 +245,7 @@ impl Database {
     }
 
     fn begin(&mut self) -> Result<Phase> {
-        if self.remote.options.at != At::Head {
+        if !self.is_live() {
             return Ok(Phase::Reading);
         }
         let lost_race = std::mem::take(&mut self.lost_race);
@@ -296,7 +309,6 @@ impl Database {
             return Err(Fault::again());
         }
         self.connection.allow_unlocking();
-        self.note.end_with_transaction(&self.connection);
         let tip = self.is_provisional().then(|| self.state().head.lsn);
         let claim = self.remote.process().claim(self.connection.id(), &self.remote.options, tip)?;
         match &self.phase {
@@ -443,7 +455,6 @@ impl Database {
         if std::mem::take(&mut self.has_early_statements) {
             self.connection.expire_statements();
         }
-        self.note.end_with_transaction(&self.connection);
     }
 
     fn is_provisional(&self) -> bool {

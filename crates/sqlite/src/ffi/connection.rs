@@ -34,6 +34,11 @@ pub struct Connection {
 pub struct Progress(*mut sys::sqlite3_stmt, c_int);
 
 impl Connection {
+    /// One with no volume of its own, to look at its databases.
+    pub(super) fn of(db: &*mut sys::sqlite3) -> Self {
+        Self { db, ..Self::default() }
+    }
+
     pub fn id(&self) -> usize {
         self.db().addr()
     }

@@ -11,11 +11,12 @@ use std::{
 
 use libsqlite3_sys as sys;
 
-use super::{Connection, api, methods};
+use super::{Connection, api, authorizer, methods};
 use crate::{
     database::Database,
     fault::{Fault, Result},
     pragma,
+    statement::Kind,
 };
 
 /// How `struct sqlite3` starts in 3.34 to 3.38, which have no call for the databases' names.
@@ -44,6 +45,32 @@ impl Connection {
             Ok(None) | Err(sys::SQLITE_AUTH) => Err(pragma::unauthorized()),
             Err(code) => Err(Fault::new(code, "SQLite did not tell its locking mode")),
         }
+    }
+
+    /// Fails if the volume is being attached where nothing could keep exclusive locking mode from
+    /// it. `VACUUM INTO` attaches its target, but only for that statement.
+    pub fn check_attaching(&self) -> Result<()> {
+        let is_guarded = self.main_is_a_volume() || !authorizer::was_replaced(self.db());
+        if is_guarded || self.is_running(Kind::Vacuum) {
+            Ok(())
+        } else {
+            Err(pragma::own_authorizer())
+        }
+    }
+
+    /// Whether a pragma that names no database would reach a live volume without its hearing.
+    ///
+    /// No volume may be borrowed.
+    pub(super) fn has_unguarded_volume(&self) -> bool {
+        let is_live = |name: &CString| {
+            let file = self.pointer(name, sys::SQLITE_FCNTL_FILE_POINTER);
+            unsafe { methods::database(file) }.is_some_and(|volume| volume.is_live())
+        };
+        !self.main_is_a_volume() && self.names().iter().any(is_live)
+    }
+
+    fn main_is_a_volume(&self) -> bool {
+        unsafe { methods::is_database(self.pointer(c"main", sys::SQLITE_FCNTL_FILE_POINTER)) }
     }
 
     /// Whether SQLite is writing without a journal, in memory or in a file.
@@ -121,17 +148,13 @@ impl Connection {
         }
     }
 
-    /// Takes the temporary database's write lock, which no query can keep past the transaction.
-    /// Under `query_only` a read lock has to do.
+    /// Has SQLite take the volume's write lock, by the one statement that needs no table and keeps
+    /// running queries alive. With `auto_vacuum=INCREMENTAL` it may also drop one free page.
     ///
-    /// It may load the schema, so no volume may be borrowed.
-    pub fn mark_transaction(&self) -> Result<()> {
-        self.try_column("PRAGMA temp.user_version")?;
-        self.try_column("PRAGMA temp.incremental_vacuum(1)").map(drop)
-    }
-
-    pub fn mark(&self) -> c_int {
-        self.state(c"temp")
+    /// It calls the volume, so no volume may be borrowed.
+    pub fn take_write_lock(&self) -> Result<()> {
+        let name = self.name().unwrap_or_default().to_string_lossy().replace('"', "\"\"");
+        self.try_column(&format!("PRAGMA \"{name}\".incremental_vacuum(1)")).map(drop)
     }
 
     /// Has each FTS5 table of the databases that are locked drop what it has kept of an earlier
@@ -158,6 +181,11 @@ impl Connection {
             [sys::SQLITE_ERROR, sys::SQLITE_AUTH, sys::SQLITE_READONLY, sys::SQLITE_CORRUPT];
         self.column(sql).or_else(|code| match HARMLESS.contains(&(code & 0xff)) {
             true => Ok(None),
+            // Programs know this failure by SQLite's words for it.
+            false if code & 0xff == sys::SQLITE_BUSY => Err(Fault::new(
+                unsafe { (api().sqlite3_extended_errcode)(self.db()) },
+                "database is locked",
+            )),
             false => Err(Fault::new(code, "the database could not be read; roll back")),
         })
     }

@@ -9,7 +9,7 @@ use std::{
 use fencepost_client::Lsn;
 use libsqlite3_sys as sys;
 
-use super::{api, methods, python, text};
+use super::{api, authorizer, methods, python, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -57,7 +57,10 @@ unsafe extern "C" fn opening(
     _: *const sys::sqlite3_api_routines,
 ) -> c_int {
     python::note_opening(db);
-    unsafe { register(db) }
+    unsafe {
+        authorizer::install(db);
+        register(db)
+    }
 }
 
 unsafe fn register(db: *mut sys::sqlite3) -> c_int {
@@ -93,8 +96,8 @@ unsafe extern "C" fn call(
             |values: &[_]| values.first().map_or(null(), |v| (api().sqlite3_value_text)(*v).cast());
         let volume = || volume((api().sqlite3_context_db_handle)(context), first(schema));
         let result = volume().and_then(|database| {
-            if function.name == c"fencepost_note" && database.needs_mark() {
-                database.connection.clone().mark_transaction()?;
+            if function.name == c"fencepost_note" && database.lacks_lock_for_note() {
+                database.connection.clone().take_write_lock()?;
             }
             (function.run)(volume()?, text(first(arguments)).map(Into::into))
         });
@@ -105,12 +108,16 @@ unsafe extern "C" fn call(
                 let (start, length) = (text.as_ptr().cast(), text.len() as c_int);
                 (api().sqlite3_result_text)(context, start, length, sys::SQLITE_TRANSIENT());
             }
-            Err(Fault { message, .. }) => {
+            Err(Fault { code, message, .. }) => {
                 (api().sqlite3_result_error)(
                     context,
                     message.as_ptr().cast(),
                     message.len() as c_int,
                 );
+                // The others would make SQLite roll back.
+                if code & 0xff == sys::SQLITE_BUSY {
+                    (api().sqlite3_result_error_code)(context, code);
+                }
             }
         }
     }

@@ -49,7 +49,11 @@ pub static DATABASE: sys::sqlite3_io_methods = sys::sqlite3_io_methods {
 
 /// The volume behind a handle, if it is one.
 pub unsafe fn database<'a>(handle: *mut sys::sqlite3_file) -> Option<&'a mut Database> {
-    unsafe { std::ptr::eq(handle.as_ref()?.pMethods, &DATABASE).then(|| file(handle)) }
+    unsafe { is_database(handle).then(|| file(handle)) }
+}
+
+pub unsafe fn is_database(handle: *mut sys::sqlite3_file) -> bool {
+    unsafe { handle.as_ref() }.is_some_and(|handle| std::ptr::eq(handle.pMethods, &DATABASE))
 }
 
 unsafe extern "C" fn lock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {

@@ -3,6 +3,7 @@
 //!
 //! A panic cannot unwind out of an `extern "C"` function: it aborts the process.
 
+mod authorizer;
 pub mod callers;
 mod connection;
 mod databases;

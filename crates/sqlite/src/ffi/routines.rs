@@ -27,6 +27,8 @@ type Table = *const sys::sqlite3_api_routines;
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, Table) -> c_int;
 type Scalar = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 type BusyHandler = unsafe extern "C" fn(*mut c_void, c_int) -> c_int;
+type Name = *const c_char;
+type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Name, Name, Name, Name) -> c_int;
 type DbName = unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char;
 type Unused = Option<unsafe extern "C" fn()>;
 
@@ -81,6 +83,7 @@ routines! {
     83 sqlite3_result_int64(*mut sqlite3_context, i64);
     84 sqlite3_result_null(*mut sqlite3_context);
     85 sqlite3_result_text(*mut sqlite3_context, *const c_char, c_int, sqlite3_destructor_type);
+    91 sqlite3_set_authorizer(*mut sqlite3, Authorizer, *mut c_void) -> c_int;
     94 sqlite3_step(*mut sqlite3_stmt) -> c_int;
     101 sqlite3_user_data(*mut sqlite3_context) -> *mut c_void;
     109 sqlite3_value_text(*mut sqlite3_value) -> *const u8;
@@ -90,6 +93,7 @@ routines! {
     127 sqlite3_file_control(*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int;
     141 sqlite3_vfs_find(*const c_char) -> *mut sqlite3_vfs;
     142 sqlite3_vfs_register(*mut sqlite3_vfs, c_int) -> c_int;
+    146 sqlite3_result_error_code(*mut sqlite3_context, c_int);
     149 sqlite3_context_db_handle(*mut sqlite3_context) -> *mut sqlite3;
     150 sqlite3_extended_result_codes(*mut sqlite3, c_int) -> c_int;
     152 sqlite3_next_stmt(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt;
@@ -98,6 +102,7 @@ routines! {
         *mut sqlite3, *const c_char, c_int, c_int, *mut c_void, Scalar, Unused, Unused, Unused
     ) -> c_int;
     163 sqlite3_db_config(*mut sqlite3, c_int, ...) -> c_int;
+    166 sqlite3_extended_errcode(*mut sqlite3) -> c_int;
     167 sqlite3_log(c_int, *const c_char, ...);
     170 sqlite3_stmt_status(*mut sqlite3_stmt, c_int, c_int) -> c_int;
     180 sqlite3_db_filename(*mut sqlite3, *const c_char) -> *const c_char;

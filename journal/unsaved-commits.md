@@ -1,0 +1,44 @@
+# Unsaved commits are shown only to those who can be told
+
+## The problem
+
+A writer's turn began on the *tip*: the volume with the commits that are still on their way to the bucket. That is what gives one volume
+[300 commits a second](sqlite.md). If a node dies, those commits can be lost, and COMMIT then fails. But a transaction need not end in COMMIT.
+A till that found "order 7 is there" rolled back and closed, and SQLite lets neither call fail.
+
+Three releases patched the ways out one by one: a false `SQLITE_NOMEM`, a `factory` for Django, and a search of `sys.exc_info()` in `close()`.
+Each left the next way open, and the default stayed unsafe.
+
+## The rule
+
+A client sees an unsaved commit only if it has a call that can fail before it acts, or if it asks for that.
+
+| client | what it does |
+|---|---|
+| A plain driver | Its turn waits until the tip is saved. `unsaved=1` opts out. |
+| A turn over HTTP | The same, on the node. A writer with nothing to write just leaves. |
+| A `with` block of `fencepost.connect` | Reads the tip. Every way out confirms. |
+| That connection outside a block | A write runs on the tip, since `commit()` can fail. Rows and errors confirm first, since nothing says that the program will ever end the transaction. |
+| `transact`, in Rust and Python | Reads the tip, and confirms before it returns a value or an error. Python let `SystemExit` past, and now holds it too. |
+| An attempt, in Rust or gRPC | Unchanged: it has a result only when it is finished. |
+
+Attempts were left because they are what `transact` is made of. A wait on the node would slow every older client's `transact`, which is safe already.
+It would also use up a retry's short turn, so on a slow bucket the attempt could starve. A program that reads in an attempt and drops it has broken its contract, and is not protected.
+
+## Details that mattered
+
+**Nothing tells a lost commit from a slow one.** The head just does not come. The prototype reused a reader's wait of one second, and then read the head instead.
+By reading, `BEGIN IMMEDIATE` would then fail with "another commit came between" whenever the bucket took longer. Now the writer takes a new turn, which lacks a lost commit, and doubles its wait.
+Busy timeouts and interrupts end that wait as they end any other.
+
+**Exits.** An [earlier attempt](bugs/constraint-error-on-a-lost-commit.md) turned Ctrl-C into `database is locked`, and a retry loop saved the cancelled sale.
+So `KeyboardInterrupt` and `CancelledError`, which come from outside and claim nothing, get out with the loss as their cause. All else is replaced, `SystemExit` included.
+
+In `transact`, a held exception makes the function run again after any conflict. For an exit that a `SIGTERM` handler raised, a busy volume would then drop the signal.
+So an exit confirms no pages: it runs again only if its state was lost.
+
+**Two more holes, found by reading.** A block that ran `ROLLBACK` as SQL ended without confirming. And a program's authorizer could refuse the pragma that confirms, which was taken for success.
+
+## What went
+
+`fencepost_fail()` and the false `SQLITE_NOMEM`, and `close()`'s search for Django's exception. The code that interrupts cursors and keeps dropped errors stays, for those who opt in.
