@@ -53,7 +53,8 @@ def test_a_note_fails_where_a_write_would(connect, shop):
     sell(connect(1))
     with fails("SQLITE_BUSY_SNAPSHOT"):
         shop.execute(NOTE)
-    shop.executescript("ROLLBACK; PRAGMA query_only = 1; BEGIN")
+    shop.rollback()
+    shop.executescript("PRAGMA query_only = 1; BEGIN")
     with fails("SQLITE_ERROR"):
         shop.execute(NOTE)
 

@@ -124,7 +124,7 @@ def test_commits_that_a_takeover_loses_stay_out_of_the_cache(
     # Under another name for its node, the witness has pages of its own.
     nodes = cluster.urls[0].replace("127.0.0.1", "localhost")
     apart = SimpleNamespace(urls=[nodes])
-    witness = connect(on=cluster if witness_was == "sharing" else apart, timeout=2)
+    witness = connect(on=cluster if witness_was == "sharing" else apart, timeout=2, unsaved=1)
     witness.execute("PRAGMA cache_size = 10")
     if witness_was == "warm":
         warm(witness)
