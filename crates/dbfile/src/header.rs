@@ -27,6 +27,8 @@ pub const LARGEST_ROOT: usize = 52;
 pub const TEXT_ENCODING: usize = 56;
 const USER_VERSION: usize = 60;
 const APPLICATION_ID: usize = 68;
+/// The last commit's number, and the version of SQLite that made it.
+const LAST_WRITER: Range<usize> = 92..100;
 
 /// SQLite reads just these bytes when it takes a lock, and keeps its cache if they are unchanged.
 pub const VERSION: Range<usize> = 24..40;
@@ -101,6 +103,11 @@ pub fn translate(first: &[u8], shift: u32) -> Page {
         page[FORMAT].fill(1);
     }
     page.into()
+}
+
+/// Whether these bytes of the first page only count commits and pages, or say which are free.
+pub fn is_bookkeeping(span: Range<usize>) -> bool {
+    [VERSION, LAST_WRITER].iter().any(|field| field.start <= span.start && span.end <= field.end)
 }
 
 /// The four-byte number at `offset`.

@@ -20,6 +20,7 @@ use crate::Failure;
 use crate::limits::{CHANGED_PAGES_MAX, cache_bytes_max, connection_bytes_max};
 use crate::source::{Remote, Source, are_same};
 use crate::sqlite::{memory::Charge, out_of_memory};
+use crate::unsaved::Reads;
 
 const PAGE: u64 = PAGE_BYTES as u64;
 /// Pages in one read from the node. Many more would count as a scan, and wait their turn.
@@ -34,6 +35,7 @@ pub struct Disk {
     pub gives_way: bool,
     /// `None` while the connection has no transaction and runs no request.
     pub source: Option<Source>,
+    pub reads: Reads,
     /// The state that SQLite last saw or made.
     shown: Head,
     /// Its first page, as stored.
@@ -80,6 +82,7 @@ impl Disk {
             deadline: Instant::now(),
             gives_way: false,
             source: None,
+            reads: Reads::default(),
             shown: Default::default(),
             first: None,
             schema: None,
@@ -270,6 +273,7 @@ impl File for Disk {
             buffer.fill(header::VERSION_UNSEEN);
             return Ok(buffer.len());
         }
+        self.reads.add(page_number(offset));
         let page = self.page(page_number(offset))?.unwrap_or_default();
         let rest = page.get((offset % PAGE) as usize..).unwrap_or_default();
         let length = rest.len().min(buffer.len());

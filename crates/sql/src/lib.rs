@@ -15,6 +15,7 @@
 //! | `runner::rehearsal`, `likely` | Fetching a writer's pages before its turn. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
+//! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
 //! | `pipeline`, `words` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
@@ -38,6 +39,7 @@ mod source;
 mod sqlite;
 mod streams;
 mod transcript;
+mod unsaved;
 mod volumes;
 mod words;
 

@@ -77,6 +77,7 @@ impl Pipeline<'_> {
         match result {
             Ok(value) => Ok(Ok(value)),
             Err(Stop::Statement(error)) => {
+                self.session.has_told = true;
                 self.count(json_bytes(&error.message)).map(|()| Err(error))
             }
             Err(Stop::Request(failure)) => Err(failure),
@@ -368,6 +369,9 @@ impl Pipeline<'_> {
             return Err(Failure::drop_cascades(table).into());
         }
         let has_changed = total != total_before;
+        // That a write has found nothing to do is an answer, as with `INSERT OR IGNORE`.
+        self.session.has_told |=
+            statement.column_count() > 0 || (statement.writes() && !has_changed);
         Ok(hrana::StmtResult {
             // Only now, as the first step prepares the statement again if the schema has changed.
             cols: self.columns(statement)?,

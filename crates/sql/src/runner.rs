@@ -27,7 +27,7 @@ use crate::sqlite::memory::{self, AnswerCharge, Overdraft};
 use crate::sqlite::out_of_memory;
 use crate::streams::{Baton, Number, Share, Stream, Streams, gone};
 use crate::volumes::{ByRights, Volume, Volumes};
-use crate::words::{run_no_query, run_statements, will_write_with};
+use crate::words::{leave_open, run_no_query, run_statements, will_write_with};
 use rehearsal::REHEARSALS_MAX;
 pub use rehearsal::Stage;
 use settling::settle;
@@ -50,6 +50,8 @@ pub struct Request {
     pub may_write: Result<(), Error>,
     /// Whether it may commit, and [`will_write`](crate::will_write).
     pub will_write: bool,
+    /// Whether its open transaction is answered at once, even from commits that may yet be lost.
+    pub shows_unsaved: bool,
     /// The id of its commit, if it makes one.
     pub id: CommitId,
     /// Its stream.
@@ -352,6 +354,10 @@ impl Attempt {
         let (outcome, overdraft) = memory::metered(&mut bytes, || {
             let mut session = session.map_or_else(|| Session::open(remote.clone(), runtime), Ok)?;
             session.connection.disk().gives_way = misses == Misses::GiveWay;
+            session.shows_unsaved = request.shows_unsaved;
+            if !was_open {
+                session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
+            }
             session.start(source, deadline)?;
             let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
             let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };

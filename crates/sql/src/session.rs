@@ -5,8 +5,9 @@
 //! brings another state, the transaction [runs again](crate::transcript) there. So does one that
 //! gave its turn away while its client was silent.
 //!
-//! A turn's state may never be saved. So only a transaction that writes, and is still open, may show
-//! it to a client. Every other result waits until that state is durable.
+//! A turn's state may never be saved, so results wait until it is durable. Those of an open
+//! transaction that writes wait only if they tell something, and [rest on](crate::unsaved) that state.
+//! A write that changes rows and returns none tells nothing, as its `COMMIT` can still fail.
 
 use fencepost_core::{Attributes, Changes, CommitId, Head, Lsn, PageSet, Proposal, Resize};
 use tokio::runtime::Handle;
@@ -20,6 +21,7 @@ use crate::meters::METERS;
 use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement};
 use crate::transcript::Transcript;
+use crate::unsaved::Reads;
 
 pub struct Session {
     pub connection: Connection,
@@ -38,6 +40,10 @@ pub struct Session {
     has_begun: bool,
     /// Whether it has results from a turn that came before its open transaction, and so are final.
     has_final_results: bool,
+    /// Whether it has a result that its client could act on without committing.
+    pub has_told: bool,
+    /// Whether that client has asked to be shown unsaved commits.
+    pub shows_unsaved: bool,
     /// The id of a transaction that the running request has committed.
     committed_id: Option<CommitId>,
     /// The note for what the running request commits.
@@ -68,9 +74,10 @@ enum Note {
 pub enum Ending {
     /// It read this durable state.
     Read(Head),
-    /// It read no state, or all its results are of a transaction that writes and is still open.
+    /// It read no state, or all its results are of a transaction that writes and is still open,
+    /// and need not wait.
     Nothing,
-    /// It keeps its turn for an open transaction, but has earlier results from this state.
+    /// It keeps its turn for an open transaction, but has results that must wait for this state.
     Await(Head),
     /// It wrote nothing, but what it read may not be durable yet.
     Confirm(Turn),
@@ -91,6 +98,8 @@ impl Session {
             is_read_only: false,
             has_begun: false,
             has_final_results: false,
+            has_told: false,
+            shows_unsaved: false,
             committed_id: None,
             note: None,
             was_open: false,
@@ -122,17 +131,37 @@ impl Session {
         writes || self.connection.is_writing() || (self.has_given_way() && runs_statements)
     }
 
-    /// The state under its open transaction, if that was not durable when the transaction began.
+    /// The state under its open transaction, if its client may have been shown that unsaved.
     pub fn provisional_state(&mut self) -> Option<Head> {
         let Source { head, turn } = self.connection.disk().source.as_ref()?;
-        (turn.as_ref()?.durable < head.lsn).then_some(*head)
+        (self.shows_unsaved && !turn.as_ref()?.unsaved.is_empty()).then_some(*head)
+    }
+
+    /// Must come before a request that starts outside a transaction. Counting the pages that it
+    /// reads costs the connection its cache. Without that, every result of an open transaction waits.
+    pub fn count_reads(&mut self, counts: bool) {
+        if counts {
+            self.connection.drop_pages();
+        }
+        self.connection.disk().reads = if counts { Reads::none_yet() } else { Reads::default() };
+    }
+
+    /// Whether the results of a request that leaves its transaction open must wait for `turn`.
+    fn must_wait(&mut self, turn: &Turn) -> bool {
+        if self.connection.saw_pragma() {
+            // It may have shown the file's size.
+            self.connection.disk().reads = Reads::default();
+        }
+        let reads = &self.connection.disk().reads;
+        self.has_final_results
+            || (self.has_told && !self.shows_unsaved && reads.rest_on(&turn.unsaved))
     }
 
     /// Starts a request. A `source` is given unless the open transaction has one, and
     /// [wants no turn](Self::wants_turn).
     pub fn start(&mut self, source: Option<Source>, deadline: Instant) -> Result<(), Failure> {
         (self.deadline, self.is_inherited) = (deadline.min(Instant::now() + RUN_TIME_MAX), true);
-        (self.has_begun, self.has_final_results) = (false, false);
+        (self.has_begun, self.has_final_results, self.has_told) = (false, false, false);
         let turn_ends_at = self.turn_ends_at();
         self.keep_within(turn_ends_at);
         (self.was_open, self.has_run) = (!self.connection.is_autocommit(), false);
@@ -376,8 +405,7 @@ impl Session {
         let changed = if commits_draft { self.connection.disk().take_changes()? } else { None };
         let name = self.committed_id.take();
         let note = self.take_note(changed.is_some() || name.is_some())?;
-        let disk = self.connection.disk();
-        let Some(Source { mut head, turn }) = disk.source.take() else {
+        let Some(Source { mut head, turn }) = self.connection.disk().source.take() else {
             return Ok(Ending::Nothing);
         };
         // An id is saved even if its transaction changed nothing, as a resend might.
@@ -389,11 +417,11 @@ impl Session {
         }
         let (ending, turn) = match (turn, changed) {
             (None, _) => (Ending::Read(head), None),
-            (Some(turn), None) if is_writing => {
-                let ending =
-                    if self.has_final_results { Ending::Await(head) } else { Ending::Nothing };
-                (ending, Some(turn))
+            (Some(mut turn), None) if is_writing && self.must_wait(&turn) => {
+                turn.unsaved.clear();
+                (Ending::Await(head), Some(turn))
             }
+            (Some(turn), None) if is_writing => (Ending::Nothing, Some(turn)),
             (Some(turn), None) => (Ending::Confirm(turn), None),
             (Some(turn), Some(Changed { writes, page_count })) => {
                 let is_resized = page_count != head.page_count;
@@ -410,11 +438,11 @@ impl Session {
                         .fold(Attributes::with_note(note), Attributes::and_transaction),
                 };
                 head = head.next(proposal.changes.content(), page_count, false, head.time);
-                disk.made(head);
+                self.connection.disk().made(head);
                 (Ending::Commit(turn, proposal.into()), None)
             }
         };
-        disk.source = is_locked.then_some(Source { head, turn });
+        self.connection.disk().source = is_locked.then_some(Source { head, turn });
         Ok(ending)
     }
 }

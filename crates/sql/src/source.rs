@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, Error, Have, Head, Lsn, Page, PageNo, Result, Tenure, VolumeName};
+use fencepost_core::{
+    Commit, Error, Have, Head, Lsn, Page, PageNo, PageSet, Result, Tenure, VolumeName,
+};
 use fencepost_service::{At, Service, Transaction};
 use tokio::time::{Instant, sleep};
 
@@ -34,6 +36,8 @@ pub struct Turn {
     pub ends_at: Instant,
     /// Its state's commits after this are still on their way to the store.
     pub durable: Lsn,
+    /// Those commits, until a request has waited for them.
+    pub unsaved: Vec<Arc<Commit>>,
 }
 
 impl Turn {
@@ -47,7 +51,9 @@ impl Source {
         let since = transaction.commits_since(Have::default()).await?;
         let head = since.commits.last().map_or(since.from, |commit| commit.head);
         let (ends_at, durable) = (Instant::now() + RUN_TIME_MAX, since.durable);
-        Ok(Self { head, turn: Some(Turn { transaction, state: head, ends_at, durable }) })
+        let mut unsaved = since.commits;
+        unsaved.retain(|commit| commit.lsn() > durable);
+        Ok(Self { head, turn: Some(Turn { transaction, state: head, ends_at, durable, unsaved }) })
     }
 }
 
@@ -93,12 +99,21 @@ impl Remote {
         }
     }
 
-    /// Whether a state that was provisional has been saved by now.
+    /// Whether a state that was provisional is saved. With `false` it never will be.
     pub async fn has_saved(&self, state: Head) -> Result<bool> {
-        match self.service.head(&self.volume, At::Lsn(state.lsn)).await {
-            Ok(head) => Ok(head.is_same(&state)),
-            Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => Err(error),
-            Err(_) => Ok(false),
+        let mut is_settled = false;
+        loop {
+            match self.service.head(&self.volume, At::Lsn(state.lsn)).await {
+                Ok(head) => return Ok(head.is_same(&state)),
+                Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => return Err(error),
+                Err(_) if is_settled => return Ok(false),
+                Err(_) => {}
+            }
+            // If it is still on its way, it lies under the next turn.
+            is_settled = match self.begin().await?.confirm(PageSet::all(), None).await {
+                Err(Error::Conflict { .. }) => false,
+                outcome => outcome.map(|_| true)?,
+            };
         }
     }
 

@@ -97,6 +97,28 @@ pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
     statements(requests).is_some_and(|all| all.len() <= 1 && all.iter().all(stays_inside))
 }
 
+/// Whether the requests seem to leave open a transaction that they begin.
+pub fn leave_open(requests: &[StreamRequest]) -> bool {
+    let (mut has_begun, mut has_ended) = (false, false);
+    let mut note = |sql: &Option<String>| {
+        let is = |word| starts(sql.as_deref().unwrap_or_default(), &[word]);
+        has_begun |= is("BEGIN") || is("SAVEPOINT");
+        has_ended |= is("COMMIT") || is("END");
+    };
+    for request in requests {
+        match request {
+            StreamRequest::Close(_) => return false,
+            StreamRequest::Execute(execute) => note(&execute.stmt.sql),
+            StreamRequest::Batch(batch) => {
+                batch.batch.steps.iter().for_each(|step| note(&step.stmt.sql));
+            }
+            StreamRequest::Sequence(sequence) => note(&sequence.sql),
+            _ => {}
+        }
+    }
+    has_begun && !has_ended
+}
+
 /// Whether each statement is a SELECT. Few of those write.
 pub fn only_select(requests: &[StreamRequest]) -> bool {
     statements(requests).is_some_and(|all| all.iter().all(|sql| starts(sql, &["SELECT"])))

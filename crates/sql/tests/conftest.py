@@ -7,7 +7,7 @@ from hrana import ITEMS, RICE, SHOP, SqlError, Stream, sequencer
 @pytest.fixture
 def stream(cluster, volume):
     """Starts a stream on this test's volume, through the node with the given index."""
-    return lambda node=0, on=cluster: Stream(on.urls[node], volume)
+    return lambda node=0, on=cluster, **options: Stream(on.urls[node], volume, **options)
 
 
 @pytest.fixture
@@ -27,7 +27,7 @@ def unsaved_rice(start_cluster, stream):
         pool.submit(stream(home, cluster).run, RICE)
         # Closing the stream would wait for the rice, but a failed request drops its turn at once.
         for _ in range(100):
-            look = stream(home, cluster)
+            look = stream(home, cluster, unsaved=True)
             items = look.run("BEGIN IMMEDIATE", ITEMS)[1]
             with pytest.raises(SqlError, match="infinite"):
                 look.run("SELECT 9e999")

@@ -22,13 +22,14 @@ class SqlError(Exception):
 
 
 class Stream:
-    def __init__(self, node, volume, token=None):
+    def __init__(self, node, volume, token=None, unsaved=False):
+        self.option = "unsaved/" * unsaved
         self.node, self.volume, self.token = node, volume, token
         self.baton = self.lsn = self.home = None
 
     def post(self, route, body):
         headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
-        url = f"{self.node}/v1/volumes/{self.volume}/sql/{route}"
+        url = f"{self.node}/v1/volumes/{self.volume}/sql/{self.option}{route}"
         try:
             with HTTP.open(Request(url, body, headers), timeout=30) as answer:
                 self.lsn = int(answer.headers.get("Fencepost-Lsn", -1))

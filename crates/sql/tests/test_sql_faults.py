@@ -94,7 +94,7 @@ def test_an_expired_rollback_succeeds_only_if_all_that_was_seen_is_saved(
     unsaved_rice, stream, is_saved
 ):
     cluster, home = unsaved_rice
-    till = stream(home, cluster)
+    till = stream(home, cluster, unsaved=True)
     with pytest.raises(SqlError, match="SQLITE_CONSTRAINT"):
         till.run("BEGIN", RICE)
     if is_saved:
@@ -111,7 +111,7 @@ def test_an_expired_rollback_succeeds_only_if_all_that_was_seen_is_saved(
 
 def test_the_python_client_goes_on_after_a_rollback_that_fails(unsaved_rice, volume):
     cluster, home = unsaved_rice
-    db = libsql.connect(f"{cluster.urls[home]}/v1/volumes/{volume}/sql/")
+    db = libsql.connect(f"{cluster.urls[home]}/v1/volumes/{volume}/sql/unsaved/")
     with pytest.raises(ValueError, match="SQLITE_CONSTRAINT"):
         db.execute(RICE)
     cluster.nodes[home].kill()
@@ -135,7 +135,7 @@ def test_the_python_client_goes_on_after_a_rollback_that_fails(unsaved_rice, vol
 def test_only_an_open_writer_is_shown_an_unsaved_commit(unsaved_rice, stream, statements):
     cluster, home = unsaved_rice
     with ThreadPoolExecutor(1) as pool:
-        answer = pool.submit(stream(home, cluster).run, *statements)
+        answer = pool.submit(stream(home, cluster, unsaved=True).run, *statements)
         # Whatever comes in this time must be a refusal of the whole request.
         with suppress(FutureTimeout):
             assert "error" in answer.exception(timeout=1).body
@@ -147,7 +147,7 @@ def test_a_reader_sees_no_unsaved_commit_whatever_its_words(start_cluster, strea
     till = stream(on=cluster).script(SHOP)
 
     def newest():
-        look = stream(on=cluster)
+        look = stream(on=cluster, unsaved=True)
         [(count,)] = look.run("BEGIN IMMEDIATE", TEA)[1]
         with pytest.raises(SqlError, match="infinite"):
             look.run("SELECT 9e999")

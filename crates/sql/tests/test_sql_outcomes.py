@@ -35,7 +35,7 @@ def test_an_id_counts_in_a_commit_with_the_bytes_of_a_lost_one(own_cluster, stre
     first = own_cluster.nodes.index(sequencer(own_cluster))
     holder, late, again = (
         own_cluster.nodes[first - 1],
-        *(stream(first - n, own_cluster) for n in (1, 2)),
+        *(stream(first - n, own_cluster, unsaved=True) for n in (1, 2)),
     )
     assert late.one(TEA) == again.one(TEA) == 10
     own_cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})

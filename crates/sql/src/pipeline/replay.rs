@@ -76,7 +76,8 @@ impl Pipeline<'_> {
     /// Runs the open transaction again, if it was rolled back in order to move to a later state.
     pub(super) fn replay_if_owed(&mut self) -> Result<(), Failure> {
         let Some(transcript) = self.session.owed.take() else { return Ok(()) };
-        let total_changes = self.session.connection.total_changes();
+        let (total_changes, has_told) =
+            (self.session.connection.total_changes(), self.session.has_told);
         self.session.connection.set_last_insert_rowid(transcript.last_insert_rowid);
         if transcript.defers_keys {
             self.session.connection.defer_keys()?;
@@ -98,6 +99,7 @@ impl Pipeline<'_> {
             self.track_functions()?;
         }
         self.session.connection.set_total_changes(total_changes);
+        self.session.has_told = has_told;
         METERS.count_replay("same");
         self.session.transcript = Some(transcript);
         Ok(())

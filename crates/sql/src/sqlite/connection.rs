@@ -193,7 +193,17 @@ impl Connection {
     /// Frees what only makes later statements quicker.
     pub fn drop_caches(&mut self) {
         self.kept.clear();
+        self.drop_pages();
+    }
+
+    /// Outside a transaction, SQLite must then ask the disk for every page.
+    pub fn drop_pages(&mut self) {
         unsafe { sys::sqlite3_db_release_memory(self.db) };
+    }
+
+    /// Whether the open transaction may have run a pragma.
+    pub fn saw_pragma(&self) -> bool {
+        self.guard.saw_pragma.get()
     }
 
     pub fn begin(&mut self) -> Result<(), Failure> {

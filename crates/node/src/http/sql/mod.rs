@@ -68,6 +68,7 @@ struct Call {
     endpoint: Endpoint,
     volume: VolumeName,
     may_write: Result<(), Error>,
+    shows_unsaved: bool,
     id: CommitId,
     body: Bytes,
 }
@@ -93,22 +94,26 @@ struct Decoded {
 }
 
 pub fn router(sql: Arc<Sql>) -> Router {
-    let answer = |endpoint| {
-        post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| async move {
-            sql.serve(endpoint, caller, params, body).await
-        })
+    let routes = |shows_unsaved| {
+        let answer = |endpoint| {
+            post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| {
+                sql.serve(endpoint, shows_unsaved, caller, params, body)
+            })
+        };
+        Router::new()
+            .route("/v2", get(()))
+            .route("/v3", get(()))
+            .route("/v2/pipeline", answer(Endpoint::Pipeline))
+            .route("/v3/pipeline", answer(Endpoint::Pipeline))
+            .route("/v3/cursor", answer(Endpoint::Cursor))
     };
-    let routes = Router::new()
-        .route("/v2", get(()))
-        .route("/v3", get(()))
-        .route("/v2/pipeline", answer(Endpoint::Pipeline))
-        .route("/v3/pipeline", answer(Endpoint::Pipeline))
-        .route("/v3/cursor", answer(Endpoint::Cursor))
-        .with_state(sql);
-    // A JavaScript client drops the last part of a URL that lacks its final slash.
+    // A JavaScript client drops the last part of a URL that lacks its final slash. It also refuses
+    // a query, so the option is a part of the path.
     Router::new()
-        .nest("/v1/volumes/{volume}/sql", routes.clone())
-        .nest("/v1/volumes/{volume}", routes)
+        .nest("/v1/volumes/{volume}/sql/unsaved", routes(true))
+        .nest("/v1/volumes/{volume}/sql", routes(false))
+        .nest("/v1/volumes/{volume}", routes(false))
+        .with_state(sql)
 }
 
 impl Sql {
@@ -134,6 +139,7 @@ impl Sql {
     async fn serve(
         self: Arc<Self>,
         endpoint: Endpoint,
+        shows_unsaved: bool,
         caller: Caller,
         params: Params,
         body: Body,
@@ -145,7 +151,14 @@ impl Sql {
         };
         let (may_write, id) =
             (caller.grant().may_write(&volume), CommitId::from_random(rand::random()));
-        let mut call = Call { endpoint, volume: volume.clone(), may_write, id, body: Bytes::new() };
+        let mut call = Call {
+            endpoint,
+            volume: volume.clone(),
+            may_write,
+            shows_unsaved,
+            id,
+            body: Bytes::new(),
+        };
         let searched = Searched::new(body);
         let read = async {
             params.finish()?;
@@ -245,7 +258,7 @@ impl Sql {
 
     async fn decode(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
         let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
-        let Call { endpoint, volume, may_write, id, body } = call.clone();
+        let Call { endpoint, volume, may_write, shows_unsaved, id, body } = call.clone();
         let decode = move || {
             let _ticket =
                 sql.requests.admit(&volume, 3 * body.len() + VALUE_BYTES * count_values(&body)?)?;
@@ -265,6 +278,7 @@ impl Sql {
                 volume,
                 may_write,
                 will_write,
+                shows_unsaved,
                 id: baton.commit_id().unwrap_or(id),
                 baton,
                 requests,

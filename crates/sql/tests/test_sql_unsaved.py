@@ -1,0 +1,110 @@
+"""No client acts on a commit that may yet be lost, unless it has asked to be shown those."""
+
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+from hrana import ITEMS, RICE, SELL, SHOP, SqlError
+
+LOOK = ["BEGIN IMMEDIATE", ITEMS]
+SALES, PRICES = "SELECT * FROM sales", "SELECT * FROM prices"
+INSERT_AND_CLOSE = f"""
+import libsql, sys
+db = libsql.connect(sys.argv[1])
+try:
+    db.execute({RICE!r})
+except ValueError as error:
+    print(error)
+db.close()
+"""
+
+
+@pytest.fixture
+def shop(start_cluster, stream):
+    """Gives a cluster, and a function that leaves a statement's commit on its way to the bucket."""
+    cluster = start_cluster(nodes=1)
+    stream(on=cluster).script(f"{SHOP}; CREATE TABLE prices AS SELECT 3; CREATE TABLE sales(a)")
+
+    def state():
+        look = stream(on=cluster, unsaved=True)
+        sizes = "SELECT * FROM pragma_schema_version, pragma_page_count"
+        seen = look.run(*LOOK, sizes)
+        # A failed request drops its turn at once, where ROLLBACK would wait for the bucket.
+        with pytest.raises(SqlError, match="infinite"):
+            look.run("SELECT 9e999")
+        return seen
+
+    def leave_unsaved(sql):
+        before = state()
+        cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})
+        sale = pool.submit(stream(on=cluster).run, sql)
+        while state() == before:
+            assert not sale.done()
+
+    with ThreadPoolExecutor(1) as pool:
+        yield cluster, leave_unsaved
+        cluster.nodes[0].kill()
+
+
+@pytest.mark.parametrize(
+    ("unsaved", "earlier", "statements", "told"),
+    [
+        (RICE, [], LOOK, "rice"),
+        (RICE, ["BEGIN"], [RICE], "UNIQUE"),
+        (RICE, ["BEGIN"], [RICE.replace("INSERT", "INSERT OR IGNORE")], "[[]]"),
+        (RICE, ["BEGIN", "INSERT INTO sales SELECT item FROM stock"], [SALES], "rice"),
+        ("ALTER TABLE prices ADD b DEFAULT 'new'", ["BEGIN", SELL], [PRICES], "new"),
+    ],
+    ids=["rows", "an error", "no change", "rows of its own write", "the schema"],
+)
+def test_what_rests_on_an_unsaved_commit_waits(shop, stream, unsaved, earlier, statements, told):
+    cluster, leave_unsaved = shop
+    leave_unsaved(unsaved)
+    till = stream(on=cluster)
+    till.run(*earlier)
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(till.run, *statements)
+        assert not wait([answer], timeout=0.3).done
+        cluster.set_store_faults()
+        assert told in str(answer.exception() or answer.result())
+    till.run("COMMIT")
+
+
+def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
+    cluster, leave_unsaved = shop
+    # The file grows, so the first page changes too.
+    leave_unsaved("INSERT INTO stock VALUES ('rice', zeroblob(9000))")
+    till = stream(on=cluster)
+    assert till.run("BEGIN IMMEDIATE", PRICES)[1] == [(3,)]
+    till.run(SELL)
+    cluster.set_store_faults()
+    till.run("COMMIT")
+
+
+def test_the_python_client_is_not_told_of_a_row_that_is_then_lost(shop, volume):
+    cluster, leave_unsaved = shop
+    leave_unsaved(RICE)
+    url = f"{cluster.urls[0]}/v1/volumes/{volume}/sql/"
+    command = [sys.executable, "-c", INSERT_AND_CLOSE, url]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as till:
+        time.sleep(1)
+        cluster.nodes[0].kill()
+        told = till.communicate()[0]
+    assert told and "CONSTRAINT" not in told
+
+
+def test_the_rollback_of_an_ended_transaction_waits_for_what_it_saw(shop, stream):
+    cluster, leave_unsaved = shop
+    leave_unsaved(RICE)
+    till = stream(on=cluster, unsaved=True)
+    assert ("rice",) in till.run(*LOOK)[1]
+    with pytest.raises(SqlError, match="infinite") as refusal:
+        till.run("SELECT 9e999")
+    till.baton = refusal.value.body["baton"]
+    with ThreadPoolExecutor(1) as pool:
+        rollback = pool.submit(till.run, "ROLLBACK")
+        assert not wait([rollback], timeout=0.3).done
+        cluster.set_store_faults()
+        rollback.result()
