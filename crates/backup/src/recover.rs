@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
+use fencepost_consumers::mark_copied;
 use fencepost_core::{Error, Lane, Result, Timestamp};
 use fencepost_history::History;
 use fencepost_log::Manifest;
@@ -219,6 +220,7 @@ impl Source {
         })?;
         let puts = Vec::from_iter(objects.into_iter().map(|(key, bytes)| add(store, key, bytes)));
         stream::iter(puts).buffer_unordered(4 * AT_ONCE).try_collect::<()>().await?;
+        mark_copied(store).await?;
         store.create(IDENTITY, identity).await.map(drop)
     }
 

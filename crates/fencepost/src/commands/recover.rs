@@ -50,7 +50,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let Recovery { generation, as_of } = recovery.await.with_context(failure)?;
     let (state, next) = match args.dry_run {
         true => ("is whole", ""),
-        false => ("is recovered", " Nodes can start now."),
+        false => (
+            "is recovered",
+            " Nodes can start now. Named consumers wait for `fencepost consumers --confirm-all`.",
+        ),
     };
     Output::new(args.json).receipt(
         json!({

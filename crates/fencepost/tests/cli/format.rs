@@ -19,7 +19,7 @@ const VERIFY: &str = "fencepost verify --store $STORE";
 /// The oldest LSN of the volume `aged`, and the cursor of the consumer `audit` in it.
 const OLDEST: Lsn = Lsn(7);
 
-fn fixture(format: impl Display) -> PathBuf {
+pub fn fixture(format: impl Display) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}"))
 }
 

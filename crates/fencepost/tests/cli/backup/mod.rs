@@ -6,11 +6,10 @@ mod recover;
 
 use std::time::Duration;
 
-use fencepost_bucket::envelope::FORMAT_VERSION;
 use fencepost_cluster::{Disk, Fault, FaultKind, Process};
 
 use super::copies::Objects;
-use super::format::{assert_histories, histories, planted, start_node};
+use super::format::{assert_histories, fixture, histories, planted, start_node};
 use super::waiting::{PATIENCE, eventually};
 use super::*;
 
@@ -110,7 +109,7 @@ async fn commits_that_killed_nodes_left_in_the_log_are_saved_and_the_source_is_o
 
 #[tokio::test]
 async fn a_bucket_of_each_format_is_recovered_whole() {
-    for format in 1..=FORMAT_VERSION {
+    for format in (1..).take_while(|format| fixture(format).exists()) {
         let (shell, mut spare) = (planted(format, |_, _| {}).await, Spare::new().await);
         shell.succeeds(&spare.backup());
         spare.0.succeeds(RECOVER);

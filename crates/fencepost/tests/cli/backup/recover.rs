@@ -113,6 +113,10 @@ async fn those_who_saw_more_than_the_backup_are_told_and_the_backup_goes_on() {
     spare.0.ok(&"printf other | fencepost write shop 0 - --offset 0\n".repeat(2));
     let cursor = format!("3-{}", lost.as_str().unwrap());
     spare.0.fails(&format!("fencepost follow shop --after {cursor} --limit 1"), "put back");
+    let next = "fencepost follow shop --consumer audit --limit 1";
+    spare.0.fails(next, "--confirm");
+    spare.0.ok("fencepost consumers audit --confirm");
+    assert_eq!(spare.0.json(next)[0]["lsn"], 3);
 
     spare.0.succeeds(&spare.backup());
     spare.0.cluster.stop_nodes().await;
