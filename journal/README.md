@@ -80,6 +80,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Named consumers in the bucket](consumers.md)
 - [Cursors that name their state](cursors-with-checksums.md)
 - [Telling consumers that the bucket is a copy](put-back-consumers.md)
+- [`follow --exec`: a pipe cannot acknowledge](follow-handlers.md)
 - [Rows from pages](rows.md)
 - [A feed of rows that is behind](late-row-feeds.md)
 - [A feed of many volumes' rows](row-feeds-of-many-volumes.md)

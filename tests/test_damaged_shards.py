@@ -127,7 +127,7 @@ def test_a_feed_that_cannot_go_on_does_not_spin(shops):
 def test_workers_go_on_after_a_skip_beside_a_damaged_shard(shops, binary):
     got = {"library": [], "command": []}
     options = ["--prefix", "shop-", "--rows", "--worker", "--consumer", "command", "--json"]
-    command = [binary, "follow", *options, "--node", shops.node.url]
+    command = [binary, "follow", "--save-printed", *options, "--node", shops.node.url]
 
     def handle():
         with suppress(StopIteration):

@@ -166,7 +166,7 @@ def test_running_workers_go_on_after_a_skip_and_the_consumer_shows_the_gap(
 ):
     sink, got = Sink(own_cluster, binary, "shop", tmp_path), {"library": [], "command": []}
     options = ["--prefix", "shop", "--rows", "--worker", "--consumer", "command", "--json"]
-    command = [binary, "follow", *options, "--node", own_cluster.urls[0]]
+    command = [binary, "follow", "--save-printed", *options, "--node", own_cluster.urls[0]]
 
     def handle():
         for event in feed:

@@ -64,3 +64,18 @@ def test_follow_prints_no_part_twice(troubled, binary, tmp_path):
     assert set(printed.values()) == {1}
     assert Counter(lsn for lsn, _ in printed)[2] == SALES
     assert [part["lsn"] for part in parts if "schema" in part] == [1, 2]
+
+
+def test_a_handler_gets_no_part_of_a_commit_that_was_cut_short(troubled, binary, tmp_path):
+    command = [binary, "follow", "--prefix", "shop", "--snapshot", "--limit", "1"]
+    command += ["--exec", "cat >> out", "--node", troubled.urls[0]]
+    with subprocess.Popen(
+        command, env=troubled.env, cwd=tmp_path, stderr=subprocess.PIPE
+    ) as process:
+        try:
+            meet_it_twice_and_mend_it(troubled, process)
+            assert process.wait(60) == 0
+        finally:
+            process.kill()
+    parts = [json.loads(line) for line in (tmp_path / "out").read_text().splitlines()]
+    assert Counter(part["lsn"] for part in parts for _ in part["rows"]) == {2: SALES}

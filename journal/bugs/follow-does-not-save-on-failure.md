@@ -8,6 +8,6 @@
 
 **Fix.** It saves then too, unless the output is what failed.
 
-**Test.** `test_follow_saves_what_it_has_printed_when_its_feed_fails` in `python/tests/test_feed_edges.py`.
+**Test.** `test_what_was_handled_is_saved_when_the_feed_fails` in `tests/commands/test_follow_handlers.py`.
 
 **Cost.** None.

@@ -3,7 +3,6 @@
 import json
 import socket
 import sqlite3
-import subprocess
 import time
 from contextlib import ExitStack, closing
 from urllib.request import ProxyHandler, build_opener
@@ -101,17 +100,6 @@ def test_a_feed_that_is_behind_lists_the_pages_of_one_commit_at_a_time(small):
             feed.sendall(b"host: localhost\r\n\r\n")
             assert b"event: commit\n" in stack.enter_context(feed.makefile("rb"))
         assert node.peak_bytes() - before < subscribers * (5 << 20)
-
-
-def test_follow_saves_what_it_has_printed_when_its_feed_fails(cluster, client, binary, volume):
-    cluster.run("sql", volume, "CREATE TABLE t(x)")
-    good = client.head(volume).lsn
-    client.commit(volume, good, [Write(0, b"no database", 0)])
-    options = ["--rows", "--consumer", volume, "--node", cluster.urls[0]]
-    done = subprocess.run([binary, "follow", volume, *options], env=cluster.env, timeout=60)
-    assert done.returncode == 1
-    with client.follow(volume, consumer=volume) as feed:
-        assert feed.cursors[volume] == good
 
 
 def test_a_sink_that_runs_once_writes_a_deleted_volumes_rows(cluster, client, volume, tmp_path):

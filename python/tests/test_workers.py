@@ -45,7 +45,7 @@ class Chain(ExitStack):
     def command(self, name, node):
         nodes = ",".join(self.cluster.urls[node:] + self.cluster.urls[:node])
         options = ["--prefix", "store-", "--consumer", "audit", "--worker", "--json", "--node"]
-        command = [self.binary, "follow", *options, nodes]
+        command = [self.binary, "follow", "--save-printed", *options, nodes]
         process = subprocess.Popen(command, env=self.cluster.env, stdout=subprocess.PIPE)
         self.enter_context(process)
         self.callback(process.kill)
@@ -194,7 +194,7 @@ def test_a_command_whose_output_is_not_read_gives_up_its_volumes(own_cluster, bi
             chain.client.commit(store, 0, [Write(page, b"x" * 4096, 0) for page in range(64)])
         options = ["--prefix", "store-", "--consumer", "audit", "--worker", "--hung-after", "1"]
         command = [binary, "follow", *options, "--json", "--detail", "pages"]
-        command += ["--node", own_cluster.urls[0]]
+        command += ["--save-printed", "--node", own_cluster.urls[0]]
         hung = subprocess.Popen(command, env=own_cluster.env, stdout=subprocess.PIPE)
         chain.enter_context(hung)
         chain.callback(hung.kill)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_proto::{self as proto, FollowRequest};
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 
 use crate::{
     Client, Cursor, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Lsn, Result, VolumeName,
@@ -111,12 +111,23 @@ impl Worker {
         }
     }
 
+    /// The next event, if it has arrived. This hands no volume over, so it can fill a batch that is
+    /// handled and acknowledged as a whole.
+    pub fn try_next(&mut self) -> Result<Option<Event>> {
+        self.feed.next().now_or_never().unwrap_or(Ok(None))
+    }
+
     /// Marks a commit, and those before it in its volume, as handled. The next heartbeat saves that.
     /// A part that is not its commit's last marks nothing.
     pub fn ack(&self, event: &Event) {
         if !event.more {
-            self.lease.ack(&event.volume, event.head.into());
+            self.ack_up_to(&event.volume, event.head.into());
         }
+    }
+
+    /// The same by a commit's cursor, for a batch that does not keep its events.
+    pub fn ack_up_to(&self, volume: &VolumeName, cursor: Cursor) {
+        self.lease.ack(volume, cursor);
     }
 
     /// The volumes that this worker follows now.

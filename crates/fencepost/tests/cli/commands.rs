@@ -103,7 +103,7 @@ async fn a_consumer_goes_on_after_a_limit_a_signal_and_a_crash() {
     let write = format!("{PAGE} fencepost write shop-1 0 page");
     shell.ok(&format!("{write}; {write}"));
     let follow = "fencepost follow --prefix shop- --consumer audit";
-    assert_eq!(shell.json(&format!("{follow} --limit 1"))[0]["lsn"], 1);
+    assert_eq!(shell.json(&format!("{follow} --limit 1 --save-printed"))[0]["lsn"], 1);
     let lag =
         || shell.json("fencepost consumers")[0]["consumers"][0]["positions"][0]["lag"].clone();
     assert_eq!(lag(), 1);
@@ -116,7 +116,7 @@ async fn a_consumer_goes_on_after_a_limit_a_signal_and_a_crash() {
          until fencepost consumers --json | grep -q '\"after\":3'; do sleep 0.05; done
          kill -9 $!; grep -q 'LSN 3' seen; {write}"
     ));
-    assert_eq!(shell.json("fencepost follow --consumer audit --limit 1")[0]["lsn"], 4);
+    assert_eq!(shell.json("fencepost follow --consumer audit --limit 1 --exec cat")[0]["lsn"], 4);
     shell.ok("fencepost consumers audit --remove");
     assert_eq!(shell.json("fencepost consumers"), [json!({"consumers": []})]);
 }
@@ -164,9 +164,9 @@ async fn an_unknown_outcome_has_its_own_exit_code() {
 async fn a_consumers_lag_counts_the_shops_that_open_while_it_is_stopped() {
     let shell = Shell::new().await;
     shell.ok("fencepost sql shop-1 'CREATE TABLE t(x)'");
-    shell.ok("fencepost follow --prefix shop- --consumer audit --limit 1");
+    shell.ok("fencepost follow --prefix shop- --consumer audit --limit 1 --exec cat");
     shell.ok("fencepost sink lake --prefix shop- --consumer lake --once");
-    shell.ok("fencepost follow shop-1 --consumer named --limit 1");
+    shell.ok("fencepost follow shop-1 --consumer named --limit 1 --exec cat");
     shell.ok("for name in shop-0 other; do fencepost sql $name 'CREATE TABLE t(x)'; done");
     let lags = |command| {
         let lag = |at: &Value| format!("{} {}", at["volume"].as_str().unwrap(), at["lag"]);

@@ -175,7 +175,7 @@ async fn a_consumer_that_is_past_the_head_does_not_look_up_to_date() {
     let copy = shell.objects().await;
     shell.restart().await;
     shell.sell(1);
-    shell.ok("fencepost follow shop --consumer audit --limit 2");
+    shell.ok("fencepost follow shop --consumer audit --limit 2 --exec cat");
     shell.cluster.stop_nodes().await;
     shell.remove("lanes/").await;
     shell.remove("shards/").await;
@@ -194,14 +194,14 @@ async fn a_consumer_that_is_past_the_head_does_not_look_up_to_date() {
 /// Its own cursors go back too, so no object's bytes show that anything was lost.
 async fn a_consumer_that_is_put_back_with_the_log_is_told(store: StoreKind) {
     let mut shell = Shell::on(Options { store, ..Options::new(BINARY, 1) }).await;
-    let next = |name| format!("fencepost follow shop --consumer {name} --limit 1");
+    let next = |name| format!("fencepost follow shop --consumer {name} --limit 1 --exec cat");
     shell.sell(1);
     shell.ok(&next("audit"));
     shell.cluster.stop_nodes().await;
     let copy = shell.objects().await;
     shell.restart().await;
     shell.sell(1);
-    assert!(shell.ok(&next("audit")).contains("LSN 2"), "a restart alone must stop nobody");
+    assert!(shell.ok(&next("audit")).contains(r#""lsn":2"#), "a restart alone must stop nobody");
     shell.ok(&next("made-later"));
     shell.cluster.stop_nodes().await;
 
@@ -219,7 +219,7 @@ async fn a_consumer_that_is_put_back_with_the_log_is_told(store: StoreKind) {
     shell.ok("fencepost consumers | grep diverged && fencepost status | grep 'audit.*diverged'");
 
     shell.ok("fencepost consumers audit --confirm");
-    assert!(shell.ok(&next("audit")).contains("LSN 2"));
+    assert!(shell.ok(&next("audit")).contains(r#""lsn":2"#));
     shell.fails(&next("made-later"), "--confirm-all");
     shell.ok("fencepost consumers --confirm-all");
     shell.ok(&next("made-later"));

@@ -12,27 +12,15 @@ use crate::commands::output::{Output, json_text, printable};
 const RUNS_SHOWN_MAX: usize = 8;
 
 pub fn print(event: &Event, out: &mut Output) -> std::io::Result<()> {
-    out.result(|| to_json(event), Line(event))
+    out.result(|| to_json(event, false), Line(event))
 }
 
 pub fn print_with_rows(event: &Event, out: &mut Output) -> std::io::Result<()> {
-    let Rows { origin, schema, rows } = &event.rows;
-    let json = || {
-        let mut json = to_json(event);
-        json["rows"] = json!(rows);
-        if origin.is_some() {
-            json["origin"] = json!(origin);
-        }
-        if !schema.is_empty() {
-            json["schema"] = json!(schema);
-        }
-        json
-    };
-    out.result(json, format_args!("{}{}", Line(event), RowLines(&event.rows)))
+    out.result(|| to_json(event, true), format_args!("{}{}", Line(event), RowLines(&event.rows)))
 }
 
 /// The fields of the HTTP feed.
-fn to_json(event: &Event) -> Value {
+pub fn to_json(event: &Event, has_rows: bool) -> Value {
     let numbers = event.pages.iter().map(|page| json!({"page": page}));
     let writes = event.writes.iter().map(|write| {
         let mut entry = json!({"page": write.page, "data": BASE64_STANDARD.encode(&write.data)});
@@ -54,6 +42,16 @@ fn to_json(event: &Event) -> Value {
     for (flag, _) in [("deleted", event.head.deleted), ("more", event.more)].iter().filter(|f| f.1)
     {
         json[flag] = true.into();
+    }
+    let Rows { origin, schema, rows } = &event.rows;
+    if has_rows {
+        json["rows"] = json!(rows);
+    }
+    if origin.is_some() {
+        json["origin"] = json!(origin);
+    }
+    if !schema.is_empty() {
+        json["schema"] = json!(schema);
     }
     json
 }

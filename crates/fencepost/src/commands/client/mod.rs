@@ -7,7 +7,6 @@ mod export;
 mod follow;
 mod import;
 mod inspect;
-mod repeats;
 mod replica;
 mod sink;
 mod sqlite_file;
