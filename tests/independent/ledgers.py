@@ -48,8 +48,6 @@ LOOKS = {
 }
 BOOKS = {"batch": 20, "random": 4, "empty": 2, "interactive": 1}
 OFFICE = {"batch": 1, "replace": 2, "migration": 2, "new index": 1}
-# Nodes keep an id for 600 s.
-RESENT_WITHIN_S = 480
 
 
 def exact(values: Iterable[Any]) -> list[str]:
@@ -102,6 +100,13 @@ class Clerk:
     def __init__(self, user: User, ledger: str, link: Extension | Http | None = None) -> None:
         self.user, self.ledger = user, ledger
         self.link = link or Http(user.wire, ledger, user.rng)
+        self.last_lsn = 0
+
+    def new_id(self) -> str:
+        """Most are from the last LSN that the clerk has seen, and some from any before it."""
+        rng = self.user.rng
+        base = self.last_lsn if rng.random() < 0.9 else rng.randint(0, self.last_lsn)
+        return f"{base}-{rng.getrandbits(128):032x}"
 
     def send(self, shape: str, name: str | None, key: str, **fields: Any) -> Entry:
         seen: Entry = {"t0": time.monotonic(), "lsn": None, "saw": [], "code": None}
@@ -118,6 +123,7 @@ class Clerk:
             may_commit = is_last and shape not in TRIALS and failure.code in UNKNOWN
             outcome = "unknown" if may_commit else "refused"
             outcome = "already saved" if failure.code == "ALREADY_SAVED" else outcome
+        self.last_lsn = max(self.last_lsn, seen["lsn"] or 0)
         about = {"volume": self.ledger, "way": self.link.way, "shape": shape, "id": name}
         seen |= {"t1": time.monotonic(), "key": key, "outcome": outcome}
         return self.user.wire.journal.add("sending", **about, **seen, **fields)
@@ -135,20 +141,20 @@ class Clerk:
 
     def work(self, stop: Event, pause_s: float, shapes: dict[str, int]) -> None:
         """Some transactions are also tried out first, sent twice at once, or sent again later."""
-        rng, done = self.user.rng, list[tuple[float, str, str]]()
+        rng, done = self.user.rng, list[tuple[str, str]]()
         twin = Clerk(User(self.user.wire, f"{self.user.name}t", rng.getrandbits(32)), self.ledger)
         with ThreadPoolExecutor(1) as pool:
             while not stop.wait(rng.expovariate(1 / pause_s)):
-                [shape], name = rng.choices(list(shapes), list(shapes.values())), self.user.key()
-                done.append((time.monotonic(), shape, name))
+                [shape], name = rng.choices(list(shapes), list(shapes.values())), self.new_id()
+                done.append((shape, name))
                 if rng.random() < 0.1:
                     self.send(rng.choice(TRIALS), name, self.user.key())
                 rival = pool.submit(twin.settle, shape, name) if rng.random() < 0.2 else None
                 self.settle(shape, name)
                 if rival:
                     rival.result()
-                began, shape, name = rng.choice((done[-1], rng.choice(done)))
-                if rng.random() < 0.2 and time.monotonic() - began < RESENT_WITHIN_S:
+                shape, name = rng.choice((done[-1], rng.choice(done)))
+                if rng.random() < 0.2:
                     self.send(rng.choice((shape, shape, *TRIALS)), name, self.user.key())
 
     def look(self, shape: str) -> None:
@@ -242,15 +248,13 @@ class EntryFollower(shops.RowFollower):
 
 def audit(user: User, ledger: str) -> None:
     """Sends ids of every age again, which nodes may have to find in the bucket. Then reads all."""
-    since = time.monotonic() - RESENT_WITHIN_S
     sendings = [e for e in record.load(user.wire.target.folder, "clerks") if e["kind"] == "sending"]
     saved = [s for s in sendings if s["volume"] == ledger and s["id"] and s["outcome"] == "saved"]
-    recent = [sending for sending in saved if sending["t0"] > since]
 
     def resend(sending: Entry) -> None:
         clerk = Clerk(User(user.wire, f"audit-{sending['id']}", 0), ledger)
         clerk.settle(sending["shape"], sending["id"], is_audit=True)
 
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(resend, user.rng.sample(recent, min(len(recent), 40))))
+        list(pool.map(resend, user.rng.sample(saved, min(len(saved), 40))))
     shops.follow_rows(user, ledger, "rows", None, EntryFollower)

@@ -41,14 +41,23 @@ impl Failure {
         Self { error: Error::Identical { head: lsn, lsn }, code: "ALREADY_SAVED".into(), message }
     }
 
-    /// An earlier sending of the transaction with this id may be among commits that are out of reach.
-    pub(crate) fn forgotten(id: CommitId) -> Self {
+    /// The commits that would have an earlier sending of the transaction cannot be searched.
+    pub(crate) fn unsearchable(id: &CommitId, why: &str) -> Self {
         let message = format!(
-            "the ids of some recent commits are forgotten, as those are deleted or damaged, so this \
-             transaction may have been saved; this sending was not. Look for its rows, or for the \
-             transaction {id} in `fencepost log`. If it is new or stores a receipt, send it without an id"
+            "this id cannot be looked for, as {why}. This sending was not saved, but an earlier one \
+             may be. Look for its rows, and give it a new id only if it is not saved"
         );
-        Self { message, ..Self::unknown(id) }
+        Self { message, ..Self::unknown(id.clone()) }
+    }
+
+    pub(crate) fn id_out_of_reach(id: &CommitId) -> Self {
+        Self::unsearchable(id, "commits after its LSN are deleted or damaged")
+    }
+
+    pub(crate) fn still_searching() -> Self {
+        let message = "the node is still looking for this id among the commits after its LSN; this \
+                       sending was not saved, so send it again with the same id";
+        Error::Unavailable(message.into()).into()
     }
 
     /// The request made this commit, but a replay of it writes other bytes. To a client that gave no

@@ -21,15 +21,6 @@ pub const SILENCE_TIME_KEPT: Duration = Duration::from_secs(60);
 pub const TRANSCRIPT_BYTES_MAX: usize = 256 << 10;
 /// Its instructions in SQLite and the bytes of its results. Other writers wait while it runs again.
 pub const TRANSCRIPT_WORK_MAX: u64 = 4_000_000;
-/// A transaction's id counts for this long, unless its volume takes [`ID_COMMITS_KEPT`] sooner.
-pub const ID_TIME_KEPT: Duration = Duration::from_secs(600);
-/// A node that has the time and the memory looks this far back.
-pub const ID_TIME_SOUGHT: Duration = Duration::from_secs(24 * 3600);
-/// No gap between two commits counts for more than this part of either time, so a clock that jumps
-/// lapses no id.
-pub const ID_COMMITS_LEAST: u64 = 2400;
-/// It bounds what a node must read before it can tell whether an id is new.
-pub const ID_COMMITS_KEPT: u64 = 100_000;
 /// The texts that one stream may store.
 pub const STORED_BYTES_MAX: usize = 1 << 20;
 /// A request's body.

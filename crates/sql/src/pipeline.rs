@@ -11,7 +11,6 @@ use fencepost_dbfile::words::tokens;
 
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
-use crate::ids::Sending;
 use crate::limits::{STORED_BYTES_MAX, answer_bytes_max};
 use crate::session::Session;
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
@@ -338,7 +337,7 @@ impl Pipeline<'_> {
         if let Some(id) =
             self.session.connection.naming().undone_id().filter(|_| statement.writes())
         {
-            self.session.take_id(Sending::checked(id))?;
+            self.session.take_id(id)?;
         }
         if statement.traits.checks_integrity {
             self.session.connection.refresh_full_text()?;

@@ -5,7 +5,7 @@ mod settling;
 
 use std::{pin::Pin, sync::Arc};
 
-use fencepost_core::{CommitId, Error, Lsn, Timestamp, VolumeName};
+use fencepost_core::{CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -144,11 +144,7 @@ struct Ran {
 
 impl Runner {
     /// Must be called on the runtime of `service`, and before the process first uses SQLite.
-    /// `date` gives the time that a commit would get now.
-    pub fn new(
-        service: Arc<dyn Service>,
-        date: impl Fn() -> Timestamp + Send + Sync + 'static,
-    ) -> Self {
+    pub fn new(service: Arc<dyn Service>) -> Self {
         crate::sqlite::initialize();
         Self {
             service,
@@ -159,15 +155,10 @@ impl Runner {
             }),
             rehearsal_threads: Threads::new("sql-rehearsal", give_way),
             volumes: Volumes::start(),
-            ids: Ids::start(date),
+            ids: Ids::start(),
             streams: Streams::default(),
             pauses: Pauses::start(),
         }
-    }
-
-    /// Gets ready to run a volume's SQL in place of its home. `head` is a recent durable LSN.
-    pub fn stand_by(&self, volume: &VolumeName, head: Lsn) {
-        self.ids.keep_up(self.remote(volume), head);
     }
 
     /// Ends a stream that this node holds.
@@ -358,6 +349,7 @@ impl Attempt {
             if !was_open {
                 session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
             }
+            session.is_rehearsal = !is_real;
             session.start(source, deadline)?;
             let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
             let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };

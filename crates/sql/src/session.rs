@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::disk::{Changed, Disk, Holds};
 use crate::failure::{Failure, Stop};
-use crate::ids::{Found, Sending};
+use crate::ids::{Found, Id, ROUND_COMMITS};
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::source::{Remote, Source, Turn};
@@ -36,6 +36,8 @@ pub struct Session {
     is_inherited: bool,
     /// Whether the open transaction began with `BEGIN READONLY`.
     pub is_read_only: bool,
+    /// Whether the running request's turn is only pretended, and so keeps nobody waiting.
+    pub is_rehearsal: bool,
     /// Whether the request that is running has come to a statement yet.
     has_begun: bool,
     /// Whether it has results from a turn that came before its open transaction, and so are final.
@@ -45,7 +47,7 @@ pub struct Session {
     /// Whether that client has asked to be shown unsaved commits.
     pub shows_unsaved: bool,
     /// The id of a transaction that the running request has committed.
-    committed_id: Option<CommitId>,
+    committed_id: Option<Id>,
     /// The note for what the running request commits.
     note: Option<Note>,
     /// Whether the running request began inside a transaction, and whether it has run a statement.
@@ -96,6 +98,7 @@ impl Session {
             deadline,
             is_inherited: false,
             is_read_only: false,
+            is_rehearsal: false,
             has_begun: false,
             has_final_results: false,
             has_told: false,
@@ -192,6 +195,7 @@ impl Session {
     fn show(&mut self, source: Source) -> Result<(), Failure> {
         self.is_inherited = false;
         self.durable = source.turn.as_ref().map_or(source.head.lsn, |turn| turn.durable);
+        self.connection.naming().base.set(self.durable);
         self.keep_within(source.turn.as_ref().map(|turn| turn.ends_at));
         match self.connection.disk().show(source)? {
             Holds::Schema => Ok(()),
@@ -259,7 +263,7 @@ impl Session {
         self.show(turn)?;
         // States with one checksum have the same pages, but their commits may have other ids.
         let id = self.connection.naming().id.borrow().clone();
-        id.map_or(Ok(()), |id| self.refuse_if_saved(&Sending::checked(id)))
+        id.map_or(Ok(()), |id| self.refuse_if_saved(&id))
     }
 
     pub fn lost(&mut self) -> Failure {
@@ -322,7 +326,7 @@ impl Session {
 
     /// Must come after each statement has run, also if it failed. Gives the id that the
     /// statement passed to `fencepost_id`.
-    pub fn asked_id(&mut self) -> Result<Option<Sending>, Failure> {
+    pub fn asked_id(&mut self) -> Result<Option<Id>, Failure> {
         let is_autocommit = self.connection.is_autocommit();
         if is_autocommit && let Some(id) = self.connection.naming().id.take() {
             self.committed_id = Some(id);
@@ -336,41 +340,46 @@ impl Session {
             ));
         }
         let open_id = self.connection.naming().id.borrow().clone();
-        if self.committed_id.is_some() || open_id.is_some_and(|open_id| open_id != sent.id) {
+        if self.committed_id.is_some() || open_id.is_some_and(|open_id| open_id != sent) {
             return Err(Failure::named_twice());
         }
         Ok(Some(sent))
     }
 
     /// Gives the open transaction an id, unless one with that id has been saved. It needs a turn.
-    pub fn take_id(&mut self, sending: Sending) -> Result<(), Failure> {
-        self.refuse_if_saved(&sending)?;
+    pub fn take_id(&mut self, id: Id) -> Result<(), Failure> {
+        self.refuse_if_saved(&id)?;
         // From now on the transaction counts as writing, and so stays on the state just searched.
-        self.connection.naming().id.replace(Some(sending.id));
+        self.connection.naming().id.replace(Some(id));
         Ok(())
     }
 
-    fn refuse_if_saved(&mut self, sending: &Sending) -> Result<(), Failure> {
+    fn refuse_if_saved(&mut self, id: &Id) -> Result<(), Failure> {
         let disk = self.connection.disk();
-        if disk.gives_way && self.remote.ids.is_cold(&self.remote.volume, self.durable) {
-            return Err(Failure::cold());
-        }
+        // Other writers wait for one round of reads at most, and only if it cannot start again.
+        let reads_max = match (self.is_rehearsal, disk.gives_way) {
+            (true, _) => u64::MAX,
+            (_, true) => 0,
+            _ => ROUND_COMMITS,
+        };
         let turn = disk.source.as_mut().and_then(|source| source.turn.take());
         let turn = turn.expect("an id is looked for in a turn");
-        match disk
-            .wait(async |remote| remote.ids.find(remote, &*turn.transaction, sending).await)?
-        {
-            None => {
+        let find = async |it: &Remote| it.ids.find(it, &*turn.transaction, id, reads_max).await;
+        let if_confirmed = match disk.wait(find)? {
+            Found::Nothing => {
                 disk.source.as_mut().expect("it had the turn").turn = Some(turn);
-                Ok(())
+                return Ok(());
             }
-            Some(Found::Unknown) => Err(Failure::forgotten(sending.id.clone())),
-            Some(Found::Durable(lsn)) => Err(Failure::already_saved(lsn)),
-            Some(Found::Provisional(lsn)) => {
-                disk.wait(async |_| turn.transaction.confirm(PageSet::all(), None).await)?;
-                Err(Failure::already_saved(lsn))
-            }
-        }
+            Found::NotYet if disk.gives_way => return Err(Failure::cold()),
+            Found::NotYet => return Err(Failure::still_searching()),
+            Found::Unreadable => return Err(Failure::id_out_of_reach(&id.text)),
+            Found::Durable(lsn) => return Err(Failure::already_saved(lsn)),
+            Found::Provisional(lsn) => Failure::already_saved(lsn),
+            // The turn may be that of a sequencer which has been replaced.
+            Found::PastHead => Failure::unsearchable(&id.text, "its LSN is past the volume's head"),
+        };
+        disk.wait(async |_| turn.transaction.confirm(PageSet::all(), None).await)?;
+        Err(if_confirmed)
     }
 
     fn is_missing_and_unwritten(&mut self) -> bool {
@@ -435,6 +444,7 @@ impl Session {
                     resize: if is_resized { Resize::To(page_count) } else { Resize::Fit },
                     attributes: name
                         .iter()
+                        .map(|id| &id.text)
                         .fold(Attributes::with_note(note), Attributes::and_transaction),
                 };
                 head = head.next(proposal.changes.content(), page_count, false, head.time);

@@ -129,7 +129,9 @@ pub fn run_no_query(requests: &[StreamRequest]) -> bool {
     let frames = |sql: &&str| {
         let words = ["BEGIN", "SAVEPOINT", "COMMIT", "END", "RELEASE", "ROLLBACK"];
         words.iter().any(|word| starts(sql, &[word]))
-            || ["fencepost_id", "fencepost_note"].iter().any(|name| starts(sql, &["SELECT", name]))
+            || ["fencepost_id", "fencepost_new_id", "fencepost_note"]
+                .iter()
+                .any(|name| starts(sql, &["SELECT", name]))
     };
     statements(requests).is_some_and(|all| all.iter().all(frames))
 }

@@ -36,7 +36,8 @@ test("a batch is saved whole or not at all", async () => {
 });
 
 test("a batch with an id applies once", async () => {
-  const sale = [{ sql: "SELECT fencepost_id(?)", args: ["till-4/17"] }, "INSERT INTO stock VALUES ('once', 1)"];
+  const { id } = (await db.execute("SELECT fencepost_new_id() AS id")).rows[0];
+  const sale = [{ sql: "SELECT fencepost_id(?)", args: [id] }, "INSERT INTO stock VALUES ('once', 1)"];
   await db.batch(sale);
   await assert.rejects(other.batch(sale, "write"), { code: "ALREADY_SAVED" });
   await db.execute("DELETE FROM stock WHERE item = 'once'");

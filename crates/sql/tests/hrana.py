@@ -64,6 +64,11 @@ class Stream:
         return value
 
 
+def naming(name, base=0):
+    """The statement that gives a transaction an id. A short name stands in for a random nonce."""
+    return f"SELECT fencepost_id('{base}-{name:_>32}')"
+
+
 def sequencer(cluster):
     with HTTP.open(f"{cluster.urls[0]}/v1/status") as answer:
         address = json.load(answer)["lanes"][0]["sequencer"]

@@ -35,11 +35,12 @@ def test_the_python_client_sends_a_transaction_again(cluster, volume):
         db.execute(SELL)
         db.commit()
 
-    sell("a")
+    first, second = (db.execute("SELECT fencepost_new_id()").fetchall()[0][0] for _ in range(2))
+    sell(first)
     with pytest.raises(ValueError, match="ALREADY_SAVED"):
-        sell("a")
+        sell(first)
     db.rollback()
-    sell("b")
+    sell(second)
     assert db.execute(TEA).fetchall() == [(8,)]
 
 

@@ -1,7 +1,7 @@
 """A guard holds however a statement is written or sent, and only what runs has an effect."""
 
 import pytest
-from hrana import SELL, SHOP, TEA, SqlError, Stream
+from hrana import SELL, SHOP, TEA, SqlError, Stream, naming
 
 ORPHAN = "INSERT INTO sales VALUES ('jam')"
 DEFER = "PRAGMA defer_foreign_keys = ON"
@@ -71,7 +71,7 @@ def test_a_read_only_transaction_refuses_writes_however_it_is_spelled(till, stre
     assert till.script(f"{begin}\n; COMMIT; BEGIN; {SELL}; COMMIT").one(TEA) == 9
 
 
-@pytest.mark.parametrize("work", ["SELECT 1", "SELECT fencepost_id('a')"])
+@pytest.mark.parametrize("work", ["SELECT 1", naming("a")])
 def test_a_transaction_that_changes_nothing_leaves_a_shop_deleted(cluster, volume, till, work):
     cluster.run("delete", volume)
     for begin in "BEGIN IMMEDIATE", "BEGIN":

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from hrana import HTTP, SELL, TEA, SqlError
+from hrana import HTTP, SELL, TEA, SqlError, naming
 
 NOTE = "SELECT fencepost_note('by maria')"
 
@@ -22,7 +22,7 @@ def notes(stream):
         [["BEGIN", "SELECT fencepost_note('draft')", SELL, NOTE, "COMMIT"]],
         [["BEGIN"], [NOTE], [SELL], ["COMMIT"]],
         [[NOTE, "BEGIN IMMEDIATE"], [SELL], ["COMMIT"]],
-        [["BEGIN", "SELECT fencepost_id(7)", NOTE], ["COMMIT"]],
+        [["BEGIN", naming(7), NOTE], ["COMMIT"]],
     ],
 )
 def test_a_note_goes_with_one_commit(till, requests):

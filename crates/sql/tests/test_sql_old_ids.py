@@ -1,19 +1,25 @@
-"""An id that a node cannot look for is not taken for a new one."""
+"""An id is found however old it is, and one that cannot be looked for is not taken for new."""
 
 import random
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from hrana import SELL, SHOP, TEA, SqlError, Stream
-from test_sql_cold import segment_reads
+from hrana import SELL, SHOP, TEA, SqlError, Stream, naming
+from test_sql_cold import segment_reads, store_count, wait_until
+from test_sql_resends import saved_at
 
 import fencepost
 
+UNREADABLE = r"OUTCOME_UNKNOWN.* deleted or damaged"
+# More than a node reads in a turn.
+LONG_COMMITS = 4800
 
-def sale(id):
-    return "BEGIN IMMEDIATE", f"SELECT fencepost_id({id})", SELL, "COMMIT"
+
+def sale(name, base=0):
+    return "BEGIN IMMEDIATE", naming(name, base), SELL, "COMMIT"
 
 
 def restart(node, through=()):
@@ -21,16 +27,24 @@ def restart(node, through=()):
     node.start(through)
 
 
-def with_clock_ahead(minutes):
+def restart_cold(cluster):
+    [node] = cluster.nodes
+    node.stop()
+    shutil.rmtree(cluster.folder / "node-0")
+    node.start()
+
+
+def with_clock(offset):
     [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-    return "env", f"LD_PRELOAD={library}", f"FAKETIME=+{minutes}m", "DONT_FAKE_MONOTONIC=1"
+    return "env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"
 
 
-def test_a_sale_whose_commit_has_expired_does_not_apply_again(start_cluster):
+def test_a_sale_whose_commit_has_expired_does_not_apply_again_by_any_clock(start_cluster):
     cluster = start_cluster(nodes=1, latency="0")
     [node] = cluster.nodes
+    restart(node, with_clock("-12m"))
     till = Stream(node.url, "shop").script(f"{SHOP}; CREATE TABLE t(id INTEGER PRIMARY KEY, x)")
-    till.run(*sale("'a'"))
+    till.run(*sale("a", base=1))
     till.run("INSERT INTO t VALUES (1, 1)")
     cluster.run("retention", "1s", "--short")
     restart(node)
@@ -39,28 +53,96 @@ def test_a_sale_whose_commit_has_expired_does_not_apply_again(start_cluster):
             till.run("REPLACE INTO t VALUES (1, randomblob(1000))")
             time.sleep(0.3)
             client.snapshot("shop", 2)
-    for through in (), with_clock_ahead(12):
+    for through in (), with_clock("+12m"):
         restart(node, through)
-        with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):
-            till.run(*sale("'a'"))
+        with pytest.raises(SqlError, match=UNREADABLE):
+            till.run(*sale("a", base=1))
         assert till.one(TEA) == 9
     assert "ahead of the object store's" in node.log.read_text()
+    till.run(*sale("b", base=till.lsn))
+
+
+@pytest.fixture
+def long_history(start_cluster):
+    """A cold node, and a till whose sale `a` is at LSN 2, long before the head."""
+    cluster = start_cluster(nodes=1, latency="0")
+    url = cluster.urls[0]
+    till = Stream(url, "shop").script(f"{SHOP}; CREATE TABLE t AS SELECT 0 n")
+    till.run(*sale("a", base=1))
+    with ThreadPoolExecutor(16) as pool:
+        visit = "UPDATE t SET n = n + 1"
+        list(pool.map(lambda _: Stream(url, "shop").run(visit), range(LONG_COMMITS)))
+    restart_cold(cluster)
+    till.run(SELL)
+    return cluster, till
+
+
+def test_a_long_search_keeps_nobody_waiting_and_serves_every_old_id(long_history):
+    cluster, till = long_history
+    url, head = cluster.urls[0], till.lsn
+    till.run(*sale("b", base=head))
+    cluster.set_store_faults({"kind": "hang", "path": "/shards/"})
+    with ThreadPoolExecutor(4) as pool:
+        resend = pool.submit(saved_at, Stream(url, "shop"), *sale("a", base=1))
+        late = [pool.submit(Stream(url, "shop").run, *sale(n, base=1)) for n in range(3)]
+        wait_until(lambda: store_count(cluster, "faulted"))
+        # An open transaction cannot leave its turn and start again, so its client must.
+        till.run("BEGIN IMMEDIATE")
+        with pytest.raises(SqlError, match=r"UNAVAILABLE.* still looking"):
+            till.run(naming("a", base=1))
+        till.run(*sale("c", base=head))
+        assert not any(sending.done() for sending in [resend, *late])
+        cluster.set_store_faults()
+    assert resend.result() == 2 and all(sending.result() for sending in late)
+    cluster.set_store_faults({"kind": "hang", "path": "/shards/"})
+    for base in range(1, head, 1000):
+        till.run(*sale("d", base))
+        assert saved_at(Stream(url, "shop"), *sale("d", base)) == till.lsn
+    assert till.one(TEA) == -2
+
+
+def test_a_long_search_goes_on_between_the_sendings_of_an_open_transaction(long_history):
+    _, till = long_history
+
+    def is_answered():
+        till.run("BEGIN IMMEDIATE")
+        try:
+            return till.run(naming("new", base=1))
+        except SqlError as error:
+            assert "still looking" in str(error)
+
+    assert not is_answered()
+    wait_until(is_answered)
+    till.run(SELL, "COMMIT")
+    assert saved_at(till, *sale("new", base=1)) == LONG_COMMITS + 4
+
+
+def test_an_id_outlasts_a_restore_a_deletion_and_an_import(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, latency="0")
+    till = Stream(cluster.urls[0], "shop").script(SHOP)
+    cluster.run("export", "shop", tmp_path / "shop.db")
+    till.run(*sale("a", base=1))
+    for command, *args in ("restore", "--lsn", "1"), ("delete",), ("import", tmp_path / "shop.db"):
+        cluster.run(command, "shop", *args)
+        assert saved_at(till, *sale("a", base=1)) == 2
+        restart_cold(cluster)
+        assert saved_at(till, *sale("a", base=1)) == 2
+    till.run(*sale("b", base=1))
+    assert (till.lsn, till.one(TEA)) == (6, 9)
 
 
 def test_a_cold_node_finds_an_id_without_the_pages_of_later_commits(start_cluster):
     cluster = start_cluster(nodes=1, latency="0")
     [node] = cluster.nodes
     till = Stream(node.url, "shop").script(f"{SHOP}; CREATE TABLE t(id INTEGER PRIMARY KEY, x)")
-    till.run(*sale("'a'"))
+    till.run(*sale("a"))
     for _ in range(400):
         till.run("REPLACE INTO t VALUES (1, randomblob(200000))")
-    node.stop()
-    shutil.rmtree(cluster.folder / "node-0")
-    node.start()
+    restart_cold(cluster)
     till.one(TEA)
     before = segment_reads(cluster)
     with pytest.raises(SqlError, match="ALREADY_SAVED"):
-        till.run(*sale("'a'"))
+        till.run(*sale("a"))
     assert segment_reads(cluster) - before < 10
 
 
@@ -78,7 +160,7 @@ def test_a_damaged_commit_hides_no_other_id(start_cluster):
     cluster = start_cluster(nodes=1, latency="0")
     [node], draws = cluster.nodes, random.Random(1)
     till = Stream(node.url, "shop").script(f"{SHOP}; CREATE TABLE t(id INTEGER PRIMARY KEY, x)")
-    till.run(*sale("'a'"))
+    till.run(*sale("a"))
     blobs = [draws.randbytes(3000) for _ in range(400)]
     for blob in blobs:
         till.run(f"REPLACE INTO t VALUES (1, x'{blob.hex()}')")
@@ -88,7 +170,9 @@ def test_a_damaged_commit_hides_no_other_id(start_cluster):
     node.start()
     till.run(SELL)
     with pytest.raises(SqlError, match="ALREADY_SAVED"):
-        till.run(*sale("'a'"))
-    with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* forgotten"):
-        till.run(*sale("'c'"))
-    assert till.one(TEA) == 8
+        till.run(*sale("a"))
+    with pytest.raises(SqlError, match=UNREADABLE):
+        till.run(*sale("c"))
+    # A search for this one would first start before the damage.
+    till.run(*sale("d", base=250))
+    assert till.one(TEA) == 7

@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from hrana import RICE, SELL, SHOP, TEA, SqlError, Stream, sequencer
+from hrana import RICE, SELL, SHOP, TEA, SqlError, Stream, naming, sequencer
 
-NAME = "SELECT fencepost_id('a')"
+NAME = naming("a")
 
 
 def fork(till, node=None):

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, suppress
 
 import pytest
-from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream, sequencer
+from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream, naming, sequencer
 from sidecar import Sidecar
 
 
@@ -98,4 +98,4 @@ def test_a_saved_sale_whose_replay_lacks_its_pages_is_not_called_a_resend(
         cluster.set_store_faults({"kind": "hang", "path": ".upload"})
         sidecar.status = 502
         with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* saved at LSN 2"):
-            stream(0, cluster).run("BEGIN", "SELECT fencepost_id('a')", SELL, "COMMIT")
+            stream(0, cluster).run("BEGIN", naming("a"), SELL, "COMMIT")

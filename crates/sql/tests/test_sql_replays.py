@@ -9,7 +9,7 @@ from contextlib import closing, contextmanager
 
 import libsql
 import pytest
-from hrana import COUNT_TO, RICE, SELL, TEA, SqlError
+from hrana import COUNT_TO, RICE, SELL, TEA, SqlError, naming
 
 TAKE = f"{SELL} RETURNING count"
 LONG = f"SELECT count, '{'x' * 300_000}' > '' FROM stock WHERE item = 'tea'"
@@ -83,13 +83,13 @@ def test_a_replay_keeps_arguments_scripts_savepoints_notes_and_ids(till, stream)
     till.script("BEGIN; PRAGMA defer_foreign_keys = ON; SAVEPOINT s; -- The end.")
     till.send(sql, {"type": "execute", "stmt": stmt}, {"type": "close_sql", "sql_id": 1})
     stream(1).run(RICE)
-    till.run("SELECT fencepost_id('a')", SELL, "ROLLBACK TO s", SELL)
+    till.run(naming("a"), SELL, "ROLLBACK TO s", SELL)
     assert till.one("PRAGMA defer_foreign_keys") == 1
     stream(1).run("DELETE FROM stock WHERE item = 'rice'")
     till.run("COMMIT")
     assert till.one(TEA) == 9
     with pytest.raises(SqlError, match="ALREADY_SAVED"):
-        till.run("BEGIN", "SELECT fencepost_id('a')")
+        till.run("BEGIN", naming("a"))
 
 
 def test_a_request_that_ends_a_reader_and_then_writes_reads_its_snapshot(till, stream):

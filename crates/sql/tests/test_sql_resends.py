@@ -9,11 +9,14 @@ from contextlib import suppress
 from itertools import count
 
 import pytest
-from hrana import SELL, SHOP, TEA, SqlError, sequencer
+from hrana import SELL, SHOP, TEA, SqlError, naming, sequencer
+
+# Two tills could both use the first three, and a node could not tell how old any of them is.
+BARE_IDS = ["1", "'1'", "'1-1'", "'till-4/17'", "'00000001-9abc-4def-8123-456789abcdef'"]
 
 
 def sale(id, begin="BEGIN"):
-    return begin, f"SELECT fencepost_id({id!r})", SELL, "COMMIT"
+    return begin, naming(id), SELL, "COMMIT"
 
 
 def saved_at(till, *statements):
@@ -35,16 +38,42 @@ def test_a_resend_through_any_node_names_the_first_sending(till, stream, begin):
     assert till.one(TEA) == 7
 
 
+def test_new_ids_differ_and_start_at_the_head(till, stream):
+    ids = [stream(node).one("SELECT fencepost_new_id()") for node in (0, 0, 1, 2)]
+    assert len(set(ids)) == 4 and all(id.startswith("1-") for id in ids)
+    sales = [("BEGIN", f"SELECT fencepost_id('{id}')", SELL, "COMMIT") for id in ids]
+    for statements in sales:
+        till.run(*statements)
+    assert [saved_at(stream(1), *statements) for statements in sales] == [2, 3, 4, 5]
+    assert till.one("SELECT fencepost_new_id()").startswith("5-")
+
+
+def test_the_first_commit_of_a_volume_can_have_an_id(stream):
+    name = f"SELECT fencepost_id('{stream().one('SELECT fencepost_new_id()')}')"
+    stream().script(f"BEGIN; {name}; {SHOP}; COMMIT")
+    assert saved_at(stream(1), "BEGIN", name) == 1
+
+
+def test_an_id_from_past_the_head_saves_nothing_until_the_volume_gets_there(till):
+    early = "BEGIN", naming("a", base=2), SELL, "COMMIT"
+    for statements in early, ("BEGIN", naming("a", base=2**64 - 1), SELL, "COMMIT"):
+        with pytest.raises(SqlError, match=r"OUTCOME_UNKNOWN.* past the volume's head"):
+            till.run(*statements)
+    till.run(SELL)
+    till.run(*early)
+    assert saved_at(till, *early) == 3 and till.one(TEA) == 8
+
+
 def test_an_interactive_transaction_has_an_id_too(till, stream):
     for statement in sale("a"):
         till.run(statement)
     other = stream(1)
     other.run("BEGIN")
-    assert saved_at(other, "SELECT fencepost_id('a')") == 2 and till.one(TEA) == 9
+    assert saved_at(other, naming("a")) == 2 and till.one(TEA) == 9
 
 
 def test_a_transaction_keeps_other_writers_out_from_its_id_on(till, stream):
-    till.run("BEGIN", "SELECT fencepost_id('a')")
+    till.run("BEGIN", naming("a"))
     with ThreadPoolExecutor(1) as pool:
         resend = pool.submit(saved_at, stream(1), *sale("a"))
         with pytest.raises(FutureTimeout):
@@ -59,23 +88,24 @@ def test_only_a_commit_uses_an_id_up_but_any_commit_does(till):
         till.run(*sale("a")[:3], "INSERT OR ROLLBACK INTO stock VALUES ('tea', 1)", SELL)
     till.send({"type": "sequence", "sql": ";".join(sale("a")[:3])}, {"type": "close"})
     assert till.one(TEA) == 9
-    till.run("BEGIN", "SELECT fencepost_id('a')", "COMMIT")
+    till.run("BEGIN", naming("a"), "COMMIT")
     assert saved_at(till, *sale("a")) == 3 and till.one(TEA) == 9
 
 
 @pytest.mark.parametrize(
     ("statements", "cause"),
     [
-        (["SELECT fencepost_id('a')", SELL], "BEGIN one first"),
-        (["BEGIN READONLY", "SELECT fencepost_id('a')", "COMMIT", SELL], "may write"),
+        ([naming("a"), SELL], "BEGIN one first"),
+        (["BEGIN READONLY", naming("a"), "COMMIT", SELL], "may write"),
         ([*sale("a"), *sale("b")], "one id"),
         ([*sale("a"), *sale("a")], "one id"),
         ([*sale("a")[:2], *sale("b")[1:]], "one id"),
-        (["BEGIN", "SELECT fencepost_id('a'), fencepost_id('b')", SELL, "COMMIT"], "one id"),
+        (["BEGIN", f"SELECT ({naming('a')}), ({naming('b')})", SELL, "COMMIT"], "one id"),
         *(
-            (["BEGIN", f"SELECT fencepost_id({id})", SELL, "COMMIT"], "1 to 64 characters")
-            for id in ["", "''", "NULL", "1.5", "x'41'", "hex(zeroblob(33))", "1, 2"]
+            (["BEGIN", f"SELECT fencepost_id({id})", SELL, "COMMIT"], "SELECT fencepost_new_id")
+            for id in [*BARE_IDS, "", "''", "NULL", "1.5", "'0-' || hex(zeroblob(32))", "1, 2"]
         ),
+        (["BEGIN", "SELECT fencepost_id(fencepost_new_id())", SELL, "COMMIT"], "at each sending"),
     ],
 )
 def test_a_misused_id_ends_the_request(till, statements, cause):
@@ -164,7 +194,7 @@ def test_other_nodes_settle_what_a_lost_sequencer_was_running(start_cluster, str
     def sell(node):
         while not stop.is_set():
             receipt = next(receipts)
-            name = "SELECT 1" if stamp == "0" else f"SELECT fencepost_id({receipt})"
+            name = "SELECT 1" if stamp == "0" else naming(receipt)
             insert = f"INSERT INTO sales VALUES (NULL, {receipt}, {stamp}) RETURNING id"
             try:
                 [(rows[receipt],)] = stream(node, cluster).run("BEGIN", name, insert, "COMMIT")[2]

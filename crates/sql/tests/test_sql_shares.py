@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, suppress
 
 import pytest
-from hrana import COUNT_TO, HTTP, SELL, SHOP, TEA, SqlError, Stream
+from hrana import COUNT_TO, HTTP, SELL, SHOP, TEA, SqlError, Stream, naming
 
 
 @pytest.fixture
@@ -88,7 +88,7 @@ def test_an_interactive_sale_does_not_wait_for_reports(start_cluster):
     wait(reports, timeout=0.5)
     till.run("BEGIN")
     till.send({"type": "describe", "sql": SELL})
-    for statement in "SELECT fencepost_id(1)", SELL, "COMMIT":
+    for statement in naming(1), SELL, "COMMIT":
         till.run(statement)
     assert not any(report.done() for report in reports)
     pool.shutdown(wait=False)

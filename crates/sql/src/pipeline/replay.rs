@@ -62,9 +62,9 @@ impl Pipeline<'_> {
     /// Acts on the statement's calls of `fencepost_note` and `fencepost_id`.
     fn track_functions(&mut self) -> Result<(), Failure> {
         self.session.track_note()?;
-        let Some(sending) = self.session.asked_id()? else { return Ok(()) };
+        let Some(id) = self.session.asked_id()? else { return Ok(()) };
         self.enter_turn()?;
-        self.session.take_id(sending)
+        self.session.take_id(id)
     }
 
     pub(super) fn enter_turn(&mut self) -> Result<(), Failure> {

@@ -1,9 +1,10 @@
 //! Waits until all that a request saw and wrote is durable.
 
-use fencepost_core::{CommitId, Error, Head, Lsn, PageSet, Proposal};
+use fencepost_core::{Error, Head, Lsn, PageSet, Proposal};
 use fencepost_service::Outcome;
 
 use crate::Failure;
+use crate::ids::{Found, Id};
 use crate::session::Ending;
 use crate::source::{Remote, Source, Turn};
 use crate::streams::Ticket;
@@ -76,11 +77,12 @@ async fn commit_open(
 /// The commits under the last turn may be lost, and others with the same bytes be saved in their
 /// place. One of those may be another sending of this transaction.
 async fn turn_again(remote: &Remote, state: Head, proposal: &Proposal) -> Result<Turn, Failure> {
-    if let Some(id) = proposal.attributes.transaction() {
-        let id: CommitId = id.parse()?;
+    if let Some(id) = proposal.attributes.transaction().and_then(Id::parse) {
         remote.await_head(state).await?;
-        if let Some(lsn) = remote.ids.find_saved(remote, state, &id).await? {
-            return Err(Failure::already_saved(lsn));
+        match remote.ids.find_saved(remote, state, &id, u64::MAX).await? {
+            Found::Nothing => {}
+            Found::Durable(lsn) => return Err(Failure::already_saved(lsn)),
+            _ => return Err(Failure::id_out_of_reach(&id.text)),
         }
     }
     let Source { head, turn } = remote.turn().await?;

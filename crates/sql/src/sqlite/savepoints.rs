@@ -2,9 +2,8 @@
 
 use std::rc::Rc;
 
-use fencepost_core::CommitId;
-
 use super::naming::Naming;
+use crate::ids::Id;
 
 /// What a statement does to a savepoint, in the authorizer's words, and that one's name.
 pub struct Change {
@@ -22,7 +21,7 @@ pub struct Savepoint {
 /// An id that `ROLLBACK TO` has undone. While that savepoint is open, a write counts as another try
 /// at the same work, and so brings the id back.
 pub struct Undone {
-    pub id: CommitId,
+    pub id: Id,
     /// The savepoint's index.
     at: usize,
 }

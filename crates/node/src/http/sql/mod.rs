@@ -120,9 +120,8 @@ impl Sql {
     pub fn new(parts: &Parts, budgets: &Budgets) -> Arc<Self> {
         let Parts { service, address, keys, tls, membership, .. } = parts;
         fencepost_sql::limits::set_memory(budgets.sql);
-        let store = parts.store.clone();
         Arc::new(Self {
-            runner: Runner::new(service.clone(), move || store.date(store.host().uptime())),
+            runner: Runner::new(service.clone()),
             service: service.clone(),
             requests: Shares::new(budgets.sql_requests),
             address: address.clone(),

@@ -141,9 +141,6 @@ impl Sql {
         let mut may_commit = call.may_write.is_ok() && !decoded.request.only_selects();
         for _ in 0..PASSES_MAX {
             let Ok(Some(home)) = timeout_at(deadline, homes.find(&volume)).await else { break };
-            if home.has_standby_here {
-                self.runner.stand_by(&volume, home.permit.after);
-            }
             let (from, permit, sent_at) = (self.address.clone(), home.permit, SystemTime::now());
             let connection_bytes = connection_bytes_max();
             let purpose = Purpose::Run(Run { from, permit, may_commit, sent_at, connection_bytes });
