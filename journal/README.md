@@ -66,6 +66,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md)
 - [Unsaved commits: shown only to those who can be told](unsaved-commits.md)
 - [SQLite: what a VFS is not told](sqlite-edges.md)
+- [Two SQLites on one volume: a list of what they agree on](two-sqlites.md)
 - [Read-ahead that follows the b-tree](read-ahead.md)
 - [A `connect` that cannot lose an update](python-connect.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md)

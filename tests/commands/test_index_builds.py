@@ -28,7 +28,7 @@ def start_build(commands, sql):
         "total AS (abs(id)) STORED",
         "total, code AS (own(id)) NOT NULL",
         "total, code DEFAULT (own(random())) COLLATE backwards UNIQUE",
-        "half AS (id / 2), code AS (own(id)), total AS (half || '') COLLATE NOCASE",
+        "half AS (id >> 1), code AS (own(id)), total AS (half || '') COLLATE NOCASE",
     ],
 )
 def test_an_index_has_the_values_that_the_till_stored(commands, cluster, extension, column):
@@ -36,7 +36,9 @@ def test_an_index_has_the_values_that_the_till_stored(commands, cluster, extensi
         till.create_function("abs", 1, lambda id: id + 1, deterministic=True)
         till.create_function("own", 1, str, deterministic=True)
         till.create_collation("backwards", lambda a, b: (a < b) - (a > b))
-        till.executescript(f"CREATE TABLE sales(id INTEGER PRIMARY KEY, {column}, memo); {FILL}")
+        till.executescript(
+            f"CREATE TABLE sales(id INTEGER PRIMARY KEY, {column}, memo TEXT); {FILL}"
+        )
         with start_build(commands, "CREATE INDEX i ON sales(total, substr(memo, 1, 300))") as build:
             while build.poll() is None:
                 till.executescript("INSERT INTO sales(memo) VALUES ('sold')")

@@ -6,8 +6,6 @@ from contextlib import closing
 
 import pytest
 
-import fencepost
-
 RAISE = "UPDATE prices SET cents = cents + 5;\n"
 CENTS = "SELECT cents FROM prices"
 SHOP = """CREATE TABLE kinds(id INTEGER PRIMARY KEY); INSERT INTO kinds VALUES (1);
@@ -44,12 +42,9 @@ def shop(commands):
         (f"-- Up\n{RAISE}-- Down\nDROP TABLE prices;", "the migration back"),
         (f"-- Up Migration\n{RAISE}-- Down Migration\nDROP TABLE prices;", "the migration back"),
         (f"{RAISE}{REBUILD.format('false')}{UNDEFER}", "refer to nothing"),
-        (f"{RAISE}{THIRD}CREATE INDEX i ON prices(third);", "round()"),
         (f"{RAISE}/* and again\n{RAISE}", "inside a comment"),
         (f"{RAISE}-- and again\r{RAISE}".replace("\n", "\r"), "CR alone"),
         (f"{RAISE}CREATE INDEX i ON prices(cents); CREATE INDEX I ON prices(kind);", "i twice"),
-        (f"{RAISE}CREATE INDEX i ON prices(round(cents / 3.0, 2));", "round()"),
-        (f"{RAISE}CREATE INDEX i ON prices(kind) WHERE printf('%.2f', cents) > ''", "printf()"),
     ],
 )
 def test_a_script_that_cannot_run_as_written_saves_nothing(shop, script, cause):
@@ -68,7 +63,7 @@ def test_a_script_that_cannot_run_as_written_saves_nothing(shop, script, cause):
         f"PRAGMA defer_foreign_keys = ON; BEGIN; {ORPHAN} INSERT INTO kinds VALUES (1); COMMIT;",
         f"{RAISE}{REBUILD.format('true')}{UNDEFER}",
         f"-- down\n-- migrate down the list\n{RAISE}",
-        f"{RAISE}{THIRD}CREATE INDEX i ON prices(round(cents, 0));",
+        f"{RAISE}{THIRD}CREATE INDEX i ON prices(third, round(cents, 0));",
         f"{RAISE}CREATE INDEX i ON prices(cents) WHERE kind = x'9f8cff';",
         f"{RAISE}CREATE INDEX i ON prices(round(max(cents, 1)), printf('%05d', kind));",
     ],
@@ -122,14 +117,6 @@ def test_a_name_with_down_is_refused_only_beside_its_twin(shop, up, down):
     assert shop.migrate({f"{down}.sql": RAISE})[0] == 0
 
 
-def test_an_index_is_refused_if_a_shops_virtual_columns_round_for_it(shop):
-    shop.values("""CREATE TABLE t(a, b DECIMAL(9, 2) AS (round(a, 2)), c AS (b + 1) VIRTUAL,
-        d AS (round(a, 2)) STORED)""")
-    code, printed = shop.migrate({"1.sql": "CREATE INDEX i ON T(a, C)"})
-    assert code == 1 and "round()" in printed, printed
-    assert shop.migrate({"1.sql": "CREATE INDEX i ON t(a, d)"})[0] == 0
-
-
 def test_a_file_without_statements_does_not_stop_its_folder(shop):
     code, printed = shop.migrate({"0.sql": "-- baseline\n", "._1.sql": "\0", "1.sql": RAISE})
     assert (code, shop.values(CENTS)) == (0, [105]), printed
@@ -181,43 +168,3 @@ def test_a_shop_whose_schema_is_malformed_stops_no_other(shop, tmp_path):
     code, printed = shop.migrate({"1.sql": RAISE}, "--volume", f"{shop.volume}-bad")
     assert (code, shop.values(CENTS)) == (1, [105]), printed
     assert "-bad  failed: malformed" in printed
-
-
-def test_a_till_can_keep_an_index_that_rounds_and_make_none(shop, cluster, extension, tmp_path):
-    with closing(sqlite3.connect(tmp_path / "old.db")) as db:
-        db.executescript("CREATE TABLE sales(pounds); CREATE INDEX old ON sales(round(pounds, 1))")
-    assert shop.run("import", f"{shop.volume}-old", tmp_path / "old.db")[0] == 0
-    with closing(fencepost.connect(f"{shop.volume}-old", cluster.urls)) as till:
-        with pytest.raises(sqlite3.OperationalError):
-            till.executescript("CREATE INDEX new ON sales(round(pounds, 2))")
-        assert "round() rounds" in till.execute("SELECT fencepost_error()").fetchone()[0]
-        till.executescript("""INSERT INTO sales VALUES (2.675); ALTER TABLE sales RENAME TO s;
-            CREATE INDEX plain ON s(pounds); VACUUM""")
-        indexes = till.execute("SELECT name FROM pragma_index_list('s') ORDER BY 1").fetchall()
-    assert indexes == [("old",), ("plain",)]
-
-
-@pytest.mark.parametrize("way", ["backup", "vacuum"])
-def test_a_copy_into_a_volume_keeps_an_index_that_rounds(shop, cluster, extension, way):
-    copy = f"{shop.volume}-copy"
-    with closing(sqlite3.connect(":memory:", uri=True)) as db:
-        db.executescript("CREATE TABLE sales(pounds); CREATE INDEX old ON sales(round(pounds, 1))")
-        with closing(fencepost.connect(copy, cluster.urls)) as till:
-            if way == "backup":
-                db.backup(till)
-            else:
-                db.execute("VACUUM INTO ?", [f"file:{copy}?vfs=fencepost&node={cluster.urls[0]}"])
-            assert till.execute("SELECT name FROM pragma_index_list('sales')").fetchall() == [
-                ("old",)
-            ]
-
-
-@pytest.mark.skipif(
-    sqlite3.sqlite_version_info >= (3, 43), reason="needs a till with an old SQLite"
-)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="versions print reals differently")
-def test_a_node_finds_a_row_by_the_text_of_a_real_that_a_till_has_indexed(shop, cluster, extension):
-    with closing(fencepost.connect(shop.volume, cluster.urls)) as till:
-        till.executescript("""CREATE TABLE sales(pounds); INSERT INTO sales VALUES (0.1 + 0.2);
-            CREATE INDEX shown ON sales(pounds || '')""")
-    assert shop.values("SELECT pounds FROM sales WHERE pounds || '' = (0.1 + 0.2) || ''")

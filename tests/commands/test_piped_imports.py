@@ -42,7 +42,7 @@ def test_half_a_transaction_that_shows_in_the_pages_is_refused(commands, tmp_pat
 @pytest.mark.parametrize(
     "script",
     [
-        "CREATE INDEX i ON sales(twice(pence))",
+        "ALTER TABLE sales ADD COLUMN a CHECK (twice(1))",
         "CREATE TABLE t(a COLLATE backwards PRIMARY KEY) WITHOUT ROWID;"
         "INSERT INTO t VALUES ('a'), ('b')",
         "CREATE TABLE t(a CHECK (a > 0)); PRAGMA ignore_check_constraints = 1;"

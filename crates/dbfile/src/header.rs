@@ -74,6 +74,21 @@ pub fn is_sqlite(first: &[u8]) -> bool {
     first.starts_with(MAGIC)
 }
 
+/// What to tell somebody whose file [`is_encrypted`].
+pub const ENCRYPTED: &str = "it is an encrypted SQLite database, and a node has no key; import a \
+                             decrypted copy";
+
+/// Most ciphers for SQLite hide the magic text, and leave the next eight bytes as they are.
+pub fn is_encrypted(first: &[u8]) -> bool {
+    let page_size = u16::from_be_bytes([first[PAGE_SIZE.start], first[PAGE_SIZE.start + 1]]);
+    !is_sqlite(first) && page_size.is_power_of_two() && first[RESERVED + 1..][..3] == [64, 32, 32]
+}
+
+/// Whether the end of each page is left to an extension, such as a cipher.
+pub fn reserves_bytes(first: &[u8]) -> bool {
+    first[RESERVED] > 0
+}
+
 /// The database's size.
 pub fn page_count(first: &[u8]) -> u32 {
     number(first, PAGE_COUNT)

@@ -3,14 +3,21 @@
 //! Nothing here does I/O or calls SQLite.
 
 pub mod btree;
+pub mod catalog;
 mod draft;
+mod expression;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 pub mod file;
+pub mod functions;
 pub mod header;
 pub mod index;
-pub mod rounding;
+mod literal;
+pub mod records;
 mod schema;
+mod table;
 pub mod words;
 
+pub use catalog::Catalog;
 pub use draft::Draft;
-pub use schema::{Schema, root_page};
+pub use schema::{Schema, is_other_dialect, root_page};
+pub use table::Owner;

@@ -36,6 +36,7 @@ pub(crate) struct Entry {
     pub name: String,
     pub table: String,
     pub sql: String,
+    pub root: Option<PageNo>,
 }
 
 /// A b-tree that is walked.
@@ -97,7 +98,7 @@ impl Schema {
             values.split_off(..length).map(|bytes| self.text(bytes))
         };
         let [kind, name, table, _, sql] = [next()?, next()?, next()?, next()?, next()?];
-        Some(Entry { kind, name, table, sql })
+        Some(Entry { kind, name, table, sql, root: root_page(row) })
     }
 
     fn text(&self, bytes: &[u8]) -> String {
@@ -123,6 +124,12 @@ impl Schema {
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
         self.pages.keys().copied()
     }
+}
+
+/// Whether SQLite's error about a schema tells of words that it does not know, and not of damage.
+pub fn is_other_dialect(message: &str) -> bool {
+    let signs = ["syntax error", "unrecognized token", "unknown table option", "unknown datatype"];
+    message.contains("malformed database schema") && signs.iter().any(|it| message.contains(it))
 }
 
 /// The root of the b-tree that a row of the schema table describes. A view or a trigger has none.

@@ -1,5 +1,7 @@
 //! Cuts an SQL statement into words.
 
+use crate::literal::is_number;
+
 /// The words and signs of a statement, without its comments. A quoted word keeps its quotes.
 pub fn tokens(mut rest: &str) -> impl Iterator<Item = &str> {
     let is_letter = |c: char| c.is_ascii_alphanumeric() || matches!(c, '_' | '$' | '\u{80}'..);
@@ -47,4 +49,59 @@ pub fn unquoted(token: &str) -> String {
         Some(quote @ ("'" | "\"" | "`")) => inside().replace(&quote.repeat(2), quote),
         _ => token.into(),
     }
+}
+
+/// Whether two words are the same in any letter case.
+pub(crate) fn is(word: &str, other: &str) -> bool {
+    word.eq_ignore_ascii_case(other)
+}
+
+/// A name as SQLite compares it.
+pub(crate) fn folded(word: &str) -> String {
+    unquoted(word).to_ascii_lowercase()
+}
+
+/// The [`tokens`], with each number, blob and operator in one piece.
+pub(crate) fn lexemes(sql: &str) -> Vec<&str> {
+    const OPERATORS: [&str; 10] = ["||", "->", "->>", "<=", ">=", "<>", "!=", "==", "<<", ">>"];
+    let offset = |token: &str| token.as_ptr().addr() - sql.as_ptr().addr();
+    let mut words = Vec::<&str>::new();
+    for token in tokens(sql) {
+        if let Some(last) = words.last_mut()
+            && offset(last) + last.len() == offset(token)
+        {
+            let joined = &sql[offset(last)..][..last.len() + token.len()];
+            let goes_on = token == "."
+                || token.starts_with(|sign: char| sign.is_ascii_alphanumeric())
+                || (matches!(token, "+" | "-")
+                    && last.ends_with(['e', 'E'])
+                    && !last.contains(['x', 'X']));
+            if (is_number(joined) && goes_on)
+                || OPERATORS.contains(&joined)
+                || (is(last, "x") && token.starts_with('\''))
+            {
+                *last = joined;
+                continue;
+            }
+        }
+        words.push(token);
+    }
+    words
+}
+
+/// What the commas divide, up to the parenthesis that ends the list. There is at least one item.
+pub(crate) fn list<'a, 'b>(words: &'a [&'b str]) -> Vec<&'a [&'b str]> {
+    let (mut items, mut depth, mut start) = (Vec::new(), 0, 0);
+    for (at, word) in words.iter().chain([&")"]).enumerate() {
+        depth += i32::from(*word == "(") - i32::from(*word == ")");
+        let is_last = depth < 0 || at == words.len();
+        if is_last || (depth == 0 && *word == ",") {
+            items.push(&words[start..at]);
+            start = at + 1;
+        }
+        if is_last {
+            break;
+        }
+    }
+    items
 }

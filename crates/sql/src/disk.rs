@@ -10,8 +10,8 @@ use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Write};
 use fencepost_dbfile::file::{File, Reporting};
 use fencepost_dbfile::header::{self, Format, SCHEMA_COOKIE};
-use fencepost_dbfile::rounding::{self, Rounding};
-use fencepost_dbfile::{Draft, Schema};
+use fencepost_dbfile::records::{self, Outline};
+use fencepost_dbfile::{Catalog, Draft, Schema};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
@@ -42,8 +42,10 @@ pub struct Disk {
     first: Option<Page>,
     /// What SQLite has parsed its schema from, if that is known.
     schema: Option<(Schema, Charge)>,
-    /// The indexes of the shown state that round.
-    rounding: Vec<Rounding>,
+    /// That of the shown state.
+    catalog: Catalog,
+    /// Whether the running statement drops a table or an index.
+    pub is_dropping: bool,
     /// `None` until it has shown a state.
     format: Option<Format>,
     /// Whether SQLite's own cache may hold pages of another state.
@@ -86,7 +88,8 @@ impl Disk {
             shown: Default::default(),
             first: None,
             schema: None,
-            rounding: Vec::new(),
+            catalog: Catalog::default(),
+            is_dropping: false,
             format: None,
             is_stale: false,
             draft: Draft::default(),
@@ -134,7 +137,7 @@ impl Disk {
         let (last, next) = (self.schema.take(), self.read_schema()?);
         let survives = last.is_some_and(|(last, _)| last.survives(&next.0));
         if !survives {
-            self.rounding = rounding::indexes(&next.0);
+            self.catalog = Catalog::of(&next.0);
         }
         self.schema = Some(next);
         Ok(if survives { Holds::Schema } else { Holds::Format })
@@ -174,11 +177,7 @@ impl Disk {
         let cookie = |first: &Page| header::number(first, SCHEMA_COOKIE);
         if self.first.as_ref().map(cookie) != Some(cookie(&first)) {
             self.schema = None;
-            let after = rounding::indexes(&self.read_schema()?.0);
-            if let Some(why) = rounding::refusal(&self.rounding, &after) {
-                return Err(Error::Invalid(why).into());
-            }
-            self.rounding = after;
+            self.check_records(&first)?;
         }
         let draft = std::mem::take(&mut self.draft);
         let is_unknown =
@@ -197,6 +196,30 @@ impl Disk {
             self.forget();
         }
         Ok(Some(Changed { writes, page_count }))
+    }
+
+    /// Refuses a draft with a new schema if another SQLite would read its rows differently.
+    fn check_records(&mut self, first: &[u8]) -> Result<(), Failure> {
+        let after = Catalog::of(&self.read_schema()?.0);
+        let (before, usable) = (std::mem::take(&mut self.catalog), header::usable_bytes(first));
+        let flaw = records::flaw(&before, &after, |page| {
+            self.page(page).map(|data| Outline::of(page, data?, usable?))
+        });
+        self.catalog = if matches!(flaw, Ok(None)) { after } else { before };
+        flaw?
+            .map_or(Ok(()), |flaw| Err(Error::Invalid(format!("{flaw}; nothing was saved")).into()))
+    }
+
+    /// Every use of an index starts at its root.
+    fn check_index(&mut self, page: PageNo) -> Result<(), Failure> {
+        let index = self.catalog.of_programs().find(|index| index.root == page);
+        let Some(index) = index.filter(|_| self.draft.get(page).is_none()) else { return Ok(()) };
+        if self.is_dropping {
+            // It may yet roll back, and the page must then not be found in SQLite's cache.
+            self.is_stale = true;
+            return Ok(());
+        }
+        Err(Error::Invalid(format!("{index}; drop it, or say NOT INDEXED after the table")).into())
     }
 
     fn learn(&mut self, pages: impl IntoIterator<Item = (PageNo, Page)>) {
@@ -274,6 +297,7 @@ impl File for Disk {
             return Ok(buffer.len());
         }
         self.reads.add(page_number(offset));
+        self.check_index(page_number(offset))?;
         let page = self.page(page_number(offset))?.unwrap_or_default();
         let rest = page.get((offset % PAGE) as usize..).unwrap_or_default();
         let length = rest.len().min(buffer.len());

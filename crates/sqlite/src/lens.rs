@@ -1,10 +1,10 @@
 //! The ways in which SQLite sees the database header differently from how it is stored.
 
 use fencepost_client::{PAGE_BYTES, Page, PageNo};
+use fencepost_dbfile::Schema;
 use fencepost_dbfile::header::{
     self, CHANGE_COUNTER, HEADER_BYTES, SCHEMA_COOKIE, number, translate, usable_bytes,
 };
-use fencepost_dbfile::{Schema, rounding};
 
 use crate::{
     fault::{Fault, Result},
@@ -113,15 +113,9 @@ impl Lens {
         self.last = Some((self.cookie(state), schema));
     }
 
-    /// Refuses a schema to which SQLite has added an index that rounds.
-    pub fn check_indexes(&self, next: &Schema) -> Result<()> {
-        let before = match &self.last {
-            Some((_, last)) if last.survives(next) => return Ok(()),
-            Some((_, last)) => rounding::indexes(last),
-            None => Vec::new(),
-        };
-        let refusal = rounding::refusal(&before, &rounding::indexes(next));
-        refusal.map_or(Ok(()), |why| Err(Fault::refused(why)))
+    /// Whether it is the schema that SQLite last saw.
+    pub fn keeps(&self, next: &Schema) -> bool {
+        self.last.as_ref().is_some_and(|(_, last)| last.survives(next))
     }
 
     /// The pages that held the schema last time.

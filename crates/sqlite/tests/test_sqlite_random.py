@@ -16,7 +16,7 @@ def statement(rng):
     blob = rng.randbytes(rng.choice([0, 10, 900, 5000, 70_000]))
     span = f"k BETWEEN {key} AND {key + rng.randrange(120)}"
     choices = [
-        (5, f"CREATE TABLE IF NOT EXISTS {table}(k INTEGER PRIMARY KEY, n CHECK(n < 400), b)"),
+        (5, f"CREATE TABLE IF NOT EXISTS {table}(k INTEGER PRIMARY KEY, n CHECK(n < 400), b TEXT)"),
         (1, f"DROP TABLE {table}"),
         (2, f"CREATE INDEX i{key % 4} ON {table}(n, substr(b, 1, 200))"),
         (1, f"DROP INDEX i{key % 4}"),

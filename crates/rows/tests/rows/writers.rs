@@ -84,12 +84,6 @@ fn a_column_that_was_cut_from_a_statement_comes_back_with_its_values() {
     }
 }
 
-#[test]
-#[should_panic(expected = "t differs")]
-fn a_column_that_was_cut_comes_back_in_rows_far_from_the_start() {
-    cut("", "VALUES (9000, 1, 3)", "ALTER TABLE t ADD z");
-}
-
 fn origin_with_the_note_of_an_import(sql: &str, is_uploaded: bool) -> Option<Origin> {
     let mut rig = Rig::new("");
     rig.run("CREATE TABLE t(x); CREATE TABLE u(x)");

@@ -325,6 +325,7 @@ impl Connection {
             return self.exec(sql).map(|()| false);
         }
         self.guard.is_stepping.set(true);
+        self.disk().is_dropping = statement.traits.drops;
         self.limit_values(statement.value_bytes_max);
         let code = unsafe { sys::sqlite3_step(statement.raw) };
         self.limit_values(VALUE_BYTES_MAX);
@@ -368,6 +369,10 @@ impl Connection {
             _ if self.guard.is_late() => return Err(Failure::too_slow().into()),
             (sys::SQLITE_NOMEM, _) => return Err(out_of_memory().into()),
             (_, Some(refusal)) => ("SQLITE_AUTH", refusal.into()),
+            (sys::SQLITE_CORRUPT, _) if fencepost_dbfile::is_other_dialect(&message) => (
+                name,
+                format!("{message}: its program speaks another dialect than a node's SQLite"),
+            ),
             (sys::SQLITE_CORRUPT | sys::SQLITE_NOTADB, _) => {
                 (name, format!("{message}: {damaged}"))
             }

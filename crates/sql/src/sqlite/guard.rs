@@ -50,6 +50,8 @@ const IGNORED: [&str; 9] = [
 #[derive(Default)]
 pub struct Traits {
     pub checks_integrity: bool,
+    /// Whether it drops a table or an index.
+    pub(super) drops: bool,
     /// Whether it would change a setting of its stream. It was compiled to do nothing.
     pub(super) sets: bool,
     pub(super) savepoint: Option<savepoints::Change>,
@@ -102,6 +104,9 @@ impl Guard {
             name.is_some_and(|name| names.iter().any(|other| other.eq_ignore_ascii_case(name)))
         };
         self.drops.note(action, first);
+        if matches!(action, sys::SQLITE_DROP_INDEX | sys::SQLITE_DROP_TABLE) {
+            self.traits.borrow_mut().drops = true;
+        }
         if matches!(action, sys::SQLITE_PRAGMA | sys::SQLITE_READ) && is_among(&CHECKS, first) {
             self.traits.borrow_mut().checks_integrity = true;
         }

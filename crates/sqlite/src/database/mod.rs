@@ -1,6 +1,7 @@
 //! One connection's view of a volume, from SQLite's first lock to its unlock.
 
 mod autocommit;
+mod indexes;
 mod others;
 mod pages;
 mod reruns;
@@ -31,6 +32,7 @@ use crate::{
     statement::Kind,
     turn::Turn,
 };
+use indexes::Indexes;
 use reruns::Reruns;
 use serialize::Serialized;
 use untold::Untold;
@@ -61,6 +63,7 @@ pub struct Database {
     claim: Option<Bound<Claim>>,
     draft: Draft,
     lens: Lens,
+    indexes: Indexes,
     /// The state that SQLite was last shown.
     shown: State,
     /// Whether SQLite's own cache may hold pages of any other state.
@@ -112,6 +115,7 @@ impl Database {
             claim: None,
             draft: Draft::default(),
             lens: Lens::default(),
+            indexes: Indexes::default(),
             shown: State::default(),
             sqlite_is_stale: false,
             has_locked: false,
@@ -219,10 +223,12 @@ impl Database {
         if !state.is(&self.shown.head) || !self.has_locked {
             let schema = Schema::read(|page| self.stored_page(page))?;
             self.warn_of_encoding(&state);
+            self.indexes.observe(Some(&schema).filter(|schema| !self.lens.keeps(schema)));
             self.lens.observe(&state, schema);
             self.sqlite_is_stale = std::mem::replace(&mut self.has_locked, true);
             self.shown = state;
         }
+        self.start_guarding();
         self.lens.renew_for_check(|| self.connection.checks_virtual_tables());
         self.sqlite_is_stale |= self.lens.pass_old_cookies(&self.shown);
         let has_pages = self.shown.first.as_deref().is_some_and(header::is_sqlite);
@@ -376,15 +382,12 @@ impl Database {
         // After a spill or BEGIN EXCLUSIVE, `lock_to_commit` is not called again.
         self.check_autocommit().map_err(|fault| self.fail(fault))?;
         self.check_other_names()?;
+        let catalog = self.check_draft(&schema).map_err(|fault| self.fail(fault))?;
         let mut draft = std::mem::take(&mut self.draft);
         let had_no_cookie = is_new || self.lens.cookie(&self.shown) == 0;
         self.end_turn(|this, turn| {
             if with_others || this.connection.writes_another_file() {
                 return Err(two_databases());
-            }
-            // A backup or `VACUUM INTO` brings a database as it is, like an import.
-            if !this.connection.is_idle() && !this.connection.is_running(Kind::Vacuum) {
-                this.lens.check_indexes(&schema)?;
             }
             // The cookie is not shifted in a first page that SQLite has made itself.
             let lens = if is_new { &Lens::default() } else { &this.lens };
@@ -400,6 +403,7 @@ impl Database {
         if is_new {
             self.lens.start_again();
         }
+        self.accept_catalog(catalog);
         self.lens.accept(&self.shown, schema);
         (self.note, self.committed) = (Note::default(), Some(self.shown.head.lsn));
         Ok(())

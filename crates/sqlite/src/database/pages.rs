@@ -27,7 +27,7 @@ impl Database {
                     .check_unlocking()
                     .inspect_err(|_| self.connection.allow_unlocking())?;
             }
-            Ok(())
+            self.check_search(page_number(offset))
         });
         checked.inspect_err(|fault| self.read_failed(fault))
     }
@@ -118,6 +118,7 @@ impl File for Database {
             let position = offset + done as u64;
             let page = self.page(page_number(position));
             let Some(page) = page.inspect_err(|fault| self.read_failed(fault))? else { break };
+            self.check_read(page_number(position), &page).inspect_err(|it| self.read_failed(it))?;
             let rest = &page[(position % PAGE) as usize..];
             let length = rest.len().min(buffer.len() - done);
             buffer[done..][..length].copy_from_slice(&rest[..length]);

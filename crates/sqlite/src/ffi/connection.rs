@@ -59,6 +59,11 @@ impl Connection {
         self.running().any(|statement| kind(statement) == wanted)
     }
 
+    /// Whether the text of a running statement passes the test.
+    pub fn runs(&self, test: impl Fn(&str) -> bool) -> bool {
+        self.running().flat_map(|it| unsafe { text((api().sqlite3_sql)(it)) }).any(|sql| test(&sql))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.running().next().is_none()
     }

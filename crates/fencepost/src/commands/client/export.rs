@@ -11,7 +11,7 @@ use fencepost::{Client, Lsn, PAGE_BYTES, Snapshot};
 use futures::TryStreamExt;
 use serde_json::json;
 
-use super::{Run, When, interruption, pages, progress_bar, sqlite_file};
+use super::{Run, When, foreign, interruption, pages, progress_bar, sqlite_file};
 use crate::commands::output::Output;
 
 #[derive(clap::Args)]
@@ -85,6 +85,7 @@ async fn replace(snapshot: &Snapshot, path: &Path) -> Result<()> {
         // The umask cuts a mode that is given when a file is made.
         file.as_file().set_permissions(old.permissions())?;
     }
+    foreign::warn_readers(&foreign::schema(file.as_file(), snapshot.page_count())?);
     file.as_file().sync_all()?;
     refuse(sqlite_file::journal_in_use(&path))?;
     file.persist(&path)?;

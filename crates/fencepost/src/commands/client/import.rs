@@ -1,7 +1,7 @@
 //! `fencepost import`.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Seek};
+use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
 use tokio_util::io::StreamReader;
 
-use super::{Run, pages, progress_bar, sqlite_file, torn};
+use super::{Run, foreign, pages, progress_bar, sqlite_file, torn};
 use crate::commands::output::Output;
 
 const VOLUME_BYTES_MAX: u64 = PAGES_MAX as u64 * PAGE_BYTES as u64;
@@ -35,8 +35,11 @@ impl Run for Args {
         let before = client.latest(volume.as_str()).await?;
         let (source, piped) =
             Source::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        source.page_count(&path)?;
+        piped.iter().try_for_each(|piped| torn::check(piped, &source.file, &source.start))?;
+        let fit = source.fit_for_nodes(piped);
+        let (source, rebuilt) = fit.with_context(|| format!("cannot import {}", path.display()))?;
         let page_count = source.page_count(&path)?;
-        piped.into_iter().try_for_each(|piped| torn::check(&piped, &source.file, &source.start))?;
         let mut sends = 1;
         let lsn = loop {
             match source.send(client, volume.as_str(), before, page_count).await? {
@@ -53,6 +56,9 @@ impl Run for Args {
         let size = ByteSize(source.as_opened.len());
         let mut text =
             format!("Imported {} ({size}) into {volume} at LSN {lsn}.", pages(page_count));
+        if !rebuilt.is_empty() {
+            text += &format!(" These indexes were rebuilt, and belong to the nodes: {rebuilt:?}.");
+        }
         if before.lsn != Lsn::EMPTY && !before.deleted {
             let undo = format!("fencepost restore {volume} --lsn {}", lsn.previous());
             text += &format!(" That replaced its content. To bring it back: {undo}");
@@ -67,7 +73,7 @@ struct Source {
     as_opened: Metadata,
     /// Its first bytes then. SQLite counts its commits there, however coarse the file's times are.
     start: Vec<u8>,
-    /// Where its journals would be. `None` for a copy of what came from a pipe.
+    /// Where its journals would be. `None` for a private copy.
     place: Option<PathBuf>,
 }
 
@@ -85,9 +91,43 @@ impl Source {
         let place = place.filter(|_| is_whole_file);
         let (file, piped) = match place {
             Some(_) => (file, None),
-            None => spool(file).map(|(file, database)| (file, Some(database)))?,
+            None => spool(|copy| io::copy(&mut file.take(VOLUME_BYTES_MAX + 1), copy).map(drop))
+                .map(|(file, database)| (file, Some(database)))?,
         };
-        Ok((Self { as_opened: file.metadata()?, start: start_of(&file)?, file, place }, piped))
+        Ok((Self::new(file, place)?, piped))
+    }
+
+    fn new(file: File, place: Option<PathBuf>) -> io::Result<Self> {
+        Ok(Self { as_opened: file.metadata()?, start: start_of(&file)?, file, place })
+    }
+
+    /// Gives a copy if indexes had to be rebuilt, and their names. The file itself is never changed.
+    fn fit_for_nodes(self, piped: Option<Connection>) -> Result<(Self, Vec<String>)> {
+        if self.start.starts_with(sqlite_file::MAGIC) {
+            let named = self.place.as_deref().map(foreign::open).transpose()?;
+            let database = named.as_ref().or(piped.as_ref()).expect("it is a file or a pipe");
+            if !foreign::check_schema(database, &self.start)? {
+                return Ok((self, Vec::new()));
+            }
+        }
+        let catalog =
+            foreign::check(&self.file, (self.as_opened.len() / PAGE_BYTES as u64) as u32)?;
+        let names = Vec::from_iter(catalog.of_nodes().map(|index| index.name.clone()));
+        if names.is_empty() {
+            return Ok((self, names));
+        }
+        let (file, copy) = match piped {
+            Some(copy) => (self.file, copy),
+            None => {
+                spool(|copy| self.offsets().try_for_each(|at| copy.write_all(&self.chunk(at)?)))?
+            }
+        };
+        foreign::rebuild(&copy, &catalog)?;
+        Ok((Self::new(file, None)?, names))
+    }
+
+    fn offsets(&self) -> impl Iterator<Item = u64> + use<> {
+        (0..self.as_opened.len()).step_by(CHUNK_BYTES as usize)
     }
 
     fn page_count(&self, path: &Path) -> Result<u32> {
@@ -114,8 +154,7 @@ impl Source {
         page_count: u32,
     ) -> Result<fencepost::Result<Lsn>> {
         let bar = progress_bar(self.as_opened.len())?;
-        let offsets = (0..self.as_opened.len()).step_by(CHUNK_BYTES as usize);
-        let chunks = offsets.map(|offset| {
+        let chunks = self.offsets().map(|offset| {
             bar.set_position(offset);
             self.chunk(offset)
         });
@@ -155,12 +194,12 @@ fn start_of(file: &File) -> io::Result<Vec<u8>> {
     Ok(start)
 }
 
-/// A commit states its size first, so a pipe is read to its end before anything is sent.
-fn spool(pipe: impl Read) -> Result<(File, Connection)> {
+/// A private copy. A commit states its size first, so a pipe is read to its end before anything is sent.
+fn spool(fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<(File, Connection)> {
     // SQLite needs a name to open it by. That goes at once, so that a kill leaves nothing behind.
     let named = tempfile::NamedTempFile::new()?;
-    let database = Connection::open_with_flags(&named, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let database = Connection::open_with_flags(&named, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     let mut file = named.into_file();
-    io::copy(&mut pipe.take(VOLUME_BYTES_MAX + 1), &mut file)?;
+    fill(&mut file)?;
     Ok((file, database))
 }

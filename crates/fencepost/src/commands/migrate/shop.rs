@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost::Client;
 use fencepost_aside::{Job, Stop, build_index};
-use fencepost_dbfile::{index, rounding, words::tokens};
+use fencepost_dbfile::{catalog, index, words::tokens};
 use fencepost_sql::hrana::{self, Stmt, StmtResult, Value};
 use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
@@ -153,7 +153,10 @@ impl Shop<'_> {
         let step = &self.steps[due.at];
         // Only before any of the script is saved, as it could not be mended later.
         if step.number == 1 {
-            self.check_indexes(&step.script.statements).await?;
+            for sql in &step.script.statements {
+                catalog::refusal_of_column(sql)
+                    .map_or(Ok(()), |why| bail!("{why}, in: {}", excerpt(sql)))?;
+            }
         }
         match step.index() {
             Some(sql) if self.is_long_build(step, sql).await? => {
@@ -161,29 +164,6 @@ impl Shop<'_> {
             }
             _ => self.transact(due).await,
         }
-    }
-
-    /// Refuses an index that tills would read wrongly.
-    async fn check_indexes(&mut self, statements: &[String]) -> Result<()> {
-        if !statements.iter().any(|sql| index::is_index(sql)) {
-            return Ok(());
-        }
-        let tables = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%AS%(%'";
-        let (results, error) = self.read([Stmt::new(tables, true)]).await?;
-        error.map_or(Ok(()), |error| Err(failure(&error, None)))?;
-        let values = results.iter().flat_map(|result| &result.rows).flat_map(|row| &row.values);
-        let mut before = Vec::from_iter(values.filter_map(|value| match value {
-            Value::Text { value } => Some(&**value),
-            _ => None,
-        }));
-        for sql in statements.iter().filter(|sql| index::table(sql).is_some()) {
-            if !index::is_index(sql) {
-                before.push(sql);
-            } else if let Some(why) = rounding::refusal_of(sql, &before) {
-                bail!("{why}, in: {}", excerpt(sql));
-            }
-        }
-        Ok(())
     }
 
     /// Not if the statement does nothing by its `IF NOT EXISTS`. Fails if the script has a mistake.

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::position::{Position, PositionFile};
 use super::staged::{Staged, offset};
 use super::{RETRY_AFTER, beside, wal::Wal};
-use crate::commands::{client::sqlite_file, output::remark};
+use crate::commands::{client::foreign, client::sqlite_file, output::remark};
 
 const LOCK_PATIENCE: Duration = Duration::from_millis(250);
 /// A longer log is worth a wait for the readers that still use it.
@@ -282,6 +282,9 @@ fn first_page(wal: &Wal, staged: &Staged) -> Result<Vec<u8>> {
     let new = Schema::read(|page| {
         (page < page_count).then(|| staged.read(page).map(Into::into)).transpose()
     })?;
+    if !old.survives(&new) {
+        foreign::warn_readers(&new);
+    }
     let cookie = number(&old_first, SCHEMA_COOKIE).wrapping_add((!old.survives(&new)).into());
     first[SCHEMA_COOKIE..][..4].copy_from_slice(&cookie.to_be_bytes());
     first[MODE].fill(WAL_MODE);

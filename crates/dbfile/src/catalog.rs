@@ -1,0 +1,116 @@
+//! What in a schema not every SQLite can be trusted with.
+//!
+//! A volume is shared by the nodes' SQLite and by each till's. One that disagrees with an index on
+//! an entry's value misses that row, and leaves the entry behind when it deletes the row. So an
+//! index is shared only if it is made of [listed expressions](crate::expression). Any other has an
+//! [`Owner`], and no other SQLite may search it or write to its table.
+
+use std::collections::HashMap;
+
+use fencepost_core::PageNo;
+
+use crate::Schema;
+use crate::table::{Column, Declaration, Owner};
+use crate::words::{is, lexemes};
+
+/// The default is that of an empty volume.
+#[derive(Default)]
+pub struct Catalog {
+    /// The indexes that are not shared. If one `UNIQUE` constraint of a table is not, none counts as such.
+    pub owned: Vec<Index>,
+    pub(crate) tables: Vec<Table>,
+}
+
+/// An index that is not shared.
+#[derive(Clone, Debug)]
+pub struct Index {
+    /// As the schema spells it.
+    pub name: String,
+    /// Its table's.
+    pub table: String,
+    /// Empty for that of a constraint.
+    pub sql: String,
+    /// The root of its b-tree.
+    pub root: PageNo,
+    /// That of its table's.
+    pub table_root: PageNo,
+    /// Who can keep it up, and why no other can.
+    pub owner: Owner,
+}
+
+pub(crate) struct Table {
+    pub name: String,
+    pub root: PageNo,
+    pub fields: usize,
+    pub disputed: Vec<(usize, String)>,
+    pub indexes: usize,
+}
+
+impl Catalog {
+    /// What cannot be read is left out, as SQLite opens no such database.
+    pub fn of(schema: &Schema) -> Self {
+        let (entries, mut this) = (schema.entries(), Self::default());
+        let mut indexes = HashMap::<_, Vec<_>>::new();
+        for index in entries.iter().filter(|entry| entry.kind == "index") {
+            indexes.entry(index.table.to_ascii_lowercase()).or_default().push(index);
+        }
+        for table in entries.iter().filter(|entry| entry.kind == "table") {
+            let Some(table_root) = table.root else { continue };
+            let declaration = Declaration::new(&lexemes(&table.sql));
+            let indexes = indexes.remove(&table.name.to_ascii_lowercase()).unwrap_or_default();
+            this.owned.extend(indexes.iter().filter_map(|index| {
+                let owner = match &*index.sql {
+                    "" => declaration.owner_of_constraints.clone(),
+                    sql => declaration.owner_of(&lexemes(sql)),
+                }?;
+                let [name, table, sql] = [&index.name, &table.name, &index.sql].map(String::clone);
+                Some(Index { name, table, sql, root: index.root?, table_root, owner })
+            }));
+            let (Declaration { fields, disputed, .. }, name) = (declaration, table.name.clone());
+            this.tables.push(Table {
+                name,
+                root: table_root,
+                fields,
+                disputed,
+                indexes: indexes.len(),
+            });
+        }
+        this
+    }
+
+    /// Those that only the nodes' SQLite may use.
+    pub fn of_nodes(&self) -> impl Iterator<Item = &Index> {
+        self.owned.iter().filter(|index| matches!(index.owner, Owner::Nodes(_)))
+    }
+
+    /// Those that call a function which the nodes lack. Nothing tells what their program keeps in
+    /// them: libSQL leaves a vector index empty, and SQLite would take that for a table without rows.
+    pub fn of_programs(&self) -> impl Iterator<Item = &Index> {
+        self.owned.iter().filter(|index| matches!(index.owner, Owner::Program(_)))
+    }
+}
+
+impl std::fmt::Display for Index {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "the index {:?} of table {:?} ", self.name, self.table)?;
+        match &self.owner {
+            Owner::Nodes(part) => write!(
+                out,
+                "belongs to the nodes, as versions of SQLite may differ on {}",
+                part.replace(char::is_control, " ")
+            ),
+            Owner::Program(function) => {
+                write!(out, "calls {}(), which a node's SQLite lacks", function.escape_debug())
+            }
+        }
+    }
+}
+
+/// What to tell the writer of an `ALTER TABLE` that adds a column whose default versions read differently.
+pub fn refusal_of_column(sql: &str) -> Option<String> {
+    let words = lexemes(sql);
+    let add = words.iter().position(|word| is(word, "ADD")).filter(|_| is(words[0], "ALTER"))?;
+    let rest = &words[add + 1..];
+    let column = Column::new(&rest[usize::from(is(rest.first()?, "COLUMN"))..], false)?;
+    column.has_disputed_default().then(|| crate::records::disputed(&column.name))
+}

@@ -1,0 +1,206 @@
+//! What a `CREATE TABLE` says of its columns.
+
+use std::collections::HashMap;
+
+use crate::expression::{Kind, Unlisted, judge};
+use crate::functions::first_unknown;
+use crate::literal::is_disputed;
+use crate::words::{folded, is, list};
+
+/// The words that start a table's constraint, and those that end a column's type.
+const OF_TABLE: [&str; 5] = ["CHECK", "CONSTRAINT", "FOREIGN", "PRIMARY", "UNIQUE"];
+const OF_COLUMN: [&str; 7] = ["AS", "COLLATE", "DEFAULT", "GENERATED", "NOT", "NULL", "REFERENCES"];
+/// A virtual column that rests on a longer chain of later ones is not listed.
+const PASSES_MAX: usize = 8;
+
+/// Whose SQLite alone can keep an index up.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Owner {
+    /// It has this part, on which versions may differ.
+    Nodes(Unlisted),
+    /// It calls this function, which a node lacks.
+    Program(String),
+}
+
+pub(crate) struct Declaration {
+    columns: HashMap<String, Result<Kind, Owner>>,
+    /// The most fields that a record has.
+    pub fields: usize,
+    /// The field and the name of each column whose default versions read differently.
+    pub disputed: Vec<(usize, String)>,
+    /// That of the indexes for its `UNIQUE` constraints, unless all SQLites can keep each up.
+    pub owner_of_constraints: Option<Owner>,
+}
+
+pub(crate) struct Column<'a> {
+    pub name: String,
+    affinity: Kind,
+    declared: &'a [&'a str],
+    constraints: &'a [&'a str],
+}
+
+impl<'a> Column<'a> {
+    pub fn new(words: &'a [&'a str], is_strict: bool) -> Option<Self> {
+        let (name, rest) = words.split_first()?;
+        let is_end = |word: &&str| OF_TABLE.iter().chain(&OF_COLUMN).any(|it| is(it, word));
+        let (declared, constraints) =
+            rest.split_at(rest.iter().position(is_end).unwrap_or(rest.len()));
+        let kind = declared.join(" ").to_ascii_lowercase();
+        let has = |parts: &[&str]| parts.iter().any(|part| kind.contains(part));
+        // By <https://sqlite.org/datatype3.html#determination_of_column_affinity>.
+        let affinity = match () {
+            () if has(&["int"]) && is_strict => Kind::Integer,
+            () if has(&["int"]) => Kind::Number,
+            () if has(&["char", "clob", "text"]) => Kind::Text,
+            () if has(&["blob"]) || kind.is_empty() || (is_strict && has(&["any"])) => Kind::Any,
+            () => Kind::Number,
+        };
+        Some(Self { name: folded(name), affinity, declared, constraints })
+    }
+
+    /// What follows each use of a keyword outside parentheses.
+    fn after(&self, keyword: &str) -> impl Iterator<Item = &'a [&'a str]> {
+        let (words, mut depth) = (self.constraints, 0);
+        (0..words.len()).filter_map(move |at| {
+            depth += i32::from(words[at] == "(") - i32::from(words[at] == ")");
+            let is_action = at > 0 && is(words[at - 1], "SET");
+            (depth == 0 && is(words[at], keyword) && !is_action).then(|| &words[at + 1..])
+        })
+    }
+
+    pub fn has_disputed_default(&self) -> bool {
+        self.after("DEFAULT").any(|default| is_disputed(default, self.affinity))
+    }
+
+    /// That of a virtual column.
+    fn expression(&self) -> Option<&'a [&'a str]> {
+        let after = self.after("AS").next()?.get(1..)?;
+        let expression = list(after)[0];
+        let is_stored = after.get(expression.len() + 1).is_some_and(|word| is(word, "STORED"));
+        (!is_stored).then_some(expression)
+    }
+
+    /// Only integers pass `INTEGER PRIMARY KEY`, as it stands for the rowid.
+    fn is_rowid(&self) -> bool {
+        let is_ascending = |key: &[&str]| !key.get(1).is_some_and(|order| is(order, "DESC"));
+        matches!(self.declared, [kind] if is(kind, "INTEGER"))
+            && self.after("PRIMARY").any(is_ascending)
+    }
+}
+
+impl Declaration {
+    pub fn new(words: &[&str]) -> Self {
+        let start = words.iter().position(|word| *word == "(").map_or(words.len(), |at| at + 1);
+        let options = Vec::from_iter(words.iter().rev().take_while(|word| **word != ")"));
+        let [is_strict, lacks_rowid] =
+            ["STRICT", "WITHOUT"].map(|option| options.iter().any(|word| is(word, option)));
+        let is_constraint = |item: &&[&str]| {
+            item.first().is_some_and(|word| OF_TABLE.iter().any(|it| is(it, word)))
+        };
+        let (constraints, columns): (Vec<_>, Vec<_>) =
+            list(&words[start..]).into_iter().partition(is_constraint);
+        let columns = Vec::from_iter(columns.into_iter().flat_map(|it| Column::new(it, is_strict)));
+        let (stored, computed): (Vec<_>, Vec<_>) =
+            columns.iter().partition(|column| column.expression().is_none());
+        let keys = |keyword: &'static str| {
+            let all = constraints.iter().flat_map(|own| (0..own.len()).map(|at| &own[at..]));
+            let lists = all.filter(move |rest| is(rest[0], keyword) && rest.get(1) == Some(&"("));
+            lists.flat_map(|rest| list(&rest[2..]))
+        };
+
+        // A key may have a column twice, under two collations.
+        let mut key = Vec::from_iter(keys("KEY").filter_map(lone_name).filter(|_| lacks_rowid));
+        let terms = key.len();
+        key.sort();
+        key.dedup();
+        let disputed = stored.iter().enumerate().filter(|(_, it)| it.has_disputed_default());
+        let kind =
+            |it: &Column| if it.is_rowid() && !lacks_rowid { Kind::Integer } else { it.affinity };
+        let mut this = Self {
+            columns: stored.iter().map(|it| (it.name.clone(), Ok(kind(it)))).collect(),
+            fields: stored.len() + terms - key.len(),
+            disputed: disputed.map(|(field, column)| (field, column.name.clone())).collect(),
+            owner_of_constraints: None,
+        };
+        this.add_virtual(&computed);
+        let unique = computed.iter().filter(|column| column.after("UNIQUE").next().is_some());
+        let unique = unique.map(|it| it.name.clone()).chain(keys("UNIQUE").filter_map(lone_name));
+        this.owner_of_constraints = owner(unique.filter_map(|it| this.columns.get(&it).cloned()));
+        this
+    }
+
+    /// One may use another that is declared after it, so this goes on until nothing changes.
+    fn add_virtual(&mut self, columns: &[&Column<'_>]) {
+        let unknown = Err(Owner::Nodes("a long chain of virtual columns".into()));
+        self.columns.extend(columns.iter().map(|it| (it.name.clone(), unknown.clone())));
+        for _ in 0..PASSES_MAX {
+            let mut has_changed = false;
+            for column in columns {
+                let verdict =
+                    self.judge(column.expression().unwrap_or_default()).and_then(|kind| {
+                        let (name, own) = (&column.name, column.affinity);
+                        match own {
+                            Kind::Any => Ok(kind),
+                            _ if kind.fits(if own == Kind::Text { own } else { Kind::Number }) => {
+                                Ok(own)
+                            }
+                            _ => Err(Owner::Nodes(format!("the conversion to the type of {name}"))),
+                        }
+                    });
+                has_changed |=
+                    self.columns.insert(column.name.clone(), verdict.clone()) != Some(verdict);
+            }
+            if !has_changed {
+                break;
+            }
+        }
+    }
+
+    fn judge(&self, words: &[&str]) -> Result<Kind, Owner> {
+        let of_columns = words.iter().filter_map(|word| match self.columns.get(&folded(word)) {
+            Some(Err(Owner::Program(function))) if !word.starts_with('\'') => {
+                Some(function.clone())
+            }
+            _ => None,
+        });
+        if let Some(function) = first_unknown(words).into_iter().chain(of_columns).next() {
+            return Err(Owner::Program(function));
+        }
+        let unlisted = |(Owner::Nodes(part) | Owner::Program(part))| part;
+        judge(words, &|name| Some(self.columns.get(name)?.clone().map_err(unlisted)))
+            .map_err(Owner::Nodes)
+    }
+
+    /// `None` if every SQLite can keep this `CREATE INDEX` up.
+    pub fn owner_of(&self, index: &[&str]) -> Option<Owner> {
+        let rest = &index[index.iter().position(|word| *word == "(")? + 1..];
+        let terms = list(rest);
+        let condition = rest.get(terms.iter().map(|term| term.len() + 1).sum::<usize>() + 1..);
+        let term = |term: &[&str]| match lone_name(term).and_then(|it| self.columns.get(&it)) {
+            Some(column) => column.clone(),
+            None if let [rest @ .., order] = term
+                && (is(order, "ASC") || is(order, "DESC")) =>
+            {
+                self.judge(rest)
+            }
+            None => self.judge(term),
+        };
+        owner(terms.into_iter().map(term).chain(condition.map(|words| self.judge(words))))
+    }
+}
+
+/// An index that needs a program's function cannot be the nodes'.
+fn owner(parts: impl Iterator<Item = Result<Kind, Owner>>) -> Option<Owner> {
+    parts.filter_map(Result::err).min_by_key(|owner| matches!(owner, Owner::Nodes(_)))
+}
+
+/// The word that is a whole term of an index. It names a column, even if it is quoted as a text.
+fn lone_name(term: &[&str]) -> Option<String> {
+    let words = Vec::from_iter(term.iter().filter(|word| !matches!(**word, "(" | ")")));
+    let (name, rest) = words.split_first()?;
+    let rest = match rest {
+        [collate, _, rest @ ..] if is(collate, "COLLATE") => rest,
+        rest => rest,
+    };
+    rest.iter().all(|word| is(word, "ASC") || is(word, "DESC")).then(|| folded(name))
+}

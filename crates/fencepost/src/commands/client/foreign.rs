@@ -1,0 +1,87 @@
+//! What the nodes' SQLite, which this command has too, makes of a file that another has written.
+
+use std::{fs::File, io, os::unix::ffi::OsStrExt, os::unix::fs::FileExt, path::Path};
+
+use anyhow::{Context, Result, bail, ensure};
+use fencepost::{PAGE_BYTES, Page, PageNo};
+use fencepost_dbfile::records::{self, Outline};
+use fencepost_dbfile::{Catalog, Schema, header};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use rusqlite::{Connection, ErrorCode, OpenFlags};
+
+use crate::commands::output::{printable, remark};
+
+/// Refuses a file that a node or a feed would misread, and otherwise gives its catalog.
+pub fn check(file: &File, page_count: u32) -> Result<Catalog> {
+    let read = |page| read(file, page_count, page);
+    let Some(first) = read(0)? else { return Ok(Catalog::default()) };
+    ensure!(!header::is_encrypted(&first), "{}", header::ENCRYPTED);
+    let Some(usable) = header::usable_bytes(&first).filter(|_| header::is_sqlite(&first)) else {
+        return Ok(Catalog::default());
+    };
+    let catalog = Catalog::of(&schema(file, page_count)?);
+    if let Some(index) = catalog.of_programs().next() {
+        bail!("{index}; drop it with the program that made it");
+    }
+    let outline = |page| read(page).map(|data| Outline::of(page, data?, usable));
+    records::flaw(&Catalog::default(), &catalog, outline)?.map_or(Ok(catalog), |flaw| bail!(flaw))
+}
+
+pub fn schema(file: &File, page_count: u32) -> io::Result<Schema> {
+    Schema::read(|page| read(file, page_count, page))
+}
+
+fn read(file: &File, page_count: u32, page: PageNo) -> io::Result<Option<Page>> {
+    let (mut data, offset) = (vec![0; PAGE_BYTES], u64::from(page) * PAGE_BYTES as u64);
+    (page < page_count)
+        .then(|| file.read_exact_at(&mut data, offset).map(|()| data.into()))
+        .transpose()
+}
+
+/// Takes no lock, and so never fails the file's own program.
+pub fn open(path: &Path) -> Result<Connection> {
+    let path = path.canonicalize()?;
+    let name = percent_encode(path.as_os_str().as_bytes(), NON_ALPHANUMERIC);
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+    Ok(Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?)
+}
+
+/// Refuses a database of another dialect or format. One that is only damaged may come, as a node
+/// tells that as any SQLite does, and a damaged backup may be all that there is. Says if it can be read.
+pub fn check_schema(database: &Connection, start: &[u8]) -> Result<bool> {
+    let Err(error) = database.prepare("SELECT 1 FROM sqlite_schema") else { return Ok(true) };
+    let why = printable(&error.to_string()).to_string();
+    let is_damage = error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt);
+    if is_damage && header::reserves_bytes(start) {
+        bail!("SQLite cannot read its schema ({why}); if it is encrypted, import a decrypted copy");
+    }
+    ensure!(
+        is_damage && !fencepost_dbfile::is_other_dialect(&why),
+        "the nodes' SQLite {} cannot read it ({why}); remove what only its own program knows, or \
+         load its rows as SQL",
+        rusqlite::version()
+    );
+    remark(format_args!("Warning: the database is damaged, so SQL will fail on it: {why}"));
+    Ok(false)
+}
+
+/// Has this SQLite work out every entry of the nodes' indexes in a private copy.
+pub fn rebuild(copy: &Connection, catalog: &Catalog) -> Result<()> {
+    copy.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
+    catalog.of_nodes().try_for_each(|index| {
+        let sql = format!("REINDEX main.\"{}\"", index.name.replace('"', "\"\""));
+        copy.execute_batch(&sql)
+            .with_context(|| format!("{index}, and cannot be rebuilt; drop it, or mend its rows"))
+    })
+}
+
+/// Nothing can keep a reader of a plain file off an index.
+pub fn warn_readers(schema: &Schema) {
+    for index in Catalog::of(schema).of_nodes() {
+        remark(format_args!(
+            "Warning: {index}. A reader with another SQLite than {} may miss rows in it, unless its \
+             query says NOT INDEXED",
+            rusqlite::version()
+        ));
+    }
+}

@@ -1,0 +1,182 @@
+//! Keeps this SQLite off the indexes that [belong to the nodes](fencepost_dbfile::catalog).
+//!
+//! Every search starts at the index's root, so that page is refused. And SQLite comes to a page of a
+//! table only from the page that points to it, so its reads tell which pages no commit may change.
+
+use std::collections::HashMap;
+
+use fencepost_client::{Page, PageNo};
+use fencepost_dbfile::btree::{Node, pointer};
+use fencepost_dbfile::records::{self, Outline};
+use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_dbfile::{Catalog, Schema, catalog::Index, header};
+use libsqlite3_sys as sys;
+
+use super::Database;
+use crate::fault::{Fault, Result};
+use crate::statement::Kind;
+
+const REMEDY: &str = "use SQL over HTTP, or drop the index and index a STORED column";
+
+#[derive(Default)]
+pub struct Indexes {
+    catalog: Catalog,
+    /// The pages of their tables that SQLite may have come to in the state that it was last shown.
+    pages: HashMap<PageNo, Owned>,
+    /// The roots that this lock has dropped, and may use for something else.
+    dropped: Vec<PageNo>,
+}
+
+#[derive(Clone, Copy)]
+struct Owned {
+    table_root: PageNo,
+    is_overflow: bool,
+}
+
+impl Indexes {
+    /// SQLite is about to see another's commit, and to drop its cache. `schema` is given if it is new.
+    pub fn observe(&mut self, schema: Option<&Schema>) {
+        self.pages.clear();
+        let catalog = schema.map_or_else(|| std::mem::take(&mut self.catalog), Catalog::of);
+        self.accept(catalog);
+    }
+
+    fn accept(&mut self, catalog: Catalog) {
+        let roots = Vec::from_iter(catalog.of_nodes().map(|index| index.table_root));
+        self.pages.retain(|_, owned| roots.contains(&owned.table_root));
+        let own = |table_root| (table_root, Owned { table_root, is_overflow: false });
+        self.pages.extend(roots.into_iter().map(own));
+        self.catalog = catalog;
+    }
+
+    fn are_shared(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    fn note_read(&mut self, page: PageNo, data: Page, usable: usize) {
+        let Some(owned) = self.pages.get(&page).copied() else { return };
+        let overflow = Owned { is_overflow: true, ..owned };
+        if owned.is_overflow {
+            self.pages.extend(pointer(&data, 0).map(|next| (next, overflow)));
+        } else if let Some(node) = Node::parse(page, data, usable) {
+            let children = (0..=node.cells).filter(|_| !node.is_leaf).flat_map(|at| node.child(at));
+            self.pages.extend(children.map(|child| (child, owned)));
+            let chains = (0..node.cells).filter_map(|at| node.cell(at)?.overflow);
+            self.pages.extend(chains.map(|first| (first, overflow)));
+        }
+    }
+}
+
+impl Database {
+    /// SQLite has taken a new lock. In a transaction, a search may follow a copy that has cached a root.
+    pub(super) fn start_guarding(&mut self) {
+        self.indexes.dropped.clear();
+        if !self.indexes.are_shared() && self.connection.is_in_transaction() {
+            self.connection.announce_pages();
+        }
+    }
+
+    /// SQLite is about to use a page, perhaps from its own cache.
+    pub(super) fn check_search(&mut self, page: PageNo) -> Result<()> {
+        let Indexes { catalog, dropped, .. } = &self.indexes;
+        let Some(index) = catalog.of_nodes().find(|index| index.root == page) else {
+            return Ok(());
+        };
+        if dropped.contains(&page) {
+            return Ok(());
+        } else if self.connection.runs(|sql| starts_with(sql, &["DROP"])) {
+            self.indexes.dropped.push(page);
+        } else if !is_copying(self) && !self.connection.runs(only_walks) {
+            return Err(refusal(index, "this SQLite may neither search it nor write to its table"));
+        }
+        // The next lock must not find the page in SQLite's cache.
+        self.sqlite_is_stale = true;
+        Ok(())
+    }
+
+    /// SQLite is reading a page into its cache.
+    pub(super) fn check_read(&mut self, page: PageNo, data: &Page) -> Result<()> {
+        if self.indexes.are_shared() {
+            return Ok(());
+        }
+        // A copy reads pages in the order of their numbers.
+        self.sqlite_is_stale |= is_copying(self);
+        if let Some(usable) = self.shown.first.as_deref().and_then(header::usable_bytes)
+            && self.draft.get(page).is_none()
+        {
+            self.indexes.note_read(page, data.clone(), usable);
+        }
+        self.check_search(page)
+    }
+
+    /// Refuses a draft that another SQLite would misread. Gives the catalog of its schema, if that is new.
+    pub(super) fn check_draft(&mut self, schema: &Schema) -> Result<Option<Catalog>> {
+        let next = (!self.lens.keeps(schema)).then(|| Catalog::of(schema));
+        // The target of `VACUUM INTO` holds nothing before, so all that it gets is new.
+        let (is_backup, is_vacuum) =
+            (self.connection.is_idle(), self.connection.is_running(Kind::Vacuum));
+        let Indexes { catalog, pages, .. } = &self.indexes;
+        for index in next.as_ref().unwrap_or(catalog).of_nodes() {
+            let is_same = |old: &Index| {
+                if is_vacuum { old.name == index.name } else { old.root == index.root }
+            };
+            let is_written = !is_vacuum && self.draft.get(index.root).is_some();
+            let is_of_table =
+                |page| pages.get(&page).is_some_and(|it| it.table_root == index.table_root);
+            let is_old = catalog.of_nodes().any(is_same);
+            if is_backup || (is_vacuum && !is_old) {
+                let what =
+                    "a copy cannot bring it, and nothing was saved; `fencepost import` rebuilds it";
+                return Err(Fault::refused(format!("{index}, so {what}")));
+            } else if is_written || !is_old {
+                return Err(Fault::refused(refusal(index, "this SQLite may not make it").message));
+            } else if !is_vacuum && self.draft.pages().any(is_of_table) {
+                return Err(refusal(index, "this SQLite may not write to its table"));
+            }
+        }
+        let before = std::mem::take(&mut self.indexes.catalog);
+        let flaw = match is_backup {
+            true => self.first_flaw(&Catalog::default(), next.as_ref().unwrap_or(&before)),
+            false => next.as_ref().map_or(Ok(None), |next| self.first_flaw(&before, next)),
+        };
+        self.indexes.catalog = before;
+        flaw?.map_or(Ok(next), |flaw| Err(Fault::refused(format!("{flaw}; nothing was saved"))))
+    }
+
+    fn first_flaw(&mut self, before: &Catalog, after: &Catalog) -> Result<Option<String>> {
+        let usable = self.page(0)?.as_deref().and_then(header::usable_bytes).unwrap_or_default();
+        records::flaw(before, after, |page| {
+            Ok(self.page(page)?.and_then(|data| Outline::of(page, data, usable)))
+        })
+    }
+
+    /// That draft is saved.
+    pub(super) fn accept_catalog(&mut self, next: Option<Catalog>) {
+        // VACUUM has moved the pages.
+        if self.connection.is_running(Kind::Vacuum) {
+            self.indexes.pages.clear();
+        }
+        let catalog = next.unwrap_or_else(|| std::mem::take(&mut self.indexes.catalog));
+        self.indexes.accept(catalog);
+    }
+}
+
+/// A backup runs no statement.
+fn is_copying(database: &Database) -> bool {
+    let connection = &database.connection;
+    connection.is_idle()
+        || [Kind::Vacuum, Kind::Serialize].map(|it| connection.is_running(it)) != [false; 2]
+}
+
+/// Whether the statement reads indexes without working out any entry.
+fn only_walks(sql: &str) -> bool {
+    let is_quick = || tokens(sql).any(|word| word.eq_ignore_ascii_case("quick_check"));
+    ["ANALYZE", "ALTER"].iter().any(|verb| starts_with(sql, &[verb]))
+        || (starts_with(sql, &["PRAGMA"]) && is_quick())
+}
+
+/// SQLite rolls the whole transaction back after this code. After a plain error it would keep the
+/// entries that the statement has already put into other indexes.
+fn refusal(index: &Index, what: &str) -> Fault {
+    Fault::new(sys::SQLITE_IOERR_AUTH, format!("{index}, so {what}; {REMEDY}"))
+}

@@ -1,0 +1,51 @@
+# Two SQLites on one volume: a list of what they agree on
+
+## The problem
+
+SQLite assumes that an indexed expression always gives the same value. A volume is shared by the nodes' SQLite and by each till's, so that fails.
+Release 0.4 listed what is known to differ, and [each test found more](bugs/rounded-index-differs-between-sqlites.md).
+
+## Options
+
+| option | why not |
+|---|---|
+| A longer list of what differs | It cannot be completed. Below are four more that only a test showed. |
+| Check an index before a search | Tried in 0.4. It takes over 5 s from 3 million rows, and holds only until the next commit. |
+| Make all versions behave alike | A conversion to text is no function that could be replaced. |
+| Refuse every unlisted index | It would stop shops that use only SQL over HTTP, which have one SQLite and no problem. |
+| Trust a till whose version equals the nodes' | It cannot know the nodes' version, and builds of one version differ in `LIKE` and in their mathematics library. |
+
+So a list says what is shared, and any other index has an owner. The extension always counts as another SQLite.
+
+## The list needs types
+
+`lower(name)` is safe and `lower(price)` is not, as it prints a real. So `dbfile::expression` is a small parser that gives each value a kind, from the columns' affinities.
+A column without a type may hold anything, and an `INTEGER` column may hold a real, so neither passes a text function.
+
+The test has a till build an index on each listed expression over about 1,300 awkward rows. SQLite 3.38, 3.40, 3.54 and a node's 3.55 then each run `integrity_check`. What it and a first probe showed:
+
+- `round(x)` without places, which 0.4 allowed and I took for safe, differs at 0.49999999999999994. It is off the list.
+- `substr` of an empty blob is NULL in one version and an empty blob in another. So declared blobs are off the list.
+- `doc ->> '0'`, and a key that a document has escaped, differ between 3.40 and 3.54. So paths are plain ASCII.
+- Of 100,000 random decimals for each length, 3.38 read none differently up to 5 places, and 20 to 32 from 6 places on. Constants may have 4.
+- `TEXT DEFAULT 1.50` is the same in 3.38 to 3.54, and differs in 3.55. A test without the node's own SQLite would have missed it.
+
+**What stays open.** Three rare values differ under listed functions: a JSON text with `\u0000`, a long JSON number on 3.38, and an empty blob in a `TEXT` column. No schema shows them, and closing them would take JSON and `substr` off the list.
+Versions 3.34 to 3.37 and 3.41 to 3.53 were not tried.
+
+## How a VFS keeps SQLite off an index
+
+A VFS sees only pages. An authorizer would see names, but a program may install its own.
+
+- **Searching.** Every use of an index reads its root, so that page is refused. A backup, `VACUUM`, `ANALYZE`, `DROP` and `quick_check` work out no entry, and may read it. SQLite's cache is dropped after them.
+- **Writing.** That is not enough for a partial index, which a till leaves alone just when it disagrees with the condition. Walking the table at each commit would read 1% of it, and miss a value that is overwritten in place.
+  Instead the extension notes the children and overflow pages of each page of that table that SQLite reads. A commit that changes one is refused.
+- **The code is an I/O error.** After a plain error SQLite keeps the transaction, and a one-row statement has no journal of its own, so entries in other indexes could stay without their row.
+
+A volume without such an index pays one look at an empty map for each read. With `auto_vacuum`, a commit that moves pages of such a table may be refused although it wrote to another.
+A plain file cannot be guarded. Hiding the index in a replica would change pages that later commits patch, so `replica` and `export` only warn.
+
+## Defaults
+
+A default matters only to records that are older than its column. So the rule is about records: no commit may leave one that lacks a column whose default is not on a second list.
+`CREATE TABLE` may have any default, an index on the column is shared, and the check mostly ends at the table's first leaf. The same walk finds [cut columns](bugs/shortened-statement-spoils-a-copy.md).

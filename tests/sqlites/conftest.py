@@ -1,0 +1,64 @@
+"""A shop that a node, a till and files of other SQLites take turns on."""
+
+import sqlite3
+from collections.abc import Callable, Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import pytest
+from commands.conftest import commands
+
+import fencepost
+
+__all__ = ["commands"]
+
+
+@pytest.fixture
+def till(extension: Path, cluster: Any, volume: str) -> Iterator[sqlite3.Connection]:
+    uri = fencepost.sqlite_uri(volume, cluster.urls)
+    with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
+        yield db
+
+
+@pytest.fixture
+def refusal(till: sqlite3.Connection) -> Callable[..., str]:
+    """Runs what must fail on the till, and gives the extension's reason."""
+
+    def refusal(work: str | Callable[[], object]) -> str:
+        with pytest.raises(sqlite3.Error):
+            till.executescript(work) if isinstance(work, str) else work()
+        till.rollback()
+        return str(till.execute("SELECT fencepost_error()").fetchone()[0])
+
+    return refusal
+
+
+@pytest.fixture
+def file(tmp_path: Path) -> Callable[[str], Path]:
+    """Makes a database with an SQLite for which `round` always gives 9, and that has `own`."""
+
+    def file(script: str) -> Path:
+        with closing(sqlite3.connect(tmp_path / "shop.db")) as db:
+            db.create_function("round", 2, lambda *_: 9.0, deterministic=True)
+            db.create_function("own", 1, str, deterministic=True)
+            db.executescript(script)
+        return tmp_path / "shop.db"
+
+    return file
+
+
+@pytest.fixture
+def plant(cluster: Any, volume: str) -> Callable[[Path], None]:
+    """Commits a file as plain pages, which no node looks into."""
+
+    def plant(path: Path) -> None:
+        def write(transaction: fencepost.Transaction) -> None:
+            with path.open("rb") as pages:
+                for page in range(path.stat().st_size // 4096):
+                    transaction.write(page, pages.read(4096))
+
+        with fencepost.Client(cluster.urls) as client:
+            client.transact(volume, write)
+
+    return plant
