@@ -18,12 +18,13 @@ use fencepost_service::{
 use futures::stream::BoxStream;
 use tokio::time::{Instant, timeout};
 
-use crate::config::{Config, Env};
-use crate::edge::{Directory, Edge, Replicas, in_time};
 use crate::lanes::{Departure, Lanes};
 use crate::links::{Linker, Routes};
 use crate::transport::{Detector, Path};
-use crate::{peers::Readers, planning};
+use crate::{
+    config::Config, deadline::in_time, edge::Edge, env::Env, feeds::Feeds, homes::Directory,
+};
+use crate::{pages::Pages, planning, readers::Readers, reads::Reads, replicas::Replicas};
 
 /// One part in this many of the cache holds segment blocks, and the rest page images.
 const BLOCK_CACHE_SHARE: usize = 6;
@@ -37,7 +38,11 @@ pub struct Engine {
     pub(crate) env: Arc<Env>,
     pub(crate) routes: Arc<Routes>,
     pub(crate) lanes: Arc<Lanes>,
-    pub(crate) edge: Arc<Edge>,
+    pub(crate) replicas: Arc<Replicas>,
+    reads: Arc<Reads>,
+    pub(crate) pages: Arc<Pages>,
+    feeds: Arc<Feeds>,
+    edge: Arc<Edge>,
     homes: Directory,
 }
 
@@ -70,15 +75,26 @@ impl Engine {
         let replicas = Replicas::start(env.clone(), routes.clone(), image_bytes);
         Linker::start(env.clone(), routes.clone(), lanes.clone(), replicas.clone());
         env.host.detach(planning::run(env.clone(), lanes.clone(), routes.clone()));
-        let edge = Edge::new(env.clone(), routes.clone(), replicas);
-        let homes = Directory::new(edge.clone());
-        Arc::new(Self { env, routes, lanes, edge, homes })
+        let reads = Reads::new(env.clone(), routes.clone(), replicas.clone());
+        let pages = Pages::start(env.clone(), routes.clone(), replicas.clone(), reads.clone());
+        let feeds =
+            Feeds::new(env.clone(), routes.clone(), replicas.clone(), reads.clone(), pages.clone());
+        let edge =
+            Edge::new(env.clone(), routes.clone(), replicas.clone(), reads.clone(), pages.clone());
+        let homes = Directory::new(
+            env.clone(),
+            routes.clone(),
+            replicas.clone(),
+            reads.clone(),
+            pages.clone(),
+        );
+        Arc::new(Self { env, routes, lanes, replicas, reads, pages, feeds, edge, homes })
     }
 
     /// Ends feeds and passes this node's lanes on. Other requests are still served.
     pub async fn stop(&self) {
         self.env.stopping.store(true, Relaxed);
-        self.edge.replicas.alert_all();
+        self.replicas.alert_all();
         let passed_on = async {
             for lane in Lane::all() {
                 if let Some(running) = self.lanes.settled(lane).await {
@@ -86,7 +102,7 @@ impl Engine {
                 }
             }
         };
-        let saved = timeout(CHECKPOINT_PATIENCE, self.edge.checkpoint_all());
+        let saved = timeout(CHECKPOINT_PATIENCE, self.pages.checkpoint_all());
         if futures::join!(timeout(STOP_PATIENCE, passed_on), saved).0.is_err() {
             self.lanes.running().iter().for_each(|running| running.end(Departure::Stopping));
         }
@@ -126,7 +142,7 @@ impl Service for Engine {
         after: &str,
         limit: usize,
     ) -> Result<Vec<(VolumeName, Head)>> {
-        in_time(self.edge.list(Share::ALL, prefix, after, limit, false)).await
+        in_time(self.reads.list(Share::ALL, prefix, after, limit, false)).await
     }
 
     async fn list_partly(
@@ -135,15 +151,15 @@ impl Service for Engine {
         after: &str,
         limit: usize,
     ) -> Result<(Vec<(VolumeName, Head)>, Option<fencepost_core::Error>)> {
-        in_time(self.edge.list_partly(Share::ALL, prefix, after, limit, false)).await
+        in_time(self.reads.list_partly(Share::ALL, prefix, after, limit, false)).await
     }
 
     async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>> {
-        in_time(self.edge.heads(volumes)).await
+        in_time(self.reads.heads(volumes)).await
     }
 
     async fn head(&self, volume: &VolumeName, at: At) -> Result<Head> {
-        in_time(self.edge.head(volume, at)).await
+        in_time(self.reads.head(volume, at)).await
     }
 
     async fn read(
@@ -152,7 +168,7 @@ impl Service for Engine {
         at: At,
         pages: &[PageNo],
     ) -> Result<(Head, Vec<Page>)> {
-        in_time(self.edge.read(volume, at, pages)).await
+        in_time(self.pages.read(volume, at, pages)).await
     }
 
     async fn commits(
@@ -161,7 +177,7 @@ impl Service for Engine {
         after: Lsn,
         limit: usize,
     ) -> Result<Vec<Arc<Commit>>> {
-        in_time(self.edge.commits(volume, after, limit)).await
+        in_time(self.reads.commits(volume, after, limit)).await
     }
 
     async fn attributes(
@@ -170,7 +186,7 @@ impl Service for Engine {
         after: Lsn,
         upto: Lsn,
     ) -> Result<Vec<(Head, Attributes)>> {
-        in_time(self.edge.attributes(volume, after, upto)).await
+        in_time(self.reads.attributes(volume, after, upto)).await
     }
 
     async fn bulk_writes(
@@ -180,7 +196,7 @@ impl Service for Engine {
         bulk: &Bulk,
         pages: &PageSet,
     ) -> Result<Vec<Write>> {
-        in_time(self.edge.uploaded_writes(volume, lsn, bulk, pages)).await
+        in_time(self.reads.uploaded_writes(volume, lsn, bulk, pages)).await
     }
 
     async fn commit(&self, proposal: Proposal) -> Result<Lsn> {
@@ -209,7 +225,7 @@ impl Service for Engine {
     }
 
     async fn follow(&self, request: Follow) -> Result<Feed> {
-        in_time(self.edge.follow_partly(request)).await
+        in_time(self.feeds.follow_partly(request)).await
     }
 
     fn homes(&self) -> Option<&dyn Homes> {
@@ -221,10 +237,10 @@ impl Service for Engine {
             address: self.env.config.address.clone(),
             members: self.routes.members.lock().list.clone(),
             lanes: self.routes.lanes().into_iter().map(|lane| self.lane_status(lane)).collect(),
-            volumes_followed: self.edge.replicas.count(),
-            window_bytes: self.edge.replicas.window_bytes(),
-            disk_cache_bytes: self.edge.disk_bytes(),
-            page_cache_bytes: self.edge.replicas.budget.used_bytes(),
+            volumes_followed: self.replicas.count(),
+            window_bytes: self.replicas.window_bytes(),
+            disk_cache_bytes: self.pages.disk_bytes(),
+            page_cache_bytes: self.replicas.budget.used_bytes(),
             takeovers: self.lanes.takeovers(),
         }
     }

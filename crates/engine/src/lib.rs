@@ -11,17 +11,27 @@
 
 mod cache;
 mod config;
+mod deadline;
+mod disk;
 mod edge;
 mod engine;
+mod env;
+mod feeds;
+mod homes;
 mod lanes;
+mod lateness;
 mod links;
+mod pages;
 mod peers;
 mod planning;
+mod readers;
+mod reads;
+mod replicas;
 mod transport;
 mod twins;
 mod waiting;
 
 pub use config::{Config, Tuning};
-pub use edge::{Disk, Files};
+pub use disk::{Disk, Files};
 pub use engine::Engine;
 pub use fencepost_sequencer::FanOut;

@@ -1,20 +1,16 @@
-//! What a node does for other nodes outside links, and has them read for it.
+//! What a node does for other nodes outside links.
 
-use std::{collections::BinaryHeap, sync::Arc, time::Duration};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use fencepost_core::Shard;
-use fencepost_history::ShardReader;
 use fencepost_log::Manifest;
 use fencepost_service::{Connection, Peer};
 use futures::{StreamExt, future::select};
 use tokio::time::timeout;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Engine;
-use crate::links::Routes;
-use crate::transport::{Call, Detector, Opening, Path, Pipe, Testimony, connect, encode, take};
+use crate::transport::{Call, Opening, Pipe, Testimony, connect, encode, take};
 
 /// How long a connection may take to say what it wants, and a tunnel to be set up.
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
@@ -22,7 +18,7 @@ const HELLO_PATIENCE: Duration = Duration::from_secs(3);
 #[async_trait]
 impl Peer for Engine {
     fn accept(&self, mut connection: Connection) {
-        let (env, lanes, edge) = (self.env.clone(), self.lanes.clone(), self.edge.clone());
+        let (env, lanes, replicas) = (self.env.clone(), self.lanes.clone(), self.replicas.clone());
         self.env.host.detach(async move {
             let Ok(Some(frame)) = timeout(HELLO_PATIENCE, connection.stream.next()).await else {
                 return;
@@ -30,15 +26,18 @@ impl Peer for Engine {
             let mut hello = match take(&frame).map(|(opening, _)| opening) {
                 Some(Opening::Link(hello)) => hello,
                 Some(Opening::Commits(volume, after)) => {
-                    return edge.replicas.relay(&volume, after, connection).await;
+                    return replicas.relay(&volume, after, connection).await;
                 }
                 None => return,
             };
             match hello.onward.take() {
                 None => lanes.attach(hello, Pipe::over(&env.host, connection)).await,
                 Some(onward) => {
-                    if let Ok(Some(far)) =
-                        timeout(HELLO_PATIENCE, connect(&env, &onward, Opening::Link(hello))).await
+                    if let Ok(Some(far)) = timeout(
+                        HELLO_PATIENCE,
+                        connect(&*env.network, &onward, Opening::Link(hello)),
+                    )
+                    .await
                     {
                         let up = connection.stream.map(Ok).forward(far.sink);
                         select(up, far.stream.map(Ok).forward(connection.sink)).await;
@@ -72,80 +71,9 @@ impl Peer for Engine {
             }
             Some(Call::Receive(lane)) => encode(&self.lanes.receive(lane).await),
             Some(Call::Pages(volume, at, pages)) => {
-                encode(&self.edge.cached_pages(&volume, at, &pages).await)
+                encode(&self.pages.cached_pages(&volume, at, &pages).await)
             }
             Some(Call::History(question)) => self.env.history.answer(question).await,
         }
-    }
-}
-
-/// Sequencers are spared the reads if at least so many other nodes can share them.
-const IDLE_READERS_MIN: usize = 8;
-/// A shard's reader and its stand-ins.
-const READERS_PER_SHARD: usize = 3;
-
-/// Sends reads of a shard's young segments to one node, so that a cluster fetches them once.
-///
-/// The shards are dealt out among the nodes that may carry lanes, which pools their memory. The
-/// node with the next lot stands in for one that is silent, or has lost the store.
-pub struct Readers {
-    address: String,
-    routes: Arc<Routes>,
-    detector: Arc<Detector>,
-}
-
-impl Readers {
-    pub fn new(address: String, routes: Arc<Routes>, detector: Arc<Detector>) -> Self {
-        Self { address, routes, detector }
-    }
-
-    /// The nodes that may read for a shard and are fit to, in order.
-    fn readers(&self, shard: Shard) -> impl Iterator<Item = String> {
-        // While the sequencer is silent, it is its successor that reads, and all writers wait for that.
-        let link = self.routes.link_now(shard).filter(|link| link.is_trusted());
-        let readers = match link.map(|link| link.path) {
-            // A commit with an old base waits for this read, so it must not wait for a third node.
-            Some(Path::Local) => vec![self.address.clone()],
-            Some(Path::Direct | Path::Tunnel) => self.dealt(shard),
-            Some(Path::Inbox) | None => Vec::new(),
-        };
-        readers.into_iter().filter(|node| !self.detector.is_unfit(node))
-    }
-
-    /// Each node draws a lot for each shard, so few shards change hands when the members do.
-    fn dealt(&self, shard: Shard) -> Vec<String> {
-        let links = self.routes.lanes().into_iter().filter_map(|lane| self.routes.link_of(lane));
-        let reports: Vec<_> = links.map(|link| link.report()).collect();
-        let is_idle = |node: &&String| reports.iter().all(|report| report.sequencer != **node);
-        let members = self.routes.members.lock();
-        let willing = || members.list.iter().filter(|member| member.sequences).map(|m| &m.address);
-        let spares_sequencers = willing().filter(is_idle).nth(IDLE_READERS_MIN - 1).is_some();
-        let mut lots: BinaryHeap<_> = willing()
-            .filter(|node| !spares_sequencers || is_idle(node))
-            .map(|node| (xxh3_64_with_seed(node.as_bytes(), shard.index() as u64), node))
-            .collect();
-        let best = std::iter::from_fn(|| lots.pop()).take(READERS_PER_SHARD);
-        best.map(|(_, node)| node.clone()).collect()
-    }
-}
-
-#[async_trait]
-impl ShardReader for Readers {
-    fn is_here(&self, shard: Shard) -> bool {
-        self.readers(shard).next().is_some_and(|reader| reader == self.address)
-    }
-
-    fn is_heard(&self, shard: Shard) -> bool {
-        self.readers(shard).next().is_some()
-    }
-
-    async fn ask(&self, shard: Shard, question: Bytes) -> Option<Bytes> {
-        let call = Call::History(question);
-        for reader in self.readers(shard).take_while(|reader| *reader != self.address) {
-            if let Some(answer) = self.detector.ask(&reader, &call).await {
-                return Some(answer);
-            }
-        }
-        None
     }
 }

@@ -10,7 +10,8 @@ use fencepost_sequencer::{Answer, Grant, Question};
 use futures::{StreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Edge, in_time, out_of_time, table::Seat, unexpected};
+use super::{Edge, table::Seat};
+use crate::deadline::{in_time, out_of_time, unexpected};
 use crate::transport::Path;
 
 /// The pause after a refusal that does not settle an earlier copy.
@@ -203,7 +204,8 @@ impl Edge {
         let Some(nonce) = proposal.changes.bulk().map(|bulk| bulk.nonce) else { return };
         let (edge, proposal) = (self.clone(), proposal.clone());
         self.env.host.detach(async move {
-            if let Ok(saved) = in_time(edge.commits(&proposal.volume, lsn.previous(), 1)).await
+            if let Ok(saved) =
+                in_time(edge.reads.commits(&proposal.volume, lsn.previous(), 1)).await
                 && let [saved] = &saved[..]
                 && saved.changes.bulk().is_none_or(|bulk| bulk.nonce != nonce)
             {

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use fencepost_core::{Head, PageSet, Result};
 use fencepost_sequencer::{Answer, Excerpt, Grant, Question};
 
-use super::{Edge, replica::Replica, view::View};
+use super::{Edge, view::View};
+use crate::replicas::Replica;
 
 /// A transaction that has lost after this many peeks takes a turn.
 const PEEKS_MAX: u32 = 6;

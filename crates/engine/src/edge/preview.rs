@@ -10,7 +10,7 @@ use fencepost_service::CommitsSince;
 use tokio::sync::watch;
 
 use super::Edge;
-use super::replica::{After, Replica};
+use crate::replicas::{After, Replica};
 
 /// Fewer commits cost less than a message of their own.
 const COMMITS_MIN: u64 = 4;

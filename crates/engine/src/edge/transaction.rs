@@ -14,14 +14,14 @@ use fencepost_service::{CommitsSince, Outcome, Transaction};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
+use super::Edge;
 use super::commits::{Sending, Sent};
-use super::foresight;
 use super::peeks::Peeks;
-use super::replica::After;
 use super::table::{LeaseRequest, Seat};
 use super::turns::leave_queue;
 use super::view::{View, state_is_gone};
-use super::{Edge, in_time, out_of_time, replica::Replica, unexpected};
+use crate::deadline::{in_time, out_of_time, unexpected};
+use crate::replicas::{After, Replica, foresight};
 
 /// A client that is further behind starts afresh, as its turn would wait while it catches up.
 const BEHIND_MAX: u64 = 4096;
@@ -53,7 +53,10 @@ impl Edge {
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
         let (link, (replica, head)) = in_time(async {
-            Ok((self.routes.admit(volume, &*self.env.host).await?, self.replica(volume).await?))
+            Ok((
+                self.routes.admit(volume, &*self.env.host).await?,
+                self.reads.replica(volume).await?,
+            ))
         })
         .await?;
         if replica.waiting.lock().is_crowded() {
@@ -153,9 +156,14 @@ impl Attempt {
             return Err(crowded());
         }
         let request = LeaseRequest { pages, writes, hold, losses: self.losses };
+        let is_first = !self.replica.waiting.lock().is_busy();
         let turn = self.edge.await_turn(&self.replica, request, self.waiter.take(), deadline);
-        let (view, seat) =
-            self.edge.warm_if_queued(&self.replica, turn).await.ok_or_else(crowded)??;
+        let (view, seat) = self
+            .edge
+            .pages
+            .warm_if_queued(&self.replica, is_first, turn)
+            .await
+            .ok_or_else(crowded)??;
         (self.view, self.seat, self.losses) = (view, Some(seat), self.losses + 1);
         (self.whole, self.began) = (OnceCell::new(), Instant::now());
         Ok(self)
@@ -198,7 +206,7 @@ impl Transaction for Attempt {
 
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
         in_time(async {
-            let images = self.edge.pages(&self.replica, self.view.durable.lsn, pages).await?;
+            let images = self.edge.pages.pages(&self.replica, self.view.durable.lsn, pages).await?;
             self.bring_to_tip(pages, images).await
         })
         .await
@@ -206,7 +214,7 @@ impl Transaction for Attempt {
 
     async fn read_cached(&self, pages: &[PageNo]) -> Result<Option<Vec<Page>>> {
         in_time(async {
-            match self.edge.pages_at_hand(&self.replica, self.view.durable, pages).await? {
+            match self.edge.pages.pages_at_hand(&self.replica, self.view.durable, pages).await? {
                 Some(images) => self.bring_to_tip(pages, images).await.map(Some),
                 None => Ok(None),
             }
@@ -320,7 +328,7 @@ impl Transaction for Attempt {
                 self.in_turn(reads, PageSet::default(), hold, deadline).await.map(Outcome::Again)
             }
             (Answer::Stale, None) => {
-                let head = timeout_at(deadline, edge.fresh_head(&volume))
+                let head = timeout_at(deadline, edge.reads.fresh_head(&volume))
                     .await
                     .map_err(|_| out_of_time())??;
                 Err(Error::Conflict { head: head.lsn })

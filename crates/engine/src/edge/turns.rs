@@ -10,8 +10,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::preview::LastGrant;
 use super::table::{LeaseRequest, Seat, Table, Waiter};
-use super::{Edge, out_of_time, replica::Replica, view::View};
-use crate::{links::Link, transport::Path};
+use super::{Edge, view::View};
+use crate::{deadline::out_of_time, links::Link, replicas::Replica, transport::Path};
 
 /// The transactions of one turn. Other nodes wait for all of them.
 const RUNNERS_MAX: usize = 48;

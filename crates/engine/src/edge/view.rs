@@ -5,7 +5,8 @@ use std::sync::Arc;
 use fencepost_core::{Base, Commit, Error, Head, PageNo, PageSet, Result, Tip, VolumeName};
 use fencepost_sequencer::{Answer, Grant, Question};
 
-use super::{Edge, replica::Replica};
+use super::Edge;
+use crate::replicas::Replica;
 
 #[derive(Clone)]
 pub struct View {
@@ -85,7 +86,11 @@ impl Edge {
             let next =
                 match self.routes.ask(Question::Queued(volume.clone(), state.lsn, tip)).await? {
                     Answer::Queued(queued) => queued,
-                    _ => self.commits(volume, state.lsn, tip.lsn.since(state.lsn) as usize).await?,
+                    _ => {
+                        self.reads
+                            .commits(volume, state.lsn, tip.lsn.since(state.lsn) as usize)
+                            .await?
+                    }
                 };
             state = next.last().filter(|_| next[0].follows(&state)).ok_or_else(lost)?.head;
             commits.extend(next);

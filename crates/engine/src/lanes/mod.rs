@@ -30,7 +30,7 @@ use fencepost_log::{Manifest, Takeover};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use crate::config::Env;
+use crate::env::Env;
 use crate::transport::{FromLane, Hello, Pipe, ToLane};
 use crate::waiting::wait_for;
 pub use departure::Departure;

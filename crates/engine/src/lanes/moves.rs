@@ -145,7 +145,10 @@ impl Compactor {
             transfers.map(|(shard, moves, history)| (shard, moves, history.clone())).collect();
         let (env, order) = (self.lane.env.clone(), Order::Expect { from: self.lane.lane, shards });
         self.lane.spawn(async move {
-            drop(timeout(RECEIVE_PATIENCE, call::<()>(&env, &home, Call::Order(to, order))).await);
+            drop(
+                timeout(RECEIVE_PATIENCE, call::<()>(&*env.network, &home, Call::Order(to, order)))
+                    .await,
+            );
         });
     }
 
@@ -193,8 +196,10 @@ impl Compactor {
     /// Returns `Ok` if the successor is not ready, and the lane goes on here.
     pub(super) async fn hand_over(&mut self, successor: String) -> Result<(), Departure> {
         let (env, lane) = (&self.lane.env, self.lane.lane);
-        let ready =
-            timeout(RECEIVE_PATIENCE, call::<Option<u64>>(env, &successor, Call::Receive(lane)));
+        let ready = timeout(
+            RECEIVE_PATIENCE,
+            call::<Option<u64>>(&*env.network, &successor, Call::Receive(lane)),
+        );
         let Ok(Some(Some(nonce))) = ready.await else { return Ok(()) };
         let slots = self.close(Shard::all(), Some(successor));
         let content = Content::Fence(Fence { successor: nonce, kind: FenceKind::HandOver });

@@ -9,7 +9,7 @@ use fencepost_history::{Edit, Horizon, ShardHistory};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::config::Env;
+use crate::env::Env;
 
 /// A segment is stored after its commits, and the bucket's clock has whole seconds. So a merge that
 /// is due by the node's clock waits up to this long for the bucket's, and not for the next round.

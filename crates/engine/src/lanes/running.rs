@@ -12,7 +12,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::sync::CancellationToken;
 
 use super::{Departure, roster::Roster};
-use crate::config::Env;
+use crate::env::Env;
 use crate::transport::{FromLane, Hello, Order, Path, Pipe, Placement, Report, ToLane};
 use crate::waiting::wait_for;
 

@@ -9,7 +9,7 @@ use fencepost_sequencer::{LEASE, Sequencer};
 use futures::future::{join_all, try_join};
 
 use super::{Retention, Running, compactor::Compactor, doubts::close_if_in_doubt};
-use crate::config::Env;
+use crate::env::Env;
 
 /// A successor waits this much longer than a lease, for clocks that run at different rates.
 const LEASE_MARGIN: f64 = 1.1;

@@ -108,8 +108,10 @@ impl Running {
 
     async fn dial_back(self: Arc<Self>, link: LinkId, address: String) {
         let patience = DIAL_BACK_PATIENCE + self.env.detector.own_slack();
-        let word =
-            timeout(patience, call::<Testimony>(&self.env, &address, Call::Testify(self.lane)));
+        let word = timeout(
+            patience,
+            call::<Testimony>(&*self.env.network, &address, Call::Testify(self.lane)),
+        );
         let has_answered = matches!(word.await, Ok(Some(_)));
         self.with(|core| core.roster.dialled(link, has_answered, core.now));
     }
@@ -118,7 +120,8 @@ impl Running {
         let mut entry = 0;
         loop {
             let pause = sleep(INBOX_POLL_GAP);
-            match mailbox::answer(&self.env, self.lane, self.epoch, entry).await {
+            let (store, mailboxes) = (&self.env.store, &self.env.mailboxes);
+            match mailbox::answer(store, mailboxes, self.lane, self.epoch, entry).await {
                 Ok(Some((hello, connection))) => {
                     tracing::warn!(lane = %self.lane, node = hello.from, "a node reaches this one only through the bucket");
                     self.attach(hello, Pipe::over(&self.env.host, connection));

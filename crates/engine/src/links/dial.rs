@@ -46,7 +46,8 @@ impl Linker {
                 near
             } else {
                 let connection =
-                    connect(&self.env, via.unwrap_or(sequencer), Opening::Link(hello)).await;
+                    connect(&*self.env.network, via.unwrap_or(sequencer), Opening::Link(hello))
+                        .await;
                 Pipe::over(&self.env.host, connection.ok_or(DialError::Unreachable)?)
             };
             greet(path, pipe).await

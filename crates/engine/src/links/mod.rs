@@ -22,7 +22,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
 use parking_lot::Mutex;
 
-use crate::{config::Env, lanes::Lanes, transport::Placement};
+use crate::{env::Env, lanes::Lanes, transport::Placement};
 use hints::Hints;
 pub use link::Link;
 pub use routes::Routes;

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::{DIAL_PATIENCE, DialError, Opened};
 use super::{Hints, Linker, inquiry::Inquiry};
-use crate::config::Env;
+use crate::env::Env;
 use crate::transport::{Call, call};
 use crate::waiting::wait_for;
 
@@ -200,8 +200,10 @@ impl Search<'_> {
         let before = self.env.host.jitter(gap.saturating_sub(QUESTION_GAP));
         sleep(before).await;
         let slack = self.env.detector.health(&watcher).slack();
-        let ask =
-            timeout(DIAL_PATIENCE + slack, call(self.env, &watcher, Call::Testify(self.lane)));
+        let ask = timeout(
+            DIAL_PATIENCE + slack,
+            call(&*self.env.network, &watcher, Call::Testify(self.lane)),
+        );
         let record = |word| self.note(|inquiry| inquiry.record(&watcher, word));
         record(when_late(ANSWER_TIME + slack, || record(None), ask).await.ok().flatten());
         sleep(self.pause(gap).saturating_sub(before)).await;

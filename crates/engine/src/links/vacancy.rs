@@ -238,7 +238,7 @@ impl Search<'_> {
         let hello = Hello { lane: self.lane, from, path, onward: None };
         let pause = CROWDED_PAUSE * if self.env.may_sequence() { 1 } else { THIN_PAUSES };
         let Rung { connection, put_time, read_after } =
-            mailbox::ring(self.env, manifest, hello, pause).await?;
+            mailbox::ring(&self.env.store, &self.env.mailboxes, manifest, hello, pause).await?;
         let patience = (put_time * INBOX_PATIENCE_RINGS).clamp(INBOX_PATIENCE, INBOX_PATIENCE_MAX);
         let mut verdict = pin!(self.look_for_life(manifest, read_after + patience));
         tokio::select! {

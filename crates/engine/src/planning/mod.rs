@@ -1,6 +1,5 @@
 //! Carries out the planner's decisions, on the node that runs the first lane.
 
-mod lateness;
 mod stored;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -12,8 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::lanes::{Lanes, Running};
 use crate::transport::{Call, FromLane, Order, Testimony, ToLane, call};
-use crate::{config::Env, links::Routes};
-pub use lateness::Lateness;
+use crate::{env::Env, links::Routes};
 use stored::StoredPlanner;
 
 const OPEN_PATIENCE: Duration = Duration::from_secs(3);
@@ -79,7 +77,7 @@ fn log(plan: &Plan, loads: &[LaneLoad], hubs: &[Hub]) {
 }
 
 async fn answers(env: &Env, node: &str) -> bool {
-    let ask = call::<Testimony>(env, node, Call::Testify(Lane::FIRST));
+    let ask = call::<Testimony>(&*env.network, node, Call::Testify(Lane::FIRST));
     node == env.config.address || matches!(timeout(OPEN_PATIENCE, ask).await, Ok(Some(_)))
 }
 
@@ -132,7 +130,8 @@ async fn carry_out(first: Arc<Running>, routes: &Routes, loads: &[LaneLoad], pla
 /// Starts lanes, and gives all nodes the time to link to them. Tells whether all have started.
 async fn open_lanes(first: Arc<Running>, lanes: &[(Lane, String)]) -> bool {
     let open = async |(lane, node): &(Lane, String)| {
-        timeout(OPEN_PATIENCE, call(&first.env, node, Call::Open(*lane))).await == Ok(Some(true))
+        timeout(OPEN_PATIENCE, call(&*first.env.network, node, Call::Open(*lane))).await
+            == Ok(Some(true))
     };
     if join_all(lanes.iter().map(open)).await.contains(&false) {
         return false;

@@ -9,7 +9,7 @@ use fencepost_core::Timestamp;
 use fencepost_sequencer::{Aims, Hub, LaneLoad, Lessons, Plan, Planner};
 use tokio::time::{Instant, timeout};
 
-use crate::config::Env;
+use crate::env::Env;
 
 /// The settings are read once in so many looks.
 const READ_GAP_LOOKS: u32 = 10;

@@ -1,20 +1,23 @@
 //! The two ways to reach another node over the network.
 
-use fencepost_service::Connection;
+use fencepost_service::{Connection, Network};
 use futures::SinkExt;
 use serde::de::DeserializeOwned;
 
 use super::{Call, Opening, decode, encode};
-use crate::config::Env;
 
 /// Asks another node one question. It may hang.
-pub async fn call<T: DeserializeOwned>(env: &Env, address: &str, call: Call) -> Option<T> {
-    decode(&env.network.call(address, encode(&call)).await.ok()?)
+pub async fn call<T: DeserializeOwned>(
+    network: &dyn Network,
+    address: &str,
+    call: Call,
+) -> Option<T> {
+    decode(&network.call(address, encode(&call)).await.ok()?)
 }
 
 /// Opens a connection and says what it is for. It may hang.
-pub async fn connect(env: &Env, address: &str, opening: Opening) -> Option<Connection> {
-    let mut connection = env.network.connect(address).await.ok()?;
+pub async fn connect(network: &dyn Network, address: &str, opening: Opening) -> Option<Connection> {
+    let mut connection = network.connect(address).await.ok()?;
     connection.sink.send(encode(&opening)).await.ok()?;
     Some(connection)
 }

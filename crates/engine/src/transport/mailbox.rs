@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::{Hello, decode, encode};
-use crate::config::Env;
 
 /// Letters leave at most this often, as each costs a put.
 const LETTER_GAP: Duration = Duration::from_millis(60);
@@ -103,12 +102,12 @@ impl Stored for Letter {
 
 /// Announces a new connection to the sequencer that the manifest names.
 pub async fn ring(
-    env: &Env,
+    store: &Store,
+    mailboxes: &Mailboxes,
     manifest: &Manifest,
     hello: Hello,
     crowded_pause: Duration,
 ) -> Result<Rung> {
-    let store = &env.store;
     let (lane, epoch, mailbox) = (manifest.lane, manifest.epoch, store.host().random());
     let ring = Ring { protocol: PEER_PROTOCOL, mailbox, hello: encode(&hello) }.seal();
     // An error ends the attempt: in two entries, the mailbox would be read twice.
@@ -122,20 +121,21 @@ pub async fn ring(
     }
     let (up, down) = (folder(lane, epoch, mailbox, "up"), folder(lane, epoch, mailbox, "down"));
     let read_after = ENTRY_TIME * entry.saturating_sub(manifest.inbox + RACES_UNPAUSED) as u32;
-    Ok(Rung { connection: open(env, up, down), put_time: began.elapsed(), read_after })
+    Ok(Rung { connection: open(store, mailboxes, up, down), put_time: began.elapsed(), read_after })
 }
 
 /// The connection announced in one entry of the inbox, if that is there yet.
 pub async fn answer(
-    env: &Env,
+    store: &Store,
+    mailboxes: &Mailboxes,
     lane: Lane,
     epoch: Epoch,
     entry: u64,
 ) -> Result<Option<(Hello, Connection)>> {
     let key = inbox_key(lane, epoch, entry);
-    let Some((ring, _)) = env.store.load::<Ring>(&key).await? else { return Ok(None) };
+    let Some((ring, _)) = store.load::<Ring>(&key).await? else { return Ok(None) };
     let [down, up] = ["down", "up"].map(|way| folder(lane, epoch, ring.mailbox, way));
-    Ok(Some((ring.hello(&key)?, open(env, down, up))))
+    Ok(Some((ring.hello(&key)?, open(store, mailboxes, down, up))))
 }
 
 fn inbox_key(lane: Lane, epoch: Epoch, entry: u64) -> String {
@@ -150,13 +150,14 @@ fn letter_key(folder: &str, number: u64) -> String {
     format!("{folder}{number:012}")
 }
 
-fn open(env: &Env, outgoing: String, incoming: String) -> Connection {
+fn open(store: &Store, mailboxes: &Mailboxes, outgoing: String, incoming: String) -> Connection {
     let (sink, frames) = mpsc::channel(LETTER_FRAMES_MAX);
-    env.host.detach(write(env.store.clone(), outgoing, frames));
-    let letters = stream::unfold(Reader::new(env, incoming), |mut reader| async move {
-        let Letter(frames) = reader.next().await.ok()?;
-        (!frames.is_empty()).then(|| (stream::iter(frames), reader))
-    });
+    store.host().detach(write(store.clone(), outgoing, frames));
+    let letters =
+        stream::unfold(Reader::new(store, mailboxes, incoming), |mut reader| async move {
+            let Letter(frames) = reader.next().await.ok()?;
+            (!frames.is_empty()).then(|| (stream::iter(frames), reader))
+        });
     Connection {
         sink: Box::pin(sink.sink_map_err(io::Error::other)),
         stream: letters.flatten().boxed(),
@@ -197,10 +198,10 @@ struct Reader {
 }
 
 impl Reader {
-    fn new(env: &Env, folder: String) -> Self {
+    fn new(store: &Store, mailboxes: &Mailboxes, folder: String) -> Self {
         Self {
-            store: env.store.clone(),
-            mailboxes: env.mailboxes.clone(),
+            store: store.clone(),
+            mailboxes: mailboxes.clone(),
             folder,
             next: 0,
             read_ahead: 0,

@@ -1,5 +1,11 @@
 //! All of a node's replicas, kept current, and their windows within one budget.
 
+mod alerts;
+pub mod foresight;
+mod relay;
+mod replica;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::{collections::VecDeque, time::Duration};
 
@@ -9,11 +15,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::relay::Source;
-use super::replica::{Diverged, Pushed, Replica};
 use crate::cache::Budget;
-use crate::config::Env;
+use crate::env::Env;
 use crate::links::{Followers, Link, Routes};
+pub use alerts::Alerts;
+use relay::Source;
+pub use replica::{After, Rejoined, Replica};
+use replica::{Diverged, Pushed};
 
 /// Feeds are woken at most this often, so that the commits of several lanes leave in one write.
 const NEWS_GAP: Duration = Duration::from_millis(4);
@@ -31,8 +39,8 @@ struct Arrivals {
 }
 
 pub struct Replicas {
-    pub(super) env: Arc<Env>,
-    pub(super) routes: Arc<Routes>,
+    env: Arc<Env>,
+    routes: Arc<Routes>,
     /// Following starts and stops under these locks, so its requests cannot pass each other.
     shards: [Mutex<FxHashMap<VolumeName, Arc<Replica>>>; Shard::COUNT],
     /// The latest replicas of each shard, the oldest first. Locked under the shard's lock.
@@ -41,6 +49,8 @@ pub struct Replicas {
     /// Replicas whose feeds have yet to hear of new commits.
     news: UnboundedSender<Arc<Replica>>,
     pub budget: Arc<Budget>,
+    /// How many replicas have been made.
+    made: AtomicU64,
 }
 
 impl Replicas {
@@ -49,7 +59,8 @@ impl Replicas {
             (std::array::from_fn(|_| Mutex::default()), Budget::new(image_bytes));
         let (news, untold) = unbounded_channel();
         let (arrivals, newest) = (Mutex::default(), std::array::from_fn(|_| Mutex::default()));
-        let this = Arc::new(Self { env, routes, shards, newest, arrivals, news, budget });
+        let this =
+            Arc::new(Self { env, routes, shards, newest, arrivals, news, budget, made: 0.into() });
         this.env.host.detach(tell_feeds(untold));
         this.env.host.detach(this.clone().sweep());
         this
@@ -73,7 +84,11 @@ impl Replicas {
         if let Some(replica) = shard.get(volume) {
             return replica.clone();
         }
-        let replica = Arc::new(Replica::new(volume.clone(), self.budget.clone()));
+        let replica = Arc::new(Replica::new(
+            volume.clone(),
+            self.made.fetch_add(1, Relaxed),
+            self.budget.clone(),
+        ));
         shard.insert(volume.clone(), replica.clone());
         self.request(volume.shard(), Request::Follow(volume.clone(), None));
         self.make_room(&mut shard, volume);
@@ -102,7 +117,7 @@ impl Replicas {
         self.all().iter().for_each(|replica| replica.alert());
     }
 
-    pub(super) fn push_to(&self, replica: &Arc<Replica>, commit: Arc<Commit>) {
+    fn push_to(&self, replica: &Arc<Replica>, commit: Arc<Commit>) {
         let (lsn, weight_bytes) = (commit.lsn(), commit.weight_bytes());
         let needs_alert = match replica.push(commit, self.env.config.tuning.undos_max) {
             Ok(Pushed::Added { needs_alert }) => needs_alert,
@@ -133,14 +148,14 @@ impl Replicas {
     }
 
     /// Has the sequencer itself send the commits that follow the replica's.
-    pub(super) fn follow_directly(&self, replica: &Replica) {
+    pub fn follow_directly(&self, replica: &Replica) {
         let shard = replica.volume.shard();
         if self.shards[shard.index()].lock().contains_key(&replica.volume) {
             self.request(shard, follow_from_head(replica));
         }
     }
 
-    pub(super) fn request(&self, shard: Shard, request: Request) {
+    fn request(&self, shard: Shard, request: Request) {
         self.routes.link_now(shard).inspect(|link| link.request(request));
     }
 

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::replica::{After, Replica};
-use super::{Edge, Replicas, alerts::Alerts};
+use super::{Replicas, alerts::Alerts};
 use crate::transport::{Bounded, Opening, ToLane, connect, encode, take};
 
 /// A relay sends a follower at most one frame in this time, as packets cost more than bytes.
@@ -143,7 +143,8 @@ impl Replicas {
         let opening = |replica: Arc<Replica>| {
             Some(Opening::Commits(replica.volume.clone(), replica.head()?.lsn))
         };
-        let connection = stream::once(connect(&self.env, relay, opening(replica.upgrade()?)?));
+        let connection =
+            stream::once(connect(&*self.env.network, relay, opening(replica.upgrade()?)?));
         let mut frames = Box::pin(connection.filter_map(ready).flat_map(frames));
         let (mut due, mut relay_has_more, mut late_looks) = (Lsn::EMPTY, false, 0);
         // Whether the link to the sequencer has been slow since the relay was last on time.
@@ -217,9 +218,9 @@ fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
     }
 }
 
-impl Edge {
+impl Replicas {
     /// Brings a relayed replica up to `at`, which must be durable, if the sequencer's memory allows.
-    pub(super) async fn pull(&self, replica: &Arc<Replica>, at: Lsn) -> Result<()> {
+    pub async fn pull(&self, replica: &Arc<Replica>, at: Lsn) -> Result<()> {
         let _alone = timeout(PULL_PATIENCE, replica.opening.lock()).await;
         while let Some(after) = replica.head().map(|head| head.lsn).filter(|head| *head < at) {
             let volume = replica.volume.clone();
@@ -227,7 +228,7 @@ impl Edge {
             match self.routes.ask(Question::Pull(locate)).await? {
                 Answer::Located(located) if located.compacted <= after => {
                     tracing::debug!(volume = %replica.volume, "pulled commits");
-                    located.commits.into_iter().for_each(|c| self.replicas.push_to(replica, c));
+                    located.commits.into_iter().for_each(|c| self.push_to(replica, c));
                 }
                 _ => break,
             }

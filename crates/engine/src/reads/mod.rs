@@ -1,22 +1,38 @@
-//! Heads, pages and ranges of commits.
+//! Heads, listings and ranges of commits: from a replica's window, the sequencer or segments.
+
+mod archive;
+mod listings;
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, Error, Head, Lsn, Page, PageNo, Result, VolumeName};
+use fencepost_core::{Commit, Error, Head, Lsn, Result, VolumeName};
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::At;
 use tokio::time::timeout;
 
-use super::replica::{After, Replica};
-use super::{Edge, unexpected};
+use crate::deadline::unexpected;
+use crate::replicas::{After, Replica, Replicas};
+use crate::{env::Env, links::Routes};
+pub use archive::{Segments, between};
 
 /// The commits in one answer.
 const COMMITS_BYTES_MAX: usize = 4 << 20;
 const OPENING_PATIENCE: Duration = Duration::from_millis(100);
 
-impl Edge {
+pub struct Reads {
+    env: Arc<Env>,
+    routes: Arc<Routes>,
+    replicas: Arc<Replicas>,
+    listings: listings::Listings,
+}
+
+impl Reads {
+    pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
+        Arc::new(Self { env, routes, replicas, listings: Default::default() })
+    }
+
     /// The volume's replica, and the latest state that it knows.
-    pub(super) async fn replica(&self, volume: &VolumeName) -> Result<(Arc<Replica>, Head)> {
+    pub async fn replica(&self, volume: &VolumeName) -> Result<(Arc<Replica>, Head)> {
         let replica = self.replicas.follow(volume);
         loop {
             if let Some(head) = replica.used() {
@@ -36,7 +52,7 @@ impl Edge {
         Ok(())
     }
 
-    pub(super) async fn fresh_head(&self, volume: &VolumeName) -> Result<Head> {
+    pub async fn fresh_head(&self, volume: &VolumeName) -> Result<Head> {
         self.ask_head(Question::Head(volume.clone())).await
     }
 
@@ -48,7 +64,7 @@ impl Edge {
     }
 
     /// A fresh head, which shows that the volume has reached `lsn`. It may be a deletion.
-    pub(super) async fn head_reaching(&self, volume: &VolumeName, lsn: Lsn) -> Result<Head> {
+    pub async fn head_reaching(&self, volume: &VolumeName, lsn: Lsn) -> Result<Head> {
         match self.fresh_head(volume).await? {
             Head { lsn: head @ Lsn::EMPTY, .. } => {
                 Err(Error::NoSuchVolume { volume: volume.clone(), head })
@@ -91,29 +107,6 @@ impl Edge {
                 }
                 self.archived_head(volume, lsn).await
             }
-        }
-    }
-
-    pub async fn read(
-        self: &Arc<Self>,
-        volume: &VolumeName,
-        at: At,
-        pages: &[PageNo],
-    ) -> Result<(Head, Vec<Page>)> {
-        let (replica, known) = self.replica(volume).await?;
-        let (head, contents) = match at {
-            // Both may need segments, and need not wait for each other.
-            At::Lsn(lsn) if Lsn::EMPTY < lsn && lsn <= known.lsn => {
-                futures::try_join!(self.head(volume, at), self.pages(&replica, lsn, pages))?
-            }
-            _ => {
-                let head = self.head(volume, at).await?;
-                (head, self.pages(&replica, head.lsn, pages).await?)
-            }
-        };
-        match pages.iter().find(|page| **page >= head.page_count) {
-            Some(&page) => Err(Error::NoSuchPage { page, page_count: head.page_count }),
-            None => Ok((head, contents)),
         }
     }
 

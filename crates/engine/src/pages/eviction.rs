@@ -9,8 +9,9 @@ use fencepost_core::PAGE_BYTES;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::{Edge, disk::DiskCache, replica::Replica};
+use super::{Pages, disk::DiskCache};
 use crate::cache::{Listing, Queue, Stored};
+use crate::replicas::Replica;
 
 const TICK: Duration = Duration::from_secs(1);
 /// Past the first share of memory, pages are evicted down to the second.
@@ -45,7 +46,7 @@ pub struct Pressure {
     wants_room: AtomicBool,
 }
 
-impl Edge {
+impl Pages {
     /// Wakes eviction if memory is nearly full.
     pub(super) fn note_growth(&self) {
         if self.replicas.budget.fill() > EVICT_FROM {

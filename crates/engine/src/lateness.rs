@@ -27,7 +27,7 @@ impl Lateness {
     }
 
     /// Also tells the failure detector. Never returns.
-    pub(super) async fn measure(&self, detector: &Detector) {
+    pub async fn measure(&self, detector: &Detector) {
         let (mut share, mut before) = (0.0, Duration::ZERO);
         loop {
             let began = Instant::now();

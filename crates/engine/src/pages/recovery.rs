@@ -12,9 +12,10 @@ use futures::{FutureExt, channel::oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::eviction::IDLE_SECONDS_MAX;
-use super::replica::{After, Rejoined, Replica};
-use super::{Edge, disk::DiskCache, in_time, warming::Flight};
+use super::{Pages, disk::DiskCache, warming::Flight};
 use crate::cache::{Behind, Index, Listing};
+use crate::deadline::in_time;
+use crate::replicas::{After, Rejoined, Replica};
 
 const TICK: Duration = Duration::from_secs(1);
 /// A checkpoint lists and writes this many pages at a time.
@@ -42,10 +43,11 @@ pub struct Recovery {
     checkpointed_at: Option<Instant>,
 }
 
-impl Edge {
+impl Pages {
     /// The recovery that is under way. It starts now if there is an older cache.
     pub(super) fn recover(self: &Arc<Self>, replica: &Arc<Replica>) -> Option<Flight> {
-        let recovery = &mut *replica.recovery.lock();
+        let volume = self.volume(replica);
+        let recovery = &mut *volume.recovery.lock();
         if recovery.under_way.is_some() || replica.head().is_none() {
             return recovery.under_way.clone();
         }
@@ -55,15 +57,15 @@ impl Edge {
             return None;
         }
         let (done, flight) = oneshot::channel();
-        let (edge, replica) = (self.clone(), replica.clone());
+        let (this, replica) = (self.clone(), replica.clone());
         self.env.host.detach(async move {
-            let is_recovered = edge.bring_back(&replica, behind).await.is_some();
+            let is_recovered = this.bring_back(&replica, behind).await.is_some();
             if is_recovered {
                 tracing::debug!(volume = %replica.volume, "recovered a cache");
-            } else if let Some(disk) = &edge.disk {
+            } else if let Some(disk) = &this.disk {
                 disk.remove(&replica.volume).await;
             }
-            replica.recovery.lock().under_way = None;
+            this.volume(&replica).recovery.lock().under_way = None;
             _ = done.send(is_recovered);
         });
         Some(recovery.under_way.insert(flight.shared()).clone())
@@ -89,7 +91,7 @@ impl Edge {
             let commits = match replica.after(after, usize::MAX, STEP_BYTES) {
                 After::Commits(commits, _) => commits,
                 After::Gap(upto) => {
-                    match in_time(self.archived_log(&replica.volume, after, upto)).await {
+                    match in_time(self.reads.archived_log(&replica.volume, after, upto)).await {
                         Ok(commits) => commits,
                         Err(Error::Unavailable(_)) => sleep(TICK).map(|()| Vec::new()).await,
                         Err(_) => return None,
@@ -114,10 +116,10 @@ impl Edge {
         self.make_room_on(disk).await;
         let since = self.env.host.now().0.saturating_sub(RECENT_MICROS);
         for (volume, _) in disk.volumes().into_iter().filter(|(_, files)| files.written.0 > since) {
-            let edge = self.clone();
+            let this = self.clone();
             self.env.host.detach(async move {
-                if let Ok((replica, _)) = in_time(edge.replica(&volume)).await {
-                    edge.recover(&replica);
+                if let Ok((replica, _)) = in_time(this.reads.replica(&volume)).await {
+                    this.recover(&replica);
                 }
             });
         }
@@ -127,6 +129,7 @@ impl Edge {
     pub(super) async fn run_refills(self: Arc<Self>) {
         loop {
             sleep(TICK).await;
+            self.forget_dropped_replicas();
             for replica in self.replicas.all() {
                 if replica.has_behind() {
                     self.recover(&replica);
@@ -141,8 +144,9 @@ impl Edge {
         loop {
             sleep(TICK.min(gap)).await;
             let is_due = |replica: &Arc<Replica>| {
-                let last = replica.recovery.lock().checkpointed_at;
-                last.is_none_or(|last| last.elapsed() >= gap) && !replica.warmth.lock().has_pass()
+                let last = self.volume(replica).recovery.lock().checkpointed_at;
+                last.is_none_or(|last| last.elapsed() >= gap)
+                    && !self.volume(replica).warmth.lock().has_pass()
             };
             for replica in Vec::from_iter(self.unsaved().filter(is_due)) {
                 self.checkpoint(disk, &replica, true).await;
@@ -168,7 +172,7 @@ impl Edge {
             is_worth == Some(true)
                 && replica.is_unsaved()
                 && replica.idle_seconds() <= IDLE_SECONDS_MAX
-                && replica.recovery.lock().under_way.is_none()
+                && self.volume(replica).recovery.lock().under_way.is_none()
         })
     }
 
@@ -200,7 +204,7 @@ impl Edge {
         if disk.write_index(&replica.volume, index).await {
             tracing::debug!(volume = %replica.volume, "made a checkpoint");
         }
-        replica.recovery.lock().checkpointed_at = Some(Instant::now());
+        self.volume(replica).recovery.lock().checkpointed_at = Some(Instant::now());
         if is_paced {
             sleep_until(pace).await;
         }

@@ -10,7 +10,8 @@ use fencepost_core::{Result, Share, VolumeName};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 
-use super::{Edge, in_time};
+use super::Feeds;
+use crate::deadline::in_time;
 
 /// The prefixes that feeds of this node follow, for each share. No other shard is listed.
 #[derive(Default)]
@@ -42,10 +43,10 @@ pub struct Discovery {
 
 impl Catalogs {
     /// The feed must list the prefix itself after this, for the volumes that exist already.
-    pub fn join(&self, edge: &Edge, prefix: &str, share: Share) -> Discovery {
+    pub fn join(&self, feeds: &Feeds, prefix: &str, share: Share) -> Discovery {
         let (mut catalogs, key) = (self.0.lock(), (prefix.to_owned(), share.0));
         let catalog = catalogs.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let version = edge.routes.new_volumes.lock().version();
+            let version = feeds.routes.new_volumes.lock().version();
             let state = Mutex::new(State { version, ..State::default() });
             let catalog = Arc::new(Catalog { prefix: prefix.into(), share, state });
             catalogs.retain(|_, catalog| catalog.strong_count() > 0);
@@ -59,17 +60,17 @@ impl Catalogs {
 
 impl Discovery {
     /// The volumes that were made since the last call, and perhaps some that the feed has already.
-    pub async fn new_volumes(&mut self, edge: &Arc<Edge>) -> Result<Vec<VolumeName>> {
-        let wanted = edge.routes.new_volumes.lock().version();
+    pub async fn new_volumes(&mut self, feeds: &Arc<Feeds>) -> Result<Vec<VolumeName>> {
+        let wanted = feeds.routes.new_volumes.lock().version();
         loop {
             let listing = {
                 let mut state = self.catalog.state.lock();
-                state.take_named(edge, &self.catalog.prefix);
+                state.take_named(feeds, &self.catalog.prefix);
                 if state.version >= wanted {
                     let seen = std::mem::replace(&mut self.seen, state.names.len());
                     return Ok(state.names[seen..].to_vec());
                 }
-                let start = || list(edge.clone(), &self.catalog).boxed().shared();
+                let start = || list(feeds.clone(), &self.catalog).boxed().shared();
                 state.listing.get_or_insert_with(start).clone()
             };
             listing.await?;
@@ -79,8 +80,8 @@ impl Discovery {
 
 impl State {
     /// Catches up without a listing, if all new volumes were named.
-    fn take_named(&mut self, edge: &Edge, prefix: &str) {
-        let new_volumes = edge.routes.new_volumes.lock();
+    fn take_named(&mut self, feeds: &Feeds, prefix: &str) {
+        let new_volumes = feeds.routes.new_volumes.lock();
         if let Some(names) = new_volumes.since(self.version) {
             let own = names.filter(|name| name.as_str().starts_with(prefix));
             self.add(own.cloned(), new_volumes.version());
@@ -93,13 +94,13 @@ impl State {
     }
 }
 
-fn list(edge: Arc<Edge>, catalog: &Arc<Catalog>) -> impl Future<Output = Result<()>> + use<> {
+fn list(feeds: Arc<Feeds>, catalog: &Arc<Catalog>) -> impl Future<Output = Result<()>> + use<> {
     let (prefix, share, catalog) = (catalog.prefix.clone(), catalog.share, Arc::downgrade(catalog));
     async move {
-        let version = edge.routes.new_volumes.lock().version();
+        let version = feeds.routes.new_volumes.lock().version();
         // Deleted volumes count: their commits are history too.
-        let host = edge.env.host.clone();
-        let list = async move { edge.list(share, &prefix, "", usize::MAX, true).await };
+        let host = feeds.env.host.clone();
+        let list = async move { feeds.reads.list(share, &prefix, "", usize::MAX, true).await };
         // On a task of its own, or a pause of the feeds would use up its time.
         let listed = host.run(in_time(list)).await;
         let Some(catalog) = catalog.upgrade() else { return Ok(()) };

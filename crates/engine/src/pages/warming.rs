@@ -21,8 +21,8 @@ use futures::{FutureExt, StreamExt, channel::oneshot, stream::FuturesUnordered};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use super::{Edge, archive::Purpose, in_time, replica::Replica};
-use crate::config::Config;
+use super::{Pages, archived::Purpose};
+use crate::{config::Config, deadline::in_time, replicas::Replica};
 
 /// One statement may have this many misses, so each counts only for its request to the bucket. A
 /// later one also counts for its client's wait, which is worth this many more requests.
@@ -30,7 +30,7 @@ const FIRST_MISSES: u32 = 32;
 const LATER_MISS_REQUESTS: u32 = 7;
 /// This many misses that a sibling answers cost what one does that the bucket answers.
 const COPIES_PER_MISS: u32 = 8;
-/// See [`Edge::has_few_chunks`].
+/// See [`Pages::has_few_chunks`].
 const FEW_CHUNKS: u32 = 4;
 /// A turn that takes this long to come is held by another node.
 const QUEUED: Duration = Duration::from_millis(250);
@@ -142,27 +142,28 @@ impl Windows {
     }
 }
 
-impl Edge {
+impl Pages {
     /// Has all of a volume wanted here, as its standby home does.
-    pub(super) fn keep_warm(self: &Arc<Self>, replica: &Arc<Replica>) {
-        replica.warmth.lock().is_wanted = true;
+    pub fn keep_warm(self: &Arc<Self>, replica: &Arc<Replica>) {
+        self.volume(replica).warmth.lock().is_wanted = true;
         self.start_pass(replica);
     }
 
     /// Waits for a `turn`. Where writers queue, each miss holds up all of them, and those on other
     /// nodes cannot even miss until their turn comes. So the whole volume is wanted at once.
-    pub(super) async fn warm_if_queued<T>(
+    /// `is_first` says that no other writer of this node waits or runs.
+    pub async fn warm_if_queued<T>(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
+        is_first: bool,
         turn: impl Future<Output = T>,
     ) -> T {
         let mut turn = pin!(turn);
-        if !replica.warmth.lock().is_wanted {
-            let is_first = !replica.waiting.lock().is_busy();
+        if !self.volume(replica).warmth.lock().is_wanted {
             if is_first && let Ok(seated) = timeout(QUEUED, &mut turn).await {
                 return seated;
             }
-            replica.warmth.lock().is_wanted = true;
+            self.volume(replica).warmth.lock().is_wanted = true;
         }
         self.start_pass(replica);
         turn.await
@@ -177,12 +178,12 @@ impl Edge {
         is_scan: bool,
     ) {
         let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return };
-        replica.warmth.lock().is_wanted |= is_scan && self.has_few_chunks(head);
+        self.volume(replica).warmth.lock().is_wanted |= is_scan && self.has_few_chunks(head);
         let request = self.env.config.tuning.small_pages;
-        let is_early = replica.warmth.lock().spent_pages < FIRST_MISSES * request;
+        let is_early = self.volume(replica).warmth.lock().spent_pages < FIRST_MISSES * request;
         let requests = chunks.len() as u32 + if is_early { 0 } else { LATER_MISS_REQUESTS };
         self.spend(replica, if is_scan { pages.len() as u32 } else { requests * request });
-        replica.warmth.lock().focus = chunks[0];
+        self.volume(replica).warmth.lock().focus = chunks[0];
     }
 
     /// Notes a miss that a sibling has answered.
@@ -194,7 +195,8 @@ impl Edge {
         let Some(head) = replica.head() else { return };
         replica.note_gaps();
         {
-            let warmth = &mut *replica.warmth.lock();
+            let volume = self.volume(replica);
+            let warmth = &mut *volume.warmth.lock();
             warmth.spent_pages = warmth.spent_pages.saturating_add(pages);
             // Strictly more, so that one export does not warm a large volume.
             warmth.is_wanted |= self.is_small(head) || warmth.spent_pages > head.page_count;
@@ -204,7 +206,7 @@ impl Edge {
 
     /// Whether a volume is fetched whole by its first miss that no sibling answers, and needs no
     /// pass. That costs about as much as one page.
-    pub(super) fn is_small(&self, head: Head) -> bool {
+    pub fn is_small(&self, head: Head) -> bool {
         head.page_count <= self.env.config.tuning.small_pages
     }
 
@@ -218,21 +220,23 @@ impl Edge {
         let Some(head) = replica.head_with_gaps().filter(|head| !self.is_small(*head)) else {
             return;
         };
-        let warmth = &mut *replica.warmth.lock();
+        let volume = self.volume(replica);
+        let warmth = &mut *volume.warmth.lock();
         let rests = warmth.rests_until.is_some_and(|until| Instant::now() < until);
         if !warmth.is_wanted || warmth.has_pass || rests || !self.has_room_to_warm() {
             return;
         }
         // A database grows at its end, so the pass starts there.
         (warmth.has_pass, warmth.focus) = (true, self.chunk_count(head) - 1);
-        let (edge, replica) = (self.clone(), replica.clone());
+        let (this, replica) = (self.clone(), replica.clone());
         self.env.host.detach(async move {
-            let (began, is_done) = (Instant::now(), edge.pass(&replica).await);
+            let (began, is_done) = (Instant::now(), this.pass(&replica).await);
             tracing::debug!(volume = %replica.volume, is_done, took = ?began.elapsed(), "ended a pass");
             if !is_done {
                 replica.note_gaps();
             }
-            let warmth = &mut *replica.warmth.lock();
+            let volume = this.volume(&replica);
+ let warmth = &mut *volume.warmth.lock();
             warmth.has_pass = false;
             warmth.rests_until = (!is_done).then(|| Instant::now() + REST);
             warmth.is_wanted &= replica.idle_seconds() <= IDLE_SECONDS_MAX;
@@ -248,7 +252,7 @@ impl Edge {
         let mut unvisited: BTreeSet<_> = (0..self.chunk_count(head)).collect();
         let (mut flights, mut is_done) = (FuturesUnordered::new(), true);
         while is_done {
-            let focus = replica.warmth.lock().focus;
+            let focus = self.volume(replica).warmth.lock().focus;
             let sides = [unvisited.range(focus..).next(), unvisited.range(..focus).next_back()];
             let nearest = sides.into_iter().flatten().min_by_key(|chunk| chunk.abs_diff(focus));
             let Some(&chunk) = nearest else { break };
@@ -281,7 +285,8 @@ impl Edge {
         let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return Ok(None) };
         let wait = async |chunk| {
             let (joined, is_wanted) = {
-                let warmth = replica.warmth.lock();
+                let volume = self.volume(replica);
+                let warmth = volume.warmth.lock();
                 (warmth.flights.get(&chunk).cloned(), warmth.is_wanted)
             };
             let Windows { urgent, crowded, .. } = &self.windows;
@@ -297,7 +302,7 @@ impl Edge {
                 None => {
                     let tuning = &self.env.config.tuning;
                     let weight = tuning.chunk_pages.div_ceil(tuning.small_pages.max(1));
-                    let lone = replica.warmth.lock().lone.clone();
+                    let lone = self.volume(replica).warmth.lock().lone.clone();
                     let permit = match urgent.clone().try_acquire_many_owned(weight) {
                         Ok(permit) => permit,
                         // Rather than queue, a miss fetches only its own pages.
@@ -340,20 +345,21 @@ impl Edge {
         priority: Priority,
         permit: OwnedSemaphorePermit,
     ) -> Flight {
-        let flights = &mut replica.warmth.lock().flights;
+        let volume = self.volume(replica);
+        let flights = &mut volume.warmth.lock().flights;
         let start = || {
             let (done, flight) = oneshot::channel();
-            let (edge, replica, began) = (self.clone(), replica.clone(), Instant::now());
+            let (this, replica, began) = (self.clone(), replica.clone(), Instant::now());
             self.env.host.detach(async move {
-                let fetched = in_time(edge.fetch_chunk(&replica, chunk, priority)).await;
-                replica.warmth.lock().flights.remove(&chunk);
-                edge.windows.fetched.fetch_add(fetched.is_ok().into(), Relaxed);
+                let fetched = in_time(this.fetch_chunk(&replica, chunk, priority)).await;
+                this.volume(&replica).warmth.lock().flights.remove(&chunk);
+                this.windows.fetched.fetch_add(fetched.is_ok().into(), Relaxed);
                 _ = done.send(fetched.is_ok());
                 if priority == Priority::CatchUp {
-                    let link = edge.routes.link_now(replica.volume.shard());
+                    let link = this.routes.link_now(replica.volume.shard());
                     let delays_commits =
                         link.is_some_and(|link| link.is_slow() || link.is_rationed());
-                    edge.windows.release(permit, delays_commits || began.elapsed() > SLOW);
+                    this.windows.release(permit, delays_commits || began.elapsed() > SLOW);
                 }
             });
             flight.shared()

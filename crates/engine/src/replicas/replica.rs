@@ -6,15 +6,9 @@ use std::sync::{Arc, Weak};
 use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, Timestamp, VolumeName};
 use parking_lot::Mutex;
 
-use super::alerts::Alerts;
-use super::foresight::Foresight;
-use super::peeks::Peekers;
-use super::recovery::Recovery;
-use super::relay::Source;
-use super::siblings::Siblings;
-use super::turns::Waiting;
-use super::warming::Warmth;
+use super::{alerts::Alerts, foresight::Foresight, relay::Source};
 use crate::cache::{Ages, Behind, Budget, Cache, Listing, by_page};
+use crate::edge::{Peekers, Waiting};
 
 /// A commit can be undone for this long, which covers the transactions that began before it.
 const UNDO_MICROS: u64 = 1_000_000;
@@ -25,13 +19,12 @@ const BULK_READ_PAGES: usize = 64;
 
 pub struct Replica {
     pub volume: VolumeName,
+    /// Tells it from the volume's earlier and later replicas on this node.
+    pub serial: u64,
     pub source: Mutex<Source>,
     pub waiting: Mutex<Waiting>,
     pub peekers: Peekers,
     pub foresight: Mutex<Foresight>,
-    pub siblings: Mutex<Siblings>,
-    pub warmth: Mutex<Warmth>,
-    pub recovery: Mutex<Recovery>,
     /// Held by whoever asks the sequencer for its first state, or pulls its next commits.
     pub opening: tokio::sync::Mutex<()>,
     state: Mutex<State>,
@@ -99,7 +92,7 @@ pub enum Rejoined {
 pub struct Diverged;
 
 impl Replica {
-    pub fn new(volume: VolumeName, budget: Arc<Budget>) -> Self {
+    pub fn new(volume: VolumeName, serial: u64, budget: Arc<Budget>) -> Self {
         let state = State {
             window: None,
             cache: Cache::new(&budget, Listing::default()),
@@ -117,20 +110,8 @@ impl Replica {
             idle_seconds: 0,
         };
         let state = Mutex::new(state);
-        let (source, waiting, peekers, foresight, siblings, warmth, recovery, opening) =
-            Default::default();
-        Self {
-            volume,
-            source,
-            waiting,
-            peekers,
-            foresight,
-            siblings,
-            warmth,
-            recovery,
-            opening,
-            state,
-        }
+        let (source, waiting, peekers, foresight, opening) = Default::default();
+        Self { volume, serial, source, waiting, peekers, foresight, opening, state }
     }
 
     /// The latest state known here, which may be behind.
@@ -451,7 +432,7 @@ mod tests {
 
     /// A replica with two commits and page 0 cached, and its states from LSN 0 on.
     fn replica() -> (Replica, [Head; 3]) {
-        let replica = Replica::new("shop".parse().unwrap(), Budget::new(usize::MAX));
+        let replica = Replica::new("shop".parse().unwrap(), 0, Budget::new(usize::MAX));
         replica.resume(Head::default()).unwrap();
         replica.read(Lsn::EMPTY, &[]);
         let first = commit(Head::default(), 1);

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
-use super::alerts::Alerts;
+use crate::replicas::Alerts;
 
 /// The fetches and fetched portions that a feed may always have, and the most that it may.
 const PORTIONS_MIN: usize = 8;

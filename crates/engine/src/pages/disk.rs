@@ -4,14 +4,14 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use fencepost_core::{PAGE_BYTES, Page, PageNo, Timestamp, VolumeName};
+use fencepost_core::{PAGE_BYTES, Page, PageNo, VolumeName};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::cache::Owner;
-use crate::config::Env;
+use crate::disk::{Disk, Files};
+use crate::env::Env;
 
 /// A disk that takes longer over a read is slower than the bucket.
 const READ_PATIENCE: Duration = Duration::from_millis(250);
@@ -23,38 +23,6 @@ const REST: Duration = Duration::from_secs(10);
 const INDEX_SHARE: u64 = 16;
 /// Each page on disk has 8 bytes in memory. At this many times the memory, they take half of it.
 const MEMORY_FACTOR_MAX: u64 = 256;
-
-/// A node's local disk. For each volume it keeps pages by number, and one index.
-#[async_trait]
-pub trait Disk: Send + Sync {
-    /// What earlier processes left.
-    fn found(&self) -> Vec<(VolumeName, Files)>;
-
-    /// Whatever bytes it has for these pages.
-    async fn read_pages(&self, volume: &VolumeName, pages: Vec<PageNo>) -> io::Result<Vec<Page>>;
-
-    /// Writes pages in place. Gives the bytes that the volume's files now take.
-    async fn write_pages(&self, volume: &VolumeName, pages: Vec<(PageNo, Page)>)
-    -> io::Result<u64>;
-
-    /// The volume's index.
-    async fn read_index(&self, volume: &VolumeName) -> io::Result<Bytes>;
-
-    /// Replaces the index. Gives the bytes that the volume's files now take.
-    async fn write_index(&self, volume: &VolumeName, index: Bytes) -> io::Result<u64>;
-
-    /// Deletes the volume's pages and index.
-    async fn remove(&self, volume: &VolumeName) -> io::Result<()>;
-}
-
-/// One volume's files on a [`Disk`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Files {
-    /// The room that they take.
-    pub bytes: u64,
-    /// When either last changed.
-    pub written: Timestamp,
-}
 
 #[derive(Default)]
 struct Usage {

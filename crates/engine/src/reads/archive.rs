@@ -2,17 +2,18 @@
 //!
 //! Each read runs on a task of its own, as it shares cache misses and permits with others.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use fencepost_core::{
-    Attributes, Bulk, Commit, Error, Head, Lsn, Page, PageNo, PageSet, Result, Timestamp,
-    VolumeName, Write, zero_page,
+    Attributes, Bulk, Commit, Error, Head, Lsn, PageNo, PageSet, Result, Timestamp, VolumeName,
+    Write,
 };
 use fencepost_history::{History, Priority, ShardHistory};
 use fencepost_sequencer::{Answer, Locate, Located, Question};
 
-use super::replica::{After, Replica};
-use super::{Edge, in_time, unexpected};
+use super::Reads;
+use crate::deadline::{in_time, unexpected};
+use crate::replicas::{After, Replica};
 
 /// The commits asked for at once for a feed that is behind.
 const MISSED_COMMITS_MAX: u64 = 16_384;
@@ -20,82 +21,10 @@ const MISSED_COMMITS_MAX: u64 = 16_384;
 const LOOK_AHEAD_PAGES: PageNo = 8192;
 const LOOK_AHEAD_COMMITS: usize = 32;
 
-/// Why pages are read from the archive.
-#[derive(Clone, Copy)]
-pub enum Purpose {
-    /// A client waits for a few.
-    Miss,
-    /// A client reads many, and will probably want those that follow.
-    Scan,
-    /// Warming reads many, and does its own reading ahead.
-    Chunk(Priority),
-}
-
-impl Purpose {
-    fn priority(self) -> Priority {
-        match self {
-            Self::Miss => Priority::Live,
-            Self::Scan => Priority::CatchUp,
-            Self::Chunk(priority) => priority,
-        }
-    }
-}
-
-impl Edge {
-    /// Pages as of `at`, which must be durable.
-    pub(super) async fn archived_pages(
-        self: &Arc<Self>,
-        replica: &Replica,
-        at: Lsn,
-        pages: &[PageNo],
-        purpose: Purpose,
-    ) -> Result<Vec<Page>> {
-        let (mut images, mut cursor) = (vec![zero_page(); pages.len()], Lsn::EMPTY);
-        let (volume, priority, set) =
-            (&replica.volume, purpose.priority(), pages.iter().copied().collect());
-        let mut failed_on = None;
-        while cursor < at {
-            // The sequencer need not search or send the commits that the window has.
-            let start = replica.with_cache(|_, window| window.state_at(at).map(|_| window.start()));
-            let locate = Locate {
-                pages: Some(PageSet::clone(&set)),
-                fresh: failed_on.is_some(),
-                ..between(volume, cursor, start.flatten().unwrap_or(at).max(cursor))
-            };
-            let read = |Segments { history, listed, volume, compacted }| {
-                let (at, pages) = (at.min(compacted), pages.to_vec());
-                async move {
-                    match purpose {
-                        Purpose::Chunk(_) => {
-                            history.chunk(&listed, &volume, at, &pages, priority).await
-                        }
-                        _ => history.pages(&listed, &volume, at, &pages, priority).await,
-                    }
-                }
-            };
-            let (older, mut newer) = self.locate(locate, read).await?;
-            images = older.unwrap_or(images);
-            newer.through = newer.through.max(newer.compacted.min(at));
-            if let Some(own) = replica.between(newer.through, at) {
-                newer.commits.extend(own.into_iter().filter(|commit| may_alter(commit, &set)));
-                newer.through = at;
-            }
-            let history = &self.env.history;
-            match history.roll_forward(volume, pages, &mut images, &newer.commits, priority).await {
-                // Since the answer, these commits may have been compacted and their uploads dropped.
-                Err(Error::Damaged { .. }) if failed_on.as_ref() != Some(&newer.history) => {
-                    (failed_on, cursor) = (Some(newer.history), Lsn::EMPTY);
-                    images.fill(zero_page());
-                }
-                rolled => cursor = rolled.map(|()| newer.through)?,
-            }
-        }
-        Ok(images)
-    }
-
+impl Reads {
     /// Some commits that follow `after` and have left the window, when the feed's turn comes.
     /// `None` if there is no gap by then, because the replica has started afresh.
-    pub(super) async fn missed_commits(
+    pub async fn missed_commits(
         self: &Arc<Self>,
         replica: &Replica,
         after: Lsn,
@@ -112,7 +41,7 @@ impl Edge {
     }
 
     /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.
-    pub(super) async fn archived_log(
+    pub async fn archived_log(
         self: &Arc<Self>,
         volume: &VolumeName,
         after: Lsn,
@@ -179,20 +108,16 @@ impl Edge {
     fn read_uploads_ahead(self: &Arc<Self>, volume: &VolumeName, after: Lsn) {
         let head = self.replicas.get(volume).and_then(|replica| replica.head());
         if head.is_some_and(|head| head.lsn > after) {
-            let (edge, volume) = (self.clone(), volume.clone());
+            let (reads, volume) = (self.clone(), volume.clone());
             self.env.host.detach(async move {
-                let commits = in_time(edge.commits(&volume, after, LOOK_AHEAD_COMMITS)).await;
-                edge.env.history.read_uploads_ahead(&volume, &commits.unwrap_or_default());
+                let commits = in_time(reads.commits(&volume, after, LOOK_AHEAD_COMMITS)).await;
+                reads.env.history.read_uploads_ahead(&volume, &commits.unwrap_or_default());
             });
         }
     }
 
     /// The state at `at`, which must be durable and not 0.
-    pub(super) async fn archived_head(
-        self: &Arc<Self>,
-        volume: &VolumeName,
-        at: Lsn,
-    ) -> Result<Head> {
+    pub async fn archived_head(self: &Arc<Self>, volume: &VolumeName, at: Lsn) -> Result<Head> {
         let read = |Segments { history, listed, volume, .. }| async move {
             history.head(&listed, &volume, at).await
         };
@@ -202,7 +127,7 @@ impl Edge {
     }
 
     /// The last state at or before `time`, given that the state at `upto` is later.
-    pub(super) async fn archived_head_at(
+    pub async fn archived_head_at(
         self: &Arc<Self>,
         volume: &VolumeName,
         time: Timestamp,
@@ -224,7 +149,7 @@ impl Edge {
     }
 
     /// Asks the sequencer where commits are, and runs `read` if some of them are in segments.
-    async fn locate<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub async fn locate<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         mut locate: Locate,
         read: impl Fn(Segments) -> F,
@@ -256,27 +181,14 @@ impl Edge {
 }
 
 /// What a read of segments needs.
-struct Segments {
-    history: History,
-    listed: Arc<ShardHistory>,
-    volume: VolumeName,
+pub struct Segments {
+    pub history: History,
+    pub listed: Arc<ShardHistory>,
+    pub volume: VolumeName,
     /// The volume's last LSN in them.
-    compacted: Lsn,
+    pub compacted: Lsn,
 }
 
-/// Like [`Commit::alters`], but quicker for a commit of many writes, and it may err towards yes.
-fn may_alter(commit: &Commit, pages: &PageSet) -> bool {
-    let writes = commit.changes.inline();
-    let is_written = |run: &Range<PageNo>| {
-        let first = writes.partition_point(|write| write.page < run.start);
-        writes.get(first).is_some_and(|write| write.page < run.end)
-    };
-    commit.changes.bulk().is_some()
-        || pages.meets(commit.cut())
-        || pages.runs().len() > writes.len()
-        || pages.runs().iter().any(is_written)
-}
-
-fn between(volume: &VolumeName, after: Lsn, upto: Lsn) -> Locate {
+pub fn between(volume: &VolumeName, after: Lsn, upto: Lsn) -> Locate {
     Locate { volume: volume.clone(), after, upto, pages: None, fresh: false }
 }

@@ -14,9 +14,9 @@ use fencepost_sequencer::{Answer, Question};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Edge, replica::Replica};
-use crate::cache::Cache;
+use super::Pages;
 use crate::transport::{Call, decode};
+use crate::{cache::Cache, replicas::Replica};
 
 /// A miss waits this long for a sibling that is not silent, behind other misses too. Giving up
 /// sooner would add to a busy node's work.
@@ -69,7 +69,7 @@ pub struct Siblings {
     along: usize,
 }
 
-impl Edge {
+impl Pages {
     /// The pages as of `at`, if a sibling has them all.
     pub(super) async fn copy_from_siblings(
         &self,
@@ -81,7 +81,7 @@ impl Edge {
             if let Some(copied) = self.copy_from(&address, replica, at, pages).await {
                 return Some(copied);
             }
-            replica.siblings.lock().addresses.retain(|known| *known != address);
+            self.volume(replica).siblings.lock().addresses.retain(|known| *known != address);
         }
         None
     }
@@ -101,7 +101,8 @@ impl Edge {
 
     async fn siblings(&self, replica: &Replica) -> Option<Vec<String>> {
         {
-            let known = replica.siblings.lock();
+            let volume = self.volume(replica);
+            let known = volume.siblings.lock();
             let is_recent = known.listed_at.is_some_and(|at| at.elapsed() < ASK_AGAIN);
             if is_recent || !known.addresses.is_empty() {
                 return Some(known.addresses.clone());
@@ -113,7 +114,7 @@ impl Edge {
             link.hears_directly().then(|| link.ask(Question::Writers(replica.volume.clone())));
         let Answer::Writers(addresses) = asked?.answer().await?.ok()? else { return None };
         let listed_at = Some(Instant::now());
-        *replica.siblings.lock() =
+        *self.volume(replica).siblings.lock() =
             Siblings { addresses: addresses.clone(), listed_at, along: ALONG_FIRST };
         Some(addresses)
     }
@@ -157,7 +158,8 @@ impl Edge {
             return Vec::new();
         }
         let count = {
-            let along = &mut replica.siblings.lock().along;
+            let volume = self.volume(replica);
+            let along = &mut volume.siblings.lock().along;
             std::mem::replace(along, ALONG_MAX.min(2 * *along))
         };
         let missing =

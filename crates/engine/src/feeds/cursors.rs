@@ -15,8 +15,9 @@ use futures::{
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
 use super::portions::{Brake, FETCH_BYTES, Lent};
-use super::replica::{After, Replica};
-use super::{Edge, alerts::Alerts, catalog::Discovery, in_time};
+use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery};
+use crate::deadline::{in_time, out_of_time};
+use crate::replicas::{After, Alerts, Replica};
 
 const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
 /// How often a feed with a prefix looks for new volumes, if there may be any.
@@ -35,9 +36,6 @@ const FETCHES_MAX: usize = 8;
 const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the start of a feed waits to learn whether its cursor has expired or diverged.
 const FIRST_COMMIT_PATIENCE: Duration = Duration::from_secs(1);
-const STARTS_AT_ONCE: usize = 1024;
-/// The same for all of a node's feeds together, in each shard. Their questions go ahead of commits.
-pub const SHARD_STARTS_MAX: usize = STARTS_AT_ONCE / Shard::COUNT;
 /// The shortest retention.
 const KEPT_MIN: Duration = Duration::from_secs(1);
 
@@ -58,7 +56,7 @@ type Start = (Arc<Replica>, Cursor, bool);
 type Fetched = (usize, Option<Result<Vec<Arc<Commit>>>>);
 
 struct Cursors {
-    edge: Arc<Edge>,
+    feeds: Arc<Feeds>,
     volumes: Vec<Followed>,
     names: BTreeSet<VolumeName>,
     shards: BTreeSet<Shard>,
@@ -78,14 +76,14 @@ struct Cursors {
     doubts_before: Timestamp,
 }
 
-impl Edge {
+impl Feeds {
     pub async fn follow(self: &Arc<Self>, request: Follow) -> Result<Feed> {
         let now = Instant::now();
         let gap = if request.prefix.is_some() { DISCOVERY_GAP } else { HEARTBEAT_GAP };
         let mut ticks = interval_at(now + gap, gap);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut feed = Cursors {
-            edge: self.clone(),
+            feeds: self.clone(),
             volumes: Vec::new(),
             names: BTreeSet::new(),
             shards: BTreeSet::new(),
@@ -143,14 +141,14 @@ impl Edge {
             Some(_) => None,
             None => Some(self.starting[volume.shard().index()].acquire().await),
         };
-        let (replica, known) = self.replica(&volume).await?;
+        let (replica, known) = self.reads.replica(&volume).await?;
         let Some(cursor) = cursor else {
-            let head = self.head_reaching(&volume, Lsn::EMPTY).await?;
+            let head = self.reads.head_reaching(&volume, Lsn::EMPTY).await?;
             return Ok((replica, head.into(), head.deleted));
         };
         let head = match known {
             known if covers(&known) => known,
-            _ => self.head_reaching(&volume, cursor.lsn).await?,
+            _ => self.reads.head_reaching(&volume, cursor.lsn).await?,
         };
         match Some(head).filter(|head| head.lsn == cursor.lsn).or(replica.state_at(cursor.lsn)) {
             Some(state) => {
@@ -178,7 +176,7 @@ impl Cursors {
     ) -> Vec<impl Future<Output = Result<Start>> + use<>> {
         cursors.retain(|(volume, _)| self.share.is_none_or(|share| share.covers(volume)));
         cursors.retain(|(volume, _)| self.names.insert(volume.clone()));
-        cursors.into_iter().map(|(v, c)| self.edge.clone().start_cursor(v, c)).collect()
+        cursors.into_iter().map(|(v, c)| self.feeds.clone().start_cursor(v, c)).collect()
     }
 
     fn watch(&mut self, (replica, cursor, is_deleted): Start) {
@@ -193,8 +191,8 @@ impl Cursors {
     /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
     async fn add_prefix(&mut self, prefix: &str, from_head: bool) -> Result<()> {
         let share = self.share.unwrap_or(Share::ALL);
-        self.discovery = Some(self.edge.catalogs.join(&self.edge, prefix, share));
-        let listed = self.edge.list(share, prefix, "", usize::MAX, true).await?;
+        self.discovery = Some(self.feeds.catalogs.join(&self.feeds, prefix, share));
+        let listed = self.feeds.reads.list(share, prefix, "", usize::MAX, true).await?;
         let start = |(volume, head): (_, Head)| {
             (volume, Some(if from_head { head.into() } else { Cursor::default() }))
         };
@@ -207,7 +205,7 @@ impl Cursors {
         let After::Gap(_) = replica.after_for_feed(cursor.lsn, self.doubts_before, 0, 0) else {
             return Ok(());
         };
-        let first = self.edge.archived_log(&replica.volume, cursor.lsn, cursor.lsn.next());
+        let first = self.feeds.reads.archived_log(&replica.volume, cursor.lsn, cursor.lsn.next());
         match timeout(FIRST_COMMIT_PATIENCE, first).await {
             Ok(Err(expired @ Error::Expired { .. })) => Err(expired),
             Ok(Ok(first)) if !first.is_empty() => cursor.check_next(&replica.volume, &first[0]),
@@ -217,7 +215,7 @@ impl Cursors {
 
     async fn next(&mut self) -> Result<Option<FeedItem>> {
         while !self.has_ended().await? {
-            if self.edge.env.is_stopping() {
+            if self.feeds.env.is_stopping() {
                 return Err(Error::Unavailable(
                     "this node is stopping; follow on from another".into(),
                 ));
@@ -266,10 +264,10 @@ impl Cursors {
         volumes: Vec<&Followed>,
     ) -> impl Future<Output = Result<Vec<Head>>> + use<> {
         let ask = |Followed { replica, cursor, .. }: &Followed| {
-            let (edge, volume, lsn) = (self.edge.clone(), replica.volume.clone(), cursor.lsn);
-            async move { edge.head_reaching(&volume, lsn).await }
+            let (feeds, volume, lsn) = (self.feeds.clone(), replica.volume.clone(), cursor.lsn);
+            async move { feeds.reads.head_reaching(&volume, lsn).await }
         };
-        ask_all(self.edge.clone(), volumes.into_iter().map(ask).collect())
+        ask_all(self.feeds.clone(), volumes.into_iter().map(ask).collect())
     }
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
@@ -368,19 +366,19 @@ impl Cursors {
             && let Some(number) = self.behind.pop_front()
         {
             let Followed { replica, cursor, .. } = &self.volumes[number];
-            let (edge, replica, after) = (self.edge.clone(), replica.clone(), cursor.lsn);
+            let (feeds, replica, after) = (self.feeds.clone(), replica.clone(), cursor.lsn);
             let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
             let doubts_before = self.doubts_before;
             let fetch = async move {
                 let _charge = charge;
-                let host = edge.env.host.clone();
+                let host = feeds.env.host.clone();
                 let read = async move {
-                    edge.windows.give_way().await;
-                    edge.missed_commits(&replica, after, doubts_before).await
+                    feeds.pages.give_way().await;
+                    feeds.reads.missed_commits(&replica, after, doubts_before).await
                 };
                 // On a task of its own, or a subscriber's pause would use up its time.
                 let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
-                (number, fetched.unwrap_or_else(|_| Some(Err(super::out_of_time()))))
+                (number, fetched.unwrap_or_else(|_| Some(Err(out_of_time()))))
             };
             self.fetches.push(fetch.boxed());
         }
@@ -389,11 +387,14 @@ impl Cursors {
     /// Looks for new volumes, and sends a heartbeat if one is due and can be vouched for.
     async fn tick(&mut self) -> Result<Option<FeedItem>> {
         if let Some(discovery) = &mut self.discovery {
-            let made = discovery.new_volumes(&self.edge).await?;
+            let made = discovery.new_volumes(&self.feeds).await?;
             let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
             let starts = self.starts(cursors.collect());
             if !starts.is_empty() {
-                ask_all(self.edge.clone(), starts).await?.into_iter().for_each(|it| self.watch(it));
+                ask_all(self.feeds.clone(), starts)
+                    .await?
+                    .into_iter()
+                    .for_each(|it| self.watch(it));
             }
         }
         if self.heartbeat_at.elapsed() < HEARTBEAT_GAP - DISCOVERY_GAP {
@@ -401,7 +402,10 @@ impl Cursors {
         }
         let is_recent =
             |asked: Instant| asked > self.heartbeat_at && asked.elapsed() < PROOF_AGE_MAX;
-        if self.shards.iter().all(|shard| self.edge.routes.proven_at(*shard).is_some_and(is_recent))
+        if self
+            .shards
+            .iter()
+            .all(|shard| self.feeds.routes.proven_at(*shard).is_some_and(is_recent))
         {
             // The sequencer of a damaged shard lets nobody follow it, and says why only if it is asked.
             let unanswered =
@@ -429,9 +433,9 @@ impl Cursors {
 
 /// Awaits the answers on a task of its own, as a feed's pause would otherwise use up their time.
 async fn ask_all<T: Send + 'static>(
-    edge: Arc<Edge>,
+    feeds: Arc<Feeds>,
     questions: Vec<impl Future<Output = Result<T>> + Send + 'static>,
 ) -> Result<Vec<T>> {
     let answers = stream::iter(questions).buffered(STARTS_AT_ONCE).try_collect();
-    edge.env.host.run(in_time(answers.boxed())).await
+    feeds.env.host.run(in_time(answers.boxed())).await
 }

@@ -11,7 +11,8 @@ use fencepost_sequencer::{Answer, LISTED_MAX, Question};
 use futures::{FutureExt, future::try_join_all};
 use tokio::{sync::Semaphore, sync::oneshot, time::timeout};
 
-use super::{Edge, in_time, out_of_time, unexpected};
+use super::Reads;
+use crate::deadline::{in_time, out_of_time, unexpected};
 
 const UNDER_WAY_MAX: usize = 2;
 /// Well below a request's time, so that a question that is sent is also waited for.
@@ -28,7 +29,7 @@ impl Default for Listings {
     }
 }
 
-impl Edge {
+impl Reads {
     /// The first `limit` volumes of a share, in order.
     pub async fn list(
         &self,

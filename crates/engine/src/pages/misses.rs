@@ -15,8 +15,8 @@ use std::{sync::Arc, time::Duration};
 use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, zero_page};
 use tokio::time::timeout;
 
-use super::{Edge, archive::Purpose, replica::Replica};
-use crate::cache::hash;
+use super::{Pages, archived::Purpose};
+use crate::{cache::hash, replicas::Replica};
 
 /// A read of this many pages is part of a scan: it waits its turn, and does not fill the cache.
 const SCAN_PAGES: usize = 256;
@@ -47,9 +47,9 @@ fn is_near(replica: &Replica, at: Lsn) -> bool {
     replica.with_cache(|cache, window| cache.images.reaches(window, at)).unwrap_or(true)
 }
 
-impl Edge {
+impl Pages {
     /// Pages as of `at`, which must be durable. Those past the end are zeros.
-    pub(super) async fn pages(
+    pub async fn pages(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         at: Lsn,
@@ -66,7 +66,7 @@ impl Edge {
     }
 
     /// The same, if memory and the disk have them all.
-    pub(super) async fn pages_at_hand(
+    pub async fn pages_at_hand(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
         at: Head,
@@ -88,7 +88,7 @@ impl Edge {
         pages: &[PageNo],
     ) -> Result<Vec<Option<Page>>> {
         if replica.source.lock().is_relayed() && replica.head().is_some_and(|head| head.lsn < at) {
-            Box::pin(self.pull(replica, at)).await?;
+            Box::pin(self.replicas.pull(replica, at)).await?;
         }
         let mut found = match is_near(replica, at) {
             true => replica.read(at, pages),

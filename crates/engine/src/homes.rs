@@ -19,8 +19,10 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Edge, in_time, unexpected};
-use crate::transport::Path;
+use crate::deadline::{in_time, unexpected};
+use crate::{
+    env::Env, links::Routes, pages::Pages, reads::Reads, replicas::Replicas, transport::Path,
+};
 
 /// A node that uses a volume asks for its homes this often, which also renews its own place.
 const ASK_GAP: Duration = Duration::from_secs(10);
@@ -38,7 +40,11 @@ const GUEST_REQUESTS_MAX: u32 = 32;
 const BAN_TIME: Duration = Duration::from_secs(3600);
 
 pub struct Directory {
-    edge: Arc<Edge>,
+    env: Arc<Env>,
+    routes: Arc<Routes>,
+    replicas: Arc<Replicas>,
+    reads: Arc<Reads>,
+    pages: Arc<Pages>,
     /// With when those that are not in use were last dropped.
     volumes: Mutex<(FxHashMap<VolumeName, Arc<Entry>>, Instant)>,
 }
@@ -89,8 +95,15 @@ impl Known {
 }
 
 impl Directory {
-    pub fn new(edge: Arc<Edge>) -> Self {
-        Self { edge, volumes: Mutex::new((FxHashMap::default(), Instant::now())) }
+    pub fn new(
+        env: Arc<Env>,
+        routes: Arc<Routes>,
+        replicas: Arc<Replicas>,
+        reads: Arc<Reads>,
+        pages: Arc<Pages>,
+    ) -> Self {
+        let volumes = Mutex::new((FxHashMap::default(), Instant::now()));
+        Self { env, routes, replicas, reads, pages, volumes }
     }
 
     fn entry(&self, volume: &VolumeName) -> Arc<Entry> {
@@ -111,7 +124,7 @@ impl Directory {
             Err(_) if entry.known.lock().asked_at.is_some() => return Ok(()),
             Err(_) => entry.asking.lock().await,
         };
-        let me = &self.edge.env.config.address;
+        let me = &self.env.config.address;
         let (seats, only_in) = {
             let known = entry.known.lock();
             if known.is_current() {
@@ -122,7 +135,7 @@ impl Directory {
             (known.seats_wanted(), is_guest.then_some(known.permit.tenure))
         };
         let question = Question::Homes { volume: volume.clone(), seats, only_in };
-        let (homes, tenure, head) = match self.edge.routes.ask(question).await? {
+        let (homes, tenure, head) = match self.routes.ask(question).await? {
             Answer::Homes(homes, tenure, head) => (homes, tenure, head),
             other => return Err(unexpected(&other)),
         };
@@ -135,15 +148,15 @@ impl Directory {
         for (home, _) in failed.iter().filter(|(_, until)| Instant::now() >= **until) {
             self.try_again(entry.clone(), home.clone());
         }
-        (*permit, *is_small) = (Permit { tenure, after: head.lsn }, self.edge.is_small(head));
+        (*permit, *is_small) = (Permit { tenure, after: head.lsn }, self.pages.is_small(head));
         (*asked_at, *asked_for) = (Some(Instant::now()), seats);
         Ok(())
     }
 
     /// Pings a home that has failed, so that no client's request waits to find out about it.
     fn try_again(&self, entry: Arc<Entry>, home: String) {
-        let detector = self.edge.env.detector.clone();
-        self.edge.env.host.detach(async move {
+        let detector = self.env.detector.clone();
+        self.env.host.detach(async move {
             if detector.has_recovered(&home).await {
                 entry.known.lock().failed.remove(&home);
             }
@@ -171,7 +184,7 @@ impl Directory {
             let (tenure, until) = (permit.tenure, permit.until());
             let question =
                 Question::Recall { volume: volume.clone(), id: id.clone(), tenure, until };
-            let (tenure, durable, tip) = match self.edge.routes.ask(question).await? {
+            let (tenure, durable, tip) = match self.routes.ask(question).await? {
                 Answer::Recalled { tenure, durable, tip } => (tenure, durable, tip),
                 other => return Err(unexpected(&other)),
             };
@@ -183,7 +196,7 @@ impl Directory {
             }
             while searched < durable.min(last) {
                 let count = durable.min(last).since(searched) as usize;
-                let commits = self.edge.commits(volume, searched, count).await?;
+                let commits = self.reads.commits(volume, searched, count).await?;
                 let Some(end) = commits.last() else { break };
                 searched = end.lsn();
                 if let Some(commit) = commits.into_iter().find(|commit| commit.id == *id) {
@@ -202,22 +215,22 @@ impl Directory {
 impl Homes for Directory {
     async fn find(&self, volume: &VolumeName) -> Option<Home> {
         // A node whose link goes through the bucket reaches no home, and none would reach it.
-        if self.edge.routes.link_now(volume.shard()).is_some_and(|link| link.path == Path::Inbox) {
+        if self.routes.link_now(volume.shard()).is_some_and(|link| link.path == Path::Inbox) {
             return None;
         }
-        let (entry, me) = (self.entry(volume), &self.edge.env.config.address);
+        let (entry, me) = (self.entry(volume), &self.env.config.address);
         entry.known.lock().guests.clear();
         let home = loop {
             in_time(self.refresh(volume, &entry)).await.ok()?;
             let home = entry.known.lock().choose(me)?;
-            if !self.edge.env.detector.is_unfit(&home.address) {
+            if !self.env.detector.is_unfit(&home.address) {
                 break home;
             }
             self.note_failed(volume, &home.address);
         };
         if home.has_standby_here {
-            let replica = self.edge.replicas.follow(volume);
-            replica.used().inspect(|_| self.edge.keep_warm(&replica));
+            let replica = self.replicas.follow(volume);
+            replica.used().inspect(|_| self.pages.keep_warm(&replica));
         }
         Some(home)
     }
@@ -259,20 +272,20 @@ impl Homes for Directory {
     }
 
     async fn suspect(&self, address: &str) {
-        self.edge.env.detector.suspect(address).await;
+        self.env.detector.suspect(address).await;
     }
 
     async fn give_up(&self, address: &str) {
-        self.edge.env.detector.give_up(address).await;
+        self.env.detector.give_up(address).await;
     }
 
     fn note_heard(&self, address: &str) {
-        self.edge.env.detector.health(address).heard();
+        self.env.detector.health(address).heard();
     }
 
     async fn permit(&self, volume: &VolumeName) -> Result<Permit> {
         let question = Question::Homes { volume: volume.clone(), seats: 0, only_in: None };
-        match in_time(self.edge.routes.ask(question)).await? {
+        match in_time(self.routes.ask(question)).await? {
             Answer::Homes(_, tenure, head) => Ok(Permit { tenure, after: head.lsn }),
             other => Err(unexpected(&other)),
         }
@@ -300,10 +313,10 @@ impl Homes for Directory {
     }
 
     async fn ban(&self, id: &CommitId) -> Result<()> {
-        let (store, key) = (self.edge.env.store.clone(), ban_key(id));
+        let (store, key) = (self.env.store.clone(), ban_key(id));
         let text = format!("Banned by {:016x}.\n", store.host().random());
         if let Race::Won(_) = in_time(store.create(&key, text.into())).await? {
-            self.edge.env.host.detach(async move {
+            self.env.host.detach(async move {
                 sleep(BAN_TIME).await;
                 // One that stays does no harm.
                 drop(store.delete(&[key]).await);
@@ -313,7 +326,7 @@ impl Homes for Directory {
     }
 
     async fn is_banned(&self, id: &CommitId) -> Result<bool> {
-        Ok(in_time(self.edge.env.store.get(&ban_key(id))).await?.is_some())
+        Ok(in_time(self.env.store.get(&ban_key(id))).await?.is_some())
     }
 }
 

@@ -9,9 +9,10 @@ use fencepost_core::{Error, Result, Shard, Share};
 use fencepost_service::{Feed, FeedItem, Follow};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
-use super::{Edge, in_time};
+use super::Feeds;
+use crate::deadline::in_time;
 
-impl Edge {
+impl Feeds {
     pub async fn follow_partly(self: &Arc<Self>, mut request: Follow) -> Result<Feed> {
         if !request.partial || request.prefix.is_none() {
             return self.follow(request).await;
@@ -41,20 +42,20 @@ impl Edge {
 
     fn until_damage_changes(self: &Arc<Self>, feed: Feed, wanted: Share, damaged: Share) -> Feed {
         let changed = || Error::Unavailable("a shard was damaged or mended; follow on".into());
-        let next = move |(edge, mut feed): (Arc<Self>, Feed)| async move {
+        let next = move |(feeds, mut feed): (Arc<Self>, Feed)| async move {
             let item = match feed.try_next().await {
                 Ok(Some(FeedItem::Heartbeat | FeedItem::CatchingUp)) if damaged.0 != 0 => {
-                    if edge.clone().damaged(damaged).await? != damaged {
+                    if feeds.clone().damaged(damaged).await? != damaged {
                         return Err(changed());
                     }
                     Some(FeedItem::CatchingUp)
                 }
-                Err(Error::Damaged { .. }) if edge.clone().damaged(wanted).await? != damaged => {
+                Err(Error::Damaged { .. }) if feeds.clone().damaged(wanted).await? != damaged => {
                     return Err(changed());
                 }
                 item => item?,
             };
-            Ok(item.map(|item| (item, (edge, feed))))
+            Ok(item.map(|item| (item, (feeds, feed))))
         };
         stream::try_unfold((self.clone(), feed), next).boxed()
     }
@@ -63,9 +64,9 @@ impl Edge {
     async fn damaged(self: Arc<Self>, among: Share) -> Result<Share> {
         let host = self.env.host.clone();
         let ask = move |shard: Shard| {
-            let (edge, only) = (self.clone(), 1 << shard.index());
+            let (feeds, only) = (self.clone(), 1 << shard.index());
             async move {
-                let (_, damage) = edge.list_partly(Share(only), "", "", 1, true).await?;
+                let (_, damage) = feeds.reads.list_partly(Share(only), "", "", 1, true).await?;
                 Ok(damage.map_or(0, |_| only))
             }
         };

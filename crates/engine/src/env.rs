@@ -1,0 +1,45 @@
+//! What every part of the engine works with.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use fencepost_bucket::{Host, Store};
+use fencepost_history::History;
+use fencepost_service::Network;
+
+use crate::transport::{Detector, Path, mailbox::Mailboxes};
+use crate::{config::Config, lateness::Lateness, twins::Twins};
+
+pub struct Env {
+    pub config: Config,
+    pub host: Arc<dyn Host>,
+    pub store: Store,
+    pub network: Arc<dyn Network>,
+    pub detector: Arc<Detector>,
+    pub history: History,
+    pub stopping: AtomicBool,
+    pub mailboxes: Mailboxes,
+    pub twins: Twins,
+    pub lateness: Lateness,
+}
+
+impl Env {
+    pub fn may_sequence(&self) -> bool {
+        self.config.sequences && !self.is_stopping()
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Relaxed)
+    }
+
+    /// Warns if a link over `path` leads to another node that has this node's address.
+    pub fn check_for_twin(&self, path: Path, address: &str) {
+        if path != Path::Local && address == self.config.address {
+            self.twins.warn(address, self.host.uptime());
+        }
+    }
+
+    pub fn is_me(&self, address: Option<&String>) -> bool {
+        address == Some(&self.config.address)
+    }
+}

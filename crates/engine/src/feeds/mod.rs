@@ -1,0 +1,48 @@
+//! Delivers each volume's commits in order: from its replica's window, or else from segments.
+//!
+//! [`cursors`] is one feed. [`catalog`] finds the new volumes of a prefix, [`portions`] lets each
+//! volume go at its own pace, and [`partial`] leaves damaged shards out.
+
+mod catalog;
+mod cursors;
+mod partial;
+mod portions;
+
+use std::sync::{Arc, atomic::AtomicUsize};
+
+use fencepost_core::Shard;
+use tokio::sync::Semaphore;
+
+use crate::{env::Env, links::Routes, pages::Pages, reads::Reads, replicas::Replicas};
+
+/// The volumes of one feed that may be asking their sequencers where to start.
+const STARTS_AT_ONCE: usize = 1024;
+/// The same for all of a node's feeds together, in each shard. Their questions go ahead of commits.
+const SHARD_STARTS_MAX: usize = STARTS_AT_ONCE / Shard::COUNT;
+
+pub struct Feeds {
+    env: Arc<Env>,
+    routes: Arc<Routes>,
+    replicas: Arc<Replicas>,
+    reads: Arc<Reads>,
+    pages: Arc<Pages>,
+    catalogs: catalog::Catalogs,
+    /// By shard, the volumes whose sequencer feeds may ask where to start.
+    starting: [Semaphore; Shard::COUNT],
+    /// What all feeds of portions hold of the archive.
+    lent_bytes: Arc<AtomicUsize>,
+}
+
+impl Feeds {
+    pub fn new(
+        env: Arc<Env>,
+        routes: Arc<Routes>,
+        replicas: Arc<Replicas>,
+        reads: Arc<Reads>,
+        pages: Arc<Pages>,
+    ) -> Arc<Self> {
+        let starting = std::array::from_fn(|_| Semaphore::new(SHARD_STARTS_MAX));
+        let (catalogs, lent_bytes) = Default::default();
+        Arc::new(Self { env, routes, replicas, reads, pages, catalogs, starting, lent_bytes })
+    }
+}
