@@ -59,7 +59,7 @@ impl Rig {
         if running.node.is_empty() {
             return Self::own(options, Needs::default()).await;
         }
-        fencepost_cluster::raise_open_file_limit();
+        fencepost_bucket::raise_open_file_limit();
         let urls = fencepost_client::node_urls(&running.node.join(","))?;
         let stray = running.failing.iter().find(|node| usize::from(**node) >= urls.len());
         ensure!(stray.is_none(), "--failing takes the numbers 0 to {}", urls.len() - 1);

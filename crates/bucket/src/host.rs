@@ -142,3 +142,11 @@ impl Host for SystemHost {
         rand::random()
     }
 }
+
+/// Lets this process and its children open as many sockets as the system allows.
+pub fn raise_open_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // The lower limit is enough for light use.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

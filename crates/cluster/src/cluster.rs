@@ -12,7 +12,7 @@ use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-use crate::process::{isolated, raise_open_file_limit};
+use crate::process::isolated;
 use crate::{Control, Links, Node, Options, Store, port::Port};
 
 const PROBE_TIME_MAX: Duration = Duration::from_secs(5);
@@ -54,7 +54,7 @@ impl Cluster {
 
     /// Starts the store alone. [`Cluster::spawn_node`] adds the nodes.
     pub async fn start_store(options: Options) -> Result<Self> {
-        raise_open_file_limit();
+        fencepost_bucket::raise_open_file_limit();
         let (dir, temporary) = match &options.dir {
             Some(dir) => (dir.clone(), None),
             None => {

@@ -28,6 +28,6 @@ pub use fencepost_devstore::{Control, Counts, Delay, Fault, FaultKind, Latency, 
 pub use links::{Link, Links};
 pub use node::Node;
 pub use options::{Options, StoreKind};
-pub use process::{Process, Usage, raise_open_file_limit};
+pub use process::{Process, Usage};
 pub use proxy::Distance;
 pub use store::Store;

@@ -9,19 +9,12 @@ use std::sync::{LazyLock, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use rustix::process::{Pid, Signal, kill_process};
 
 const POLL_GAP: Duration = Duration::from_millis(20);
 /// Generous, because hundreds of nodes may be starting on a few cores.
 const START_TIME_MAX: Duration = Duration::from_secs(120);
 const LOG_TAIL_LINES: usize = 20;
-
-/// Lets this process and its children open as many sockets as the system allows.
-pub fn raise_open_file_limit() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    // The lower limit is enough for light use.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-}
 
 /// What a process has used, from Linux's `/proc`.
 #[derive(Clone, Copy, Debug, Default)]

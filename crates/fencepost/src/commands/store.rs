@@ -44,7 +44,7 @@ struct Place {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    fencepost_cluster::raise_open_file_limit();
+    fencepost_bucket::raise_open_file_limit();
     let listen = args.listen.trim().to_socket_addrs().ok().and_then(|mut found| found.next());
     let listen = listen.with_context(|| format!("--listen is HOST:PORT; got {:?}", args.listen))?;
     let backend = match args.place {

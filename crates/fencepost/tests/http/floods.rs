@@ -100,7 +100,7 @@ fn large_read() -> proto::ReadRequest {
 
 #[tokio::test]
 async fn slow_bodies_and_heads() {
-    fencepost_cluster::raise_open_file_limit();
+    fencepost_bucket::raise_open_file_limit();
     survive(async |address, _| {
         let head =
             "POST /v1/volumes/v/commits HTTP/1.1\r\nhost: localhost\r\ncontent-length: 260000";

@@ -7,7 +7,6 @@ use std::{thread, time::Duration};
 
 use anyhow::Context;
 use bytesize::{ByteSize, GIB, MIB};
-use fencepost_cluster::Usage;
 use fencepost_node::Budgets;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
@@ -103,17 +102,21 @@ impl Plan {
     }
 
     /// From now on, gives freed memory back whenever the process nears its usual size.
-    pub fn keep(&self) -> std::io::Result<()> {
+    pub fn keep(&self) -> anyhow::Result<()> {
         let tight_bytes = self.usual_bytes() - MARGIN_BYTES;
+        let (mut system, pid) = (System::new()?, sysinfo::Pid::from_u32(std::process::id()));
+        let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
         let watch = move || {
             loop {
                 thread::sleep(LOOK_GAP);
-                if Usage::of(std::process::id()).is_ok_and(|usage| usage.rss_bytes > tight_bytes) {
+                system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
+                if system.process(pid).is_some_and(|this| this.memory() > tight_bytes) {
                     give_back();
                 }
             }
         };
-        thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+        thread::Builder::new().name("memory".into()).spawn(watch)?;
+        Ok(())
     }
 }
 

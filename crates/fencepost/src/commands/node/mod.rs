@@ -26,7 +26,7 @@ const RETRY_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let _log = log::start().context("cannot start the log's thread")?;
-    fencepost_cluster::raise_open_file_limit();
+    fencepost_bucket::raise_open_file_limit();
     args.store.s3().warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
     check_cache_dir(&args)?;
     let mut runtime = match args.threads() {
