@@ -110,7 +110,8 @@ fn in_one_buffer<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Write>, D::Er
 }
 
 impl Changes {
-    /// The writes that the commit itself carries: none, if they were uploaded.
+    /// The writes that the commit itself carries. Whoever keeps pages must also heed
+    /// [`Changes::uncarried`].
     pub fn inline(&self) -> &[Write] {
         match self {
             Self::Inline(writes) => writes,
@@ -118,7 +119,15 @@ impl Changes {
         }
     }
 
-    /// The upload, if there is one.
+    /// The pages that it writes without carrying their bytes, if it is of such a kind.
+    pub fn uncarried(&self) -> Option<&PageSet> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Bulk(bulk) => Some(&bulk.pages),
+        }
+    }
+
+    /// The upload, for those who look after its objects. `None` does not mean that it is inline.
     pub fn bulk(&self) -> Option<&Bulk> {
         match self {
             Self::Inline(_) => None,

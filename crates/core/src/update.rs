@@ -57,8 +57,8 @@ impl Change {
 impl Commit {
     /// The pages that it changes other than by writes that it carries.
     pub fn dropped(&self) -> PageSet {
-        let uploaded = self.changes.bulk().into_iter().flat_map(|bulk| bulk.pages.runs());
-        uploaded.cloned().chain(Some(self.cut()).filter(|cut| !cut.is_empty())).collect()
+        let uncarried = self.changes.uncarried().into_iter().flat_map(PageSet::runs);
+        uncarried.cloned().chain(Some(self.cut()).filter(|cut| !cut.is_empty())).collect()
     }
 }
 

@@ -33,7 +33,7 @@ pub fn fitting(commits: &[Arc<Commit>], pages: usize) -> usize {
 }
 
 fn change_bytes(commit: &Commit) -> usize {
-    let runs = commit.changes.bulk().map_or(0, |bulk| bulk.pages.runs().len());
+    let runs = commit.changes.uncarried().map_or(0, |pages| pages.runs().len());
     STATE_BYTES + RUN_BYTES * runs + packed_bytes(commit.changes.inline())
 }
 

@@ -97,7 +97,7 @@ impl<'a> Pages<'a> {
             false => commit.changes.pages(),
         };
         let (is_inline, (new, formats)) =
-            (!is_snapshot && commit.changes.bulk().is_none(), Default::default());
+            (!is_snapshot && commit.changes.uncarried().is_none(), Default::default());
         Self { source, commit, is_inline, written, old, new, formats, misses: 0, looks: 0 }
     }
 

@@ -15,7 +15,7 @@
 use std::{cell::LazyCell, sync::Arc};
 
 use fencepost_core::limits::{INDEXED_PAGES_MAX, SCAN_BYTES_MAX};
-use fencepost_core::{Commit, Head, Lsn, PageNo, PageSet, Proposal};
+use fencepost_core::{Changes, Commit, Head, Lsn, PageNo, PageSet, Proposal};
 
 /// What a commit and a write count as towards [`SCAN_BYTES_MAX`], beside their bytes.
 const COMMIT_BYTES: usize = 256;
@@ -158,7 +158,9 @@ fn is_indexed(proposal: &Proposal, footprint: &PageSet) -> bool {
 
 /// Unlike [`Commit::weight_bytes`], this is the same on every machine and in every release.
 fn scanned_bytes(commit: &Commit) -> usize {
-    let inline = commit.changes.inline().iter().map(|write| WRITE_BYTES + write.data.len());
-    let layout_bytes = commit.changes.bulk().map_or(0, |bulk| bulk.layout.len());
-    COMMIT_BYTES + commit.attributes.as_bytes().len() + layout_bytes + inline.sum::<usize>()
+    let changes_bytes = match &commit.changes {
+        Changes::Inline(writes) => writes.iter().map(|write| WRITE_BYTES + write.data.len()).sum(),
+        Changes::Bulk(bulk) => bulk.layout.len(),
+    };
+    COMMIT_BYTES + commit.attributes.as_bytes().len() + changes_bytes
 }

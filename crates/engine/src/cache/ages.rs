@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, Lsn, PageNo};
+use fencepost_core::{Commit, Lsn, PageNo, PageSet};
 
 use super::budget::{Budget, Charge};
 use super::by_page;
@@ -26,9 +26,9 @@ impl Ages {
     /// Takes in the next commit.
     pub fn advance(&mut self, commit: &Commit) {
         let count = u32::try_from(commit.lsn().since(self.since)).unwrap_or(u32::MAX);
-        let uploaded = commit.changes.bulk().into_iter().flat_map(|bulk| bulk.pages.runs());
+        let uncarried = commit.changes.uncarried().into_iter().flat_map(PageSet::runs);
         let written = by_page(commit).map(|(page, _)| page..page + 1);
-        for run in written.chain(uploaded.cloned()).chain([commit.cut()]).filter(|r| !r.is_empty())
+        for run in written.chain(uncarried.cloned()).chain([commit.cut()]).filter(|r| !r.is_empty())
         {
             if self.changed.len() < run.end as usize {
                 self.changed.resize(run.end as usize, 0);

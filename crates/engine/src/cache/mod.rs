@@ -104,10 +104,10 @@ pub fn by_page(commit: &Commit) -> impl Iterator<Item = (PageNo, &[Write])> {
 }
 
 fn is_sweeping(commit: &Commit) -> bool {
-    commit.changes.bulk().is_some() || !commit.cut().is_empty()
+    commit.changes.uncarried().is_some() || !commit.cut().is_empty()
 }
 
 fn sweeps(commit: &Commit, page: PageNo) -> bool {
     commit.cut().contains(&page)
-        || commit.changes.bulk().is_some_and(|bulk| bulk.pages.contains(page))
+        || commit.changes.uncarried().is_some_and(|pages| pages.contains(page))
 }

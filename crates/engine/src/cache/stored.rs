@@ -7,7 +7,7 @@
 use std::{mem, ops::Range, sync::Arc};
 
 use bytes::BytesMut;
-use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, Stretch, Write};
+use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Stretch, Write};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -118,8 +118,8 @@ impl Stored {
         if self.is_unused() {
             return;
         }
-        let uploaded = commit.changes.bulk().into_iter().flat_map(|bulk| bulk.pages.runs());
-        for run in uploaded.cloned().chain([commit.cut()]) {
+        let uncarried = commit.changes.uncarried().into_iter().flat_map(PageSet::runs);
+        for run in uncarried.cloned().chain([commit.cut()]) {
             let end = run.end.min(self.hashes.len() as PageNo);
             (run.start..end).for_each(|page| self.outdate(page));
         }

@@ -91,7 +91,7 @@ fn may_alter(commit: &Commit, pages: &PageSet) -> bool {
         let first = writes.partition_point(|write| write.page < run.start);
         writes.get(first).is_some_and(|write| write.page < run.end)
     };
-    commit.changes.bulk().is_some()
+    commit.changes.uncarried().is_some()
         || pages.meets(commit.cut())
         || pages.runs().len() > writes.len()
         || pages.runs().iter().any(is_written)

@@ -185,7 +185,7 @@ impl Replica {
         self.foresight.lock().saw(by_page(&commit).map(|(page, _)| page));
         state.cache.advance(&commit, state.is_read);
         state.ages.iter_mut().for_each(|ages| ages.advance(&commit));
-        state.has_gaps |= commit.changes.bulk().is_some();
+        state.has_gaps |= commit.changes.uncarried().is_some();
         state.is_unsaved = true;
         window.push(commit);
         let in_use = state.oldest_reads.iter().chain([&state.pinned]).flatten().min();
@@ -244,7 +244,7 @@ impl Replica {
         let is_in_doubt = |window: &Stretch| {
             let mut later = window.between(window.start(), window.end().lsn).skip(1);
             window.start() == Lsn::EMPTY
-                && later.any(|it| it.changes.bulk().is_some() || it.head.time < doubts_before)
+                && later.any(|it| it.changes.uncarried().is_some() || it.head.time < doubts_before)
         };
         if cursor == Lsn::EMPTY && self.state.lock().window.as_ref().is_some_and(is_in_doubt) {
             return After::Gap(cursor.next());

@@ -34,7 +34,7 @@ pub struct Paged {
 impl Logged {
     /// Leaves the writes out if they have `paged_bytes` or more.
     pub fn new(commit: &Arc<Commit>, paged_bytes: usize) -> Self {
-        if commit.changes.bulk().is_some() || commit.changes.weight_bytes() < paged_bytes {
+        if commit.changes.uncarried().is_some() || commit.changes.weight_bytes() < paged_bytes {
             return Self { commit: commit.clone(), paged: None };
         }
         let paged = Paged { pages: commit.changes.pages(), content: commit.changes.content() };

@@ -3,7 +3,9 @@
 use std::{ops::Range, sync::Arc};
 
 use fencepost_core::limits::PAGES_MAX;
-use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName, zero_page};
+use fencepost_core::{
+    Changes, Commit, Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName, zero_page,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Reader, Visit};
@@ -82,15 +84,20 @@ impl History {
                 rolled[position] = zero_page();
                 chains[position].clear();
             }
-            for write in commit.changes.inline() {
-                for (_, position) in among(write.page..write.page.saturating_add(1)) {
-                    chains[position].push(Row::new(commit.lsn(), write.clone()));
+            match &commit.changes {
+                Changes::Inline(writes) => {
+                    for write in writes {
+                        for (_, position) in among(write.page..write.page.saturating_add(1)) {
+                            chains[position].push(Row::new(commit.lsn(), write.clone()));
+                        }
+                    }
                 }
-            }
-            if let Some(bulk) = commit.changes.bulk() {
-                let layout = Layout::of(volume, bulk)?;
-                for &(page, position) in sorted.iter().filter(|(p, _)| bulk.pages.contains(*p)) {
-                    chains[position].push(Row::uploaded(&layout, page, commit.lsn()));
+                Changes::Bulk(bulk) => {
+                    let layout = Layout::of(volume, bulk)?;
+                    for &(page, position) in sorted.iter().filter(|(p, _)| bulk.pages.contains(*p))
+                    {
+                        chains[position].push(Row::uploaded(&layout, page, commit.lsn()));
+                    }
                 }
             }
         }

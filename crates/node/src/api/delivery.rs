@@ -220,7 +220,7 @@ fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Vec<P
     let changes = &whole.commit.changes;
     let suits =
         |write: &Write| detail == Detail::Changes || (detail == Detail::Pages && write.is_whole());
-    if changes.bulk().is_none() && changes.inline().iter().all(suits) {
+    if changes.uncarried().is_none() && changes.inline().iter().all(suits) {
         return split(whole).collect();
     }
     let mut chunks = match (detail, changes.bulk()) {

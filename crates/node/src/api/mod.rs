@@ -240,7 +240,10 @@ impl Caller {
         let mut pages = 0;
         let fitting = commits.iter().take_while(|commit| {
             let fits = pages < delivery::NUMBERS_AT_ONCE;
-            pages += commit.changes.bulk().map_or(commit.changes.inline().len(), |b| b.pages.len());
+            pages += commit
+                .changes
+                .uncarried()
+                .map_or(commit.changes.inline().len(), |pages| pages.len());
             fits
         });
         commits.truncate(fitting.count());

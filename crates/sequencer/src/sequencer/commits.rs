@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Error, Lsn, Proposal, VolumeCommit};
+use fencepost_core::{Changes, Error, Lsn, Proposal, VolumeCommit};
+use fencepost_wire::segments::check_upload;
 
 use super::{Asker, Deferred, Sequencer, Submission};
 use crate::judge::{Verdict, is_chained, judge};
@@ -20,8 +21,10 @@ impl Sequencer {
     /// every reader of the volume, so the node's own check is not relied on.
     pub(super) fn propose(&mut self, submission: Submission) {
         let Submission { asker, ref proposal, .. } = submission;
-        let check_upload = |bulk| fencepost_wire::segments::check_upload(&proposal.volume, bulk);
-        let checked = proposal.check().and(proposal.changes.bulk().map_or(Ok(()), check_upload));
+        let checked = proposal.check().and(match &proposal.changes {
+            Changes::Inline(_) => Ok(()),
+            Changes::Bulk(bulk) => check_upload(&proposal.volume, bulk),
+        });
         if let Err(flaw) = checked {
             return self.answer(asker, Err(flaw));
         }
@@ -43,7 +46,10 @@ impl Sequencer {
         let once_durable = |lsn| if lsn <= head { 0 } else { slots_for_tip };
         let invalid = |message| Deferred::Fixed(Err(Error::Invalid(message)));
         let conflict = |identical| Deferred::Conflict { volume: name.clone(), identical };
-        let uploaded_for = proposal.changes.bulk().map_or(tenure, |bulk| bulk.tenure);
+        let uploaded_for = match &proposal.changes {
+            Changes::Inline(_) => tenure,
+            Changes::Bulk(bulk) => bulk.tenure,
+        };
         let blocked = yields && volume.turns.blocks(&proposal);
         let verdict = judge(volume, tenure, &proposal, scan, volume.tip().lsn);
         // A conflict must hold for every copy, also one that arrives after the commits that it was

@@ -252,7 +252,7 @@ impl Database {
     }
 
     async fn decode(&self, reader: &mut Reader, commit: &Commit) -> Result<Decoded> {
-        let _hold = match commit.changes.bulk() {
+        let _hold = match commit.changes.uncarried() {
             Some(_) => Some(self.room(large_bytes(commit)).await),
             None => None,
         };
