@@ -18,6 +18,8 @@ const WARNING_GAP: Duration = Duration::from_secs(60);
 pub struct Twins {
     /// For each lane, the number of the last epoch that may be this node's, in any of its lives.
     own_epochs: Mutex<BTreeMap<Lane, u32>>,
+    /// For each lane, the last epoch of this node that another node has fenced.
+    fenced: Mutex<BTreeMap<Lane, Epoch>>,
     warned_at: Mutex<Option<Duration>>,
 }
 
@@ -33,6 +35,16 @@ impl Twins {
         let mut own_epochs = self.own_epochs.lock();
         let last = own_epochs.entry(lane).or_default();
         *last = number.max(*last);
+    }
+
+    pub fn note_fenced(&self, lane: Lane, epoch: Epoch) {
+        self.fenced.lock().insert(lane, epoch);
+    }
+
+    /// Whether another node has fenced this epoch of ours. The manifest still names it until that
+    /// node's claim lands, but it is not an earlier life's to be taken back at once.
+    pub fn was_fenced(&self, lane: Lane, epoch: Epoch) -> bool {
+        self.fenced.lock().get(&lane) == Some(&epoch)
     }
 
     /// For each end of a link whose other end has this node's address.

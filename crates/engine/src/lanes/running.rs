@@ -140,6 +140,9 @@ impl Running {
         let mut core = self.core.lock();
         if !self.has_ended() {
             self.ended.cancel();
+            if matches!(reason, Departure::Fenced) {
+                self.env.twins.note_fenced(self.lane, self.epoch);
+            }
             let successor = core.leaving_for.as_ref().or(core.roster.standby()).cloned();
             tracing::info!(lane = %self.lane, ?successor, "left the lane: {reason}");
             std::mem::take(&mut core.roster).broadcast(&FromLane::Goodbye(successor));

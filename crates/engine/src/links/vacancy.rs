@@ -149,7 +149,7 @@ impl Search<'_> {
                 Ringing::Gone | Ringing::Busy => return Ok(None),
             }
         }
-        if self.lets_others_go_first() {
+        if self.lets_others_go_first() || self.env.twins.was_fenced(self.lane, manifest.epoch) {
             let superseded = self.linker.superseded(self.lane, manifest.epoch, 1.0);
             if timeout(IDLE_NODES_LEAD, superseded).await.is_ok() {
                 return Ok(None);
