@@ -88,8 +88,17 @@ impl Logs {
                     Err(error) => return Err(error),
                 }
             }
-            let Some(failure) = failure else { break };
-            view.renew(failure).await?;
+            if let Some(failure) = failure {
+                view.renew(failure).await?;
+                continue;
+            }
+            // What kept a folder from being checked may be no more than a merge.
+            let mut damages = walks.values().flat_map(|(_, unchecked)| unchecked.values());
+            let Some(new) = damages.find(|it| !view.failures.contains(it)).cloned() else { break };
+            if view.renew(new).await.is_err() {
+                break;
+            }
+            walks.retain(|_, (_, unchecked)| unchecked.is_empty());
         }
         if !walks[&Lane::FIRST].0.manifest.is_stored() {
             let why = "no node has taken a lane under this prefix, so there is no history; if it \
