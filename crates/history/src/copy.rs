@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fencepost_core::{Commit, Error, Head, Result, Shard, Tenure};
+use fencepost_core::{Bulk, Commit, Error, Head, Result, Shard, Tenure};
 use fencepost_core::{VolumeCommit, VolumeName};
 use fencepost_wire::segments::{Index, Segment};
 use futures::future::try_join;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fetch::Requester;
-use crate::format::{Extent, Layout, Leaf, ObjectId, Role, Row, RowBlock, frame};
+use crate::format::{Extent, Layout, Leaf, ObjectId, Role, Root, Row, RowBlock, frame};
 
 use crate::write::{build_segment, few_at_once};
 use crate::{History, ShardHistory};
@@ -23,7 +23,7 @@ const UPLOAD_PART_BYTES: usize = 8 << 20;
 /// One object that a history needs.
 #[derive(Clone, Copy, Debug)]
 pub struct Part {
-    object: ObjectId,
+    pub(crate) object: ObjectId,
     /// The end of the last frame that the history refers to, if that is known.
     end: Option<u64>,
 }
@@ -45,8 +45,25 @@ impl Part {
         self.object.role == Role::Young
     }
 
-    fn is_upload(&self) -> bool {
+    pub(crate) fn is_upload(&self) -> bool {
         matches!(self.object.role, Role::Upload(_))
+    }
+
+    pub(crate) fn unmeasured(object: ObjectId) -> Self {
+        Self { object, end: None }
+    }
+
+    /// A segment's own objects, in order.
+    pub(crate) fn all_of(segment: &Segment, root: &Root) -> Vec<Self> {
+        let earlier = root.leaves.iter().map(|leaf| leaf.object).filter(|it| *it != segment.id());
+        earlier.map(Self::unmeasured).chain([Self::last_of(segment)]).collect()
+    }
+
+    /// An upload's objects, in order.
+    pub(crate) fn of_upload(volume: &VolumeName, bulk: &Bulk) -> Result<Vec<Self>> {
+        let blocks = Layout::of(volume, bulk)?.into_blocks();
+        let parts = BTreeMap::from_iter(blocks.map(|it| (it.object, Self::ending_with(it))));
+        Ok(parts.into_values().collect())
     }
 
     fn ending_with(last: Extent) -> Self {
@@ -107,21 +124,21 @@ impl Tail {
 impl History {
     /// The objects of a history's segments and unfinished merges. A segment is left out if its
     /// last object's key `is_known`.
-    pub async fn needed_parts(
-        &self,
-        history: &ShardHistory,
+    pub async fn needed_parts<'a>(
+        &'a self,
+        history: &'a ShardHistory,
         is_known: impl Fn(&str) -> bool,
     ) -> Result<Vec<Part>> {
         let unfinished = history.merges.iter().map(|merge| &merge.output);
         let all = history.segments.iter().chain(unfinished);
         let segments = Vec::from_iter(all.filter(|segment| !is_known(&segment.id().key())));
-        let reads = segments.iter().map(|it| try_join(self.parts(it), self.ledger(it)));
+        let read = |it: &&'a Segment| try_join(self.root(it, Requester::LIVE), self.ledger(it));
+        let reads = few_at_once(segments.iter().map(read).collect()).await?;
         let mut parts = BTreeMap::new();
-        for (own, ledger) in few_at_once(reads.collect()).await? {
-            let objects = own.iter().chain(&ledger.uploads);
-            parts.extend(objects.map(|&object| (object, Part { object, end: None })));
+        for (segment, (root, ledger)) in segments.into_iter().zip(reads) {
+            let uploads = ledger.uploads.iter().copied().map(Part::unmeasured);
+            parts.extend(uploads.chain(Part::all_of(segment, &root)).map(|it| (it.object, it)));
         }
-        parts.extend(segments.into_iter().map(|segment| (segment.id(), Part::last_of(segment))));
         Ok(parts.into_values().collect())
     }
 
@@ -156,13 +173,17 @@ impl History {
         Ok(blocks)
     }
 
-    /// Reads a whole object, and checks it.
+    /// Reads a whole object, and checks it. A young one stays in the cache.
     pub async fn read_part(&self, part: Part) -> Result<Bytes> {
-        let found = self.store().get_large(&part.key(), part.size_bytes()).await?;
-        let bytes = found.ok_or_else(|| part.object.missing())?.bytes;
-        part.check(&bytes)?;
+        let bytes = self.read_checked(part).await?;
         self.loader.remember(part.object, bytes.clone()).await;
         Ok(bytes)
+    }
+
+    pub(crate) async fn read_checked(&self, part: Part) -> Result<Bytes> {
+        let found = self.store().get_large(&part.key(), part.size_bytes()).await?;
+        let bytes = found.ok_or_else(|| part.object.missing())?.bytes;
+        part.check(&bytes).map(|()| bytes)
     }
 
     /// Picks what follows the segments from the quarantine and from `logged`, in which each commit
@@ -228,11 +249,10 @@ impl History {
         if tail.runs.is_empty() {
             return Ok((history, None));
         }
-        let mut uploads = BTreeMap::new();
+        let mut uploads = Vec::new();
         for (volume, run) in &tail.runs {
             for bulk in run.iter().filter_map(|commit| commit.changes.bulk()) {
-                let blocks = Layout::of(volume, bulk)?.into_blocks();
-                uploads.extend(blocks.map(|block| (block.object, Part::ending_with(block))));
+                uploads.extend(Part::of_upload(volume, bulk)?);
             }
         }
         let tenure = Tenure { moves, epoch: 0 };
@@ -246,7 +266,7 @@ impl History {
         for extent in [top, &mut segment.heads].into_iter().chain(&mut segment.ledger) {
             extent.object.nonce = nonce;
         }
-        let (part, uploads) = (Part::last_of(&segment), uploads.into_values().collect());
+        let part = Part::last_of(&segment);
         history.segments.push(segment);
         Ok((history, Some(SealedTail { part, bytes, uploads })))
     }

@@ -3,31 +3,40 @@
 //! Every frame must pass its checksum, and each volume's log must be one chain. Each segment's rows
 //! must be the log's writes again, which a sum of hashes shows without sorting them. Each carry
 //! must be the fold of the rows before it.
+//!
+//! Each object is read once, whole and ahead of its check, as round trips would otherwise be nearly
+//! all of the time. So a row that refers to an uploaded whole page is compared by that reference.
 
 use std::collections::BTreeMap;
 
-use fencepost_core::{Commit, ContentHasher, Error, Head, Lsn, PageSet, Result, VolumeName, Write};
+use bytes::Bytes;
+use fencepost_core::{
+    Bulk, Checksum, ContentHasher, Error, Head, Lsn, PageNo, PageSet, Result, VolumeName, Write,
+};
 use fencepost_wire::segments::Segment;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::fetch::Requester;
 use crate::format::{
-    Block, Cut, Cuts, Entry, Extent, Heads, Leaf, Ledger, LogBlock, ObjectId, Role, Row, RowBlock,
-    Run, Section, fold, frame,
+    Block, Content, Cut, Cuts, Entry, Extent, Heads, Layout, Leaf, Ledger, LogBlock, Logged,
+    ObjectId, Row, RowBlock, Run, Section, fold, frame,
 };
-use crate::read::{Visit, upload_stretches};
-use crate::{History, Priority, ShardHistory};
+use crate::read::Visit;
+use crate::write::few_at_once;
+use crate::{History, Part, Priority, ShardHistory};
 
-const OBJECTS_AT_ONCE: usize = 4;
-/// Blocks of an upload whose writes are held at once.
-const UPLOADED_BLOCKS_MAX: usize = 64;
+/// Objects are read in waves of about this size, and two waves are under way at once.
+const WAVE_BYTES: usize = 16 << 20;
 
 /// What the log says that the other sections of a segment hold for one volume.
 #[derive(Default)]
 struct Account {
     /// The hashes of the log's writes, less those of the rows seen so far.
     balance: u128,
+    /// The commits whose writes only the rows have.
+    paged: BTreeMap<Lsn, Paged>,
     cuts: Cuts,
     /// How many of those the cuts section has shown.
     cuts_seen: usize,
@@ -35,20 +44,84 @@ struct Account {
     chain: Vec<Row>,
 }
 
-/// What a check has found whole, so that one of a later history of the shard need not read it again.
+/// Rows come by page and offset, which is the order in which a commit's writes are hashed.
+struct Paged {
+    logged: (PageSet, Checksum),
+    pages: Vec<PageNo>,
+    content: ContentHasher,
+}
+
+impl Account {
+    fn is_settled(&self) -> bool {
+        let adds_up = |it: &Paged| {
+            it.logged.0.iter().eq(it.pages.iter().copied()) && it.logged.1 == it.content.finish()
+        };
+        self.balance == 0 && self.cuts_seen == self.cuts.0.len() && self.paged.values().all(adds_up)
+    }
+}
+
+/// What a check has found whole, so that one of a later history of the shard need not read it again:
+/// the oldest segments, each with the heads at its end.
 #[derive(Default)]
-pub struct Verified {
-    /// The objects whose frames are whole.
-    sizes: BTreeMap<ObjectId, u64>,
-    /// The oldest segments, each with the heads at its end.
-    segments: Vec<(Segment, Heads)>,
+pub struct Verified(Vec<(Segment, Heads)>);
+
+/// An object whose frames have passed their checksums.
+struct Whole(ObjectId, Bytes);
+
+impl Whole {
+    fn open<B: Block>(&self, at: Extent) -> Result<B> {
+        let Self(object, bytes) = self;
+        let range = at.range().start as usize..at.range().end as usize;
+        let frame = bytes.get(range).filter(|_| at.object == *object);
+        frame::open(at, frame.ok_or_else(|| object.damaged("it is cut short"))?)
+    }
+}
+
+/// Whole objects, in the order in which they were asked for.
+struct ReadAhead(BoxStream<'static, Result<Whole>>);
+
+impl ReadAhead {
+    fn new(history: &History, parts: impl IntoIterator<Item = Part>) -> Self {
+        let (mut waves, mut wave_bytes) = (Vec::<Vec<Part>>::new(), WAVE_BYTES);
+        for part in parts {
+            wave_bytes += part.size_bytes();
+            match waves.last_mut().filter(|_| wave_bytes <= WAVE_BYTES) {
+                Some(wave) => wave.push(part),
+                None => {
+                    wave_bytes = part.size_bytes();
+                    waves.push(vec![part]);
+                }
+            }
+        }
+        let history = history.clone();
+        let read = move |wave: Vec<Part>| {
+            let (history, host) = (history.clone(), history.store().host().clone());
+            let reads = async move {
+                let history = &history;
+                let read = |part: Part| async move {
+                    Ok::<_, Error>(Whole(part.object, history.read_checked(part).await?))
+                };
+                try_join_all(Vec::from_iter(wave.into_iter().map(read))).await
+            };
+            async move { host.run(reads).await.map(|wave| stream::iter(wave).map(Ok)) }
+        };
+        Self(stream::iter(waves).map(read).buffered(2).try_flatten().boxed())
+    }
+
+    async fn next(&mut self) -> Result<Whole> {
+        self.0.next().await.expect("no more is taken than was asked for")
+    }
+
+    async fn sizes(self) -> Result<BTreeMap<ObjectId, u64>> {
+        self.0.map_ok(|Whole(object, bytes)| (object, bytes.len() as u64)).try_collect().await
+    }
 }
 
 struct Audit<'a> {
     history: &'a History,
-    segment: &'a Segment,
     ledger: &'a Ledger,
-    sizes: &'a BTreeMap<ObjectId, u64>,
+    /// Those of the uploads that no commit in the log may lead to.
+    sizes: BTreeMap<ObjectId, u64>,
     heads: &'a mut Heads,
     accounts: BTreeMap<VolumeName, Account>,
 }
@@ -63,38 +136,56 @@ impl History {
     pub async fn verify_rest(
         &self,
         shard: &ShardHistory,
-        done: &mut Verified,
+        Verified(done): &mut Verified,
     ) -> Result<Vec<(VolumeName, Head)>> {
-        let Verified { sizes, segments } = done;
-        let mut objects = Vec::from_iter(self.objects(shard).await?);
-        objects.retain(|object| !sizes.contains_key(object));
-        // A merge may soon delete these, which should not cut the reading of the others short.
-        objects.sort_by_key(|object| object.role == Role::Young);
-        let checks: Vec<_> = objects.into_iter().map(|object| self.check_frames(object)).collect();
-        let mut checks = stream::iter(checks).buffered(OBJECTS_AT_ONCE);
-        while let Some((object, size)) = checks.try_next().await? {
-            sizes.insert(object, size);
-        }
-        let same = segments.iter().zip(&shard.segments).take_while(|((old, _), new)| old == *new);
-        segments.truncate(same.count());
-        let mut heads = Heads(segments.last().map(|(_, it)| it.0.clone()).unwrap_or_default());
-        for (position, segment) in shard.segments.iter().enumerate().skip(segments.len()) {
-            let ledger = self.ledger(segment).await?;
+        let same = done.iter().zip(&shard.segments).take_while(|((old, _), new)| old == *new);
+        done.truncate(same.count());
+        let rest = &shard.segments[done.len()..];
+        let roots = few_at_once(rest.iter().map(|it| self.root(it, Requester::LIVE)).collect());
+        let ledgers = few_at_once(rest.iter().map(|it| self.ledger(it)).collect());
+        let (roots, ledgers) = futures::try_join!(roots, ledgers)?;
+        let parts =
+            Vec::from_iter(rest.iter().zip(&roots).map(|(it, root)| Part::all_of(it, root)));
+        let mut objects = ReadAhead::new(self, parts.concat());
+        let mut heads = Heads(done.last().map(|(_, it)| it.0.clone()).unwrap_or_default());
+        for (((segment, root), ledger), parts) in rest.iter().zip(roots).zip(ledgers).zip(parts) {
+            // At level 0 a segment has the heads of its own volumes only.
+            let mut stored = if segment.level == 0 { heads.0.clone() } else { BTreeMap::new() };
             heads.0.extend(ledger.oldest.0.clone());
             heads.0.retain(|_, head| head.lsn != Lsn::EMPTY);
-            let accounts = BTreeMap::new();
-            Audit { history: self, segment, ledger: &ledger, sizes, heads: &mut heads, accounts }
-                .run()
-                .await?;
-            if self.heads(&shard.segments[..=position]).await?.0 != heads.0 {
+            let expired = ledger.uploads.iter().filter(|_| segment.trim.is_some());
+            let sizes =
+                ReadAhead::new(self, expired.copied().map(Part::unmeasured)).sizes().await?;
+            let (ledger, accounts) = (&*ledger, BTreeMap::new());
+            let mut audit = Audit { history: self, ledger, sizes, heads: &mut heads, accounts };
+            for _ in parts {
+                let whole = objects.next().await?;
+                for leaf in root.leaves.iter().filter(|leaf| leaf.object == whole.0) {
+                    audit.part(&whole, *leaf).await?;
+                }
+                if whole.0 == segment.id() {
+                    stored.extend(whole.open::<Heads>(segment.heads)?.0);
+                }
+            }
+            if let Some((volume, _)) = audit.accounts.iter().find(|(_, it)| !it.is_settled()) {
+                let reason = format!("the pages of {volume} differ from its commits");
+                return Err(segment.id().damaged(reason));
+            }
+            if stored != heads.0 {
                 return Err(segment.id().damaged("its heads are not those of its commits"));
             }
-            segments.push((segment.clone(), Heads(heads.0.clone())));
+            done.push((segment.clone(), Heads(stored)));
         }
+        let merges = ShardHistory { merges: shard.merges.clone(), ..ShardHistory::default() };
+        let unfinished = self.needed_parts(&merges, |_| false).await?;
+        ReadAhead::new(self, unfinished.into_iter().filter(|it| !it.is_upload())).sizes().await?;
         for (key, (volume, commit)) in self.quarantined(shard).await? {
             let head = heads.0.entry(volume.clone()).or_default();
             if commit.follows(head) {
                 *head = commit.head;
+                if let Some(bulk) = commit.changes.bulk() {
+                    self.verify_upload(&volume, bulk).await?;
+                }
             } else if commit.lsn() > head.lsn {
                 let reason =
                     format!("LSN {} of {volume} does not follow {}", commit.lsn(), head.lsn);
@@ -104,51 +195,63 @@ impl History {
         Ok(heads.0.into_iter().collect())
     }
 
-    /// Gives the object with its size.
-    async fn check_frames(&self, object: ObjectId) -> Result<(ObjectId, u64)> {
-        let bytes = self.store().get(&object.key()).await?.ok_or_else(|| object.missing())?.bytes;
-        frame::check_all(object, &bytes)?;
-        Ok((object, bytes.len() as u64))
+    /// Checks that an upload has the writes that its commit claims.
+    pub async fn verify_upload(&self, volume: &VolumeName, bulk: &Bulk) -> Result<()> {
+        self.hash_upload(volume, bulk, Lsn::EMPTY).await.map(drop)
+    }
+
+    /// The same, and gives the sum of the hashes of the rows that stand for it.
+    async fn hash_upload(&self, volume: &VolumeName, bulk: &Bulk, lsn: Lsn) -> Result<u128> {
+        let layout = Layout::of(volume, bulk)?;
+        let mut parts = ReadAhead::new(self, Part::of_upload(volume, bulk)?);
+        let (mut content, mut sum) = (ContentHasher::default(), 0u128);
+        let (mut part, mut open) = (None::<Whole>, None::<(Extent, RowBlock)>);
+        for page in bulk.pages.iter() {
+            let (at, is_whole) = layout.block_of(page);
+            let block = match &open {
+                Some((opened, block)) if *opened == at => block,
+                _ => {
+                    while part.as_ref().is_none_or(|part| part.0 != at.object) {
+                        part = Some(parts.next().await?);
+                    }
+                    tokio::task::consume_budget().await;
+                    &open.insert((at, part.as_ref().expect("it was just read").open(at)?)).1
+                }
+            };
+            for write in block.uploaded(at, page)?.iter().filter_map(Row::to_write) {
+                content.add(&write);
+                let hash = if is_whole { hash_reference(lsn, page, at) } else { hash(lsn, &write) };
+                sum = sum.wrapping_add(hash);
+            }
+        }
+        match layout.parts().next().filter(|_| content.finish() != bulk.content) {
+            Some(first) => Err(first.damaged("the upload has other writes than its commit")),
+            None => Ok(sum),
+        }
     }
 }
 
 impl Audit<'_> {
-    async fn run(mut self) -> Result<()> {
-        let loader = &self.history.loader;
-        for &extent in &self.history.root(self.segment, Requester::LIVE).await?.leaves {
-            let leaf = loader.one::<Leaf>(extent, Requester::LIVE).await?;
-            let blocks = leaf.runs.iter().flat_map(|run| &run.blocks).map(|entry| entry.extent);
-            let frames = loader.source.frames_once(blocks.collect()).await?;
-            for run in &leaf.runs {
-                for entry in &run.blocks {
-                    self.block(run, entry, &frames[&entry.extent]).await?;
-                }
+    async fn part(&mut self, whole: &Whole, leaf: Extent) -> Result<()> {
+        for run in &whole.open::<Leaf>(leaf)?.runs {
+            for entry in &run.blocks {
+                self.block(run, entry, whole).await?;
+                tokio::task::consume_budget().await;
             }
         }
-        let open = |a: &Account| a.balance != 0 || a.cuts_seen != a.cuts.0.len();
-        match self.accounts.iter().find(|(_, account)| open(account)) {
-            Some((volume, _)) => Err(self
-                .segment
-                .id()
-                .damaged(format!("the pages of {volume} differ from its commits"))),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
-    async fn block(&mut self, run: &Run<Entry>, entry: &Entry, bytes: &[u8]) -> Result<()> {
-        async fn open<B: Block>(history: &History, at: Extent, bytes: &[u8]) -> Result<B> {
-            let bytes = bytes.to_vec();
-            history.budget().compute(move || frame::open(at, &bytes)).await
-        }
-        let (history, volume, at) = (self.history, &run.volume, entry.extent);
+    async fn block(&mut self, run: &Run<Entry>, entry: &Entry, whole: &Whole) -> Result<()> {
+        let (volume, at) = (&run.volume, entry.extent);
         let (sound, ends) = match run.section {
             Section::Log => {
-                let block: LogBlock = open(history, at, bytes).await?;
+                let block: LogBlock = whole.open(at)?;
                 let ends = block.0.first().zip(block.0.last()).map(|(a, b)| (a.point(), b.point()));
                 (self.log(volume, &block).await?, ends)
             }
             Section::Cuts => {
-                let Cuts(cuts) = open(history, at, bytes).await?;
+                let Cuts(cuts) = whole.open(at)?;
                 let account = self.accounts.entry(volume.clone()).or_default();
                 let expected =
                     account.cuts.0.get(account.cuts_seen..account.cuts_seen + cuts.len());
@@ -157,7 +260,7 @@ impl Audit<'_> {
                 (expected == Some(&cuts), ends)
             }
             Section::Pages => {
-                let block: RowBlock = open(history, at, bytes).await?;
+                let block: RowBlock = whole.open(at)?;
                 let ends = block.rows.first().zip(block.rows.last());
                 let ends = ends.map(|(a, b)| (a.point(), b.point()));
                 (self.rows(volume, &block).await?, ends)
@@ -174,39 +277,32 @@ impl Audit<'_> {
 
     /// Whether the commits follow on, and their writes have the checksums that they claim.
     async fn log(&mut self, volume: &VolumeName, block: &LogBlock) -> Result<bool> {
-        let reader = self.history.reader(volume, Priority::Live);
-        for logged in &block.0 {
-            let commit = reader.with_writes(self.segment, logged).await?;
-            let (content, sum) = self.hash_writes(volume, &commit).await?;
-            let before = self.heads.0.insert(volume.clone(), commit.head).unwrap_or_default();
-            if !commit.follows(&before) || content.finish() != commit.changes.content() {
+        let account = self.accounts.entry(volume.clone()).or_default();
+        let head = self.heads.0.entry(volume.clone()).or_default();
+        for Logged { commit, paged } in &block.0 {
+            let (before, lsn) = (std::mem::replace(head, commit.head), commit.lsn());
+            let follows = match paged {
+                None => commit.follows(&before),
+                Some(paged) => {
+                    let logged = (paged.pages.clone(), paged.content);
+                    let (pages, content) = Default::default();
+                    account.paged.insert(lsn, Paged { logged, pages, content });
+                    *head == before.next(paged.content, head.page_count, head.deleted, head.time)
+                        && commit.page_count_before == before.page_count
+                }
+            };
+            if !follows {
                 return Ok(false);
             }
-            let account = self.accounts.entry(volume.clone()).or_default();
-            account.balance = account.balance.wrapping_add(sum);
-            account.cuts.0.extend(Cut::of(&commit));
+            let uploaded = match commit.changes.bulk() {
+                Some(bulk) => self.history.hash_upload(volume, bulk, lsn).await?,
+                None => 0,
+            };
+            let hashes = commit.changes.inline().iter().map(|write| hash(lsn, write));
+            account.balance = hashes.chain([uploaded]).fold(account.balance, u128::wrapping_add);
+            account.cuts.0.extend(Cut::of(commit));
         }
         Ok(true)
-    }
-
-    async fn hash_writes(
-        &self,
-        volume: &VolumeName,
-        commit: &Commit,
-    ) -> Result<(ContentHasher, u128)> {
-        let (mut content, mut sum) = (ContentHasher::default(), 0u128);
-        let mut add = |write: &Write| {
-            content.add(write);
-            sum = sum.wrapping_add(hash(commit.lsn(), write));
-        };
-        commit.changes.inline().iter().for_each(&mut add);
-        if let Some(bulk) = commit.changes.bulk() {
-            for pages in upload_stretches(volume, bulk, UPLOADED_BLOCKS_MAX) {
-                let pages: PageSet = pages.into_iter().collect();
-                self.history.bulk_writes(volume, bulk, &pages).await?.iter().for_each(&mut add);
-            }
-        }
-        Ok((content, sum))
     }
 
     /// Whether the rows are in order and the carry is right.
@@ -227,18 +323,38 @@ impl Audit<'_> {
         let cut = account.cuts.between(since, first.lsn).last_cut(first.page);
         let carried = same_effect(&fold(&account.chain, cut), &fold(&block.carry, None));
 
-        let reader = self.history.reader(volume, Priority::Live);
-        let oldest = self.ledger.oldest(volume).lsn;
-        let mut kept: Vec<_> = block.rows.iter().filter(|row| row.lsn > oldest).cloned().collect();
-        kept.sort_by_key(|row| row.lsn);
-        let lsns = kept.iter().map(|row| row.lsn).collect();
+        let (oldest, mut patches) = (self.ledger.oldest(volume).lsn, Vec::new());
+        for row in block.rows.iter().filter(|row| row.lsn > oldest) {
+            let hash = match (row.to_write(), account.paged.get_mut(&row.lsn), &row.content) {
+                (Some(write), Some(paged), _) => {
+                    paged.pages.extend((paged.pages.last() != Some(&row.page)).then_some(row.page));
+                    paged.content.add(&write);
+                    continue;
+                }
+                (Some(write), None, _) => hash(row.lsn, &write),
+                (.., &Content::Upload { block, whole: true }) => {
+                    hash_reference(row.lsn, row.page, block)
+                }
+                _ => {
+                    patches.push(row.clone());
+                    continue;
+                }
+            };
+            account.balance = account.balance.wrapping_sub(hash);
+        }
+        // The first merge copies these into rows, so only their bytes can be compared.
+        patches.sort_by_key(|row| row.lsn);
+        let lsns = patches.iter().map(|row| row.lsn).collect();
         let subtract: Visit<(Vec<Lsn>, u128)> = |(lsns, balance), position, rows| {
             for write in rows.iter().filter_map(Row::to_write) {
                 *balance = balance.wrapping_sub(hash(lsns[position], &write));
             }
         };
-        let kept = kept.into_iter().enumerate().collect();
-        (_, account.balance) = reader.visit(kept, (lsns, account.balance), subtract).await?;
+        let (reader, patches) = (
+            self.history.reader(volume, Priority::Live),
+            patches.into_iter().enumerate().collect(),
+        );
+        (_, account.balance) = reader.visit(patches, (lsns, account.balance), subtract).await?;
         account.chain =
             block.chain(block.rows[block.rows.len() - 1].page, Lsn(u64::MAX)).cloned().collect();
         let listed =
@@ -258,4 +374,10 @@ fn hash(lsn: Lsn, write: &Write) -> u128 {
     let place = u64::from(write.page) << 16 | u64::from(write.offset);
     let seed = xxh3_128_with_seed(&lsn.0.to_le_bytes(), place) as u64;
     xxh3_128_with_seed(&write.data, seed)
+}
+
+fn hash_reference(lsn: Lsn, page: PageNo, block: Extent) -> u128 {
+    let mut buffer = [0; 96];
+    let row = postcard::to_slice(&(lsn, page, block), &mut buffer).expect("a reference is short");
+    xxh3_128_with_seed(row, 0)
 }

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Head, Result, Shard, VolumeCommit, VolumeName};
-use fencepost_history::{History, Verified, upload_stretches};
+use fencepost_history::{History, Verified};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use crate::survey::{Depth, Logs, View};
 
-/// Shards checked at once.
-const SHARDS_AT_ONCE: usize = 8;
-/// Blocks of an upload whose writes are held at once.
-const UPLOADED_BLOCKS_MAX: usize = 64;
+/// Shards checked at once, each on a task of its own and with up to about 100 MiB.
+const SHARDS_AT_ONCE: usize = 16;
 const CACHE_BYTES: usize = 256 << 20;
 
 /// What a bucket holds, all of it whole.
@@ -27,7 +25,7 @@ pub struct Report {
     pub heads: BTreeMap<VolumeName, Head>,
 }
 
-/// Reads every history from its start to its head. The error names the first damaged object.
+/// Reads every history from its start to its head. The error names a damaged object.
 pub async fn verify(store: &Store) -> Result<Report> {
     let history = &History::new(store.clone(), CACHE_BYTES, None);
     let Logs { lanes, slots, mut commits, unchecked } =
@@ -36,9 +34,11 @@ pub async fn verify(store: &Store) -> Result<Report> {
     let mut report = Report { lanes, slots, heads: BTreeMap::new() };
     let view = View::load(store).await?;
     let check = |shard| {
-        verify_shard(history, view.clone(), shard, commits.remove(&shard).unwrap_or_default())
+        let logged = commits.remove(&shard).unwrap_or_default();
+        store.host().run(verify_shard(history.clone(), view.clone(), shard, logged))
     };
-    let mut shards = stream::iter(Vec::from_iter(Shard::all().map(check))).buffered(SHARDS_AT_ONCE);
+    let checks = stream::iter(Vec::from_iter(Shard::all().map(check)));
+    let mut shards = checks.buffer_unordered(SHARDS_AT_ONCE);
     while let Some(heads) = shards.try_next().await? {
         report.heads.extend(heads);
     }
@@ -47,7 +47,7 @@ pub async fn verify(store: &Store) -> Result<Report> {
 
 /// `logged` was read before `view`.
 async fn verify_shard(
-    history: &History,
+    history: History,
     mut view: View,
     shard: Shard,
     logged: Vec<(String, VolumeCommit)>,
@@ -56,7 +56,7 @@ async fn verify_shard(
     loop {
         let heads = async {
             let compacted = history.verify_rest(view.claim(shard)?.1, &mut done).await?;
-            verify_log(history, compacted.into_iter().collect(), &logged).await
+            verify_log(&history, compacted.into_iter().collect(), &logged).await
         };
         match heads.await {
             Err(failure) => view.renew(failure).await?,
@@ -83,9 +83,7 @@ async fn verify_log(
         }
         *head = commit.head;
         if let Some(bulk) = commit.changes.bulk() {
-            for pages in upload_stretches(volume, bulk, UPLOADED_BLOCKS_MAX) {
-                history.bulk_writes(volume, bulk, &pages.into_iter().collect()).await?;
-            }
+            history.verify_upload(volume, bulk).await?;
         }
     }
     Ok(heads)
