@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Failure;
 use crate::limits::{CHANGED_PAGES_MAX, cache_bytes_max, connection_bytes_max};
+use crate::mixing::Counts;
 use crate::source::{Remote, Source, are_same};
 use crate::sqlite::{memory::Charge, out_of_memory};
 use crate::unsaved::Reads;
@@ -162,6 +163,11 @@ impl Disk {
     pub fn is_draft_blank(&self) -> bool {
         let is_blank = self.draft.get(0).is_some_and(|first| header::holds_nothing(first));
         self.draft.is_empty() || (is_blank && self.draft.page_count(0) == 1)
+    }
+
+    /// Those of the last transaction that was committed.
+    pub fn counts(&self) -> Counts {
+        self.draft.get(0).or(self.first.as_ref()).map(|first| Counts::of(first)).unwrap_or_default()
     }
 
     /// Says whether there was one. SQLite must then look afresh, and may hold no lock.

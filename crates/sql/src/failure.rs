@@ -205,7 +205,8 @@ impl Failure {
         let message = format!(
             "dropping {table:?} would delete or change rows that refer to it, as foreign keys are \
              on; nothing was saved. To keep them, send the whole migration as one script, with \
-             PRAGMA foreign_keys = OFF before BEGIN. To let them go, DELETE the table's rows first"
+             PRAGMA foreign_keys = OFF before BEGIN. To let them go, DELETE the table's rows first, \
+             in the same transaction"
         );
         Self::new("FOREIGN_KEYS", Error::Invalid, message)
     }

@@ -16,6 +16,7 @@
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
+//! | `mixing` | Keeping sales out of a commit that migrates. |
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
 //! | `pipeline`, `words` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
@@ -28,6 +29,7 @@ mod ids;
 mod likely;
 pub mod limits;
 pub mod meters;
+mod mixing;
 mod patience;
 mod pauses;
 mod pipeline;

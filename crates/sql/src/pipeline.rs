@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use fencepost_core::Error;
 use fencepost_dbfile::words::tokens;
+use tokio::time::Instant;
 
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
@@ -209,7 +210,7 @@ impl Pipeline<'_> {
         let before = self.before_statement()?;
         let outcome = self.run_statement(sql, stmt);
         let step = || Step::Execute(hrana::Stmt { sql: Some(sql.into()), ..stmt.clone() });
-        self.after_statement(before, step, told(&outcome, Some)?)?;
+        self.after_statement(before, sql, step, told(&outcome, Some)?)?;
         outcome
     }
 
@@ -264,7 +265,7 @@ impl Pipeline<'_> {
                 Err(_) => "",
             };
             let step = || Step::Script(sql[..sql.len() - rest.len()].into());
-            self.after_statement(before, step, told(&outcome, |_| None)?)?;
+            self.after_statement(before, sql, step, told(&outcome, |_| None)?)?;
             outcome?;
             sql = rest;
         }
@@ -343,6 +344,7 @@ impl Pipeline<'_> {
             self.session.connection.refresh_full_text()?;
         }
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
+        let began = Instant::now();
         while self.session.connection.step(statement)? {
             if wants_rows {
                 // Collecting would leave room for four values or more, which nothing counts.
@@ -377,6 +379,8 @@ impl Pipeline<'_> {
             rows,
             affected_row_count: if has_changed { changes } else { 0 },
             last_insert_rowid: has_changed.then(|| self.session.connection.last_insert_rowid()),
+            rows_written: total - total_before,
+            query_duration_ms: began.elapsed().as_secs_f64() * 1e3,
             ..Default::default()
         })
     }

@@ -18,6 +18,7 @@ use crate::failure::{Failure, Stop};
 use crate::ids::{Found, Id, ROUND_COMMITS};
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
+use crate::mixing::Mixing;
 use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement};
 use crate::transcript::Transcript;
@@ -48,6 +49,7 @@ pub struct Session {
     pub shows_unsaved: bool,
     /// The id of a transaction that the running request has committed.
     committed_id: Option<Id>,
+    pub mixing: Mixing,
     /// The note for what the running request commits.
     note: Option<Note>,
     /// Whether the running request began inside a transaction, and whether it has run a statement.
@@ -104,6 +106,7 @@ impl Session {
             has_told: false,
             shows_unsaved: false,
             committed_id: None,
+            mixing: Mixing::default(),
             note: None,
             was_open: false,
             has_run: false,
@@ -405,8 +408,10 @@ impl Session {
     /// Ends a request. All that it has committed becomes one proposal.
     pub fn finish(&mut self, id: &CommitId) -> Result<Ending, Failure> {
         self.offered = None;
+        let source = self.connection.disk().source.as_ref();
+        self.mixing.finish(source.is_some_and(|source| source.head.exists()))?;
         if self.connection.is_autocommit() {
-            (self.transcript, self.gave_way) = (None, None);
+            (self.transcript, self.gave_way, self.mixing) = Default::default();
         }
         self.give_way_if_only_begun()?;
         let commits_draft = self.leave_missing_if_unwritten()?;

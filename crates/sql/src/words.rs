@@ -164,7 +164,7 @@ pub fn after_read_only_begin(sql: &str) -> Option<&str> {
     is_read_only.then_some(tokens.0)
 }
 
-fn starts(sql: &str, spelling: &[&str]) -> bool {
+pub fn starts(sql: &str, spelling: &[&str]) -> bool {
     Tokens::of(sql).skip_over(spelling)
 }
 

@@ -2,7 +2,7 @@
 
 import libsql
 import pytest
-from hrana import SqlError
+from hrana import SELL, SHOP, TEA, SqlError
 
 OFF, ON = "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON"
 REBUILD = [
@@ -47,7 +47,7 @@ def test_a_table_is_not_dropped_with_the_rows_that_refer_to_it(shop, start):
         with pytest.raises(SqlError, match='FOREIGN_KEYS: dropping "items"'):
             shop.run(*start, *REBUILD[1:])
     assert shop.one(SOLD) == 1
-    shop.run("DELETE FROM items", "INSERT INTO items VALUES (2)", "DROP TABLE items")
+    shop.script("BEGIN; DELETE FROM items; INSERT INTO items VALUES (2); DROP TABLE items; COMMIT")
     assert shop.one(SOLD) == 0
 
 
@@ -97,3 +97,27 @@ def test_an_alter_column_of_libsql_is_named_as_such(till):
         till.run('ALTER TABLE "stock" ALTER COLUMN "count" TO "count" integer NOT NULL')
     with pytest.raises(SqlError, match=r"syntax error$"):
         till.run("ALTER TABLE stock TO other")
+
+
+@pytest.mark.parametrize("migration", ["ALTER TABLE staff ADD phone", "DROP TABLE staff"])
+def test_a_sale_cannot_share_its_commit_with_a_migration(till, migration):
+    till.run("CREATE TABLE staff(name)")
+    for statements in [SELL, migration], [migration, "BEGIN", SELL, "COMMIT"]:
+        with pytest.raises(SqlError, match=r"INVALID.*between BEGIN and COMMIT"):
+            till.script(";".join(statements))
+    till.run("BEGIN", SELL)
+    with pytest.raises(SqlError, match="INVALID"):
+        till.run("COMMIT", migration)
+    assert till.run(TEA, "SELECT * FROM staff") == [[(10,)], []]
+    till.run("BEGIN", SELL, migration, "COMMIT")
+    assert till.one(TEA) == 9
+
+
+def test_only_what_a_request_commits_counts_as_a_sale_or_a_migration(till):
+    till.run("DROP TABLE IF EXISTS staff", "CREATE TABLE staff(name)", SELL)
+    till.run("BEGIN", "DROP TABLE staff", "ROLLBACK", SELL)
+    till.run("BEGIN", SELL, "ROLLBACK", "ALTER TABLE staff ADD phone")
+    till.run("CREATE VIRTUAL TABLE notes USING fts5(text)", "DROP TABLE staff")
+    assert till.one(TEA) == 8
+    till.volume += "-new"
+    till.script(f"{SHOP}; ALTER TABLE stock ADD price")

@@ -67,9 +67,10 @@ def test_a_cursor_gives_a_batch_as_lines(till):
 
 def test_migrations_and_virtual_tables_pass_the_guard(till):
     till.script(
-        """CREATE VIRTUAL TABLE notes USING fts5(text); INSERT INTO notes VALUES ('green tea');
+        """BEGIN;
+        CREATE VIRTUAL TABLE notes USING fts5(text); INSERT INTO notes VALUES ('green tea');
         CREATE INDEX trimmed ON stock(trim(item, 't')); ALTER TABLE stock RENAME TO shelf;
-        ALTER TABLE shelf RENAME count TO held; ANALYZE; PRAGMA optimize; VACUUM"""
+        ALTER TABLE shelf RENAME count TO held; COMMIT; ANALYZE; PRAGMA optimize; VACUUM"""
     )
     till.run("PRAGMA user_version = 3")
     assert till.run(

@@ -7,12 +7,13 @@ import random
 import re
 import sqlite3
 import struct
+import time
 from contextlib import closing
 
 import duckdb
 import libsql
 import pytest
-from hrana import HTTP
+from hrana import COUNT_TO, HTTP
 
 import fencepost
 
@@ -142,3 +143,19 @@ def test_values_come_back_through_feeds_and_copies(written, cluster, volume, tmp
     with duckdb.connect() as lake:
         rows = lake.execute(f"SELECT after.* FROM {files} ORDER BY after.id").fetchall()
     assert bits(rows) == written
+
+
+def test_a_statements_statistics_are_true_or_absent(till):
+    till.run("CREATE TABLE log(a)")
+    till.run("CREATE TRIGGER t UPDATE ON stock BEGIN INSERT INTO log VALUES (1); END")
+    scan = f"UPDATE stock SET count = ({COUNT_TO.format(200_000)} SELECT count(*) FROM n)"
+    began = time.monotonic()
+    one, batch = till.send(
+        {"type": "execute", "stmt": {"sql": scan}},
+        {"type": "batch", "batch": {"steps": [{"stmt": {"sql": scan}}]}},
+    )
+    took_ms = 1000 * (time.monotonic() - began)
+    for result in one, *batch["step_results"]:
+        assert (result["affected_row_count"], result["rows_written"]) == (1, 2)
+        assert 1 < result["query_duration_ms"] < took_ms and "rows_read" not in result
+    assert one["replication_index"] == batch["replication_index"] == str(till.lsn)

@@ -3,29 +3,44 @@
 use super::Pipeline;
 use crate::failure::{Failure, Stop};
 use crate::meters::METERS;
+use crate::mixing::Counts;
 use crate::transcript::{Step, Told, Transcript};
 
 /// How things stood before a statement.
 pub struct Before {
     is_autocommit: bool,
     work: u64,
+    total_changes: i64,
+    counts: Counts,
 }
 
 impl Pipeline<'_> {
     /// Must come before each of the client's statements is prepared.
     pub(super) fn before_statement(&mut self) -> Result<Before, Failure> {
         self.session.refresh()?;
-        Ok(Before { is_autocommit: self.session.connection.is_autocommit(), work: self.work() })
+        let (work, connection) = (self.work(), &mut self.session.connection);
+        Ok(Before {
+            is_autocommit: connection.is_autocommit(),
+            work,
+            total_changes: connection.total_changes(),
+            counts: connection.disk().counts(),
+        })
     }
 
     /// Must come after each of the client's statements, also if it failed.
     pub(super) fn after_statement(
         &mut self,
         before: Before,
+        sql: &str,
         step: impl FnOnce() -> Step,
         told: Told,
     ) -> Result<(), Failure> {
         let (work, session) = (self.work() - before.work, &mut *self.session);
+        let connection = &mut session.connection;
+        session.mixing.note_statement(sql, connection.total_changes() != before.total_changes);
+        if connection.is_autocommit() {
+            session.mixing.note_end(before.counts, connection.disk().counts());
+        }
         let is_first = !std::mem::replace(&mut session.has_run, true);
         let transcript = match session.transcript.take() {
             _ if session.connection.is_autocommit() || session.is_read_only => None,

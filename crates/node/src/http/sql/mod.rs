@@ -5,6 +5,7 @@ mod cursor;
 mod escapes;
 mod refusal;
 mod relay;
+mod results;
 mod searched;
 
 use std::{convert::Infallible, sync::Arc};
@@ -18,9 +19,7 @@ use axum::{Extension, Router};
 use bytes::Bytes;
 use fencepost_core::{CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
-use fencepost_sql::hrana::{
-    CursorReqBody, PipelineReqBody, PipelineRespBody, StreamResponse, StreamResult,
-};
+use fencepost_sql::hrana::{CursorReqBody, PipelineReqBody};
 use fencepost_sql::{
     Baton, Failure, Reply, Request, Runner, Terms, limits::BODY_BYTES_MAX, will_write,
 };
@@ -332,23 +331,9 @@ fn count_values(body: &[u8]) -> Result<usize, Error> {
 }
 
 fn encode(endpoint: Endpoint, baton: Option<String>, mut reply: Reply, home: String) -> Answered {
-    let (mut results, lsn) = (std::mem::take(&mut reply.results), reply.lsn);
-    for result in &mut results {
-        let index = match result {
-            StreamResult::Ok { response: StreamResponse::Execute(done) } => {
-                &mut done.result.replication_index
-            }
-            StreamResult::Ok { response: StreamResponse::Batch(done) } => {
-                &mut done.result.replication_index
-            }
-            _ => continue,
-        };
-        *index = lsn.map(|lsn| lsn.0);
-    }
+    let (results, lsn) = (std::mem::take(&mut reply.results), reply.lsn);
     let body = match endpoint {
-        Endpoint::Pipeline => {
-            serde_json::to_vec(&PipelineRespBody { baton, base_url: None, results })
-        }
+        Endpoint::Pipeline => results::encode(baton, results, lsn),
         Endpoint::Cursor => cursor::lines(baton, results),
     };
     Answered {
