@@ -344,7 +344,7 @@ impl Pipeline<'_> {
             self.session.connection.refresh_full_text()?;
         }
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
-        let began = Instant::now();
+        let (began, was_open) = (Instant::now(), !self.session.connection.is_autocommit());
         while self.session.connection.step(statement)? {
             if wants_rows {
                 // Collecting would leave room for four values or more, which nothing counts.
@@ -371,8 +371,9 @@ impl Pipeline<'_> {
         }
         let has_changed = total != total_before;
         // That a write has found nothing to do is an answer, as with `INSERT OR IGNORE`.
+        // SQLite counts `BEGIN IMMEDIATE` as a write too.
         self.session.has_told |=
-            statement.column_count() > 0 || (statement.writes() && !has_changed);
+            statement.column_count() > 0 || (was_open && statement.writes() && !has_changed);
         Ok(hrana::StmtResult {
             // Only now, as the first step prepares the statement again if the schema has changed.
             cols: self.columns(statement)?,

@@ -79,8 +79,11 @@ def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
     till = stream(on=cluster)
     assert till.run("BEGIN IMMEDIATE", PRICES)[1] == [(3,)]
     till.run(SELL)
+    # This one gets its turn when the first has been silent for long enough.
+    other = stream(on=cluster)
+    other.run("BEGIN IMMEDIATE", SELL)
     cluster.set_store_faults()
-    till.run("COMMIT")
+    other.run("COMMIT")
 
 
 def test_the_python_client_is_not_told_of_a_row_that_is_then_lost(shop, volume):
