@@ -103,3 +103,22 @@ def test_so_do_http_and_the_command(start_cluster, binary):
     assert first_id(many, kept) == kept
     assert first_id(one, kept.removeprefix("shop:")).startswith("2-")
     assert first_id(one, "2").startswith("3-")
+
+
+@pytest.mark.parametrize("base", [None, 3])
+def test_a_restore_undoes_no_commit_of_another_history(start_cluster, monkeypatch, base):
+    cluster = start_cluster(nodes=1)
+    with fencepost.Client(cluster.urls) as client:
+        for lsn, stock in enumerate([10, 3, 2]):
+            set_stock(client, lsn, stock)
+        send = fencepost._commit.Outgoing.send
+
+        def send_late(outgoing, nodes):
+            monkeypatch.undo()
+            put_back(cluster, client)
+            return send(outgoing, nodes)
+
+        monkeypatch.setattr(fencepost._commit.Outgoing, "send", send_late)
+        with pytest.raises(Conflict):
+            client.restore("shop", 1, base=base)
+        assert client.head("shop").lsn == 3

@@ -30,6 +30,8 @@ const LISTING_BYTES: usize = 1 << 30;
 const FULL_FOR: Duration = Duration::from_millis(250);
 /// A put up to this size is sent again even then, as it may be waiting to retransmit.
 const SMALL_PUT_BYTES: usize = 40 << 10;
+/// A copy of a larger read pays for its bytes, or the copies would fill a slow link.
+const SMALL_GET_BYTES: usize = 256 << 10;
 
 /// Who holds a key after a conditional put.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -270,6 +272,7 @@ impl Store {
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let size = range.end.saturating_sub(range.start) as usize;
         let call = self.call(RequestKind::Get, Urgency::Data, size);
+        let call = Call { body_bytes: if size > SMALL_GET_BYTES { size } else { 0 }, ..call };
         let get = || self.bucket.get(key, Some(range.clone()));
         Ok(self.insist(call, get).await?.map(|object| object.bytes))
     }

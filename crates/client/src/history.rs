@@ -6,7 +6,8 @@ use fencepost_core::Resize;
 use fencepost_proto::{self as proto, DiffRequest, ListRequest, LogRequest, RestoreRequest};
 
 use crate::{
-    Base, Client, Commit, Error, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName, Write,
+    At, Client, Commit, Cursor, Error, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName,
+    Write,
 };
 use crate::{commit::random_id, route::Tries};
 
@@ -14,11 +15,6 @@ use crate::{commit::random_id, route::Tries};
 const LIST_VOLUMES_MAX: u32 = 1000;
 /// Keeps a busy volume's writers off for the one round trip that a deletion needs.
 const DELETE_TURN: Duration = Duration::from_secs(1);
-/// The longest turn that a node gives. It ends sooner if this process dies or freezes.
-const RESTORE_TURN: Duration = Duration::from_secs(120);
-/// The commits under a turn that are not durable after this long are probably lost.
-const DURABLE_PATIENCE: Duration = Duration::from_secs(3);
-const DURABLE_LOOK_GAP: Duration = Duration::from_millis(20);
 
 /// A commit, or one part of a large one, as a feed or the log gives it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -126,56 +122,56 @@ impl Client {
         Ok(Diff { from: proto::state(reply.from)?, to: proto::state(reply.to)?, pages })
     }
 
-    /// Makes the state at `lsn` the head again, by a new commit. It also brings back a deleted
-    /// volume. If another commit gets in first, it starts again in a turn, for which all writers wait.
-    pub async fn restore(&self, volume: &str, lsn: Lsn) -> Result<Lsn> {
-        let once = || async {
-            match self.restore_once(volume, lsn, self.latest(volume).await?.lsn.into()).await {
-                Err(error) if error.is_conflict() => self.restore_in_turn(volume, lsn).await,
-                outcome => outcome,
-            }
-        };
-        self.until_first(once).await
-    }
-
-    async fn restore_in_turn(&self, volume: &str, lsn: Lsn) -> Result<Lsn> {
-        let turn = self.begin(volume, &[], Some(RESTORE_TURN)).await?;
-        let (mut base, tries) = (turn.base(), Tries::new(DURABLE_PATIENCE));
-        base.lsn.0 += base.tip.map_or(0, |tip| u64::from(tip.position));
-        // A restore compares durable states.
-        while let head = self.latest(volume).await?.lsn
-            && head < base.lsn
-        {
-            if tries.is_over() {
-                return Err(ErrorKind::Conflict { head }.into());
-            }
-            tokio::time::sleep(DURABLE_LOOK_GAP).await;
-        }
-        self.restore_once(volume, lsn, base).await
+    /// Makes the state at `target` the head again, by a new commit, which undoes all that precede
+    /// it. It also brings back a deleted volume. Writers wait for it for 3 s at a time at most.
+    ///
+    /// If the bucket is put back from a copy meanwhile, or `target` has the checksum of another
+    /// history, that is [`ErrorKind::Conflict`].
+    pub async fn restore(&self, volume: &str, target: impl Into<Cursor>) -> Result<Lsn> {
+        let target = self.with_checksum(volume, target.into()).await?;
+        let base = self.latest(volume).await?.into();
+        self.restore_until_known(volume, target, base, true).await
     }
 
     /// Like [`Client::restore`], but only if `base` is the head, so that it undoes no commit that
     /// the caller has not seen. Otherwise that is [`ErrorKind::Conflict`].
-    pub async fn restore_on(&self, volume: &str, lsn: Lsn, base: Lsn) -> Result<Lsn> {
-        let mut tries = Tries::new(self.nodes.timeout);
-        loop {
-            match self.restore_once(volume, lsn, base.into()).await {
-                Err(error) if error.is_refusal() => {
-                    tries.pause(&self.nodes, error.into_kind()).await?
-                }
-                outcome => return outcome,
-            }
+    pub async fn restore_on(
+        &self,
+        volume: &str,
+        target: impl Into<Cursor>,
+        base: impl Into<Cursor>,
+    ) -> Result<Lsn> {
+        let (target, base) = (target.into(), base.into());
+        let base = self.with_checksum(volume, base).await?;
+        self.restore_until_known(volume, self.with_checksum(volume, target).await?, base, false)
+            .await
+    }
+
+    /// A bare LSN means the history of this moment, however late the request is sent again.
+    async fn with_checksum(&self, volume: &str, cursor: Cursor) -> Result<Cursor> {
+        match cursor.checksum {
+            None => Ok(self.state_at(volume, cursor.lsn).await?.into()),
+            Some(_) => Ok(cursor),
         }
     }
 
-    async fn restore_once(&self, volume: &str, lsn: Lsn, base: Base) -> Result<Lsn> {
+    async fn restore_until_known(
+        &self,
+        volume: &str,
+        target: Cursor,
+        base: Cursor,
+        undo_later: bool,
+    ) -> Result<Lsn> {
         let id = random_id();
         let request = &RestoreRequest {
             volume: volume.into(),
-            lsn: lsn.0,
+            lsn: target.lsn.0,
+            checksum: proto::checksum_bytes(target.checksum),
             id: id.to_string(),
             base: base.lsn.0,
-            tip: base.tip.map(Into::into),
+            base_checksum: proto::checksum_bytes(base.checksum),
+            undo_later,
+            tip: None,
         };
         let name = volume.parse()?;
         let restored = self.until_known(&name, false, |this| async move {
@@ -188,45 +184,55 @@ impl Client {
     }
 
     /// Deletes a volume, by a commit whose LSN it returns. Earlier LSNs stay readable.
+    ///
+    /// If the bucket is put back from a copy meanwhile, that is [`ErrorKind::Conflict`].
     pub async fn delete(&self, volume: &str) -> Result<Lsn> {
-        self.until_first(|| self.delete_once(volume)).await
-    }
-
-    async fn delete_once(&self, volume: &str) -> Result<Lsn> {
-        let head = self.head(volume).await?.lsn;
-        let attempt = self.begin(volume, &[], Some(DELETE_TURN)).await?;
-        let mut commit = Commit::new(volume, head)?;
-        commit.resize = Resize::Delete;
-        match attempt.commit(commit, None).await? {
-            Outcome::Done(lsn) => Ok(lsn),
-            Outcome::Again(_) => Err(ErrorKind::Conflict { head }.into()),
-        }
-    }
-
-    /// Starts a commit on the head afresh for as long as it is known to have failed.
-    async fn until_first<F>(&self, commit: impl Fn() -> F) -> Result<Lsn>
-    where
-        F: Future<Output = Result<Lsn>>,
-    {
-        let mut tries = Tries::new(self.nodes.timeout);
+        let (seen, mut tries) = (self.head(volume).await?, Tries::new(self.nodes.timeout));
         loop {
-            match commit().await {
+            match self.delete_once(volume, seen).await {
+                Ok(Some(lsn)) => return Ok(lsn),
+                Ok(None) => {
+                    return Err(ErrorKind::Conflict { head: self.latest(volume).await?.lsn }.into());
+                }
                 Err(error) if error.is_conflict() && !tries.is_over() => {}
                 Err(error) if error.is_refusal() => {
                     tries.pause(&self.nodes, error.into_kind()).await?
                 }
-                outcome => return outcome,
+                Err(error) => return Err(error),
             }
+        }
+    }
+
+    /// `None` if the volume's history no longer has the state `seen`.
+    async fn delete_once(&self, volume: &str, seen: Head) -> Result<Option<Lsn>> {
+        let head = self.head(volume).await?.lsn;
+        let attempt = self.begin(volume, &[], Some(DELETE_TURN)).await?;
+        // This comes after the attempt has begun, whose own checksum covers the time from then on.
+        if head < seen.lsn || !self.state_at(volume, seen.lsn).await?.is_same(&seen) {
+            return Ok(None);
+        }
+        let mut commit = Commit::new(volume, head)?;
+        commit.resize = Resize::Delete;
+        match attempt.commit(commit, None).await? {
+            Outcome::Done(lsn) => Ok(Some(lsn)),
+            Outcome::Again(_) => Err(ErrorKind::Conflict { head }.into()),
         }
     }
 
     /// The state that the next commit builds on, whether or not the volume exists.
     pub async fn latest(&self, volume: &str) -> Result<Head> {
-        self.head(volume).await.or_else(|error| match *error.kind() {
-            ErrorKind::NoSuchVolume { head: lsn, .. } => {
-                Ok(Head { lsn, deleted: lsn != Lsn::EMPTY, ..Head::default() })
-            }
-            _ => Err(error),
-        })
+        match self.head(volume).await {
+            Err(error) => match *error.kind() {
+                ErrorKind::NoSuchVolume { head: Lsn::EMPTY, .. } => Ok(Head::default()),
+                // The deletion's checksum ties the next commit to this history.
+                ErrorKind::NoSuchVolume { head, .. } => self.state_at(volume, head).await,
+                _ => Err(error),
+            },
+            head => head,
+        }
+    }
+
+    async fn state_at(&self, volume: &str, lsn: Lsn) -> Result<Head> {
+        Ok(*self.snapshot(volume, At::Lsn(lsn)).await?.head())
     }
 }

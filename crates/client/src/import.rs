@@ -37,7 +37,7 @@ impl Client {
             .page_count(page_count)
             .note(Origin::IMPORT_NOTE)
             .origin(Origin::Import);
-        if before.page_count > 0 {
+        if before.lsn != Lsn::EMPTY {
             commit = commit.base_checksum(before.checksum);
         }
         let parts = futures::stream::try_unfold((from, 0), async |(mut from, first)| {

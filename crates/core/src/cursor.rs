@@ -10,7 +10,7 @@ use crate::{Checksum, Commit, Error, Head, Lsn, Result, VolumeName};
 ///
 /// After a bucket is put back from a copy, new commits get the LSNs of those that were lost. Only
 /// the checksum then tells the reader that it cannot go on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cursor {
     /// The commit's LSN.
     pub lsn: Lsn,

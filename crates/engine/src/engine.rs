@@ -211,6 +211,11 @@ impl Service for Engine {
         self.edge.upload(volume, writes).await
     }
 
+    fn discard(&self, volume: &VolumeName, upload: Bulk) {
+        let (history, volume) = (self.env.history.clone(), volume.clone());
+        self.env.host.detach(async move { history.discard(&volume, &upload).await });
+    }
+
     async fn begin(
         &self,
         volume: &VolumeName,

@@ -110,6 +110,9 @@ pub trait Service: Send + Sync {
         writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Changes>;
 
+    /// Deletes an upload that was never proposed, in the background.
+    fn discard(&self, volume: &VolumeName, upload: Bulk);
+
     /// Starts a transaction, also on a volume that does not exist yet.
     ///
     /// Without `turn` it sees this node's latest state, which may be behind. With it, the call

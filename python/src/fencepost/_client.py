@@ -164,11 +164,19 @@ class Client:
     def restore(self, volume: str, lsn: int, *, base: int | None = None) -> int:
         """Makes a past state the head, by a new commit.
 
-        A commit after `base`, which is by default the head at the call, is a `Conflict`.
+        A commit after `base`, which is by default the head at the call, is a `Conflict`. So is a
+        history that has other checksums, as after the bucket is put back from a copy.
         """
-        if base is None:
-            base = self._last(volume)[0]
-        request = pb.RestoreRequest(volume=volume, lsn=lsn, id=_commit.new_id(), base=base)
+        target = self._with_checksum(volume, lsn)
+        base = self._last(volume)[0] if base is None else self._with_checksum(volume, base)
+        request = pb.RestoreRequest(
+            volume=volume,
+            lsn=target,
+            checksum=checksum_of(target),
+            id=_commit.new_id(),
+            base=base,
+            base_checksum=checksum_of(base),
+        )
         outgoing = _commit.Outgoing(
             volume,
             request.id,
@@ -331,4 +339,8 @@ class Client:
         try:
             return self.head(volume).cursor, True
         except NoSuchVolume as gone:
-            return gone.head, False
+            return self._with_checksum(volume, gone.head), False
+
+    def _with_checksum(self, volume: str, lsn: int) -> int:
+        """A bare LSN means the history of this moment, however late a request is sent again."""
+        return lsn if lsn == 0 or checksum_of(lsn) else self.snapshot(volume, lsn).state.cursor

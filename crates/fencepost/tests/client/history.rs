@@ -1,8 +1,6 @@
 //! Snapshots, imports, and the past.
 
 use fencepost::{Commit, ErrorKind};
-use fencepost_cluster::{Fault, FaultKind};
-use fencepost_proto::{RestoreRequest, error_of, fencepost_client::FencepostClient};
 use futures::TryStreamExt;
 
 use super::*;
@@ -32,126 +30,6 @@ async fn the_past_can_be_read_compared_and_restored(store: StoreKind) {
     assert_eq!(writer.list("").await.unwrap(), []);
     assert_eq!(writer.restore("v", Lsn(1)).await.unwrap(), Lsn(4));
     assert!(reader.diff("v", Lsn(1), Lsn(4)).await.unwrap().pages.is_empty());
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_gets_in_on_a_volume_that_always_has_a_commit_on_its_way() {
-    let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), 2);
-    let cluster =
-        Cluster::start(Options { latency: Latency::even(60, 80), ..options }).await.unwrap();
-    let (till, operator) = (client(&cluster, 0), client(&cluster, 1));
-    till.commit(Commit::new("v", Lsn(0)).unwrap().write(1, filled(1))).await.unwrap();
-    till.commit(Commit::new("v", Lsn(1)).unwrap().write(1, filled(2))).await.unwrap();
-    let sell = async || loop {
-        bump(&till, "v", 1).await;
-    };
-    let restore = async {
-        until(async || stock(&operator, "v").await > 100).await;
-        operator.restore("v", Lsn(1)).await.unwrap()
-    };
-    let restored = tokio::select! {
-        _ = futures::future::join_all((0..64).map(|_| sell())) => unreachable!("tills never stop"),
-        lsn = restore => lsn,
-    };
-    assert!(operator.diff("v", Lsn(1), restored).await.unwrap().pages.is_empty());
-}
-
-/// A node runs its waiting writers in one turn, each on top of commits that have no LSN yet.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_passes_over_no_earlier_commit_of_its_turn() {
-    let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), 2);
-    let cluster =
-        Cluster::start(Options { latency: Latency::even(120, 120), ..options }).await.unwrap();
-    let (here, elsewhere) = (client(&cluster, 0), client(&cluster, 1));
-    let rpc = FencepostClient::connect(cluster.node(0).url()).await.unwrap();
-    here.commit(Commit::new("v", Lsn(0)).unwrap().page_count(2)).await.unwrap();
-    let sell_or_restore = async || {
-        let turn = here.begin("v", &[], Some(PATIENCE)).await.unwrap();
-        let (base, tip) = (turn.base().lsn, turn.base().tip.unwrap());
-        if tip.position == 0 {
-            let sale = Commit::new("v", base).unwrap().write(1, filled(base.0 as u8));
-            turn.commit(sale, None).await.unwrap();
-            return None;
-        }
-        let (volume, id, tip) = ("v".into(), "undo".into(), Some(tip.into()));
-        let request = RestoreRequest { volume, id, lsn: 1, base: base.0, tip };
-        Some(rpc.clone().restore(request).await)
-    };
-    let answer = loop {
-        // Both queue behind this turn, and so mostly get the next one together.
-        let ahead = elsewhere.begin("v", &[], Some(PATIENCE)).await.unwrap();
-        let leave = async {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-            drop(ahead)
-        };
-        let (first, second, ()) = tokio::join!(sell_or_restore(), sell_or_restore(), leave);
-        if let Some(answer) = first.or(second) {
-            break answer;
-        }
-    };
-    let refusal = error_of(&answer.expect_err("it knew nothing of the sale"));
-    assert!(matches!(refusal, Some(ErrorKind::Conflict { .. })), "{refusal:?}");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_gets_in_among_the_turns_of_its_own_node() {
-    let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), 1);
-    let cluster =
-        Cluster::start(Options { latency: Latency::even(60, 80), ..options }).await.unwrap();
-    let (till, operator) = (client(&cluster, 0), client(&cluster, 0));
-    till.commit(Commit::new("v", Lsn(0)).unwrap().page_count(1000)).await.unwrap();
-    let sell = async || loop {
-        let turn = till.begin("v", &[], Some(PATIENCE)).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(10)).await;
-        let sale = Commit::new("v", turn.base().lsn).unwrap();
-        drop(turn.commit(sale.write(rand::random_range(0..1000), filled(1)), None).await);
-    };
-    let restores = async {
-        for _ in 0..5 {
-            let before = operator.head("v").await.unwrap().lsn;
-            until(async || operator.head("v").await.unwrap().lsn.since(before) > 20).await;
-            let restored = operator.restore("v", Lsn(1)).await.unwrap();
-            assert!(operator.diff("v", Lsn(1), restored).await.unwrap().pages.is_empty());
-        }
-    };
-    tokio::select! {
-        _ = futures::future::join_all((0..16).map(|_| sell())) => unreachable!("tills never stop"),
-        () = restores => {}
-    };
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restore_keeps_its_turn_past_the_clients_timeout() {
-    let cluster = start(StoreKind::Memory, 1).await;
-    let (till, operator) = (client(&cluster, 0), impatient(&cluster.node(0).url()));
-    for byte in [1, 2] {
-        till.import("v", 300, &vec![byte; 300 * PAGE_BYTES][..]).await.unwrap();
-    }
-    let (control, hang) = (cluster.control(), [Fault::new(FaultKind::Hang).path(".upload")]);
-    let pause = |seconds| tokio::time::sleep(Duration::from_secs_f64(seconds));
-    let sell = async || {
-        let turn = till.begin("v", &[], Some(PATIENCE)).await.unwrap();
-        let sale = Commit::new("v", turn.base().lsn).unwrap().write(300, filled(3));
-        turn.commit(sale, None).await.unwrap();
-    };
-    let meanwhile = async {
-        // The first try meets a sale, and the second waits for this turn.
-        pause(0.5).await;
-        sell().await;
-        let ahead = till.begin("v", &[], Some(PATIENCE)).await.unwrap();
-        control.set_faults(&[]).await.unwrap();
-        pause(0.5).await;
-        control.set_faults(&hang).await.unwrap();
-        drop(ahead);
-        let slow_upload = async {
-            pause(3.0).await;
-            control.set_faults(&[]).await.unwrap()
-        };
-        tokio::join!(slow_upload, sell());
-    };
-    control.set_faults(&hang).await.unwrap();
-    let (restored, ()) = tokio::join!(operator.restore("v", Lsn(1)), meanwhile);
-    assert!(till.diff("v", Lsn(1), restored.unwrap()).await.unwrap().pages.is_empty());
 }
 
 async fn an_export_outlives_its_node(store: StoreKind) {

@@ -4,6 +4,7 @@ mod failover;
 mod feeds;
 mod history;
 mod put_back;
+mod restores;
 mod rows;
 mod transactions;
 mod wire;

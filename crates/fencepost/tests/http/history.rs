@@ -8,6 +8,7 @@ on_both_stores!(
     the_log_gives_the_times_to_read_as_of,
     a_diff_names_only_pages_whose_content_differs,
     a_restore_is_a_new_commit_that_applies_once,
+    a_restore_or_a_deletion_with_the_checksum_of_another_history_is_a_conflict,
     a_deleted_volume_ends_its_feed_and_keeps_its_lsns,
 );
 
@@ -79,6 +80,29 @@ async fn a_restore_is_a_new_commit_that_applies_once(site: Site) {
     late(15).await.refused(409, "conflict");
     assert_eq!(late(14).await.lsn(), 4);
     assert_eq!(site.get(0, "v?lsn=2").await.json()["page_count"], 10);
+}
+
+async fn a_restore_or_a_deletion_with_the_checksum_of_another_history_is_a_conflict(site: Site) {
+    site.fill("v", 0, 0, 1).await;
+    site.fill("v", 1, 0, 2).await;
+    let checksum = async |lsn: u64| {
+        site.get(0, &format!("v?lsn={lsn}")).await.json()["checksum"].as_str().unwrap().to_owned()
+    };
+    let (first, second) = (checksum(1).await, checksum(2).await);
+    let restore = async |target: &str, base: &str, undo_later: bool| {
+        let body = json!({
+            "lsn": 1, "checksum": target, "base": 2, "base_checksum": base, "undo_later": undo_later
+        });
+        site.post(1, "v/restore", body).await
+    };
+    for undo_later in [false, true] {
+        restore(&first, &first, undo_later).await.refused(409, "conflict");
+        restore(&second, &second, undo_later).await.refused(409, "conflict");
+    }
+    site.delete(1, &format!("v?base=2&base_checksum={first}")).await.refused(409, "conflict");
+    site.delete(1, &format!("v?base_checksum={second}")).await.refused(400, "invalid");
+    assert_eq!(site.delete(1, &format!("v?base=2&base_checksum={second}")).await.lsn(), 3);
+    assert_eq!(restore(&first, &second, true).await.lsn(), 4);
 }
 
 async fn a_deleted_volume_ends_its_feed_and_keeps_its_lsns(site: Site) {

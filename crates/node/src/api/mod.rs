@@ -6,6 +6,7 @@ mod consumers;
 mod delivery;
 mod feed;
 mod jobs;
+mod restore;
 mod rows;
 mod streams;
 mod sync;
@@ -15,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 use fencepost_consumers::Consumers;
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
-    Changes, Commit, CommitId, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Proposal,
+    Base, Changes, Commit, CommitId, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Proposal,
     Resize, Result, VolumeName, Write,
 };
 use fencepost_service::{At, Service};
@@ -24,10 +25,11 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 pub use attempt::{Attempt, Ending};
-pub use compare::{Diff, Restore};
+pub use compare::Diff;
 pub use consumers::Consumer;
 pub use delivery::Delivery;
 pub use feed::{Detail, Part, Step, Wanted};
+pub use restore::Restore;
 pub use rows::{RowOptions, RowPart, Snapshots};
 pub use streams::detached;
 
@@ -262,13 +264,13 @@ impl Caller {
         &self,
         volume: VolumeName,
         id: Option<CommitId>,
-        base: Option<Lsn>,
+        base: Option<Base>,
     ) -> Result<Lsn> {
         let id = id.unwrap_or_else(new_id);
-        let deletion = |base: Lsn| Proposal {
+        let deletion = |base| Proposal {
             volume: volume.clone(),
             id: id.clone(),
-            base: base.into(),
+            base,
             reads: None,
             changes: Changes::Inline(Vec::new()),
             resize: Resize::Delete,
@@ -277,7 +279,7 @@ impl Caller {
         let delete = async {
             match base {
                 Some(base) => self.commit(deletion(base)).await,
-                None => self.commit(deletion(self.head(&volume, At::Head).await?.lsn)).await,
+                None => self.commit(deletion(self.head(&volume, At::Head).await?.into())).await,
             }
         };
         settle(id.clone(), delete).await

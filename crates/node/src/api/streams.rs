@@ -1,20 +1,23 @@
 //! Moving many pages, in bounded memory.
 
-use std::{borrow::Borrow, sync::Arc};
+use std::{borrow::Borrow, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Lsn, PAGE_BYTES, PageNo, PageSet, Result, VolumeName, Write};
 use fencepost_service::{At, Service};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, Stream, StreamExt};
-use tokio::runtime::Handle;
+use futures::{FutureExt, Stream, StreamExt, future::join_all};
+use tokio::{runtime::Handle, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::jobs::persist;
 use crate::bounds::Hold;
 
 /// A scan reads 1 MiB at a time, which also keeps a gRPC message small.
 const SCAN_PAGES: usize = 256;
 /// Enough to pass 200 MiB/s when each read takes a round trip to the bucket.
 const SCAN_AHEAD: usize = 24;
+/// Well within the time of one read, even if the next wave is twice as large.
+const QUICK_WAVE: Duration = Duration::from_secs(1);
 
 /// Runs `work` on a task of its own, so that it holds nothing up if its stream is not read.
 pub fn detached<T: Send + 'static>(
@@ -65,6 +68,28 @@ pub fn scan(
     let (service, volume) = (service.clone(), volume.clone());
     let read = move |chunk| detached(images(service.clone(), volume.clone(), lsn, chunk));
     stream::iter(chunks(pages, SCAN_PAGES)).map(read).buffered(SCAN_AHEAD).boxed()
+}
+
+/// [`scan`] for a job, which tries a batch again if it fails. It reads in waves, which grow while
+/// they are quick. Batches share the link, so too many at once would all run out of time.
+pub fn scan_persistently(
+    service: &Arc<dyn Service>,
+    volume: &VolumeName,
+    lsn: Lsn,
+    pages: PageSet,
+) -> BoxStream<'static, Result<Vec<Write>>> {
+    let (service, volume) = (service.clone(), volume.clone());
+    let reads = chunks(pages, SCAN_PAGES).map(move |chunk| {
+        let (service, volume) = (service.clone(), volume.clone());
+        detached(persist(move || images(service.clone(), volume.clone(), lsn, chunk.clone())))
+    });
+    let waves = stream::unfold((reads, 1), async |(mut reads, size)| {
+        let began = Instant::now();
+        let batches = join_all(reads.by_ref().take(size)).await;
+        let size = if began.elapsed() < QUICK_WAVE { size * 2 } else { size / 2 };
+        (!batches.is_empty()).then(|| (stream::iter(batches), (reads, size.clamp(1, SCAN_AHEAD))))
+    });
+    waves.flatten().boxed()
 }
 
 /// Has `hold` wait for the client from each batch until the next is asked for.

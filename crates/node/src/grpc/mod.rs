@@ -215,11 +215,16 @@ impl Fencepost for Face {
 
     async fn restore(&self, request: Request<proto::RestoreRequest>) -> Reply<proto::CommitReply> {
         serve(request, async |caller, request| {
+            let cursor = |lsn, checksum| {
+                proto::checksum(checksum)
+                    .map(|checksum| fencepost_core::Cursor { lsn: Lsn(lsn), checksum })
+            };
             let restore = Restore {
                 volume: request.volume.parse()?,
-                lsn: Lsn(request.lsn),
+                target: cursor(request.lsn, &request.checksum)?,
                 id: if request.id.is_empty() { new_id() } else { request.id.parse()? },
-                base: Lsn(request.base),
+                base: cursor(request.base, &request.base_checksum)?,
+                undo_later: request.undo_later,
                 tip: request.tip.map(Into::into),
             };
             Ok(proto::CommitReply { lsn: caller.restore(restore).await?.0 })

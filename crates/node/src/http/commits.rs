@@ -5,7 +5,7 @@ use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use base64::{Engine, alphabet};
 use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
-use fencepost_core::{Base, CommitId, Error, Lsn, VolumeName};
+use fencepost_core::{Base, Checksum, CommitId, Cursor, Error, Lsn, VolumeName};
 use fencepost_proto as proto;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::Instant;
@@ -54,7 +54,10 @@ struct WriteBody {
 struct RestoreBody {
     id: Option<CommitId>,
     base: Lsn,
+    base_checksum: Option<String>,
     lsn: Lsn,
+    checksum: Option<String>,
+    undo_later: Option<bool>,
 }
 
 #[derive(Serialize)]
@@ -76,8 +79,7 @@ pub async fn commit(
         let message = "a commit needs either `base`, the LSN that it saw, or `turn`";
         return Err(Error::Invalid(message.into()).into());
     };
-    let checksum = body.base_checksum.map(|text| request::parse("base_checksum", &text));
-    let checksum = base.checksum.or(checksum.transpose()?);
+    let checksum = base.checksum.or(checksum("base_checksum", body.base_checksum)?);
     // Every number past the limit means the same, and fails the same check.
     let page = |number: u64| number.min(u64::from(PAGES_MAX) + 1) as u32;
     let write = |write: WriteBody| proto::Write {
@@ -116,8 +118,13 @@ pub async fn delete(
     mut params: Params,
 ) -> Answer<Json<Saved>> {
     let (id, base) = (params.optional("id")?, params.optional("base")?);
+    let checksum = params.optional("base_checksum")?;
     let volume = writable(&caller, params)?;
-    Ok(Json(Saved { lsn: caller.delete(volume, id, base.map(Lsn)).await? }))
+    if base.is_none() && checksum.is_some() {
+        return Err(Error::Invalid("`base_checksum` needs `base`".into()).into());
+    }
+    let base = base.map(|lsn| Base { checksum, ..Lsn(lsn).into() });
+    Ok(Json(Saved { lsn: caller.delete(volume, id, base).await? }))
 }
 
 pub async fn restore(
@@ -126,9 +133,20 @@ pub async fn restore(
     body: Body,
 ) -> Answer<Json<Saved>> {
     let volume = writable(&caller, params)?;
-    let (RestoreBody { id, base, lsn }, _) = request::json(&caller, body, VALUES_MAX).await?;
-    let restore = Restore { volume, lsn, id: id.unwrap_or_else(new_id), base, tip: None };
+    let (body, _) = request::json::<RestoreBody>(&caller, body, VALUES_MAX).await?;
+    let restore = Restore {
+        volume,
+        target: Cursor { lsn: body.lsn, checksum: checksum("checksum", body.checksum)? },
+        id: body.id.unwrap_or_else(new_id),
+        base: Cursor { lsn: body.base, checksum: checksum("base_checksum", body.base_checksum)? },
+        undo_later: body.undo_later.unwrap_or_default(),
+        tip: None,
+    };
     Ok(Json(Saved { lsn: caller.restore(restore).await? }))
+}
+
+fn checksum(field: &str, text: Option<String>) -> fencepost_core::Result<Option<Checksum>> {
+    text.map(|text| request::parse(field, &text)).transpose()
 }
 
 /// Checked before the body is read, so that a refusal is quick.

@@ -147,7 +147,10 @@ impl Service for Scripted {
         Ok(volumes.into_iter().map(|volume| (volume, commit(1, Vec::new()).head)).collect())
     }
 
-    async fn head(&self, volume: &VolumeName, _: At) -> Result<Head> {
+    async fn head(&self, volume: &VolumeName, at: At) -> Result<Head> {
+        if let ("flaky", At::Lsn(lsn)) = (volume.as_str(), at) {
+            return Ok(Head { lsn, page_count: 1000, ..Head::default() });
+        }
         behave(volume).await.map(|()| commit(1, Vec::new()).head)
     }
 
@@ -159,6 +162,10 @@ impl Service for Scripted {
     ) -> Result<(Head, Vec<Page>)> {
         if volume.as_str() == "torn" && pages.contains(&999) {
             return Err(Error::damaged("segment-9", "it is missing"));
+        }
+        if volume.as_str() == "flaky" && pages.contains(&999) && !self.release.is_cancelled() {
+            self.release.cancel();
+            return Err(Error::Unavailable("the bucket is slow".into()));
         }
         self.pages_given.fetch_add(pages.len(), SeqCst);
         let mut head = self.head(volume, at).await?;
@@ -195,6 +202,8 @@ impl Service for Scripted {
     ) -> Result<Changes> {
         unreachable!("no commit here is uploaded")
     }
+
+    fn discard(&self, _: &VolumeName, _: Bulk) {}
 
     async fn begin(
         &self,

@@ -192,3 +192,12 @@ async fn a_finish_that_waits_for_a_read_of_its_attempt_keeps_its_own_deadline() 
     // A second deadline would end after 16 s.
     assert!(began.elapsed() < Duration::from_secs(14), "{:?}", began.elapsed());
 }
+
+#[tokio::test]
+async fn a_job_reads_only_the_batch_again_that_failed() {
+    let node = Node::start("");
+    let answer = node.get("flaky/diff?from=1&to=5000").await;
+    assert_eq!(answer.status(), 200);
+    assert!(node.engine.release.is_cancelled(), "no batch failed");
+    assert_eq!(node.engine.pages_given.load(std::sync::atomic::Ordering::SeqCst), 2 * 1000);
+}

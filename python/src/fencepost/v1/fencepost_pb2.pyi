@@ -613,18 +613,24 @@ class DiffReply(_message.Message):
     def __init__(self, to: _Optional[_Union[VolumeState, _Mapping]] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., **kwargs) -> None: ...
 
 class RestoreRequest(_message.Message):
-    __slots__ = ("volume", "lsn", "id", "base", "tip")
+    __slots__ = ("volume", "lsn", "id", "base", "tip", "base_checksum", "checksum", "undo_later")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     LSN_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     BASE_FIELD_NUMBER: _ClassVar[int]
     TIP_FIELD_NUMBER: _ClassVar[int]
+    BASE_CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    UNDO_LATER_FIELD_NUMBER: _ClassVar[int]
     volume: str
     lsn: int
     id: str
     base: int
     tip: Tip
-    def __init__(self, volume: _Optional[str] = ..., lsn: _Optional[int] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ...) -> None: ...
+    base_checksum: bytes
+    checksum: bytes
+    undo_later: bool
+    def __init__(self, volume: _Optional[str] = ..., lsn: _Optional[int] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., base_checksum: _Optional[bytes] = ..., checksum: _Optional[bytes] = ..., undo_later: bool = ...) -> None: ...
 
 class SaveCursorsRequest(_message.Message):
     __slots__ = ("consumer", "cursors")

@@ -4,7 +4,9 @@ use std::io::{self, Read};
 use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use fencepost::{At, Bytes, Client, Commit, CommitId, Lsn, PAGE_BYTES, PageNo, Transaction};
+use fencepost::{
+    At, Bytes, Client, Commit, CommitId, Cursor, Head, Lsn, PAGE_BYTES, PageNo, Transaction,
+};
 use serde_json::json;
 
 use super::{Run, When};
@@ -83,24 +85,27 @@ pub struct Restore {
     #[command(flatten)]
     when: When,
     /// Restores only if this LSN is the head, so that no later commit is undone unseen.
-    #[arg(long, env = "FENCEPOST_BASE", value_name = "LSN")]
-    base: Option<u64>,
+    #[arg(long, env = "FENCEPOST_BASE", value_name = "LSN[-CHECKSUM]")]
+    base: Option<Cursor>,
 }
 
 impl Run for Restore {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
         let Self { volume, when, base } = self;
-        let past = match when.at() {
+        let target = match when.at() {
             At::Head => bail!("say which state to restore, with --lsn or --time"),
-            At::Lsn(lsn) => lsn,
-            At::Time(time) => match client.snapshot(&volume, At::Time(time)).await?.lsn() {
-                Lsn::EMPTY => bail!("{volume} had no commit yet at {time}; --lsn 0 empties it"),
-                lsn => lsn,
+            At::Lsn(lsn) => Cursor::from(lsn),
+            At::Time(time) => match *client.snapshot(&volume, At::Time(time)).await?.head() {
+                Head { lsn: Lsn::EMPTY, .. } => {
+                    bail!("{volume} had no commit yet at {time}; --lsn 0 empties it")
+                }
+                state => state.into(),
             },
         };
+        let past = target.lsn;
         let lsn = match base {
-            Some(base) => client.restore_on(&volume, past, Lsn(base)).await?,
-            None => client.restore(&volume, past).await?,
+            Some(base) => client.restore_on(&volume, target, base).await?,
+            None => client.restore(&volume, target).await?,
         };
         // A restore follows its base directly.
         let (base, undone) = (lsn.previous(), lsn.previous().since(past));
