@@ -9,7 +9,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - A bucket that ignores a condition only between two probes can lose commits.
 - drizzle-kit exits with 0 after its `ALTER COLUMN` is refused. Python's `libsql` sends integers past 32 bits as doubles. Both are the tools' own doing.
 - Go's client has not been run against this release. By its source, it shows only the `error` of a failed request, which is `invalid` for an expired stream.
-- The sink's checkpoint has no columns for files of 0.2. If those spell a column in two ways, pyarrow should give null for one, and the sink does not notice. By reading.
 
 ## Possible stalls
 

@@ -211,7 +211,7 @@ def test_values_keep_their_types_through_changes_of_schema(sink, db, volume):
     assert odd == [
         ("1", 1.0, '{"anything":1}'),
         ("é", 2.5, None),
-        (None, None, '{"anything":{"base64":"AQ=="}}'),
+        ("01", None, '{"anything":{"base64":"AQ=="}}'),
     ]
 
 
@@ -269,7 +269,7 @@ def test_the_manuals_queries_agree_with_sqlite_after_every_step(sink, db, volume
         ]
         # The files keep a column that SQLite has dropped.
         found = [row[1:3] for row in sink.run(CURRENT_ROWS)]
-        items = db.execute("SELECT iif(typeof(name) = 'text', name, NULL), pence FROM items")
+        items = db.execute("SELECT iif(typeof(name) = 'text', name, hex(name)), pence FROM items")
         assert Counter(found) == Counter(items.fetchall())
         events = sink.query("items", "after", "ORDER BY lsn, seq")
         assert [(row,) for row in sink.read_items()] == events
@@ -278,7 +278,6 @@ def test_the_manuals_queries_agree_with_sqlite_after_every_step(sink, db, volume
         "CREATE TABLE sales(pence INT); CREATE TABLE items(name TEXT PRIMARY KEY, pence INT);"
         "INSERT INTO sales VALUES (5), (7); INSERT INTO items VALUES ('tea', 1), ('jam', 1)",
         "REPLACE INTO items VALUES ('tea', 2); UPDATE sales SET pence = 6 WHERE pence = 5",
-        # Both keys are null in their column.
         "INSERT INTO items VALUES (x'01', 3), (x'02', 4); DELETE FROM sales WHERE pence = 7",
         rebuild("sales", "pence REAL") + rebuild("items", "name TEXT PRIMARY KEY, pence REAL"),
         "INSERT INTO sales VALUES (0.5); INSERT INTO items VALUES ('egg', 0.5)",
@@ -310,7 +309,7 @@ def test_both_readers_take_every_change_of_a_declared_type(sink, db):
     assert list(last.values()) == [
         *(1, 0.5, "é", None),
         *(1.0, 0.5, "é", None),
-        *("1", "0.5", "é", None),
+        *("1", "0.5", "é", "FF"),
         *(b"1", b"0.5", "é".encode(), b"\xff"),
     ]
 

@@ -239,3 +239,41 @@ def test_files_in_another_folder_of_the_target_count_as_moved_away(sink, volume)
     sink.cluster.run("sql", volume, "DELETE FROM sales")
     done = sink.once()
     assert done.returncode == 1 and "put back" in done.stderr
+
+
+def test_values_that_their_declared_type_misdescribes_are_not_null(sink, volume):
+    columns = "geom POINT, kind ENUM, code INTEGER_OR_TEXT, scan TEXT, late INT, late_scan TEXT"
+    write(sink, volume, f"CREATE TABLE items({columns}, pence INT)")
+    write(sink, volume, "INSERT INTO items VALUES (x'47', 'kiosk', 4326, x'ff', '', NULL, 5)")
+    write(sink, volume, "INSERT INTO items VALUES (x'48', 'shop', 'WGS', x'fe', 'A', x'0a', 'n/a')")
+    expected = [
+        (b"G", "kiosk", "4326", b"\xff", None, None, 5),
+        (b"H", "shop", "WGS", b"\xfe", "A", "0A", None),
+    ]
+    assert sink.query("items", "after.*", "ORDER BY lsn") == expected
+    assert [tuple(row.values()) for row in sink.read_items()] == expected
+
+
+def test_a_column_keeps_the_spelling_of_files_that_the_checkpoint_lacks(sink, volume):
+    create = "CREATE TABLE items({} INT); INSERT INTO items VALUES (5)".format
+    write(sink, f"{volume}-1", create("pence"))
+    forget_tables(sink)
+    write(sink, f"{volume}-2", create("PENCE"))
+    assert sink.read_items() == [{"pence": 5}] * 2
+
+
+@pytest.mark.parametrize("passed_by_0_4", [False, True])
+def test_files_that_spell_a_column_twice_are_refused(sink, volume, tmp_path, passed_by_0_4):
+    create = "CREATE TABLE sales({} INT); INSERT INTO sales VALUES (5)".format
+    write(sink, f"{volume}-1", create("pence"))
+    path = sink.folder / "checkpoint.json"
+    audited = {it: json.loads(path.read_text())[it] for it in ("columns", "joins_spellings")}
+    forget_tables(sink)
+    [first] = sink.files()
+    away = first.rename(tmp_path / "away")
+    write(sink, f"{volume}-2", create("PENCE"))
+    forget_tables(sink)
+    away.rename(first)
+    path.write_text(json.dumps(json.loads(path.read_text()) | (audited if passed_by_0_4 else {})))
+    done = sink.once()
+    assert done.returncode == 1 and "is also spelt" in done.stderr

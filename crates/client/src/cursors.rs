@@ -63,10 +63,10 @@ impl Cursors {
         new.for_each(|cursor| cursor.snapshot = Some(Lsn::EMPTY));
     }
 
-    /// The same for one volume, if the feed has it.
-    pub fn await_snapshot(&mut self, volume: &str) {
+    /// The same for one volume, if the feed has it. With `lsn` 0 it may be of any state.
+    pub fn await_snapshot(&mut self, volume: &str, lsn: Lsn) {
         if let Some(cursor) = self.volumes.get_mut(volume) {
-            cursor.snapshot = Some(Lsn::EMPTY);
+            cursor.snapshot = Some(lsn);
         }
     }
 

@@ -94,9 +94,14 @@ impl Follow {
     }
 
     /// Adds a volume that starts with a [snapshot](Follow::snapshot), whatever the others do.
-    pub fn snapshot_of(mut self, name: &str) -> Self {
+    pub fn snapshot_of(self, name: &str) -> Self {
+        self.snapshot_at(name, Lsn::EMPTY)
+    }
+
+    /// The same with the rows as of `lsn`, unless that is 0.
+    pub fn snapshot_at(mut self, name: &str, lsn: Lsn) -> Self {
         let from_nothing = proto::Cursor::new(name, Some(Cursor::default()));
-        self.0.cursors.push(proto::Cursor { snapshot: Some(0), ..from_nothing });
+        self.0.cursors.push(proto::Cursor { snapshot: Some(lsn.0), ..from_nothing });
         self.rows()
     }
 
@@ -179,8 +184,8 @@ impl Client {
         if request.rows.as_mut().is_some_and(|rows| std::mem::take(&mut rows.snapshot)) {
             cursors.await_snapshots();
         }
-        for named in request.cursors.iter().filter(|cursor| cursor.snapshot.is_some()) {
-            cursors.await_snapshot(&named.volume);
+        for named in &request.cursors {
+            named.snapshot.inspect(|&lsn| cursors.await_snapshot(&named.volume, Lsn(lsn)));
         }
         let state = State::Open(Box::new(stream));
         Ok(Feed { client: self.clone(), request, cursors, state, tries: None })

@@ -2,19 +2,21 @@
 //!
 //! Format 3 wrote null for a fraction in an integer column and for text that spells a number, and
 //! noted no long integers. Only its files tell whether sums over them are right, and can stay so.
+//! Format 2 recorded no columns, and spelt each as the file's first row did.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use fencepost::Value;
-use parquet::basic::Type as Physical;
+use parquet::basic::{ConvertedType, Type as Physical};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::statistics::Statistics;
 use parquet::record::{Field, Row};
 
 use super::columns::{Columns, Kind, START_ANEW, Typed, number};
+use super::table::NO_NAME;
 
 /// A table's folder, and one of its columns.
 type Place = (String, String);
@@ -27,9 +29,18 @@ pub struct Audit {
     /// It is 0 if each has left the row that it came to.
     left_out: BTreeMap<Place, u64>,
     /// By whether they are of the key too. Each has the widest kind that a file gives it.
-    columns: BTreeMap<(Place, bool), Typed>,
+    columns: BTreeMap<(Place, bool), Seen>,
     /// The folders that have files of format 3 or later, which the checkpoint must know.
     recorded: BTreeSet<String>,
+    has_format_2: bool,
+}
+
+struct Seen {
+    column: Typed,
+    /// The first file that has it, and its place there.
+    first: (u64, usize),
+    /// What another file calls it.
+    other_spelling: Option<String>,
 }
 
 impl Audit {
@@ -41,19 +52,34 @@ impl Audit {
         self.files.values().map(String::as_str).collect()
     }
 
+    pub fn has_format_2(&self) -> bool {
+        self.has_format_2
+    }
+
     pub fn add(&mut self, number: u64, folder: &str, file: Bytes) -> Result<()> {
         let reader = SerializedFileReader::new(file)?;
         let mut has_rescued = false;
-        for chunk in reader.metadata().row_groups().iter().flat_map(|group| group.columns()) {
+        let groups = reader.metadata().row_groups().iter();
+        for (index, chunk) in groups.flat_map(|group| group.columns().iter().enumerate()) {
             match (chunk.column_path().parts(), chunk.statistics()) {
                 ([group, name], statistics) => {
+                    let name = if name == NO_NAME { "" } else { name };
                     let place = ((folder.into(), name.to_ascii_lowercase()), group == "key");
-                    let column =
-                        self.columns.entry(place).or_insert(Typed::new(name, Kind::Integer));
+                    let (column, first) = (Typed::new(name, Kind::Integer), (number, index));
+                    let fresh = Seen { column, first, other_spelling: None };
+                    let seen = self.columns.entry(place).or_insert(fresh);
+                    seen.first = seen.first.min(first);
+                    if seen.column.name != name {
+                        seen.other_spelling = Some(name.into());
+                    }
+                    let column = &mut seen.column;
                     column.kind = column.kind.max(match chunk.column_type() {
                         Physical::INT64 => Kind::Integer,
                         Physical::DOUBLE => Kind::Real,
-                        _ => Kind::Text,
+                        _ if chunk.column_descr().converted_type() == ConvertedType::UTF8 => {
+                            Kind::Text
+                        }
+                        _ => Kind::Blob,
                     });
                     if let Some(Statistics::Int64(range)) = statistics {
                         let mut ends = range.min_opt().into_iter().chain(range.max_opt());
@@ -82,6 +108,7 @@ impl Audit {
                 }
             }
         }
+        self.has_format_2 |= !self.recorded.contains(folder);
         self.files.insert(number, folder.into());
         Ok(())
     }
@@ -100,17 +127,25 @@ impl Audit {
                  sums over its files are wrong; {START_ANEW}"
             );
         }
-        let longs =
-            self.columns.iter().filter(|(((it, _), _), seen)| it == folder && seen.has_long);
-        for ((_, is_key), seen @ Typed { name, kind, .. }) in longs {
+        let mut columns =
+            Vec::from_iter(self.columns.iter().filter(|(((it, _), _), _)| it == folder));
+        columns.sort_by_key(|(_, seen)| seen.first);
+        for ((_, is_key), Seen { column: seen @ Typed { name, .. }, other_spelling, .. }) in columns
+        {
             ensure!(
-                *kind != Kind::Real,
+                !seen.has_long || seen.kind != Kind::Real,
                 "an earlier release made the column {name} of {folder} a DOUBLE, so readers round the \
                  long integers of its other files; {START_ANEW}"
             );
+            if let Some(other) = other_spelling {
+                bail!(
+                    "the column {name} of {folder} is also spelt {other} in the files of an earlier \
+                     release, so some readers give null for one of them; {START_ANEW}"
+                );
+            }
             let known = if *is_key { &mut *key } else { &mut *row };
             match known.iter_mut().find(|it| it.name.eq_ignore_ascii_case(name)) {
-                Some(column) => column.has_long = true,
+                Some(column) => column.has_long |= seen.has_long,
                 // Format 2 recorded no columns.
                 None => known.push(seen.clone()),
             }

@@ -1,7 +1,8 @@
 //! `checkpoint.json`: how far a target has come, who may write to it, and which files hold the rows
 //! of its last step. No I/O.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fencepost::{Cursor, Lsn, Timestamp, VolumeName};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::audit::Audit;
 use super::columns::{Columns, START_ANEW};
+use super::selection::Selection;
 
 pub const CHECKPOINT: &str = "checkpoint.json";
 /// The folder in which files wait for their checkpoint.
@@ -46,6 +48,12 @@ pub struct Checkpoint {
     /// that has its older ones, and `columns` may not know of that.
     #[serde(default)]
     joins_spellings: bool,
+    /// The tables that its sinks take. Releases before 0.5 did not record that.
+    #[serde(default)]
+    tables: Option<Selection>,
+    /// The volumes that lack a snapshot of some of those, each with the tables that it does have.
+    #[serde(default)]
+    incomplete: BTreeMap<VolumeName, Selection>,
     #[serde(default)]
     claim: Option<Claim>,
     /// The runs that may commit files, by epoch.
@@ -80,14 +88,31 @@ pub enum Role {
     Guest,
 }
 
+/// The tables that a sink is started with.
+pub struct Wish {
+    pub tables: Selection,
+    /// Whether one that the target lacks starts with its rows, and not from now.
+    pub backfills: bool,
+}
+
 /// What one checkpoint adds.
-#[derive(Default)]
 pub struct Step {
     /// For each volume, where the step begins and ends.
     pub cursors: Vec<(VolumeName, Lsn, Cursor)>,
     pub files: Vec<Staged>,
+    pub purpose: Purpose,
+}
+
+pub enum Purpose {
     /// It says where a new target starts, and counts only if no other step has come before it.
-    pub is_first: bool,
+    Start,
+    /// It has commits' rows. In these volumes it leaves out the tables that they lack.
+    Commits {
+        incomplete: BTreeSet<VolumeName>,
+    },
+    /// It has the snapshots of the tables that its volumes lack.
+    Backfill,
+    Skip,
 }
 
 /// A file that waits for its checkpoint.
@@ -137,6 +162,50 @@ impl Checkpoint {
 
     pub fn lsn(&self, volume: &VolumeName) -> Result<Lsn> {
         Ok(self.cursor(volume)?.lsn)
+    }
+
+    pub fn takes(&self, tables: &Selection) -> bool {
+        self.tables.as_ref() == Some(tables)
+    }
+
+    pub fn incomplete(&self) -> &BTreeMap<VolumeName, Selection> {
+        &self.incomplete
+    }
+
+    /// Records which tables are taken from now on, and which volumes then lack some.
+    pub fn select(&mut self, Wish { tables, backfills }: &Wish, role: Role) -> Result<()> {
+        let before = match (self.tables.replace(tables.clone()), tables) {
+            (Some(before), _) => before,
+            // Of an earlier release, only the files show what it took, and only if all were seen.
+            (None, Selection::Only(_)) if self.unaudited().is_none() => {
+                let written = self.columns.keys().map(|name| name.to_ascii_lowercase());
+                Selection::Only(written.collect()).shared_with(tables)
+            }
+            (None, _) => tables.clone(),
+        };
+        // Or one that a supervisor restarts with its old options would leave a gap in a table.
+        ensure!(
+            tables.covers(&before) || role != Role::Worker || self.is_new(),
+            "it takes tables that this worker would leave out; to drop one, run a sink once without \
+             --worker"
+        );
+        for table in self.columns.keys().filter(|table| tables.has(table)) {
+            ensure!(
+                before.has(table),
+                "the table {table} has files, but was left out for a time, so they lack changes; \
+                 leave it out of --table, or {START_ANEW}"
+            );
+        }
+        if *backfills && !before.covers(tables) {
+            for (volume, _) in self.cursors()?.into_iter().filter(|(_, at)| at.lsn > Lsn::EMPTY) {
+                self.incomplete.entry(volume).or_insert_with(|| before.clone());
+            }
+        }
+        self.incomplete.retain(|_, has| {
+            *has = has.shared_with(tables);
+            has != tables
+        });
+        Ok(())
     }
 
     pub fn columns(&self, table: &str) -> Columns {
@@ -200,6 +269,11 @@ impl Checkpoint {
         (!is_audited && !self.is_new()).then_some(self.last_file)
     }
 
+    /// The same if release 0.4 has passed its files, which did not compare their columns' spellings.
+    pub fn audited_in_part(&self) -> Option<u64> {
+        (self.tables.is_none() && self.unaudited().is_none()).then_some(self.last_file)
+    }
+
     /// Takes in an audit of all its files, unless some of them were in the wrong folder.
     pub fn clear(&mut self, audit: &Audit) -> Result<bool> {
         if audit.has_strays(&self.columns.keys().map(|table| folder_name(table)).collect()) {
@@ -249,7 +323,7 @@ impl Checkpoint {
     /// The checkpoint after a step of the run with this epoch. `None` if another run came first:
     /// with some of these commits, with other columns for a table, or to delete these files.
     pub fn after(&self, step: &Step, epoch: u64, now: Timestamp) -> Result<Option<Self>> {
-        if !self.has_run(epoch) || (step.is_first && !self.is_new()) {
+        if !self.has_run(epoch) || (matches!(step.purpose, Purpose::Start) && !self.is_new()) {
             return Ok(None);
         }
         let mut next = self.clone();
@@ -257,7 +331,13 @@ impl Checkpoint {
         next.joins_spellings |= self.is_new();
         let cursors = next.cursors.get_or_insert_default();
         for (volume, from, to) in &step.cursors {
-            if self.lsn(volume)? != *from {
+            let is_incomplete = self.incomplete.contains_key(volume);
+            let has_right_tables = match &step.purpose {
+                Purpose::Commits { incomplete } => incomplete.contains(volume) == is_incomplete,
+                Purpose::Backfill => next.incomplete.remove(volume).is_some(),
+                Purpose::Start | Purpose::Skip => true,
+            };
+            if self.lsn(volume)? != *from || !has_right_tables {
                 return Ok(None);
             }
             cursors.insert(volume.clone(), to.to_string());
@@ -335,7 +415,7 @@ mod tests {
         Step {
             cursors: vec![(volume.parse().unwrap(), Lsn(from), Lsn(to).into())],
             files: vec![Staged { path: pending_path(epoch, to), shape }],
-            is_first: false,
+            purpose: Purpose::Commits { incomplete: BTreeSet::new() },
         }
     }
 
@@ -353,6 +433,31 @@ mod tests {
         assert!(!fits(respelt));
         assert!(fits(step(b, "shop", (5, 7), Kind::Text)));
         assert!(fits(step(b, "other", (0, 7), Kind::Text)));
+    }
+
+    #[test]
+    fn a_volume_gets_one_snapshot_of_an_added_table_and_then_all_its_rows() {
+        let wish = |tables: &[&str]| {
+            let tables = Vec::from_iter(tables.iter().map(|name| name.to_string()));
+            Wish { tables: Selection::named(&tables), backfills: true }
+        };
+        let mut start = Checkpoint::default();
+        start.select(&wish(&["t"]), Role::Worker).unwrap();
+        let run = start.join(Role::Worker, NOW);
+        let after = |from: &Checkpoint, lsns, purpose| {
+            from.after(&Step { purpose, ..step(run, "shop", lsns, Kind::Text) }, run, NOW).unwrap()
+        };
+        let of_all = || Purpose::Commits { incomplete: BTreeSet::new() };
+        let of_some = || Purpose::Commits { incomplete: ["shop".parse().unwrap()].into() };
+        let mut added = after(&start, (0, 5), of_all()).unwrap();
+        added.select(&wish(&["T", "u"]), Role::Worker).unwrap();
+        assert!(after(&added, (5, 7), of_all()).is_none());
+        let moved = after(&added, (5, 7), of_some()).unwrap();
+        assert!(after(&moved, (5, 5), Purpose::Backfill).is_none());
+        let filled = after(&added, (5, 5), Purpose::Backfill).unwrap();
+        assert!(after(&filled, (5, 5), Purpose::Backfill).is_none());
+        assert!(after(&filled, (5, 7), of_some()).is_none());
+        assert!(after(&filled, (5, 7), of_all()).is_some());
     }
 
     #[test]

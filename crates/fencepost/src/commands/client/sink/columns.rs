@@ -1,8 +1,8 @@
 //! The Parquet type of each column of a table.
 //!
 //! SQLite lets any column hold any type, and readers of Parquet want one type in all files. So the
-//! checkpoint remembers each column's type, which only widens: by a new declaration, or by a
-//! fraction among integers, which a sum must not miss.
+//! checkpoint remembers each column's type, which only widens: by a new declaration, by a
+//! fraction among integers, which a sum must not miss, or by values that show it to hold no numbers.
 
 use std::borrow::Cow;
 
@@ -32,6 +32,9 @@ pub struct Typed {
     /// which a later event must not subtract, and long integers that nobody has noted.
     #[serde(default)]
     pub has_all_numbers: bool,
+    /// Whether only its declaration speaks of numbers so far. Then any other value makes it `Text`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    awaits_number: bool,
 }
 
 /// From the narrowest to the widest.
@@ -92,11 +95,17 @@ pub fn learn<'a>(
         let values = records.clone().filter_map(|record| record.get(&column.name));
         let place = known.iter().position(|it| it.name.eq_ignore_ascii_case(&column.name));
         let place = place.unwrap_or_else(|| {
-            let fitting = kinds.iter().find(|kind| values.clone().all(|it| kind.holds(it)));
+            // Blobs overrule a declaration only here, as no column becomes `Blob` later.
+            let mut choices = kinds.iter().chain([&Kind::Blob]);
+            let fitting = choices.find(|kind| values.clone().all(|it| kind.holds(it)));
             let kind = *fitting.unwrap_or(&kinds[0]);
-            known.push(Typed::new(&column.name, kind));
+            known.push(Typed {
+                awaits_number: kind <= Kind::Real,
+                ..Typed::new(&column.name, kind)
+            });
             known.len() - 1
         });
+        known[place].admit(&column.declared_type, values.clone());
         known[place].widen(kinds, values)?;
     }
     Ok(())
@@ -104,7 +113,13 @@ pub fn learn<'a>(
 
 impl Typed {
     pub fn new(name: &str, kind: Kind) -> Self {
-        Self { name: name.into(), kind, has_long: false, has_all_numbers: true }
+        Self {
+            name: name.into(),
+            kind,
+            has_long: false,
+            has_all_numbers: true,
+            awaits_number: false,
+        }
     }
 
     /// What this column has for a value.
@@ -112,6 +127,25 @@ impl Typed {
         match (self.kind <= Kind::Real).then(|| number(value)).flatten() {
             Some(number) => Cow::Owned(self.kind.cast(&number).into_owned()),
             None => self.kind.cast(value),
+        }
+    }
+
+    /// Becomes `Text` for values that are no numbers, unless they are strays among numbers. Those are
+    /// null, so that sums still work, and give what SQLite's do.
+    fn admit<'a>(
+        &mut self,
+        declared_type: &str,
+        mut values: impl Iterator<Item = &'a Value> + Clone,
+    ) {
+        self.awaits_number = self.awaits_number && values.clone().all(|it| number(it).is_none());
+        let is_no_number = |value: &Value| match value {
+            Value::Null => false,
+            Value::Text(text) if text.trim().is_empty() => false,
+            _ => number(value).is_none(),
+        };
+        let may_widen = self.awaits_number || is_numeric_by_accident(declared_type);
+        if self.kind <= Kind::Real && may_widen && values.any(is_no_number) {
+            (self.kind, self.awaits_number) = (Kind::Text, false);
         }
     }
 
@@ -159,6 +193,16 @@ pub fn number(value: &Value) -> Option<Value> {
     }
 }
 
+/// Whether SQLite's rules find a number's type in a name such as `POINT`, `ENUM` or `INT_OR_TEXT`.
+fn is_numeric_by_accident(declared_type: &str) -> bool {
+    const WORDS: &str = "SIGNED UNSIGNED BIG INT UINT INTEGER TINYINT SMALLINT MEDIUMINT BIGINT REAL \
+        FLOAT DOUBLE PRECISION DEC DECIMAL NUM NUMBER NUMERIC MONEY SMALLMONEY BOOL BOOLEAN";
+    let is_known = |word: &str| WORDS.split(' ').any(|known| known.eq_ignore_ascii_case(word));
+    let mut words = declared_type.split(|c: char| !c.is_ascii_alphabetic());
+    matches!(Kind::candidates(declared_type), [Kind::Integer | Kind::Real])
+        && !words.all(|word| word.is_empty() || is_known(word))
+}
+
 impl Kind {
     /// What a declared type may mean, the likeliest first. The first rules are SQLite's, of affinity.
     fn candidates(declared_type: &str) -> &'static [Self] {
@@ -199,6 +243,12 @@ impl Kind {
             (Self::Real, Value::Integer(integer)) => Value::Real(*integer as f64),
             (Self::Text | Self::Blob, Value::Integer(integer)) => Value::Text(integer.to_string()),
             (Self::Text | Self::Blob, Value::Real(real)) => Value::Text(format!("{real:?}")),
+            (Self::Text, Value::Blob(bytes)) => {
+                Value::Text(bytes.iter().map(|byte| format!("{byte:02X}")).collect())
+            }
+            (Self::Text, Value::InvalidText(bytes)) => {
+                Value::Text(String::from_utf8_lossy(bytes).into())
+            }
             (Self::Blob, _) => return Cow::Borrowed(value),
             _ if self.holds(value) => return Cow::Borrowed(value),
             _ => Value::Null,

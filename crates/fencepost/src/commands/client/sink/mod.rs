@@ -1,12 +1,14 @@
 //! `fencepost sink`: writes rows to Parquet files, each row once.
 
 mod audit;
+mod backfill;
 mod batch;
 mod bucket;
 mod checkpoint;
 mod columns;
 mod folder;
 mod run;
+mod selection;
 pub mod skip;
 mod table;
 mod target;
@@ -20,7 +22,8 @@ use futures::FutureExt;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use self::{checkpoint::Role, run::Sink, target::Target};
+use self::checkpoint::{Role, Wish};
+use self::{run::Sink, selection::Selection, target::Target};
 use super::{Run, follow::warn, interruption};
 use crate::commands::output::Output;
 
@@ -39,7 +42,7 @@ pub struct Args {
     /// Takes every volume whose name starts with this, those made later included.
     #[arg(long, env = "FENCEPOST_PREFIX")]
     prefix: Option<String>,
-    /// Takes only these tables, with commas between.
+    /// Takes only these tables, with commas between. One that is added later starts with its rows.
     #[arg(long, env = "FENCEPOST_TABLE", value_delimiter = ',')]
     table: Vec<String>,
     /// How long rows wait for others to share their files.
@@ -84,7 +87,9 @@ impl Run for Args {
         let guard = interrupted.clone().drop_guard();
         tokio::spawn(interruption()?.map(move |()| drop(guard)));
         let role = if self.worker { Role::Worker } else { Role::Alone };
-        let target = Target::open(&self.target, role, self.role_credentials, give_up).await;
+        let wish = Wish { tables: Selection::named(&self.table), backfills: !self.start_at_head };
+        let target =
+            Target::open(&self.target, role, Some(wish), self.role_credentials, give_up).await;
         let target = target.with_context(|| self.cannot_write())?;
         self.declare(client, &interrupted).await?;
         let lease = self.join(client, &interrupted).await?;
@@ -135,6 +140,11 @@ impl Args {
             sleep(RETRY_AFTER).await;
         }
         Ok(None)
+    }
+
+    fn takes(&self, volume: &VolumeName) -> bool {
+        let has_prefix = self.prefix.as_ref().is_some_and(|it| volume.as_str().starts_with(it));
+        has_prefix || self.volume.contains(volume)
     }
 
     /// A feed whose cursors are the volumes' heads.

@@ -13,7 +13,9 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{Args, RETRY_AFTER, batch::Batch, checkpoint::Step, follow_heads, target::Target};
+use super::batch::{Batch, Lot};
+use super::checkpoint::{Purpose, Step};
+use super::{Args, RETRY_AFTER, follow_heads, selection::Selection, target::Target};
 use crate::commands::client::follow::{warn, warn_of_damage};
 use crate::commands::output::{Output, printable, remark};
 
@@ -43,6 +45,8 @@ pub struct Notes {
     stuck: BTreeMap<VolumeName, Trouble>,
     /// The volumes that start with a snapshot, as their first commits have expired.
     expired: BTreeSet<VolumeName>,
+    /// Why volumes could not get the snapshots of added tables.
+    pub unfilled: BTreeMap<VolumeName, String>,
 }
 
 /// One feed, and what it has brought.
@@ -50,6 +54,8 @@ struct Pass {
     feed: Feed,
     /// Where the next step begins in each volume.
     committed: BTreeMap<VolumeName, Lsn>,
+    /// The volumes that lacked tables when it began, each with those that it has.
+    incomplete: BTreeMap<VolumeName, Selection>,
     batch: Batch,
     /// When the next step is due.
     due: Option<Instant>,
@@ -73,7 +79,9 @@ impl Sink<'_> {
             self.ack(feed.checked_cursors());
             // The first step marks the target as begun, and shows the consumer's lag.
             let (batch, due) = (Batch::default(), Some(Instant::now()));
-            let mut pass = Pass { feed, committed, batch, due, is_outdated: false, look_at: None };
+            let incomplete = self.target.checkpoint().incomplete().clone();
+            let mut pass =
+                Pass { feed, committed, incomplete, batch, due, is_outdated: false, look_at: None };
             let has_ended = self.pump(&mut pass).await?;
             let discarded = self.target.discard(pass.batch.into_leftovers()).await;
             discarded.with_context(|| self.args.cannot_write())?;
@@ -81,7 +89,10 @@ impl Sink<'_> {
                 break;
             }
         }
-        let Notes { awaited, stuck, .. } = &self.notes;
+        let Notes { awaited, stuck, unfilled, .. } = &self.notes;
+        if let Some((volume, cause)) = unfilled.first_key_value().filter(|_| self.args.once) {
+            bail!("{} volumes lack the added tables, such as {volume}: {cause}", unfilled.len());
+        }
         if let Some(first) = stuck.values().next() {
             bail!("not every commit was written ({} waiting): {first}", stuck.len());
         }
@@ -97,6 +108,9 @@ impl Sink<'_> {
         let share = self.lease.map(Lease::take_up).transpose()?;
         // After the share is known, so that it has the last step of those who had these volumes.
         self.target.refresh().await.with_context(|| self.args.cannot_write())?;
+        if !self.backfill(share).await? {
+            return Ok(None);
+        }
         let begins = self.args.start_at_head && self.target.checkpoint().is_new();
         let follow = match begins {
             true => Either::Left(follow_heads(self.client, self.args.heads())),
@@ -106,7 +120,8 @@ impl Sink<'_> {
             Some(Ok(heads)) if begins => {
                 let cursors =
                     heads.checked_cursors().map(|(name, at)| (name.clone(), Lsn::EMPTY, at));
-                let step = Step { cursors: cursors.collect(), is_first: true, ..Step::default() };
+                let step =
+                    Step { cursors: cursors.collect(), files: Vec::new(), purpose: Purpose::Start };
                 self.target.commit(step).await.with_context(|| self.args.cannot_write())?;
             }
             Some(Ok(feed)) => return Ok(Some(feed)),
@@ -141,10 +156,7 @@ impl Sink<'_> {
         let Args { table, volume, prefix, .. } = self.args;
         let mut follow =
             table.iter().fold(Follow::new().interleave().restate(), |all, it| all.table(it));
-        let has_prefix = |volume: &&VolumeName| {
-            prefix.as_ref().is_some_and(|prefix| volume.as_str().starts_with(prefix))
-        };
-        let known = cursors.keys().filter(has_prefix).chain(volume).chain(snapshots);
+        let known = cursors.keys().filter(|it| self.args.takes(it)).chain(volume).chain(snapshots);
         for volume in BTreeSet::from_iter(known) {
             let cursor = cursors.get(volume).copied().unwrap_or_default();
             follow = match cursor.lsn == Lsn::EMPTY && snapshots.contains(volume) {
@@ -191,7 +203,10 @@ impl Sink<'_> {
                 () = &mut alarm, if wake_at.is_some() => continue,
             };
             match next {
-                Ok(Some(event)) => {
+                Ok(Some(mut event)) => {
+                    if let Some(tables) = pass.incomplete.get(&event.volume) {
+                        event.rows.rows.retain(|row| tables.has(&row.table));
+                    }
                     if !event.more {
                         self.notes.arrive(&event.volume, event.head.lsn);
                     }
@@ -267,13 +282,11 @@ impl Sink<'_> {
             (from != to.lsn).then(|| (volume.clone(), from, to))
         });
         let (moved, is_hurried) = (Vec::from_iter(moved), pass.batch.is_full());
-        let written = self.write(&mut pass.batch, &moved).await;
-        let Some(rows) = written.with_context(|| self.args.cannot_write())? else {
+        let purpose = Purpose::Commits { incomplete: pass.incomplete.keys().cloned().collect() };
+        let step = Step { cursors: moved.clone(), files: Vec::new(), purpose };
+        if !self.write(&mut pass.batch, step).await.with_context(|| self.args.cannot_write())? {
             self.notes.await_again(&moved);
             return Ok(false);
-        };
-        if rows > 0 {
-            self.out.receipt(json!({"rows": rows}), format_args!("Rows written: {rows}."));
         }
         self.ack(moved.iter().map(|(volume, _, to)| (volume, *to)));
         pass.committed.extend(moved.into_iter().map(|(volume, _, to)| (volume, to.lsn)));
@@ -286,21 +299,19 @@ impl Sink<'_> {
         Ok(true)
     }
 
-    /// Gives the number of rows, unless another run came first.
-    async fn write(
-        &mut self,
-        batch: &mut Batch,
-        moved: &[(VolumeName, Lsn, Cursor)],
-    ) -> Result<Option<u64>> {
+    /// Commits a step with the files of the batch's whole commits. `false` if another run came first.
+    pub(super) async fn write(&mut self, batch: &mut Batch, step: Step) -> Result<bool> {
         self.target.refresh().await?;
-        let whole = batch.take_whole(&mut self.target).await?;
-        let step = Step { cursors: moved.to_vec(), files: whole.files, is_first: false };
-        let is_needed = !moved.is_empty() || self.target.checkpoint().is_new();
-        if is_needed && !self.target.commit(step).await? {
-            return Ok(None);
+        let Lot { files, rows, .. } = batch.take_whole(&mut self.target).await?;
+        let is_needed = !step.cursors.is_empty() || self.target.checkpoint().is_new();
+        if is_needed && !self.target.commit(Step { files, ..step }).await? {
+            return Ok(false);
         }
         batch.make_room(&mut self.target).await?;
-        Ok(Some(whole.rows))
+        if rows > 0 {
+            self.out.receipt(json!({"rows": rows}), format_args!("Rows written: {rows}."));
+        }
+        Ok(true)
     }
 
     /// A worker's heartbeats save its cursors.

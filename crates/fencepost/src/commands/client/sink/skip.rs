@@ -8,7 +8,7 @@ use fencepost::{At, Client, Cursor, ErrorKind, Gap, Lsn, VolumeName};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
-use super::checkpoint::{Role, Staged, Step};
+use super::checkpoint::{Purpose, Role, Staged, Step};
 use super::table::encode_gap;
 use super::target::{Target, now};
 use crate::commands::{client::Run, output::Output};
@@ -70,14 +70,16 @@ impl Args {
         gap.check(heads.cursors().next().map_or(Lsn::EMPTY, |(_, head)| head))?;
         let at_once = CancellationToken::new();
         at_once.cancel();
-        let mut target = Target::open(target, Role::Guest, self.role_credentials, at_once).await?;
+        let mut target =
+            Target::open(target, Role::Guest, None, self.role_credentials, at_once).await?;
         let from = target.checkpoint().cursor(&gap.volume)?;
         gap.check_follows(from.lsn)?;
         // A skip must neither hide that the bucket was put back, nor keep a later start from seeing it.
         checked(client, &gap.volume, from).await?;
         let to = checked(client, &gap.volume, last.into()).await?;
         let files = vec![Staged { path: target.stage(encode_gap(&gap)?).await?, shape: None }];
-        let step = Step { cursors: vec![(gap.volume, from.lsn, to)], files, is_first: false };
+        let step =
+            Step { cursors: vec![(gap.volume, from.lsn, to)], files, purpose: Purpose::Skip };
         ensure!(target.commit(step).await?, "its cursor has just moved; see fencepost.gaps there");
         Ok(())
     }

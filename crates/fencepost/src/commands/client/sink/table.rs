@@ -44,7 +44,7 @@ const FIELDS: [Field; 10] = [
 /// Where the groups stand among those, for queries that take columns by position.
 const GROUPS_AT: usize = 6;
 /// DuckDB cannot read the members of a group if one has an empty name.
-const NO_NAME: &str = "(no name)";
+pub const NO_NAME: &str = "(no name)";
 
 /// A column of the file.
 struct Leaf<'a> {

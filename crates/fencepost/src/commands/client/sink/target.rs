@@ -15,7 +15,9 @@ use fencepost_bucket::{SystemHost, Version};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
-use super::checkpoint::{Checkpoint, Move, Role, Staged, Step, TAKEN, parse_path, pending_path};
+use super::checkpoint::{
+    Checkpoint, Move, Role, Staged, Step, TAKEN, Wish, parse_path, pending_path,
+};
 use super::{audit::Audit, bucket::Bucket, folder::Folder};
 use crate::commands::output::remark;
 
@@ -29,6 +31,8 @@ const AUDITS_MAX: usize = 16;
 pub struct Target {
     place: Place,
     role: Role,
+    /// `None` for a guest.
+    wish: Option<Wish>,
     epoch: u64,
     /// As it was last seen. Its files are in place.
     checkpoint: Checkpoint,
@@ -48,6 +52,7 @@ impl Target {
     pub async fn open(
         name: &Path,
         role: Role,
+        wish: Option<Wish>,
         role_credentials: bool,
         give_up: CancellationToken,
     ) -> Result<Self> {
@@ -62,7 +67,8 @@ impl Target {
             }
         };
         let checkpoint = Checkpoint::default();
-        let mut target = Self { place, role, epoch: 0, checkpoint, version: None, files_staged: 0 };
+        let mut target =
+            Self { place, role, wish, epoch: 0, checkpoint, version: None, files_staged: 0 };
         target.read().await?;
         ensure!(role != Role::Guest || !target.checkpoint.is_new(), "no sink has written to it");
         target.join().await?;
@@ -81,6 +87,10 @@ impl Target {
     /// Learns what other runs have committed. Fails if another has replaced this one.
     pub async fn refresh(&mut self) -> Result<()> {
         self.read().await?;
+        ensure!(
+            self.wish.as_ref().is_none_or(|wish| self.checkpoint.takes(&wish.tables)),
+            "another `fencepost sink` has changed its tables; give this one the same --table"
+        );
         if !self.checkpoint.has_run(self.epoch) {
             ensure!(self.role == Role::Worker && !self.checkpoint.has_lone_run(), TAKEN);
             self.join().await?;
@@ -121,6 +131,14 @@ impl Target {
         let mut audit = Audit::default();
         loop {
             let mut next = self.checkpoint.clone();
+            if let Some(last_file) = next.audited_in_part().filter(|_| self.role != Role::Guest)
+                // Only format 2 spelt a column twice, and the first file is the oldest.
+                && self.place.audit(&mut audit, 1).await?
+                && audit.has_format_2()
+                && self.place.audit(&mut audit, last_file).await?
+            {
+                next.clear(&audit)?;
+            }
             if let Some(last_file) = next.unaudited().filter(|_| self.role != Role::Guest)
                 && !(self.place.audit(&mut audit, last_file).await? && next.clear(&audit)?)
             {
@@ -130,6 +148,7 @@ impl Target {
                  shows whether sums over them leave out fractions."
                 ));
             }
+            self.wish.iter().try_for_each(|wish| next.select(wish, self.role))?;
             self.epoch = next.join(self.role, now());
             if self.replace(next).await? {
                 break;
