@@ -12,11 +12,14 @@
 //! | `search` | What one pass over the commits remembers, in bounded memory. |
 //! | `cache` | Which searches a node keeps. |
 //!
-//! Those do no I/O. This module gives them commits, from a turn or from the history.
+//! Those do no I/O. This module gives them commits, from a turn or from the [`History`].
 
 mod cache;
+mod history;
 mod id;
 mod search;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -28,8 +31,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 use crate::limits::node_bytes_max;
-use crate::source::Remote;
 use cache::{Cache, Cached};
+use history::History;
 use id::Key;
 pub use id::{Id, NONCE_CHARS_LEAST};
 use search::{Answer, Search};
@@ -75,12 +78,12 @@ impl Ids {
     /// Looks among the commits that `turn` sees. It waits for `reads_max` of the history's at most.
     pub async fn find(
         &self,
-        remote: &Remote,
+        history: &impl History,
         turn: &dyn Transaction,
         id: &Id,
         reads_max: u64,
     ) -> Result<Found> {
-        let cached = self.cache().furthest(&remote.volume, id.key, Lsn::EMPTY);
+        let cached = self.cache().furthest(history.volume(), id.key, Lsn::EMPTY);
         let state = cached.as_ref().map(|it| it.search().through()).unwrap_or_default();
         let since = turn.commits_since(Have { state, behind_max: u64::MAX }).await?;
         if id.key.base > since.commits.last().map_or(since.from.lsn, |tip| tip.lsn()) {
@@ -102,26 +105,27 @@ impl Ids {
             }
         }
         let state = durable.last().map_or(since.from, |commit| commit.head);
-        self.find_saved(remote, state, id, reads_max).await
+        self.find_saved(history, state, id, reads_max).await
     }
 
     /// The same among the commits up to a durable state.
     pub async fn find_saved(
         &self,
-        remote: &Remote,
+        history: &impl History,
         state: Head,
         &Id { key, .. }: &Id,
         reads_max: u64,
     ) -> Result<Found> {
         let (mut start, upto) = (search::start_for(key, state.lsn), state.lsn);
         loop {
-            let cached = self.search_from(remote, key, start, state);
-            let read =
-                |reader| tokio::spawn(read(remote.clone(), cached.clone(), reader, key, upto));
+            let cached = self.search_from(history, key, start, state);
+            let read = |reader| {
+                tokio::spawn(read(self.clone(), history.clone(), cached.clone(), reader, key, upto))
+            };
             let (answer, through) = (cached.answer(key, upto), cached.search().through());
             // A read has a task of its own, so that it goes on if this request runs out of time.
             let is_this_history = if !answer.is_open() {
-                through.is_same(&state) || check_history(remote, &cached).await?
+                through.is_same(&state) || check_history(self, history, &cached).await?
             } else if upto.since(through.lsn) <= reads_max {
                 let task = read(cached.reader.clone().lock_owned().await);
                 task.await.map_err(|why| Error::Unavailable(why.to_string()))??
@@ -144,11 +148,17 @@ impl Ids {
     }
 
     /// A search that has come as far as `start`, or a new one from there.
-    fn search_from(&self, remote: &Remote, key: Key, start: Lsn, state: Head) -> Arc<Cached> {
+    fn search_from(
+        &self,
+        history: &impl History,
+        key: Key,
+        start: Lsn,
+        state: Head,
+    ) -> Arc<Cached> {
         let first = if start == state.lsn { state } else { Head { lsn: start, ..Head::default() } };
         let mut cache = self.cache();
-        let known = cache.furthest(&remote.volume, key, start);
-        known.unwrap_or_else(|| cache.insert(&remote.volume, Search::new(first)))
+        let known = cache.furthest(history.volume(), key, start);
+        known.unwrap_or_else(|| cache.insert(history.volume(), Search::new(first)))
     }
 
     fn cache(&self) -> parking_lot::MutexGuard<'_, Cache> {
@@ -166,32 +176,33 @@ async fn sweep(cache: Weak<Mutex<Cache>>) {
 
 /// Says whether a search is of the volume's history, and drops it if not. A bucket that is put back
 /// from a copy has another.
-async fn check_history(remote: &Remote, cached: &Arc<Cached>) -> Result<bool> {
+async fn check_history(ids: &Ids, history: &impl History, cached: &Arc<Cached>) -> Result<bool> {
     let Some(last) = cached.search().last_taken() else { return Ok(true) };
-    let is_saved = remote.has_saved(last).await?;
+    let is_saved = history.has(last).await?;
     if !is_saved {
-        remote.ids.cache().remove(&remote.volume, cached);
+        ids.cache().remove(history.volume(), cached);
     }
     Ok(is_saved)
 }
 
 /// Gives a search commits until it can answer for `key` or is stuck, after [`check_history`].
 async fn read(
-    remote: Remote,
+    ids: Ids,
+    history: impl History,
     cached: Arc<Cached>,
     _reader: OwnedMutexGuard<()>,
     key: Key,
     upto: Lsn,
 ) -> Result<bool> {
-    if !check_history(&remote, &cached).await? {
+    if !check_history(&ids, &history, &cached).await? {
         return Ok(false);
     }
     let mut count = RUN_COMMITS;
     while cached.answer(key, upto).is_open() {
         let after = cached.search().through().lsn;
         let is_long = upto.since(after) > ROUND_COMMITS;
-        let _place = if is_long { Some(remote.ids.long_reads.acquire().await) } else { None };
-        let run = |after| read_run(&remote, Lsn(after), upto.min(Lsn(after + count)));
+        let _place = if is_long { Some(ids.long_reads.acquire().await) } else { None };
+        let run = |after| history.run(Lsn(after), upto.min(Lsn(after + count)));
         let starts = (after.0..upto.0).step_by(count as usize).take(ROUND_RUNS);
         let mut taken = after;
         let take = |run: Vec<(Head, Attributes)>| {
@@ -210,15 +221,4 @@ async fn read(
         }
     }
     Ok(true)
-}
-
-async fn read_run(remote: &Remote, mut after: Lsn, upto: Lsn) -> Result<Vec<(Head, Attributes)>> {
-    let mut run = Vec::new();
-    while after < upto {
-        let commits = remote.service.attributes(&remote.volume, after, upto).await?;
-        let ends = || Error::Unavailable(format!("this node has no commit after LSN {after}"));
-        after = commits.last().ok_or_else(ends)?.0.lsn;
-        run.extend(commits);
-    }
-    Ok(run)
 }

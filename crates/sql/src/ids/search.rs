@@ -17,6 +17,8 @@ use super::id::Key;
 
 /// The ids that one search holds, in 1.5 MiB.
 const IDS_MAX: usize = 1 << 16;
+/// A full search keeps this many that are older than the one that is wanted.
+const OLDER_IDS: usize = IDS_MAX / 4;
 
 pub struct Search {
     keys: Range<Key>,
@@ -51,10 +53,10 @@ impl Answer {
 
 /// Where a new search for `key` starts, if the durable state is at `upto`.
 ///
-/// It is half as far back again as it need be. Ids that come with ever older bases then cost a few
-/// passes in all, and not one each.
+/// It is further back than it need be, so that ids which come with ever older bases share passes.
 pub fn start_for(key: Key, upto: Lsn) -> Lsn {
-    Lsn(key.base.min(upto).0.saturating_sub(upto.since(key.base) / 2))
+    let margin = (upto.since(key.base) / 2).min(OLDER_IDS as u64);
+    Lsn(key.base.min(upto).0.saturating_sub(margin))
 }
 
 impl Search {
@@ -120,11 +122,10 @@ impl Search {
         self.saved.binary_search_by_key(&key, |(key, _)| *key)
     }
 
-    /// Gives up one id. A search that is still open to new bases stays so for as long as it can.
+    /// Gives up one id, from either end.
     fn narrow(&mut self, wanted: Key) {
         let (first, last) = (self.saved[0].0, self.saved[self.saved.len() - 1].0);
-        let stays_open = self.keys.end == Key::MAX && first.base < wanted.base;
-        if last > wanted && !stays_open {
+        if last > wanted && self.saved[OLDER_IDS].0.base >= wanted.base {
             self.saved.pop_back();
             self.keys.end = last;
         } else {

@@ -1,0 +1,135 @@
+//! Searches in made-up histories, which are too long for a test to commit.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use fencepost_core::{Checksum, VolumeName};
+use futures::future::join_all;
+
+use super::*;
+
+const HEAD: u64 = 200_000;
+
+/// Each commit's id has the LSN before it as its base, and its own as its nonce.
+#[derive(Clone, Default)]
+struct Shop {
+    /// Another value gives other checksums and nonces.
+    version: u8,
+    oldest: u64,
+    damaged: Range<u64>,
+    commits_read: Arc<AtomicU64>,
+}
+
+fn id(base: u64, nonce: u64) -> Id {
+    Id::parse(&Id::spell(Lsn(base), nonce.into())).unwrap()
+}
+
+impl Shop {
+    fn state(&self, lsn: u64) -> Head {
+        Head { lsn: Lsn(lsn), checksum: Checksum([self.version; 16]), ..Head::default() }
+    }
+
+    async fn find(&self, ids: &Ids, base: u64, nonce: u64, reads_max: u64) -> Found {
+        ids.find_saved(self, self.state(HEAD), &id(base, nonce), reads_max).await.unwrap()
+    }
+
+    /// Sends it again until the node has an answer, without ever waiting for a read.
+    async fn insist(&self, ids: &Ids, base: u64, nonce: u64) -> Found {
+        for _ in 0..10_000 {
+            match self.find(ids, base, nonce, 0).await {
+                Found::NotYet => tokio::task::yield_now().await,
+                found => return found,
+            }
+        }
+        panic!("the search makes no progress");
+    }
+}
+
+#[async_trait]
+impl History for Shop {
+    fn volume(&self) -> &VolumeName {
+        static NAME: LazyLock<VolumeName> = LazyLock::new(|| "shop".parse().unwrap());
+        &NAME
+    }
+
+    async fn has(&self, state: Head) -> Result<bool> {
+        Ok(state == self.state(state.lsn.0) && state.lsn.0 >= self.oldest)
+    }
+
+    async fn run(&self, after: Lsn, upto: Lsn) -> Result<Vec<(Head, Attributes)>> {
+        tokio::task::yield_now().await;
+        let lsns = after.0 + 1..=upto.0;
+        if after.0 < self.oldest {
+            return Err(Error::Expired { oldest: Lsn(self.oldest) });
+        }
+        if lsns.clone().any(|lsn| self.damaged.contains(&lsn)) {
+            return Err(Error::damaged("a block", "its checksum differs"));
+        }
+        self.commits_read.fetch_add(upto.since(after), Relaxed);
+        let id = |lsn| id(lsn - 1, lsn + HEAD * u64::from(self.version)).text;
+        let commit = |lsn| (self.state(lsn), Attributes::default().and_transaction(&id(lsn)));
+        Ok(lsns.map(commit).collect())
+    }
+}
+
+#[tokio::test]
+async fn an_id_is_found_however_late_it_is_sent_again() {
+    let (ids, shop) = (Ids::start(), Shop::default());
+    // This fills a search, so the others need more.
+    assert_eq!(shop.insist(&ids, 130_000, 0).await, Found::Nothing);
+    for lsn in [190_000, HEAD, 130_001, 100_000, 1] {
+        assert_eq!(shop.insist(&ids, lsn - 1, lsn).await, Found::Durable(Lsn(lsn)));
+    }
+    assert_eq!(shop.insist(&ids, 0, 0).await, Found::Nothing);
+}
+
+#[tokio::test]
+async fn the_sales_of_a_till_that_was_offline_share_one_pass() {
+    let (ids, shop) = (Ids::start(), Shop::default());
+    let sales = (0..500).map(|sale| shop.find(&ids, 1000, HEAD + sale, u64::MAX));
+    assert!(join_all(sales).await.iter().all(|found| *found == Found::Nothing));
+    assert_eq!(shop.find(&ids, 1000, 0, 0).await, Found::Nothing);
+    assert_eq!(shop.commits_read.load(Relaxed), HEAD);
+}
+
+#[tokio::test]
+async fn ids_with_many_old_bases_share_passes_in_either_order() {
+    let rising = Vec::from_iter((0..HEAD).step_by(500));
+    for bases in [rising.iter().rev().copied().collect(), rising] {
+        let (ids, shop) = (Ids::start(), Shop::default());
+        for base in bases {
+            assert_eq!(shop.find(&ids, base, 0, u64::MAX).await, Found::Nothing);
+        }
+        // A pass for each would read 200 times the history.
+        assert!(shop.commits_read.load(Relaxed) <= 10 * HEAD, "{:?}", shop.commits_read);
+    }
+}
+
+#[tokio::test]
+async fn only_ids_that_a_lost_commit_may_have_are_in_doubt() {
+    let expired = Shop { oldest: 190_000, ..Shop::default() };
+    let damaged = Shop { damaged: 189_000..190_001, ..Shop::default() };
+    for shop in [&expired, &damaged] {
+        let ids = Ids::start();
+        assert_eq!(shop.insist(&ids, 190_000, 0).await, Found::Nothing);
+        for base in [189_999, 180_000] {
+            assert_eq!(shop.insist(&ids, base, 0).await, Found::Unreadable);
+        }
+    }
+    let ids = Ids::start();
+    assert_eq!(damaged.insist(&ids, 188_998, 188_999).await, Found::Durable(Lsn(188_999)));
+    assert_eq!(damaged.insist(&ids, 188_998, 0).await, Found::Unreadable);
+    let mended = Shop::default();
+    assert_eq!(mended.find(&ids, 188_998, 0, u64::MAX).await, Found::Nothing);
+}
+
+#[tokio::test]
+async fn a_search_of_another_history_gives_no_answer() {
+    let (ids, shop, last) = (Ids::start(), Shop::default(), HEAD - 1);
+    assert_eq!(shop.insist(&ids, last, HEAD).await, Found::Durable(Lsn(HEAD)));
+    let put_back = Shop { version: 1, ..shop };
+    assert_eq!(put_back.insist(&ids, last, HEAD).await, Found::Nothing);
+    assert_eq!(put_back.insist(&ids, last, 2 * HEAD).await, Found::Durable(Lsn(HEAD)));
+}
