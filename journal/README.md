@@ -73,6 +73,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Deferred transactions, silent clients, and queues that starve other volumes](deferred-transactions.md)
 - [SQL: which results are final, and which settings last](sql-final-results.md)
 - [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin
+- [An id carries its base](ids-with-a-base.md)
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
 

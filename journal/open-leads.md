@@ -17,11 +17,10 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - On nodes with a tenth of a core each, [8,000 HTTP clients](bugs/short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer. Such a crowd has not been tried with SQL.
 - Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, [one stall at the peak](bugs/stall-at-the-peak.md), and one listing without an answer.
 - With a third of three shared cores to spare, the backlog of a bucket that was stopped for 6 s [once took over 13 s](bugs/stall-at-the-peak.md) to drain.
-- When 30 shops of 100,000 commits turned cold at once on a node of 1 GiB, about half of their first sales with ids got no answer in time. That was a debug build on a loaded machine.
+- Sales whose ids are far behind wait in rehearsals, of which a volume has 64. More than that at once could keep a writer with cold pages waiting. By reading.
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
 - With a node killed every 2 s, short turns and a cache of 2 MiB, throughput once fell from 120 to 3 operations a second. Page sales alone did not repeat it.
-- On a bucket of 600-900 ms, the first sales with ids after a start of all nodes took about 8 s, against 3 s with 0.3. The machine was loaded.
 - A node counts no memory for an idle connection. Only its limit on open files bounds their number.
 
 ## Tests

@@ -11,7 +11,7 @@ A commit's id does not help. The sequencer looks for it only after the commit's 
 
 ## Where the id lives
 
-Only the last was built.
+Only the last was built. Since 0.5 [an id carries its base](ids-with-a-base.md), and has no lifetime.
 
 | option | for | against |
 |---|---|---|

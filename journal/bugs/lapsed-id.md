@@ -1,10 +1,14 @@
-# An id that has lapsed applies again (open, in part)
+# An id that has lapsed applies again
 
 **Found by** the project's own notes, and shown by an independent test of SQL's leads, by a model. The clock's part was found by reading.
 
 **How it showed.** A sale that was sent again after its id had lapsed took a second tea. One commit from a clock 10 minutes ahead lapsed all of a volume's ids.
 
-**Fixed.** No gap between two commits counts for more than 0.25 s, so a jump lapses nothing, and a quiet volume keeps the ids of 2,400 commits. The manual's recipe now also
+**Fixed in 0.5** by [giving each id a base](../ids-with-a-base.md). An independent test, by a model, had sold twice after 14 s and 101,000 commits, and again with a clock that was 12 minutes behind.
+It had also had a sale dropped as `ALREADY_SAVED`, as two tills counted from 1. Bare ids are now refused. The rest of this page is what 0.4 tried, all of which has gone.
+Its proof below was the wrong guess: it assumes that old and new ids look alike, and the form of an id was ours to choose.
+
+**In 0.4.** No gap between two commits counts for more than 0.25 s, so a jump lapses nothing, and a quiet volume keeps the ids of 2,400 commits. The manual's recipe now also
 stores the id under a unique key, which is safe at any age.
 
 **Made rarer.** A node keeps the ids of a volume's last 100,000 commits, whatever their age, in 12 bytes each where they took some 65. A cold node reads the promised 10 minutes first, and then a day, newest first.
@@ -20,7 +24,7 @@ and it gives only a doubt where a receipt gives an answer. So the receipt is the
 If retention has deleted commits of the last 10 minutes and 100,000 that the index had not taken, an id that is not found gets `OUTCOME_UNKNOWN`.
 [Damaged commits](damaged-history-stops-sales-with-ids.md) count the same.
 
-**Open.** Without a receipt, an id that is past its window applies again. No bounded store can end that. A node must accept each new id and refuse each old one, and the two look alike.
+**Left open then.** Without a receipt, an id that is past its window applies again. No bounded store can end that. A node must accept each new id and refuse each old one, and the two look alike.
 So two different sets of saved ids must leave different states, and the state grows with every sale. A filter only lowers the bytes for each: about 5 if one new sale in 10¹² may be refused.
 A filter of fixed size fills up, and then refuses new sales. Only the till knows when it will not send again.
 
@@ -34,8 +38,8 @@ After 11 minutes and 38,400 other sales, a node that kept only 10 minutes sold t
 The last form was measured on the same 30 shops, in a debug build whose 10 minutes were cut to 2 s, so that nearly all commits were older. A cold node found an id from 20,000 commits back, in 2.1 s.
 With all 30 cold, first sales took 4.1 s on 16 GiB, against 3.2 s without ids. On 1 GiB, 9 to 24 of the 30 first sales got no answer in time, and 15 to 18 without the read of older ids. No later sale failed.
 
-**Tests.** `test_sql_old_ids.py`, and those in `ids.rs` and its folder. `an_id_is_found_however_late_it_is_sent_again` is expected to fail.
+**Tests, today.** `test_sql_old_ids.py`, `test_a_misused_id_ends_the_request`, and those in `ids/`. `an_id_is_found_however_late_it_is_sent_again` fails if a full search forgets without narrowing its range.
 
-**Cost.** A node's first look-up in a quiet volume reads up to 2,400 commits, and may take 2 s. It reads up to 100,000 in the background.
+**Cost in 0.4.** A node's first look-up in a quiet volume reads up to 2,400 commits, and may take 2 s. It reads up to 100,000 in the background.
 Under a retention of less than 10 minutes, a cold node refuses ids for up to 10 minutes.
 [A clock that is ahead](clock-ahead-takes-an-id-for-new.md) shortens them by 5 s at most.
