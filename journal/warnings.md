@@ -29,6 +29,6 @@ Its manual took back part of a promise in 28 places. This is what became of each
 | 23. A volume in trouble; a snapshot that is cut short | [Fixed](bugs/aborted-snapshot-moves-the-cursor.md) where rows were missed. A volume that waits skips nothing. |
 | 24. Lag; `/readyz`; `verify` beside nodes; a replica behind a reader | [`verify`](bugs/verify-beside-nodes-leaves-out-commits.md), [lag past the head](bugs/consumer-past-the-head-shows-no-lag.md) and [short readers](bugs/replica-behind-read-only-readers.md) are fixed. The rest are limits of what is measured or kept, and change no answer. |
 | 25. A loopback node is open | [Fixed](bugs/loopback-stays-open.md) from the first token on. |
-| 26. Whoever reads the bucket has the secret | No fault: they have the data too. A copy can be given [another identity](../docs/operations.md#a-lost-identity). |
+| 26. Whoever reads the bucket has the secret | No fault: they have the data too. A copy can be given [another identity](../docs/operations.md#a-lost-identity-or-manifest). |
 | 27. A token cannot be stopped | [Fixed](bugs/leaked-token.md). |
 | 28. The cache is not encrypted, and history outlives a deletion | No fault: neither was promised. |

@@ -22,6 +22,9 @@ impl Stored for Identity {
 }
 
 impl Identity {
+    /// The key of its object.
+    pub const KEY: &str = KEY;
+
     /// Reads the identity, if a node has set the prefix up.
     pub async fn load(store: &Store) -> Result<Option<Self>> {
         Ok(store.load(KEY).await?.map(|(identity, _)| identity))

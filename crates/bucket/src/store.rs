@@ -323,6 +323,9 @@ impl Store {
                 Some(found) if condition != Condition::Is(found.version.clone()) => {
                     Ok(Race::Lost(found))
                 }
+                None if condition != Condition::Absent => {
+                    Err(BucketError::Failed(format!("{key} is missing, so it cannot be replaced")))
+                }
                 // A 409 that stored nothing: the race is still open.
                 _ => Err(BucketError::Contended),
             }

@@ -110,7 +110,13 @@ impl Engine {
 
     fn lane_status(&self, lane: Lane) -> LaneStatus {
         let Some(link) = self.routes.link_of(lane) else {
-            return LaneStatus { lane: lane.0, route: "none".into(), ..LaneStatus::default() };
+            let damage = self.routes.damage(lane).as_ref().map(ToString::to_string);
+            return LaneStatus {
+                lane: lane.0,
+                route: "none".into(),
+                damage,
+                ..LaneStatus::default()
+            };
         };
         let report = link.report();
         let route = match link.path {
@@ -124,6 +130,7 @@ impl Engine {
             standby: report.standby.clone(),
             epoch: report.epoch.number,
             route: route.into(),
+            damage: None,
             shards: report.serving.len(),
             shard_numbers: report.serving.clone(),
             volumes: report.load.volumes,

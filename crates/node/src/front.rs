@@ -74,8 +74,9 @@ impl Front {
         trim_final_slash(&mut head.uri);
         let path = head.uri.path();
         // Load balancers have no token, so these give no cause: it would name the store.
-        if path == "/readyz" && !self.node.observer.reaches_store().await {
-            let why = "this node cannot read its bucket\n";
+        if path == "/readyz"
+            && let Some(why) = self.node.observer.unreadiness().await
+        {
             return Ok((StatusCode::SERVICE_UNAVAILABLE, why).into_response());
         }
         if matches!(path, "/healthz" | "/readyz") {

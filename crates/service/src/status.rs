@@ -38,6 +38,9 @@ pub struct LaneStatus {
     pub epoch: u32,
     /// How this node reaches the sequencer: `direct`, `relay`, `inbox` or `none`.
     pub route: String,
+    /// The damage in the bucket for which it has no sequencer, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub damage: Option<String>,
     /// How many shards it carries.
     pub shards: usize,
     /// Which those are.

@@ -151,12 +151,13 @@ impl Cluster {
         config.disk = Some(self.disk(node));
         (self.setup.configure)(node, &mut config);
         let boot = async {
-            while let Err(error) = join(&store).await {
-                if matches!(error, Error::Invalid(_)) {
-                    return Err(error);
+            config.store_id = loop {
+                match join(&store).await {
+                    Ok(identity) => break identity.id,
+                    Err(error @ Error::Invalid(_)) => return Err(error),
+                    Err(_) => sleep(ms(200)).await,
                 }
-                sleep(ms(200)).await;
-            }
+            };
             let engine = Engine::start(config, store, self.wires.network(&process));
             self.wires.listen(address(node), &process, Some(engine.clone()));
             self.machines.borrow_mut()[node].engine = Some(engine);

@@ -14,6 +14,7 @@ mod jobs;
 mod moves;
 mod pacers;
 mod retention;
+mod roots;
 mod roster;
 mod running;
 mod scans;
@@ -36,6 +37,7 @@ use crate::waiting::wait_for;
 pub use departure::Departure;
 use fitness::Fitness;
 use retention::Retention;
+pub use roots::identity_damage;
 pub use running::Running;
 use start::Arrival;
 

@@ -75,6 +75,7 @@ impl Running {
         });
         this.spawn(this.clone().keep_time());
         this.spawn(this.clone().watch());
+        this.spawn(this.clone().watch_roots());
         this.spawn(this.clone().poll_inbox());
         (this, order_queue)
     }

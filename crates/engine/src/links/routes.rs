@@ -235,9 +235,15 @@ impl Routes {
         }
     }
 
+    /// The damage in the bucket for which a lane cannot be taken.
+    pub fn damage(&self, lane: Lane) -> Option<Error> {
+        self.troubles.lock().get(&lane).filter(|it| matches!(it, Error::Damaged { .. })).cloned()
+    }
+
     pub(super) fn set_trouble(&self, lane: Lane, trouble: Option<Error>) {
         let Some(trouble) = trouble else { return drop(self.troubles.lock().remove(&lane)) };
-        if self.troubles.lock().insert(lane, trouble.clone()).is_none() {
+        let before = self.troubles.lock().insert(lane, trouble.clone());
+        if before.is_none_or(|before| before.is_transient() && !trouble.is_transient()) {
             tracing::error!(%lane, "requests for this lane's volumes are refused: {trouble}");
         }
         self.wake();

@@ -6,8 +6,8 @@
 
 use std::{pin::pin, time::Duration};
 
-use fencepost_bucket::Store;
-use fencepost_core::{Error, Lane, Result};
+use fencepost_bucket::{RequestKind, Store};
+use fencepost_core::{Error, Lane, Result, limits::REQUEST_TIME_MAX};
 use fencepost_log::{Epoch, Manifest};
 use fencepost_service::OTHER_PROTOCOL;
 use futures::future::join;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::dial::{DialError, Opened, greet};
 use super::search::{ANSWER_TIME, DIAL_GAP, Search};
 use super::{Linker, inquiry::Inquiry};
+use crate::lanes::identity_damage;
 use crate::transport::mailbox::{self, Rung};
 use crate::transport::{Call, Hello, Path, Pipe, Testimony, decode, encode};
 
@@ -117,7 +118,12 @@ impl Search<'_> {
             let hints = &self.inquiry.lock().hints;
             (hints.epoch().unwrap_or_default(), hints.counter)
         };
-        let manifest = Manifest::load(&self.env.store, self.lane).await?;
+        // A failover does not wait for a read that is late, as the lane looks again when it starts.
+        let usual = self.env.store.usual_time(RequestKind::Get);
+        let patience = if is_vouched_for { usual } else { REQUEST_TIME_MAX };
+        let identity = timeout(patience, identity_damage(self.env));
+        let (identity, manifest) = join(identity, Manifest::load(&self.env.store, self.lane)).await;
+        let manifest = identity.ok().flatten().map_or(manifest, Err)?;
         if (manifest.epoch.number, manifest.counter) < (seen.number, counter) {
             let reason =
                 format!("it is missing, or older than one of epoch {seen} that this node has seen");

@@ -109,7 +109,10 @@ fn lanes(report: &Report) -> String {
             (lane.commits_per_s.round() as u64).to_string(),
         ]
     });
-    table(heading, rows)
+    let stopped = report.cluster.lanes.iter().filter_map(|lane| {
+        Some(format!("\nLane {} has stopped: {}", lane.lane, printable(lane.damage.as_ref()?)))
+    });
+    table(heading, rows) + &String::from_iter(stopped)
 }
 
 fn hottest(report: &Report) -> String {

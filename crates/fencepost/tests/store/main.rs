@@ -7,6 +7,7 @@ mod durability;
 mod faults;
 mod lost_files;
 mod oddities;
+mod removals;
 #[path = "../shared/waiting.rs"]
 mod waiting;
 

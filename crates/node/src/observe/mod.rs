@@ -115,10 +115,14 @@ impl Observer {
         self.subscribers.watch(name, self.meters.clone())
     }
 
-    /// Whether the bucket answers this node. A store that throttles does, and another node would do
-    /// no better.
-    pub async fn reaches_store(&self) -> bool {
-        self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok()
+    /// Why this node should get no traffic, if so. A store that throttles is no reason, as another
+    /// node would do no better.
+    pub async fn unreadiness(&self) -> Option<&'static str> {
+        if self.service.status().lanes.iter().any(|lane| lane.damage.is_some()) {
+            return Some("the bucket is damaged; `fencepost status` and the log say how\n");
+        }
+        let reaches = self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok();
+        (!reaches).then_some("this node cannot read its bucket\n")
     }
 
     /// With up to `samples` seconds of the past. It answers whatever has failed.

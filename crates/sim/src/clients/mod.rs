@@ -61,6 +61,8 @@ pub struct Clients {
     pub paths: Paths,
     /// Whether history may expire.
     pub retains: Cell<bool>,
+    /// Whether a script has damaged the bucket, so that nodes may say so.
+    pub expects_damage: Cell<bool>,
     /// Whether nothing is wrong with the cluster, so that no call may fail for want of it.
     pub demanding: Cell<bool>,
     /// The chance that a transaction which is told to run again does not.
@@ -83,6 +85,7 @@ impl Clients {
             cluster,
             paths: Paths::default(),
             retains: Cell::new(false),
+            expects_damage: Cell::new(false),
             demanding: Cell::new(false),
             quitting: Cell::new(0.0),
             caching: Cell::new(1.0),
@@ -140,6 +143,7 @@ impl Clients {
     fn is_fair(&self, what: &str, error: &Error, demanding: bool) -> bool {
         match error {
             Error::Expired { .. } => self.retains.get(),
+            Error::Damaged { .. } => self.expects_damage.get(),
             // `Clients::commit` sees to it that an expired base was the cause.
             Error::OutcomeUnknown { .. } if what == "commit" && self.retains.get() => true,
             Error::Unavailable(_) | Error::OutcomeUnknown { .. } => !demanding,

@@ -24,6 +24,7 @@ mod relays;
 mod removals;
 mod resends;
 mod retention;
+mod roots;
 mod seeds;
 mod sick_nodes;
 mod stage;

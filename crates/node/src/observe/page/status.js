@@ -84,6 +84,8 @@ function drawLag(id, heading, lag) {
 
 function trouble(status) {
   const cut = status.lanes.filter((lane) => lane.route !== "direct").map((lane) => lane.lane);
+  const stopped = status.lanes.find((lane) => lane.damage);
+  if (stopped) return `Lane ${stopped.lane} has stopped: ${stopped.damage}`;
   if (status.errors.damaged) return "Damage was found in the bucket: run fencepost verify";
   if (status.samples.slice(-10).some((sample) => sample.faults_per_s)) {
     const seen = Object.entries(status.errors).filter(([, times]) => times);
