@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::generation::{Entry, Generation};
 use crate::settings::{AFTER_LOGS, BEFORE_LOGS, IDENTITY, Versions, another_cluster};
-use crate::shard::{Ends, Heads};
+use crate::shard::{Ends, Heads, of_backup};
 use crate::{Progress, copier::Copier, recover, sweep::Sweep};
 
 const SOURCE_CACHE_BYTES: usize = 256 << 20;
@@ -32,7 +32,7 @@ pub struct Backup {
     ends: Ends,
     keep: Duration,
     progress: Arc<Progress>,
-    warn: Arc<dyn Fn(&Error) + Send + Sync>,
+
     /// The newest generation, with what has been copied since. `None` until it has been read.
     draft: Option<Draft>,
     /// The faults of the last round.
@@ -82,10 +82,10 @@ impl Backup {
             backup: History::new(target.clone(), BACKUP_CACHE_BYTES, None),
             target,
             copier: Copier::new(progress.clone()),
+            warn: Arc::new(warn),
             held: Arc::default(),
         };
-        let (warn, faults) = (Arc::new(warn), Vec::new());
-        let mut backup = Self { source, ends, keep, progress, warn, draft: None, faults };
+        let mut backup = Self { source, ends, keep, progress, draft: None, faults: Vec::new() };
         backup.draft = Some(backup.newest().await?);
         prove_conditions(&backup.ends.target).await?;
         Ok(backup)
@@ -98,7 +98,7 @@ impl Backup {
         for _ in 0..ROUNDS_MAX {
             let Round { is_complete, mut lasting, sweep } = self.round(Depth::Thorough, true).await;
             if let Some(last) = lasting.pop() {
-                lasting.iter().for_each(|fault| (self.warn)(fault));
+                lasting.iter().for_each(|fault| (self.ends.warn)(fault));
                 return Err(last);
             }
             if is_complete {
@@ -136,7 +136,7 @@ impl Backup {
                 sweep_at = began + SWEEP_GAP_MAX.min(self.keep / SWEEPS_PER_KEEP);
                 sweeping = tokio::spawn(self.sweep(sweep));
             }
-            lasting.iter().filter(|it| !reported.contains(*it)).for_each(|it| (self.warn)(it));
+            lasting.iter().filter(|it| !reported.contains(*it)).for_each(|it| (self.ends.warn)(it));
             self.progress.set_failing(!lasting.is_empty());
             let is_retry = !self.faults.is_empty() && lasting.is_empty();
             reported = lasting;
@@ -205,7 +205,7 @@ impl Backup {
         for &number in numbers.iter().rev() {
             match Generation::load(target, number).await {
                 Err(damage @ Error::Damaged { .. }) => {
-                    (self.warn)(&crate::shard::of_backup(damage));
+                    (self.ends.warn)(&of_backup(damage));
                     draft.is_changed = true;
                 }
                 loaded => {
@@ -245,14 +245,19 @@ impl Backup {
             (draft.generation.settings.clone(), draft.versions.clone());
         faults.extend(settings.update(source, (BEFORE_LOGS, cluster), &mut versions).await?);
         let began = source.host().now();
-        let shards = read_shards(source, &self.ends.source, depth).await?;
+        // A damaged lane must not keep a revocation out of the backup.
+        let shards = read_shards(source, &self.ends.source, depth).await;
+        let shards = shards.map_err(|fault| faults.push(fault)).unwrap_or_default();
         faults.extend(settings.update(source, (AFTER_LOGS, cluster), &mut versions).await?);
         if !settings.0.contains_key(IDENTITY) {
             return Err(Error::damaged(IDENTITY, "it was lost during the backup"));
         }
+        faults.extend(self.copy_shards(draft, shards, depth, began).await);
+        for (shard, _) in draft.generation.shards.iter().filter(|(_, entry)| entry.as_of != began) {
+            settings.keep_expiry(*shard, &draft.generation.settings, &mut versions);
+        }
         draft.is_changed |= settings != draft.generation.settings;
         (draft.generation.settings, draft.versions) = (settings, versions);
-        faults.extend(self.copy_shards(draft, shards, depth, began).await);
         Ok(listed)
     }
 
@@ -289,11 +294,13 @@ impl Backup {
     }
 
     fn sweep(&self, sweep: Option<Sweep>) -> impl Future<Output = ()> + use<> {
-        let (ends, keep, warn) = (self.ends.clone(), self.keep, self.warn.clone());
+        let (ends, keep) = (self.ends.clone(), self.keep);
         async move {
             let Some(sweep) = sweep else { return };
             if let Err(fault) = sweep.run(&ends, keep).await {
-                warn(&Error::Unavailable(format!("what has expired stays for now: {fault}")));
+                (ends.warn)(&Error::Unavailable(format!(
+                    "what has expired stays for now: {fault}"
+                )));
             }
         }
     }

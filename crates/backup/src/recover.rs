@@ -127,7 +127,7 @@ impl Source {
         };
         if (marker.cluster, marker.time) != (self.chosen.cluster, self.time) {
             return Err(Error::Invalid(
-                "a recovery from another backup or to another time has begun under that prefix; \
+                "a recovery from another backup or to another time has begun in the store; \
                  run that one again, or delete all that is there"
                     .into(),
             ));
@@ -262,5 +262,7 @@ async fn check_unused(store: &Store) -> Result<()> {
 }
 
 fn in_use(key: &str) -> Error {
-    Error::Invalid(format!("that prefix is in use, as it has {key:?}; recover to an empty one"))
+    Error::Invalid(format!(
+        "the store's prefix is in use, as it has {key:?}; recover to an empty one"
+    ))
 }

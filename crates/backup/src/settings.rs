@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use fencepost_bucket::{Identity, Listed, Store, Version, envelope, envelope::Stored};
-use fencepost_core::{Error, Result};
+use fencepost_core::{Error, Result, Shard};
 use fencepost_node::access::merge_revoked;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 pub const IDENTITY: &str = "identity";
 pub const REVOKED: &str = "revoked";
 const GUARDED: &str = "guarded";
+const EXPIRY: &str = "expiry/";
 const BANS: &str = "bans/";
 
 /// Read before the logs, so that no cursor is past its volume's head.
 pub const BEFORE_LOGS: &[&str] = &["consumers/"];
 /// Read after them, so that `expiry/` covers all that the segments have lost to retention.
-pub const AFTER_LOGS: &[&str] = &[IDENTITY, GUARDED, REVOKED, "retention", "plan", "expiry/", BANS];
+pub const AFTER_LOGS: &[&str] = &[IDENTITY, GUARDED, REVOKED, "retention", "plan", EXPIRY, BANS];
 /// These say what must not happen, so they never go back in time.
 const LASTING: [&str; 4] = [IDENTITY, GUARDED, REVOKED, BANS];
 
@@ -70,6 +71,15 @@ impl Settings {
             }
         }
         Ok(damage)
+    }
+
+    /// Takes a shard's expiry from `earlier`. A later one could pass the heads of a shard that has
+    /// stayed behind.
+    pub fn keep_expiry(&mut self, shard: Shard, earlier: &Self, versions: &mut Versions) {
+        let key = format!("{EXPIRY}{shard}");
+        versions.remove(&key);
+        self.0.remove(&key);
+        self.0.extend(earlier.0.get(&key).map(|bytes| (key, bytes.clone())));
     }
 
     /// These settings, but with the keys, the revoked tokens and the bans of `newest`.

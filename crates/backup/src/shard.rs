@@ -22,6 +22,8 @@ pub struct Ends {
     pub backup: History,
     pub target: Store,
     pub copier: Copier,
+    /// Is told of the faults that the backup goes on after.
+    pub warn: Arc<dyn Fn(&Error) + Send + Sync>,
     /// The keys under `shards/` that the backup is known to have.
     pub held: Arc<Mutex<HashSet<String>>>,
 }
@@ -41,7 +43,7 @@ impl Ends {
         let (_, tail) = try_join(self.copy(young), self.source.tail(&history, logged)).await?;
         let earlier_heads = match earlier_heads {
             Some(heads) => heads,
-            None => self.backup.catalog(&earlier).await.map_err(of_backup)?.into_iter().collect(),
+            None => self.heads_of(&earlier).await?,
         };
         let lost = self.source.first_lost((&earlier, &earlier_heads), (&history, &tail)).await?;
         if let Some((volume, head)) = lost {
@@ -63,6 +65,17 @@ impl Ends {
         }
         self.copy(old).await?;
         Ok((history, heads))
+    }
+
+    /// A history that cannot be recovered must not stand in the way of one that can.
+    async fn heads_of(&self, saved: &ShardHistory) -> Result<Heads> {
+        match self.backup.catalog(saved).await {
+            Err(damage @ Error::Damaged { .. }) => {
+                (self.warn)(&of_backup(damage));
+                Ok(Heads::new())
+            }
+            catalog => Ok(catalog?.into_iter().collect()),
+        }
     }
 
     fn lacking(&self, mut parts: Vec<Part>) -> Vec<Part> {

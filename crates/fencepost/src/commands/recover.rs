@@ -12,6 +12,9 @@ use super::backup::{show_progress, warn};
 use super::{output::Output, store_options::StoreOptions};
 
 #[derive(clap::Args)]
+#[command(mut_arg("store", |store| {
+    store.required(false).required_unless_present("dry_run").default_value_if("dry_run", "true", "")
+}))]
 pub struct Args {
     /// The backup. For another endpoint and other keys than the store's, set
     /// FENCEPOST_BACKUP_AWS_ENDPOINT_URL, FENCEPOST_BACKUP_AWS_ACCESS_KEY_ID and so on.
@@ -25,7 +28,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_RECOVER_TIME")]
     time: Option<Timestamp>,
 
-    /// Read and check all that the recovery needs, but leave the store alone.
+    /// Read and check all that the recovery needs, and write nothing. It needs no --store.
     #[arg(long, env = "FENCEPOST_RECOVER_DRY_RUN", value_parser = BoolishValueParser::new())]
     dry_run: bool,
 
@@ -46,7 +49,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             None => source.check().await,
         }
     };
-    let failure = || format!("cannot recover from {} to {}", args.from, args.store.store);
+    let failure = || format!("cannot recover from {}", args.from);
     let Recovery { generation, as_of } = recovery.await.with_context(failure)?;
     let (state, next) = match args.dry_run {
         true => ("is whole", ""),

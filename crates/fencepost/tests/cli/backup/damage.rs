@@ -115,7 +115,7 @@ async fn a_damaged_object_holds_back_only_its_own_shard() {
 async fn a_setting_that_is_damaged_or_deleted_keeps_its_copy() {
     let (shell, spare) = (Shell::new().await, Spare::new().await);
     shell.sell(1);
-    shell.ok("fencepost retention --store $STORE 9d; fencepost follow shop --consumer c --limit 1");
+    shell.ok("fencepost retention --store $STORE 9d; fencepost follow shop --consumer c --limit 1 --save-printed");
     shell.cluster.stop_nodes().await;
     shell.overwrite(&Objects::from([("bans/sale".into(), "Banned.\n".into())])).await;
     shell.succeeds(&spare.backup());
@@ -127,5 +127,38 @@ async fn a_setting_that_is_damaged_or_deleted_keeps_its_copy() {
     let recovered = spare.0.objects().await;
     for key in ["retention", "consumers/c", "bans/sale"] {
         assert_eq!(recovered[key], sound[key], "{key}");
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_lane_keeps_no_revocation_out_of_the_backup() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    shell.sell(1);
+    shell.cluster.stop_nodes().await;
+    shell.succeeds(&spare.backup());
+    let (saved, manifest) = (shell.volumes(), flipped(&shell.objects().await[MANIFEST]));
+    shell.overwrite(&Objects::from([(MANIFEST.into(), manifest)])).await;
+    shell.ok("fencepost token --store $STORE --revoke $(fencepost token --store $STORE --all)");
+    shell.fails(&spare.backup(), &format!("{MANIFEST} is damaged"));
+    spare.0.succeeds(RECOVER);
+    assert_eq!(spare.0.volumes(), saved);
+    assert_eq!(spare.0.objects().await["revoked"], shell.objects().await["revoked"]);
+}
+
+#[tokio::test]
+async fn a_backup_that_has_lost_objects_is_made_whole_by_the_next() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    shell.ok("head -c 2M /dev/urandom > a; fencepost import large a");
+    shell.succeeds(&spare.backup());
+    shell.await_flush().await;
+    for (folder, left) in [("shards/", None), ("generations/", Some("not what it was"))] {
+        let keys = spare.keys(folder).await;
+        spare.bucket().delete(&keys).await.unwrap();
+        if let Some(text) = left {
+            spare.bucket().create(&keys[keys.len() - 1], text.into()).await.unwrap();
+        }
+        spare.0.fails(RECOVER, "damaged");
+        shell.ok(&format!("{} 2> warnings", spare.backup()));
+        assert_eq!(spare.recovered("").await, shell.volumes());
     }
 }

@@ -32,7 +32,8 @@ async fn a_damaged_backup_and_a_prefix_in_use_are_refused_with_nothing_changed()
         }
         replace(&bucket, &key, Some(sound)).await;
     }
-    spare.0.succeeds(&format!("{RECOVER} --dry-run"));
+    spare.0.succeeds(&format!("fencepost recover --from {BACKUP_URL} --dry-run"));
+    spare.0.fails(&format!("fencepost recover --from {BACKUP_URL}"), "--store");
     spare.0.overwrite(&Objects::from([("notes".into(), "mine".into())])).await;
     spare.0.fails(RECOVER, "in use, as it has \"notes\"");
     assert_eq!(spare.0.objects().await.len(), 1);
@@ -102,10 +103,10 @@ async fn an_earlier_time_gives_earlier_commits_but_no_revoked_token_back() {
 async fn those_who_saw_more_than_the_backup_are_told_and_the_backup_goes_on() {
     let (shell, mut spare) = (Shell::new().await, Spare::new().await);
     shell.sell(2);
-    shell.ok("fencepost follow shop --consumer audit --limit 2");
+    shell.ok("fencepost follow shop --consumer audit --limit 2 --save-printed");
     shell.succeeds(&spare.backup());
     shell.sell(1);
-    shell.ok("fencepost follow shop --consumer audit --limit 1");
+    shell.ok("fencepost follow shop --consumer audit --limit 1 --save-printed");
     let lost = shell.json("fencepost head shop")[0]["checksum"].take();
 
     spare.0.succeeds(RECOVER);
@@ -113,7 +114,7 @@ async fn those_who_saw_more_than_the_backup_are_told_and_the_backup_goes_on() {
     spare.0.ok(&"printf other | fencepost write shop 0 - --offset 0\n".repeat(2));
     let cursor = format!("3-{}", lost.as_str().unwrap());
     spare.0.fails(&format!("fencepost follow shop --after {cursor} --limit 1"), "put back");
-    let next = "fencepost follow shop --consumer audit --limit 1";
+    let next = "fencepost follow shop --consumer audit --limit 1 --save-printed";
     spare.0.fails(next, "--confirm");
     spare.0.ok("fencepost consumers audit --confirm");
     assert_eq!(spare.0.json(next)[0]["lsn"], 3);
