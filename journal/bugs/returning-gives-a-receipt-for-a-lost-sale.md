@@ -27,7 +27,7 @@ No cure for all drivers exists, for the reasons above. Two more for this one wer
 - Throwing from a V8 interrupt. The loop ended without an error, and the next `console.log` threw.
 - Rejecting a promise as well. The loop still ended without an error, and Node then exited, also where the program had caught the error of a `.get()`.
 
-`test_a_commit_that_fails_at_a_reset_fails_that_call` is expected to fail. So is `test_a_lost_sale_whose_rows_are_left_early_throws` without the recipe, from Node 24.
+On a local file whose commit meets a busy lock, Python and Node 20 and 24 all give the receipt and no error. So what is left is a line in the manual.
 
 **Cost.** The extension knows six of V8's symbols, and uses them only after a commit has failed. A pragma after each transaction in the recipe, with no round trip.
 

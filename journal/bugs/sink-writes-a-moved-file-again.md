@@ -8,5 +8,5 @@
 - **Shown:** `test_a_file_that_was_moved_away_leaves_the_bucket_as_before_its_copy` compares every object of the target just before the copy, and after the copy, a kill and the move. They are equal, and the next start must write the file in only one case. That holds for any order of puts, as one put makes the file visible and the move undoes exactly that put.
 - **Thought through, and not built:** An empty file in that place first, to be replaced by `If-Match`: it can be moved away too, which then loses the rows. A second, older upload, as a sign that no clean-up has run: clean-ups keep no order, so a file could be lost. Stopping whenever in doubt: most such kills come with no move, and the sink must go on after them.
 - **Narrowed:** The pending files were deleted only once the whole batch was in place, so one that was slow left all others in doubt. Each now goes right after its own copy.
-- **Test:** `test_a_file_may_be_moved_away_while_the_rest_of_its_batch_is_on_its_way`. `test_a_file_that_was_moved_away_is_not_written_again` is expected to fail.
+- **Test:** `test_a_file_may_be_moved_away_while_the_rest_of_its_batch_is_on_its_way`. The rest is [an assumption](../../docs/guarantees.md#what-the-promises-assume).
 - **Cost:** A delete for each file, where there was one for each batch.

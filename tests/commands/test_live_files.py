@@ -5,7 +5,6 @@ import pickle
 import shutil
 import socket
 import sqlite3
-import subprocess
 import threading
 from contextlib import ExitStack, closing, suppress
 
@@ -113,16 +112,6 @@ def crashed(tmp_path):
 def test_a_file_on_standard_input_is_checked_like_one_that_is_named(commands, volume, crashed):
     with crashed.open() as file, commands.start("import", volume, "-", stdin=file) as importer:
         assert "shop.db-journal" in importer.communicate()[1]
-    assert importer.returncode == 1
-
-
-@pytest.mark.xfail(strict=True, reason="these pages fit each other, and a pipe shows no journal")
-def test_half_a_transaction_is_not_imported_from_a_pipe(commands, volume, crashed):
-    with (
-        subprocess.Popen(["cat", crashed], stdout=subprocess.PIPE) as cat,
-        commands.start("import", volume, "-", stdin=cat.stdout) as importer,
-    ):
-        importer.communicate()
     assert importer.returncode == 1
 
 

@@ -20,5 +20,5 @@ pub use cluster::{Cluster, Setup};
 pub use meters::{Meters, Span, seconds};
 pub use node::Node;
 pub use plan::compact_briskly;
-pub use run::{STARTED_AFRESH, outcomes, run_seed, script, trial};
+pub use run::{STARTED_AFRESH, run_seed, script, trial};
 pub use sweep::{Sweep, sweep};

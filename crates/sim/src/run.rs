@@ -39,16 +39,7 @@ pub fn run_seed(seed: u64, tells_story: bool) -> Trace {
 /// # Panics
 /// On any violation or failed assertion, after printing the trace.
 pub fn script(setup: impl Fn() -> Setup, story: impl AsyncFn(Rc<Clients>) + Copy + 'static) {
-    outcomes(setup, story);
-}
-
-/// A [`script`] that gives each seed's result. A test that is expected to fail judges these: a panic
-/// in its story would skip the audit, and hide any other violation.
-pub fn outcomes<T: 'static>(
-    setup: impl Fn() -> Setup,
-    story: impl AsyncFn(Rc<Clients>) -> T + Copy + 'static,
-) -> Vec<T> {
-    (0..8).map(|seed| audited(seed, true, setup(), story)).collect()
+    (0..8).for_each(|seed| audited(seed, true, setup(), story));
 }
 
 /// A [`script`] under load: it runs for one seed, and keeps no trace of single events.
