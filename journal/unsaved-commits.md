@@ -42,3 +42,27 @@ So an exit confirms no pages: it runs again only if its state was lost.
 ## What went
 
 `fencepost_fail()` and the false `SQLITE_NOMEM`, and `close()`'s search for Django's exception. The code that interrupts cursors and keeps dropped errors stays, for those who opt in.
+
+## What it costs
+
+`benches/drivers.py`: 40 tills sell flat out in one shop, on three nodes and a bucket of 20-80 ms. Release build, three runs of 15 s, on 32 cores whose load from other work was 45 to 86.
+
+| way | sales a second |
+|---|---|
+| `fencepost.connect`, in blocks | 716, 444, 437 |
+| Plain `sqlite3` | 19, 17, 17 |
+| The same with `unsaved=1` | 769, 613, 684 |
+
+One sale for each put of 50 ms would be 20. So the wait's polling, every 5 ms, leaves little to gain.
+
+## Tried and dropped: waiting only for pages that an unsaved commit wrote
+
+A prototype of 16 lines began on the tip, and waited at the first read of such a page. It ignored the first page, which every commit writes, so it is an upper bound. One run of 8 s each, with 40 plain tills:
+
+| transaction | waits for the tip | waits by page |
+|---|---|---|
+| A sale: lowers one item's stock, and adds a row to `sales` | 17 | 18 |
+| Only lowers the stock of one of 20,000 items | 18 | 304 |
+
+Every sale appends to the same last page, so a shop gains nothing. For the second kind it would be worth having, but a whole version is not simple.
+It must compare the header field by field. And a lost tip would fail a statement halfway, where now the writer just takes another turn.

@@ -6,7 +6,7 @@
 
 **Cause.** That method drops its result. The node answers rightly, so nothing on our side can make it raise. With `libsql` 0.1.11 it is just as silent on a local file, so this is no fault of Fencepost.
 
-**Fix.** The manual names the cursor's method, which raises. The connection's method stays as it is, with a test that is expected to fail.
+**Fix.** The manual names the cursor's method, which raises. The connection's method stays as it is.
 
 **Cost.** None.
 

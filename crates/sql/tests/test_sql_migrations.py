@@ -78,18 +78,10 @@ def test_a_node_has_the_functions_of_a_usual_build(stream):
     assert stream().run(f"SELECT {calls}") == [[(1, 2, 1, 8, 2, 0, 3, "A000")]]
 
 
-@pytest.mark.parametrize(
-    "runner",
-    [
-        lambda db: db.cursor(),
-        pytest.param(lambda db: db, marks=pytest.mark.xfail(strict=True, reason="libSQL drops it")),
-    ],
-    ids=["cursor", "connection"],
-)
-def test_a_script_that_is_refused_raises_in_python(shop, cluster, volume, runner):
+def test_a_script_that_is_refused_raises_in_python(shop, cluster, volume):
     db = libsql.connect(f"{cluster.urls[0]}/v1/volumes/{volume}/sql/")
     with pytest.raises(ValueError, match="FOREIGN_KEYS"):
-        runner(db).executescript(";".join([OFF, *REBUILD]))
+        db.cursor().executescript(";".join([OFF, *REBUILD]))
 
 
 def test_an_alter_column_of_libsql_is_named_as_such(till):

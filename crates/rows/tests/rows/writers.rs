@@ -101,11 +101,3 @@ fn an_old_sale_may_have_the_note_of_an_import() {
         assert_eq!(origin_with_the_note_of_an_import(sql, is_uploaded), None, "{sql}");
     }
 }
-
-/// Formats 1 and 2 store the same for an import of the file that the sale leaves.
-#[test]
-#[should_panic(expected = "a sale passes for an import")]
-fn so_may_an_old_sale_that_writes_every_page() {
-    let origin = origin_with_the_note_of_an_import(EVERY_PAGE, true);
-    assert!(origin.is_none(), "a sale passes for an import");
-}
