@@ -4,10 +4,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## Possible losses and wrong answers
 
-- If a stale manifest shows only in a shard's folder that hangs, the lane's other shards are served, and the right manifest can then not be put back alone: see [the audit](bugs/audit-waits-for-everything.md).
-- If the manifests of both a giver and a running receiver are put back, two lanes may serve one shard until the receiver next writes its own. By reading.
-- A bucket that ignores a condition only between two probes can lose commits.
-- drizzle-kit exits with 0 after its `ALTER COLUMN` is refused. Python's `libsql` sends integers past 32 bits as doubles. Both are the tools' own doing.
 - Go's client has not been run against this release. By its source, it shows only the `error` of a failed request, which is `invalid` for an expired stream.
 
 ## Possible stalls
