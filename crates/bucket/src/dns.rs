@@ -3,8 +3,8 @@
 use std::panic::AssertUnwindSafe;
 use std::{collections::BTreeMap, io, net::IpAddr, sync::Arc, time::Duration};
 
-use object_store::ClientOptions;
 use object_store::client::{DnsFuture, DnsResolver, HttpClient, HttpConnector, ReqwestConnector};
+use object_store::{Certificate, ClientOptions};
 use tokio::{net::lookup_host, sync::Mutex, time::Instant};
 
 /// The time to live of S3's own records. The system's resolver does not tell us the real one.
@@ -12,15 +12,23 @@ const TIME_TO_LIVE: Duration = Duration::from_secs(5);
 
 /// The library's HTTP client, with the cache as its resolver, and paced puts beside it.
 #[derive(Debug)]
-pub(crate) struct CachingConnector;
+pub(crate) struct CachingConnector {
+    /// Authorities to trust beside the system's, in PEM.
+    pub authorities: Vec<u8>,
+    /// Whether puts carry `Content-MD5`, which the library cannot send.
+    pub sends_md5: bool,
+}
 
 impl HttpConnector for CachingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let resolver = Arc::new(Resolver::default());
-        let client =
-            ReqwestConnector::default().connect(&options.clone().with_dns_resolver(resolver))?;
+        let options = (Certificate::from_pem_bundle(&self.authorities)?.into_iter()).fold(
+            options.clone().with_dns_resolver(resolver),
+            ClientOptions::with_root_certificate,
+        );
+        let client = ReqwestConnector::default().connect(&options)?;
         let invalid = |error| object_store::Error::Generic { store: "S3", source: Box::new(error) };
-        Ok(HttpClient::new(crate::pacing::Pacing::new(client, options).map_err(invalid)?))
+        Ok(HttpClient::new(crate::pacing::Pacing::new(client, &options, self).map_err(invalid)?))
     }
 }
 

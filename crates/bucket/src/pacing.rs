@@ -8,16 +8,19 @@
 use std::{ops::Range, time::Duration};
 
 use async_trait::async_trait;
+use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use http_body_util::BodyExt;
+use md5::{Digest, Md5};
 use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
-use reqwest::{Body, Certificate, Client, NoProxy, Proxy};
+use reqwest::{Body, Certificate, Client, Method, NoProxy, Proxy};
 use tokio::time::{Instant, sleep_until};
 
+use crate::dns::CachingConnector;
 use crate::s3_error::bulk_error;
 use crate::s3_options::{IDLE_CONNECTION_MAX, REQUEST_MAX};
 
@@ -66,15 +69,21 @@ pub(crate) struct Damage;
 pub(crate) struct Pacing {
     unpaced: HttpClient,
     paced: Client,
+    sends_md5: bool,
 }
 
 impl Pacing {
     /// Reaches the server as `options` say, which `unpaced` was made with.
-    pub fn new(unpaced: HttpClient, options: &ClientOptions) -> reqwest::Result<Self> {
+    pub fn new(
+        unpaced: HttpClient,
+        options: &ClientOptions,
+        connector: &CachingConnector,
+    ) -> reqwest::Result<Self> {
         let option = |key| options.get_config_value(&key);
         let trusts_any = option(ClientConfigKey::AllowInvalidCertificates);
         let mut builder = Client::builder()
             .http1_only()
+            .tls_certs_merge(Certificate::from_pem_bundle(&connector.authorities)?)
             .timeout(REQUEST_MAX)
             .pool_idle_timeout(IDLE_CONNECTION_MAX)
             .danger_accept_invalid_certs(trusts_any.is_some_and(|word| is_true(&word)));
@@ -86,7 +95,7 @@ impl Pacing {
                 builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
             }
         }
-        Ok(Self { unpaced, paced: builder.build()? })
+        Ok(Self { unpaced, paced: builder.build()?, sends_md5: connector.sends_md5 })
     }
 }
 
@@ -107,7 +116,12 @@ fn is_true(word: &str) -> bool {
 
 #[async_trait]
 impl HttpService for Pacing {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if self.sends_md5 && request.method() == Method::PUT {
+            let digest = Md5::digest(request.body().clone().collect().await?.to_bytes());
+            let digest = STANDARD.encode(digest).try_into().expect("base64 fits a header");
+            request.headers_mut().insert("content-md5", digest);
+        }
         if request.uri().query() == Some("delete") {
             return without_bulk_errors(self.unpaced.execute(request).await?).await;
         }

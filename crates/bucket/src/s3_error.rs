@@ -90,6 +90,10 @@ impl Failure {
             Self::Other(cause) if cause.contains("(code: AccessDenied)") => {
                 return BucketError::Denied(format!("{cause}; allow s3:DeleteObject"));
             }
+            Self::Other(cause) if cause.contains("UnknownIssuer") => {
+                let advice = "name the store's certificate authority in AWS_CA_BUNDLE";
+                return BucketError::Denied(format!("{cause}; {advice}"));
+            }
             Self::Other(cause) => return BucketError::Failed(cause),
         };
         let answer = format!("it answered {status} {code} {message}").trim_end().to_owned();

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use fencepost_core::{Error, Result};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
-use object_store::{ClientConfigKey, RetryConfig};
+use object_store::{Certificate, ClientConfigKey, RetryConfig};
 use url::{Host, Url};
 
 use crate::SystemHost;
@@ -111,14 +111,31 @@ impl S3Options {
         build(builder.with_credentials(Arc::new(Role::new(SystemHost::shared(), new_source))))
     }
 
+    /// The content of `AWS_CA_BUNDLE`, or nothing.
+    fn authorities(&self) -> Result<Vec<u8>> {
+        let Some(path) = self.settings.get("AWS_CA_BUNDLE") else { return Ok(Vec::new()) };
+        let bad = |why: &str| Error::Invalid(format!("AWS_CA_BUNDLE names {path}: {why}"));
+        let pem = std::fs::read(path).map_err(|error| bad(&error.to_string()))?;
+        match Certificate::from_pem_bundle(&pem) {
+            Ok(certificates) if !certificates.is_empty() => Ok(pem),
+            _ => Err(bad("it has no certificate in PEM")),
+        }
+    }
+
     fn builder(&self, endpoint: Option<&Url>) -> Result<AmazonS3Builder> {
         // The store refuses a body that was damaged on the way. The signature covers this header,
         // so the far slower SHA-256 of the body is needed only by a store that lacks the CRC.
-        let mut builder = AmazonS3Builder::new().with_checksum_algorithm(Checksum::CRC64NVME);
+        let checksum = self.settings.get("AWS_CHECKSUM_ALGORITHM");
+        let sends_md5 = checksum.is_some_and(|name| name.eq_ignore_ascii_case("md5"));
+        let mut builder = AmazonS3Builder::new();
+        if !sends_md5 {
+            builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
+        }
         for (name, value) in &self.settings {
             match name.to_ascii_lowercase().parse() {
+                Ok(AmazonS3ConfigKey::Checksum) if sends_md5 => {}
                 Ok(AmazonS3ConfigKey::Checksum) if value.parse::<Checksum>().is_err() => {
-                    let advice = format!("{name} must be crc64nvme or sha256; got {value:?}");
+                    let advice = format!("{name} must be crc64nvme, sha256 or md5; got {value:?}");
                     return Err(Error::Invalid(advice));
                 }
                 Ok(key) => builder = builder.with_config(key, value),
@@ -150,7 +167,7 @@ impl S3Options {
             // The library would repeat a conditional put unseen. `Store` owns that policy.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_allow_http(true)
-            .with_http_connector(CachingConnector)
+            .with_http_connector(CachingConnector { authorities: self.authorities()?, sends_md5 })
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), seconds(REQUEST_MAX))
             .with_config(
                 AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout),
@@ -241,8 +258,16 @@ mod tests {
     fn the_checksum_can_be_chosen() {
         let chosen = |file| setting(file, Key::Checksum).unwrap().to_lowercase();
         assert_eq!([chosen(""), chosen("AWS_CHECKSUM_ALGORITHM=SHA256")], ["crc64nvme", "sha256"]);
-        let error = options("AWS_CHECKSUM_ALGORITHM=md5").builder(None).err().unwrap();
-        assert!(error.to_string().contains("crc64nvme or sha256"), "{error}");
+        let error = options("AWS_CHECKSUM_ALGORITHM=sha1").builder(None).err().unwrap();
+        assert!(error.to_string().contains("crc64nvme, sha256 or md5"), "{error}");
+    }
+
+    #[test]
+    fn a_bundle_of_authorities_that_cannot_be_used_is_refused() {
+        for (path, cause) in [("absent.pem", "No such file"), ("Cargo.toml", "no certificate")] {
+            let error = options(&format!("AWS_CA_BUNDLE={path}")).builder(None).err().unwrap();
+            assert!(error.to_string().contains(cause), "{error}");
+        }
     }
 
     #[test]

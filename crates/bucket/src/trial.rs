@@ -67,8 +67,8 @@ async fn try_checksum(store: &Store, key: &str) -> Result<()> {
             Ok(Ok(true) | Err(BucketError::Condition)) => {
                 return Err(Error::Invalid(
                     "the object store kept a body that did not match its checksum, so it would \
-                     acknowledge commits that were damaged on their way; if it lacks CRC-64/NVME, \
-                     set AWS_CHECKSUM_ALGORITHM=sha256"
+                     acknowledge commits that were damaged on their way; it may check another \
+                     kind, so try AWS_CHECKSUM_ALGORITHM=sha256, and failing that md5"
                         .into(),
                 ));
             }

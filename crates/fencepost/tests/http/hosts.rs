@@ -121,6 +121,21 @@ async fn a_store_without_the_crc_is_named_and_works_with_sha256() {
     logs(&node, "serving").await;
 }
 
+/// A node plays the store, as it has a private authority. Its answer shows that TLS succeeded.
+#[tokio::test]
+async fn a_stores_private_authority_is_asked_for_and_then_trusted() {
+    let site = Site::with(Options::new(BINARY, 1)).await;
+    let (store, bundle) = (site.cluster.store(), site.cluster.dir().join("authority.pem"));
+    let mut token = site.cluster.command();
+    token.args(["token", "--ca", "--store", &store.url()]).envs(store.env("operator"));
+    std::fs::write(&bundle, token.output().unwrap().stdout).unwrap();
+    let url = site.cluster.node(0).url().replace("http:", "https:");
+    let (endpoint, bundle) =
+        (("AWS_ENDPOINT_URL", &*url), ("AWS_CA_BUNDLE", bundle.to_str().unwrap()));
+    exits_naming(&node_with(&site, "wary", &[endpoint], ""), "AWS_CA_BUNDLE").await;
+    exits_naming(&node_with(&site, "trusting", &[endpoint, bundle], ""), "it answered 4").await;
+}
+
 #[tokio::test]
 async fn a_store_that_refuses_its_own_etag_is_named() {
     let site = Site::with(Options::new(BINARY, 0)).await;

@@ -74,4 +74,5 @@ async fn the_stand_in_never_stores_a_flipped_bit() {
 async fn minio_never_stores_a_flipped_bit() {
     a_flipped_bit_is_never_stored(StoreKind::Minio, None).await;
     a_flipped_bit_is_never_stored(StoreKind::Minio, Some("sha256")).await;
+    a_flipped_bit_is_never_stored(StoreKind::Minio, Some("MD5")).await;
 }
