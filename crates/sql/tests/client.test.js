@@ -93,3 +93,17 @@ test("doubles come back bit for bit", async () => {
   const { rows } = await db.execute({ sql: `VALUES ${args.map(() => "(?)")}`, args });
   assert.deepEqual(rows.map((row) => row[0]), args);
 });
+
+test("no statement is saved after its transaction's request was refused", async () => {
+  const before = await tea(db);
+  for (const earlier of [[], [sell]]) {
+    const transaction = await db.transaction("write");
+    for (const sql of earlier) await transaction.execute(sql);
+    const refused = transaction.execute("SELECT 9e999");
+    const [first, second] = await Promise.allSettled([refused, transaction.execute(sell)]);
+    assert.deepEqual([first.reason.code, second.status], ["INVALID", "rejected"]);
+    await assert.rejects(transaction.execute(sell));
+    await transaction.rollback();
+  }
+  assert.equal(await tea(db), before);
+});

@@ -134,3 +134,15 @@ def test_the_prompt_runs_nothing_of_a_transaction_that_has_failed(
     assert "nothing runs until you type ROLLBACK" in done.stderr
     assert ("the transaction had failed" in done.stderr) == (ending == "COMMIT")
     assert (done.stdout.split(), till.one(TEA)) == (["foreign_keys", "0"], 10)
+
+
+def test_the_python_client_raises_a_refusal_of_its_commit(cluster, volume, till):
+    db = libsql.connect(url(cluster.urls[0], volume))
+    db.execute(SELL)
+    db.execute(TEA).fetchall()
+    # This waits until the silent transaction gives way.
+    till.run(SELL)
+    with pytest.raises(ValueError, match="SQLITE_BUSY"):
+        db.commit()
+    db.rollback()
+    assert db.execute(TEA).fetchall() == [(9,)]
