@@ -155,7 +155,7 @@ def parse(kind: str, response: HTTPResponse, data: bytes) -> Entry:
         turn, size = response.headers["Fencepost-Turn"], response.headers["Fencepost-Page-Count"]
         return {"turn": turn, "page_count": int(size), "pages": page_digests(data)}
     answer: Entry = json.loads(data)
-    if response.status == 200 and kind == "sql":
+    if response.status == 200 and kind == "sql" and "code" not in answer:
         answer["lsn"] = int(response.headers["Fencepost-Lsn"] or 0)
     if retry := response.headers["Retry-After"]:
         answer["retry_after"] = retry
