@@ -12,10 +12,12 @@ from fencepost import Write
 COMMITS = 20
 # Appends its commits to a file, and dies at the one whose LSN it is given.
 BRIDGE = """
-import json, os, sys
+import json, os, sys, time
 for line in sys.stdin:
     if json.loads(line)["lsn"] == int(sys.argv[2]):
-        os.kill(os.getppid(), 9) if sys.argv[3] == "kill" else None
+        if sys.argv[3] == "kill":
+            time.sleep(1.5)  # A save that began too early has landed by then.
+            os.kill(os.getppid(), 9)
         sys.exit(7)
     with open(sys.argv[1], "a") as handled:
         handled.write(line)
