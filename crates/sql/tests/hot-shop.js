@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 
 import { createClient } from "@libsql/client";
 
-const [node, tills = 24, seconds = 10] = process.argv.slice(2);
+const [node, tills = 40, seconds = 10] = process.argv.slice(2);
 const ITEMS = 200;
 const read = (item) => ({ sql: "SELECT count FROM stock WHERE item = ?", args: [item] });
 const writes = (item) => [
