@@ -14,7 +14,7 @@ The rule now rests on SQLite's transaction state at the end of the request, wher
 A request that has other results too waits until its state is the head. It keeps the turn meanwhile, or `BEGIN IMMEDIATE` would no longer prevent `SQLITE_BUSY`.
 
 Failing every expired `ROLLBACK` would be simpler, but Python's client has no other way to go on after an error. So the baton names the provisional state,
-and any node can look whether it was saved.
+and any node can look whether it was saved. Since 0.5 only clients that [ask for it](unsaved-commits.md#sql-over-http) are shown such a state.
 
 ## Asking SQLite what writes
 

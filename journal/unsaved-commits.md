@@ -66,3 +66,35 @@ A prototype of 16 lines began on the tip, and waited at the first read of such a
 
 Every sale appends to the same last page, so a shop gains nothing. For the second kind it would be worth having, but a whole version is not simple.
 It must compare the header field by field. And a lost tip would fail a statement halfway, where now the writer just takes another turn.
+
+## SQL over HTTP
+
+An open transaction was answered at once, and libSQL's Python client closes without a call that can fail. So a constraint error on a lost commit passed for "recorded already".
+
+Here the node runs SQLite, and knows what each answer tells. So it need not wait before the turn, as a plain driver must.
+
+| option | an interactive sale that only writes | one that reads a busy row |
+|---|---|---|
+| Hold every answer until the tip is saved | 16 a second | 16 |
+| **Hold rows, errors and writes that change nothing, if the transaction read a page that an unsaved commit wrote** | 294 | 16 |
+| Hold nothing, which is `sql/unsaved/` | not timed | 239 |
+
+Batches made 762. These are from `crates/sql/tests/hot-shop.js` at a load average of 35 on 32 cores, except for the first row, at 90.
+That row was measured by accident: SQLite calls `BEGIN IMMEDIATE` a write, and it changes no row, so at first every transaction waited. The tests had not seen that, as none sent `BEGIN IMMEDIATE` and a write together.
+At a load of about 100, the opt-in made 196 and release 0.4 made 186, so it is the old speed. It misses 300 there: a sale holds the turn for three round trips to a Node process that has 40 tills.
+Spreading the tills over eight threads gave 89 at a load of 90, and was dropped.
+
+**Which pages it read.** SQLite does not say what it takes from its cache. So a request that seems to leave a transaction open first empties that cache, and the disk notes each read. Batches keep their cache.
+If the guess is wrong, the reads are unknown and every telling answer waits. The set only grows, since a later query may read rows that an earlier write copied.
+The first page always counts, for the schema, except for the bytes that count commits and pages. Otherwise each sale that grows the file would hold every query.
+
+**A write that changes nothing waits too.** `INSERT OR IGNORE` says "it is there" as clearly as a constraint error does.
+
+**The option is a part of the path,** because `@libsql/client` refuses a query that it does not know. A client that drops the last part of its URL gets the safe default.
+
+**A `ROLLBACK` called a saved commit lost.** With links being cut, one got `STREAM_EXPIRED` 24 ms before the commit that it had seen was acknowledged. The node had asked whether that LSN exists, and took "not yet" for "never".
+It now confirms a turn first, which settles all that is on its way. By default the question no longer arises, as nothing unsaved was shown.
+
+**Still told early:** a write's count and its row's id. A program that sends a receipt with that id before `COMMIT` is wrong on a local file too.
+
+`test_sql_unsaved.py` has the cases. With the wait and the confirming taken out, seven of its eight failed. The eighth is of answers that must not wait, and failed on the fault with `BEGIN IMMEDIATE`.
