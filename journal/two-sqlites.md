@@ -43,7 +43,27 @@ A VFS sees only pages. An authorizer would see names, but a program may install 
 - **The code is an I/O error.** After a plain error SQLite keeps the transaction, and a one-row statement has no journal of its own, so entries in other indexes could stay without their row.
 
 A volume without such an index pays one look at an empty map for each read. With `auto_vacuum`, a commit that moves pages of such a table may be refused although it wrote to another.
-A plain file cannot be guarded. Hiding the index in a replica would change pages that later commits patch, so `replica` and `export` only warn.
+
+## Files in and out
+
+`fencepost import` has the nodes' SQLite, and runs `REINDEX` on a copy. The Python and Rust clients and HTTP cannot, so something must refuse for them.
+
+| where | verdict |
+|---|---|
+| In each client | Three copies of the list, and clients of 0.4 would pass. |
+| The version in the file's header | It names the last writer, and not the one that filled the index. |
+| On the node, from a temporary file or by reading the upload back | It needs 2 GiB of disk, or doubles the traffic. |
+| On the node, as the pages pass | Chosen. It keeps the schema's pages, and 28 bytes for each other page. |
+
+On a file of 230 MiB with 2 million rows, the command took 0.46 s. Its walk of the records takes 0.14 s, and with an index to rebuild it took 1.5 to 1.9 s (three runs each, debug build, a machine with a load over 120).
+
+A long statement may go on in a page that has passed already. The node keeps the first 256 overflow pages for that, and otherwise refuses and names the command, which says in `checked_with` that it has done the work.
+A commit of plain pages without the origin `import` is not looked into.
+
+A plain file cannot be guarded. Hiding the index in a replica would change pages that later commits patch. So `replica` stays at its last state without such an index, unless it is told that its readers can take one.
+An export is a backup and must always work, so it only warns.
+
+The extension's guard was tested by taking out each part in turn: the refusal of the root, the look at cached pages, the overflow chain, the error's code, and dropping the cache. Each made a test fail.
 
 ## Defaults
 

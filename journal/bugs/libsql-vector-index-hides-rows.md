@@ -21,4 +21,7 @@
 
 **Cost.** A node no longer answers from an index on a program's own function. The error says to use `NOT INDEXED`.
 
-**Tests.** `tests/sqlites/test_foreign_files.py`, with libSQL itself. The encrypted files there are imitations.
+**Tests.** `tests/sqlites/test_foreign_files.py`, with libSQL itself.
+
+**Tried once with the real programs.** Files of Turso 0.8.4 with MVCC, index methods, materialized views, custom types, arrays and a cipher were refused. Its `NULLS LAST` in an index passed for damage, as I had listed the errors that mean a dialect;
+now the errors that mean damage are listed. SQLCipher with a plain header was refused, and without one it is noise.

@@ -16,7 +16,7 @@ unless every row at the table's start is newer than the cut. The choice depends 
 **The rest cannot be fixed in a feed at that price.** Two volumes can differ only in one long record, in any leaf, and take the same `ADD COLUMN`. A feed that starts there must read every leaf to tell them apart.
 
 **Fix.** Refuse the result and not the pragma. A commit of the extension walks each table that is new or has lost columns, and fails at the first record with more fields than its statement (`dbfile::records`).
-After `DROP COLUMN` or `CREATE TABLE` those pages are in the draft anyway. An import walks every table. The feed's look at 8 pages stays, for the history that earlier releases stored.
+After `DROP COLUMN` or `CREATE TABLE` those pages are in the draft anyway. An import walks every table. The feed's look at 8 pages stays, for the history that earlier releases stored, and `verify --records` finds their cuts.
 
 **Not caught.** One transaction that adds a column, fills it and cuts it again leaves the statement as it was, so nothing is walked. Nor is a commit of plain pages looked into.
 

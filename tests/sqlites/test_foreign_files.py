@@ -15,8 +15,8 @@ VECTORS = """CREATE TABLE items(id INTEGER PRIMARY KEY, name TEXT, about TEXT, l
     INSERT INTO items(look) VALUES (vector32('[1, 2, 3]')), (vector32('[3, 2, 1]'));"""
 
 
-def of_libsql(path, script):
-    db = libsql.connect(str(path))
+def of_libsql(path, script, **options):
+    db = libsql.connect(str(path), **options)
     db.cursor().executescript(script)
     db.commit()
     db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
@@ -44,11 +44,12 @@ FOREIGN = {
         "CREATE TABLE items(a, b, c AS (own(a)) UNIQUE, d)"
     ),
     "USING": lambda file: file(stated("CREATE INDEX i ON items USING fts (name)")),
+    "NULLS LAST": lambda file: file(stated("CREATE INDEX i ON items(name NULLS LAST)")),
     # A later format, of the file and of its schema.
     "not a database": lambda file: patched(file(ITEMS), 18, b"\xff\xff"),
     "unsupported file format": lambda file: patched(file(ITEMS), 47, b"\5"),
     # A cipher that hides the magic text, and one that leaves the header's first 32 bytes.
-    "encrypted": lambda file: patched(file(ITEMS), 0, Random(1).randbytes(16)),
+    "encrypted": lambda file: of_libsql(file(""), ITEMS, encryption_key="k"),
     "decrypted": lambda file: patched(
         patched(file(ITEMS), 20, b"\x50"), 100, Random(1).randbytes(3996)
     ),
@@ -68,7 +69,7 @@ def test_a_node_gives_an_error_however_it_got_there(commands, file, plant, name)
     plant(FOREIGN[name](file))
     code, printed = commands.run("sql", commands.volume, COUNT)
     assert code == 1, printed
-    if name in ("ROWID", "USING"):
+    if name in ("ROWID", "USING", "NULLS LAST"):
         assert "dialect" in printed and "restore" not in printed
 
 

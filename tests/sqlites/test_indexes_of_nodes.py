@@ -145,7 +145,28 @@ def test_one_that_a_till_has_filled_earlier_is_mended_by_reindex(commands, file,
     assert commands.values(FIND) == [1]
 
 
-@pytest.mark.parametrize("command", [["export"], ["replica", "--once"]])
-def test_a_file_for_other_readers_comes_with_its_name(shop, command):
-    code, printed = shop.run(*command, shop.volume, shop.folder / "copy.db")
+def test_an_export_comes_with_its_name(shop):
+    code, printed = shop.run("export", shop.volume, shop.folder / "copy.db")
     assert code == 0 and '"by_total"' in printed and "NOT INDEXED" in printed, printed
+
+
+def test_a_replica_keeps_its_state_unless_its_readers_can_take_it(commands):
+    replica = "replica", commands.volume, commands.folder / "copy.db", "--once"
+    commands.values(SHOP)
+    assert commands.run(*replica)[0] == 0
+    commands.values(INDEX)
+    code, printed = commands.run(*replica)
+    assert code == 1 and '"by_total"' in printed and "--any-index" in printed, printed
+    with closing(sqlite3.connect(commands.folder / "copy.db")) as reader:
+        assert (
+            reader.execute("SELECT 1 FROM sqlite_schema WHERE name = 'by_total'").fetchall() == []
+        )
+    assert commands.run(*replica, "--any-index")[0] == 0
+    commands.values("DROP INDEX by_total")
+    assert commands.run(*replica)[0] == 0
+
+
+def test_a_migration_says_when_it_has_made_one(commands):
+    scripts = {"1.sql": SHOP}
+    assert "Warning" not in commands.migrate(scripts)[1]
+    assert 'Warning: the index "by_total"' in commands.migrate(scripts | {"2.sql": INDEX})[1]

@@ -35,7 +35,8 @@ LISTED = """lower(name); upper(name) COLLATE NOCASE DESC; trim(name), ltrim(name
     CAST(name AS BLOB); n BETWEEN 1 AND x, name NOT IN ('a', 1.5), x >= '2.25', any IS NOT NULL
     NOT n, name != x'61'; any ISNULL OR any NOT NULL AND n IS TRUE; later, ('low'), kept
     json_extract(doc, '$.a.b'), doc ->> 'a', doc -> '$.a', lower(doc ->> '$.a'), (doc ->> 'a') * 2
-    json_type(doc, '$.a'), json_array_length(doc, '$.a'), doc ->> '$.a[1]' = 'é'"""
+    json_type(doc, '$.a'), json_array_length(doc, '$.a'), doc ->> '$.a[1]' = 'é'
+    CASE WHEN json_type(doc, '$."a"') IN ('true', 'null') THEN 0 ELSE doc ->> '$."a"."b"' END"""
 UNLISTED = """round(x, 2); round(x); x || ''; n || ''; lower(any); lower(x); name + 1; any * 2
     printf('%d', n); julianday(name); date(name); strftime('%s', name); CAST(name AS REAL)
     CAST(x AS TEXT); pow(x, 2); CAST(name AS NUMERIC); name LIKE 'a%'; name NOT GLOB 'a*'

@@ -14,7 +14,8 @@ impl Client {
     /// in bounded memory.
     ///
     /// If another commit gets in first, that is [`ErrorKind::Conflict`]. A reader cannot be read
-    /// twice, so an import whose node fails is not sent again.
+    /// twice, so an import whose node fails is not sent again. Nodes refuse an SQLite database that
+    /// they would misread as [`ErrorKind::Invalid`], also one whose indexes `fencepost import` must rebuild.
     pub async fn import(
         &self,
         volume: &str,
@@ -33,6 +34,20 @@ impl Client {
         page_count: u32,
         from: impl AsyncRead + Unpin + Send,
     ) -> Result<Lsn> {
+        self.import_checked(volume, before, page_count, from, 0).await
+    }
+
+    /// For `fencepost import`, which has checked the database and rebuilt its indexes with this
+    /// version of SQLite. A node that has the same one takes the pages as they are.
+    #[doc(hidden)]
+    pub async fn import_checked(
+        &self,
+        volume: &str,
+        before: Head,
+        page_count: u32,
+        from: impl AsyncRead + Unpin + Send,
+        checked_with: u32,
+    ) -> Result<Lsn> {
         let mut commit = Commit::new(volume, before.lsn)?
             .page_count(page_count)
             .note(Origin::IMPORT_NOTE)
@@ -49,7 +64,8 @@ impl Client {
         });
         let volume = volume.parse()?;
         let this = self.nodes.tries_on(&volume).next(&self.nodes);
-        let fault = match send_streamed(this, commit.request()?, parts).await {
+        let request = proto::CommitRequest { checked_with, ..commit.request()? };
+        let fault = match send_streamed(this, request, parts).await {
             Ok(lsn) => return Ok(lsn),
             Err(fault) => fault,
         };

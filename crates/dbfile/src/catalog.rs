@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use fencepost_core::PageNo;
 
 use crate::Schema;
+use crate::records::{self, Outline};
 use crate::table::{Column, Declaration, Owner};
 use crate::words::{is, lexemes};
 
@@ -88,6 +89,17 @@ impl Catalog {
     pub fn of_programs(&self) -> impl Iterator<Item = &Index> {
         self.owned.iter().filter(|index| matches!(index.owner, Owner::Program(_)))
     }
+
+    /// Why a node or a feed would misread this database even with the nodes' indexes rebuilt.
+    pub fn refusal_of_import<E>(
+        &self,
+        outline: impl FnMut(PageNo) -> Result<Option<Outline>, E>,
+    ) -> Result<Option<String>, E> {
+        match self.of_programs().next() {
+            Some(index) => Ok(Some(format!("{index}; drop it with the program that made it"))),
+            None => records::flaw(&Self::default(), self, outline),
+        }
+    }
 }
 
 impl std::fmt::Display for Index {
@@ -106,11 +118,16 @@ impl std::fmt::Display for Index {
     }
 }
 
+/// That of the index which a `CREATE INDEX` makes on a `CREATE TABLE`, unless it is shared.
+pub fn owner_of(table: &str, index: &str) -> Option<Owner> {
+    Declaration::new(&lexemes(table)).owner_of(&lexemes(index))
+}
+
 /// What to tell the writer of an `ALTER TABLE` that adds a column whose default versions read differently.
 pub fn refusal_of_column(sql: &str) -> Option<String> {
     let words = lexemes(sql);
     let add = words.iter().position(|word| is(word, "ADD")).filter(|_| is(words[0], "ALTER"))?;
     let rest = &words[add + 1..];
     let column = Column::new(&rest[usize::from(is(rest.first()?, "COLUMN"))..], false)?;
-    column.has_disputed_default().then(|| crate::records::disputed(&column.name))
+    column.has_disputed_default().then(|| records::disputed(&column.name))
 }

@@ -305,7 +305,7 @@ fn is_plain_path(path: &str) -> bool {
     let is_key = |sign: char| sign.is_ascii_alphanumeric() || sign == '_';
     match path.strip_prefix('$') {
         Some(steps) => {
-            !steps.is_empty() && steps.chars().all(|sign| is_key(sign) || ".[]-".contains(sign))
+            !steps.is_empty() && steps.chars().all(|sign| is_key(sign) || r#".[]-""#.contains(sign))
         }
         None => {
             path.starts_with(|sign: char| sign.is_ascii_alphabetic()) && path.chars().all(is_key)

@@ -14,6 +14,7 @@ pub mod index;
 mod literal;
 pub mod records;
 mod schema;
+pub mod sketch;
 mod table;
 pub mod words;
 
@@ -21,3 +22,7 @@ pub use catalog::Catalog;
 pub use draft::Draft;
 pub use schema::{Schema, is_other_dialect, root_page};
 pub use table::Owner;
+
+/// The nodes' SQLite, as `sqlite3_libversion_number` gives it. A release that changes it must have
+/// [their indexes](catalog) rebuilt.
+pub const SQLITE_VERSION: u32 = libsqlite3_sys::SQLITE_VERSION_NUMBER as u32;

@@ -39,6 +39,10 @@ impl Outline {
         }
         Some(this)
     }
+
+    pub(crate) fn child_count(&self) -> usize {
+        self.children.len()
+    }
 }
 
 /// What is wrong with the records of the tables that are new or altered `after`, and the remedy.

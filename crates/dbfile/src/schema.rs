@@ -50,6 +50,7 @@ enum Tree {
 struct Walk<R> {
     read: R,
     usable: usize,
+    enters_settings: bool,
     pages: BTreeMap<PageNo, Page>,
 }
 
@@ -61,12 +62,28 @@ enum Halt<E> {
 
 impl Schema {
     /// Walks the tables. `read` gives `None` for a page past the end.
-    pub fn read<E>(mut read: impl FnMut(PageNo) -> Result<Option<Page>, E>) -> Result<Self, E> {
+    pub fn read<E>(read: impl FnMut(PageNo) -> Result<Option<Page>, E>) -> Result<Self, E> {
+        Self::walk(read, true)
+    }
+
+    /// The same without FTS5's settings, which is enough for a [`Catalog`](crate::Catalog).
+    pub fn read_table<E>(read: impl FnMut(PageNo) -> Result<Option<Page>, E>) -> Result<Self, E> {
+        Self::walk(read, false)
+    }
+
+    pub(crate) fn is_garbled(&self) -> bool {
+        self.is_garbled
+    }
+
+    fn walk<E>(
+        mut read: impl FnMut(PageNo) -> Result<Option<Page>, E>,
+        enters_settings: bool,
+    ) -> Result<Self, E> {
         let Some(first) = read(0)? else { return Ok(Self::default()) };
         let Some(usable) = header::usable_bytes(&first) else {
             return Ok(Self { is_garbled: true, ..Self::default() });
         };
-        let mut walk = Walk { read, usable, pages: BTreeMap::new() };
+        let mut walk = Walk { read, usable, enters_settings, pages: BTreeMap::new() };
         let encoding = header::number(&first, header::TEXT_ENCODING) & 3;
         match walk.trees(|_| {}) {
             Err(Halt::Unread(error)) => Err(error),
@@ -81,7 +98,8 @@ impl Schema {
                 |kept: &Page| [&vec![0; PAGE_BYTES - kept.len()], &kept[..]].concat().into();
             Ok::<_, ()>(self.pages.get(&page).map(whole))
         };
-        let mut walk = Walk { read, usable: self.usable, pages: BTreeMap::new() };
+        let mut walk =
+            Walk { read, usable: self.usable, enters_settings: false, pages: BTreeMap::new() };
         let mut entries = Vec::new();
         _ = walk.trees(|row| entries.extend(self.entry(row)));
         entries
@@ -126,10 +144,12 @@ impl Schema {
     }
 }
 
-/// Whether SQLite's error about a schema tells of words that it does not know, and not of damage.
+/// Whether SQLite's error tells of a statement in the schema that it does not take, and not of damage.
 pub fn is_other_dialect(message: &str) -> bool {
-    let signs = ["syntax error", "unrecognized token", "unknown table option", "unknown datatype"];
-    message.contains("malformed database schema") && signs.iter().any(|it| message.contains(it))
+    let damage = ["incomplete input", "no such table", "orphan", "rootpage", "already exists"];
+    let cause =
+        message.strip_prefix("malformed database schema").and_then(|it| it.split_once(") - "));
+    cause.is_some_and(|(_, cause)| !damage.iter().any(|sign| cause.contains(sign)))
 }
 
 /// The root of the b-tree that a row of the schema table describes. A view or a trigger has none.
@@ -162,7 +182,9 @@ impl<E, R: FnMut(PageNo) -> Result<Option<Page>, E>> Walk<R> {
                 if tree == Tree::Schema {
                     let row = Cell { local: &record, ..cell };
                     note(row);
-                    let root = makes_settings(&record).then(|| root_page(row)).flatten();
+                    let root = (self.enters_settings && makes_settings(&record))
+                        .then(|| root_page(row))
+                        .flatten();
                     unread.extend(root.map(|root| (root, Tree::Settings)));
                 }
             }

@@ -100,6 +100,7 @@ impl From<Proposal> for CommitRequest {
             note: proposal.attributes.note().into(),
             origin: Origin::from(proposal.attributes.origin()).into(),
             delete: proposal.resize == Resize::Delete,
+            checked_with: 0,
         }
     }
 }

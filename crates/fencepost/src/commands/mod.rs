@@ -13,6 +13,7 @@ mod node;
 mod output;
 mod recover;
 mod retention;
+mod schemas;
 mod signals;
 mod sql;
 mod status;

@@ -7,12 +7,18 @@ use fencepost_log::{MIXED_TIMES, Report};
 use fencepost_node::access::Tokens;
 use serde_json::{Value, json};
 
+use super::schemas::{self, Findings};
 use super::{output::Output, store_options::StoreOptions};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     store: StoreOptions,
+
+    /// Also read every database's rows, for a cut column or a default that versions of SQLite read
+    /// differently. Only releases before 0.5 stored those.
+    #[arg(long)]
+    records: bool,
 
     /// Print the verdict, and every volume's head, as one JSON object.
     #[arg(long, env = "FENCEPOST_JSON", value_parser = BoolishValueParser::new())]
@@ -22,9 +28,15 @@ pub struct Args {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut output = Output::new(args.json);
-    let error = match check(&args.store).await.map_err(anyhow::Error::downcast) {
-        Ok(report) => {
-            output.result(|| as_json(&report), summary(&report))?;
+    let error = match check(&args).await.map_err(anyhow::Error::downcast) {
+        Ok((report, findings)) => {
+            let lines = findings
+                .iter()
+                .flat_map(|(name, all)| all.iter().map(move |it| format!("\n{name}: {it}")));
+            output.result(
+                || as_json(&report, &findings),
+                summary(&report) + &String::from_iter(lines),
+            )?;
             return Ok(output.flush()?);
         }
         Err(Ok(Error::Damaged { object, reason })) => {
@@ -58,14 +70,15 @@ fn remedy(object: &str, reason: &str) -> &'static str {
     }
 }
 
-async fn check(options: &StoreOptions) -> anyhow::Result<Report> {
-    let (store, _) = options.open_existing().await?;
+async fn check(args: &Args) -> anyhow::Result<(Report, Findings)> {
+    let (store, _) = args.store.open_existing().await?;
     retention(&store).await?;
     Tokens::read(&store).await?;
     LanePlan::read(&store).await?;
     check_expiry(&store).await?;
     Consumers::new(store.clone()).list().await?;
-    Ok(fencepost_log::verify(&store).await?)
+    let report = fencepost_log::verify(&store).await?;
+    Ok((report, schemas::find(&store, args.records).await?))
 }
 
 fn commits(report: &Report) -> u64 {
@@ -82,7 +95,7 @@ fn summary(report: &Report) -> String {
     )
 }
 
-fn as_json(report: &Report) -> Value {
+fn as_json(report: &Report, findings: &Findings) -> Value {
     let volumes = report.heads.iter().map(|(name, head)| {
         json!({
             "name": name,
@@ -98,5 +111,6 @@ fn as_json(report: &Report) -> Value {
         "lanes": report.lanes,
         "slots": report.slots,
         "volumes": Vec::from_iter(volumes),
+        "findings": findings,
     })
 }

@@ -67,3 +67,21 @@ async fn a_list_goes_on_past_one_answer() {
     let listed = client.list("shop").await.unwrap();
     assert_eq!(Vec::from_iter(listed.iter().map(|(name, _)| name.to_string())), names);
 }
+
+#[tokio::test]
+async fn an_import_with_an_index_of_the_nodes_needs_a_rebuild_by_their_sqlite() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let (client, file) = (client(&cluster, 0), tempfile::NamedTempFile::new().unwrap());
+    let script = "CREATE TABLE t(a); CREATE INDEX rounded ON t(round(a, 2))";
+    rusqlite::Connection::open(file.path()).unwrap().execute_batch(script).unwrap();
+    let (content, before) =
+        (std::fs::read(file.path()).unwrap(), client.latest("v").await.unwrap());
+    let plain = client.import("v", 3, &content[..]).await;
+    let by_another = client.import_checked("v", before, 3, &content[..], 3_040_001).await;
+    for error in [plain, by_another].map(Result::unwrap_err) {
+        assert!(
+            matches!(error.kind(), ErrorKind::Invalid(why) if why.contains("fencepost import"))
+        );
+    }
+    assert_eq!(client.latest("v").await.unwrap(), before);
+}

@@ -5,6 +5,7 @@ mod compare;
 mod consumers;
 mod delivery;
 mod feed;
+pub mod imports;
 mod jobs;
 mod restore;
 mod rows;
@@ -285,16 +286,18 @@ impl Caller {
         settle(id.clone(), delete).await
     }
 
-    /// Commits `writes` in place of the proposal's own.
+    /// Commits `writes` in place of the proposal's own. For `checked_with`, see [`imports`].
     pub async fn commit_stream(
         &self,
         proposal: Proposal,
+        checked_with: u32,
         writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Lsn> {
         self.grant().may_write(&proposal.volume)?;
-        let (proposal, hold) =
-            (proposal.checked()?, Arc::new(self.client().transfer(UPLOAD_BYTES)?));
-        let writes = streams::sent_by_client(writes, hold.clone());
+        let sketch = imports::sketch_for(&proposal, checked_with);
+        let bytes = UPLOAD_BYTES + sketch.as_ref().map_or(0, |sketch| sketch.bytes_max());
+        let (proposal, hold) = (proposal.checked()?, Arc::new(self.client().transfer(bytes)?));
+        let writes = streams::sent_by_client(imports::checked(writes, sketch), hold.clone());
         let changes =
             self.service().upload(&proposal.volume, self.while_allowed(writes, Err)).await?;
         self.commit(Proposal { changes, ..proposal }).await

@@ -28,5 +28,7 @@ pub async fn sync(caller: &Caller, request: proto::SyncRequest) -> Result<proto:
 }
 
 pub async fn commit(caller: &Caller, request: proto::CommitRequest) -> Result<proto::CommitReply> {
-    Ok(proto::CommitReply { lsn: caller.commit(request.into_proposal(new_id)?).await?.0 })
+    let proposal = request.into_proposal(new_id)?;
+    crate::api::imports::check(&proposal)?;
+    Ok(proto::CommitReply { lsn: caller.commit(proposal).await?.0 })
 }

@@ -156,8 +156,8 @@ impl Fencepost for Face {
                 commit.ok_or_else(|| Error::Invalid("the first part needs the commit".into()))?;
             commit.mark_import_of_0_2();
             first.writes.splice(..0, std::mem::take(&mut commit.writes));
-            let lsn =
-                caller.commit_stream(commit.into_proposal(new_id)?, writes(first, parts)).await?;
+            let (checked_with, proposal) = (commit.checked_with, commit.into_proposal(new_id)?);
+            let lsn = caller.commit_stream(proposal, checked_with, writes(first, parts)).await?;
             Ok(proto::CommitReply { lsn: lsn.0 })
         })
         .await

@@ -101,8 +101,10 @@ pub async fn commit(
         note: body.note.unwrap_or_default(),
         origin: proto::Origin::from(body.origin.map(|name| name.parse()).transpose()?).into(),
         delete: body.delete.unwrap_or_default(),
+        checked_with: 0,
     };
     let proposal = request.into_proposal(new_id)?;
+    crate::api::imports::check(&proposal)?;
     let id = proposal.id.clone();
     let commit = async {
         match turn {

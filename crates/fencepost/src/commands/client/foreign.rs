@@ -4,7 +4,7 @@ use std::{fs::File, io, os::unix::ffi::OsStrExt, os::unix::fs::FileExt, path::Pa
 
 use anyhow::{Context, Result, bail, ensure};
 use fencepost::{PAGE_BYTES, Page, PageNo};
-use fencepost_dbfile::records::{self, Outline};
+use fencepost_dbfile::records::Outline;
 use fencepost_dbfile::{Catalog, Schema, header};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
@@ -20,11 +20,8 @@ pub fn check(file: &File, page_count: u32) -> Result<Catalog> {
         return Ok(Catalog::default());
     };
     let catalog = Catalog::of(&schema(file, page_count)?);
-    if let Some(index) = catalog.of_programs().next() {
-        bail!("{index}; drop it with the program that made it");
-    }
     let outline = |page| read(page).map(|data| Outline::of(page, data?, usable));
-    records::flaw(&Catalog::default(), &catalog, outline)?.map_or(Ok(catalog), |flaw| bail!(flaw))
+    catalog.refusal_of_import(outline)?.map_or(Ok(catalog), |flaw| bail!(flaw))
 }
 
 pub fn schema(file: &File, page_count: u32) -> io::Result<Schema> {
@@ -75,7 +72,7 @@ pub fn rebuild(copy: &Connection, catalog: &Catalog) -> Result<()> {
     })
 }
 
-/// Nothing can keep a reader of a plain file off an index.
+/// Nothing can keep a reader of a plain file off an index, and an export has the very pages.
 pub fn warn_readers(schema: &Schema) {
     for index in Catalog::of(schema).of_nodes() {
         remark(format_args!(

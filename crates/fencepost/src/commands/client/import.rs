@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use fencepost::{Bytes, Client, ErrorKind, Head, Lsn, PAGE_BYTES, VolumeName, limits::PAGES_MAX};
+use fencepost_dbfile::SQLITE_VERSION;
 use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
 use tokio_util::io::StreamReader;
@@ -159,7 +160,7 @@ impl Source {
             self.chunk(offset)
         });
         let reader = StreamReader::new(futures::stream::iter(chunks));
-        Ok(client.import_on(volume, before, page_count, reader).await)
+        Ok(client.import_checked(volume, before, page_count, reader, SQLITE_VERSION).await)
     }
 
     fn chunk(&self, offset: u64) -> io::Result<Bytes> {

@@ -2,10 +2,12 @@
 
 mod folder;
 mod script;
+mod sharing;
 mod shop;
 mod step;
 mod transactions;
 
+use std::cell::Cell;
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
@@ -51,6 +53,7 @@ pub fn run(args: Args) -> Result<()> {
         let nodes = Nodes::new(&args.connect)?;
         let mut report = Report::new(volumes.len(), args.connect.json)?;
         let (builds, bar) = (Semaphore::new(args.builds.into()), report.bar.clone());
+        let has_looked = Cell::new(false);
         let migrate = async |volume: VolumeName| {
             let mut shop = Shop {
                 stream: Stream::new(nodes.clone(), volume.clone()),
@@ -63,6 +66,10 @@ pub fn run(args: Args) -> Result<()> {
                 was_listed: args.prefix.is_some(),
             };
             let outcome = shop.migrate().await;
+            // Shops mostly have one schema, so the first stands for all.
+            if matches!(outcome, Ok(true)) && !has_looked.replace(true) {
+                shop.warn_of_indexes().await;
+            }
             (volume, outcome)
         };
         let mut outcomes = stream::iter(volumes).map(migrate).buffer_unordered(args.at_once.into());

@@ -15,8 +15,10 @@ use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
 
 use super::folder::folded;
+use super::sharing;
 use super::step::{Due, Step, checked_table, literal};
 use crate::commands::connect::{Refusal, error_code};
+use crate::commands::output::remark;
 use crate::commands::sql::stream::{Stream, may_pass};
 
 /// In a volume of up to 8 MiB, an index is an ordinary transaction of about a tenth of a second.
@@ -73,6 +75,22 @@ impl Shop<'_> {
                 return Err(if failures.leave_doubt { unknown() } else { error });
             }
             tokio::time::sleep(PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+
+    /// The migration is saved, so a failure here is none of it.
+    pub async fn warn_of_indexes(&mut self) {
+        let names = Vec::from_iter(
+            self.steps
+                .iter()
+                .flat_map(Step::body)
+                .filter(|it| index::is_index(it.1))
+                .map(|it| index::name(it.1)),
+        );
+        if !names.is_empty()
+            && let Ok((indexes, _)) = self.read([Stmt::new(sharing::INDEXES, true)]).await
+        {
+            self.bar.suspend(|| sharing::warnings(&indexes, &names).iter().for_each(remark));
         }
     }
 
@@ -188,6 +206,12 @@ impl Shop<'_> {
     }
 
     async fn build_aside(&mut self, due: &Due, sql: &str) -> Result<()> {
+        // The index may be one that only the nodes' SQLite may fill.
+        let same = format!("SELECT sqlite_version() = {}", literal(rusqlite::version()));
+        if integer(self.read([Stmt::new(same, true)]).await?.0.first()) == Some(0) {
+            let why = "the index cannot be built aside, as the nodes have another SQLite than this command";
+            return self.transact(due).await.map(drop).context(why);
+        }
         let (_permit, mut builds) = (self.builds.acquire().await?, 0);
         // Another copy of the command may have got there first.
         while self.next_step().await?.is_some_and(|next| next.at == due.at) {

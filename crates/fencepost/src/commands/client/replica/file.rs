@@ -7,17 +7,17 @@ use std::{rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use fencepost::{Cursor, PAGE_BYTES, PageNo, VolumeName};
-use fencepost_dbfile::Schema;
 use fencepost_dbfile::header::{
     self, CHANGE_COUNTER, HEADER_BYTES, SCHEMA_COOKIE, SCHEMA_FORMAT, number,
 };
+use fencepost_dbfile::{Catalog, Schema};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Transaction, TransactionBehavior};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::position::{Position, PositionFile};
 use super::staged::{Staged, offset};
 use super::{RETRY_AFTER, beside, wal::Wal};
-use crate::commands::{client::foreign, client::sqlite_file, output::remark};
+use crate::commands::{client::sqlite_file, output::remark};
 
 const LOCK_PATIENCE: Duration = Duration::from_millis(250);
 /// A longer log is worth a wait for the readers that still use it.
@@ -50,8 +50,8 @@ pub enum Applied {
     /// Another program has committed, and left the content as it was. What is staged may rest on
     /// pages that it had changed meanwhile.
     Stale,
-    /// Readers could not open the staged state, so they keep theirs.
-    NoDatabase,
+    /// Readers could not open the staged state, or might misread it, so they keep theirs.
+    Unfit(String),
 }
 
 impl Replica {
@@ -114,7 +114,7 @@ impl Replica {
     }
 
     /// Brings the file to the staged state, in one transaction.
-    pub fn apply(&mut self, staged: &mut Staged) -> Result<Applied> {
+    pub fn apply(&mut self, staged: &mut Staged, takes_any_index: bool) -> Result<Applied> {
         if self.wal.log_bytes()? > LOG_BYTES_MAX && !self.checkpoint()? {
             return Ok(Applied::Blocked("a reader's transaction has outlasted 1 GiB of changes"));
         }
@@ -133,9 +133,21 @@ impl Replica {
         }
         let page_count = staged.head().page_count;
         if !is_database(&staged.read(0)?, page_count) {
-            return Ok(Applied::NoDatabase);
+            let why =
+                format!("the volume is not an SQLite database with pages of {PAGE_BYTES} bytes");
+            return Ok(Applied::Unfit(why));
         }
-        let first = first_page(wal, staged)?;
+        let schema = Schema::read(|page| {
+            (page < page_count).then(|| staged.read(page).map(Into::into)).transpose()
+        })?;
+        if !takes_any_index && let Some(index) = Catalog::of(&schema).of_nodes().next() {
+            return Ok(Applied::Unfit(format!(
+                "{index}, and readers of the file could miss rows. Drop it, or give --any-index if \
+                 they all have SQLite {} or say NOT INDEXED",
+                rusqlite::version()
+            )));
+        }
+        let first = first_page(wal, staged, &schema)?;
         let content = |page| if page == 0 { Ok(first.clone()) } else { staged.read(page) };
         let (changed, sum) = changes(wal, self.position.sum, staged, content)?;
         let position = Position::new(sum, staged.head(), &staged.read(0)?[..HEADER_BYTES]);
@@ -273,19 +285,13 @@ fn is_database(first: &[u8], page_count: u32) -> bool {
 
 /// The volume's first page, with counters that make readers drop what they have cached. The
 /// volume's own would not do: an import or a restore can bring the same ones with other content.
-fn first_page(wal: &Wal, staged: &Staged) -> Result<Vec<u8>> {
+fn first_page(wal: &Wal, staged: &Staged, new: &Schema) -> Result<Vec<u8>> {
     let (mut first, old_first) = (staged.read(0)?, wal.read(0)?);
     let page_count = staged.head().page_count;
     let old = Schema::read(|page| {
         (page < wal.page_count()).then(|| wal.read(page).map(Into::into)).transpose()
     })?;
-    let new = Schema::read(|page| {
-        (page < page_count).then(|| staged.read(page).map(Into::into)).transpose()
-    })?;
-    if !old.survives(&new) {
-        foreign::warn_readers(&new);
-    }
-    let cookie = number(&old_first, SCHEMA_COOKIE).wrapping_add((!old.survives(&new)).into());
+    let cookie = number(&old_first, SCHEMA_COOKIE).wrapping_add((!old.survives(new)).into());
     first[SCHEMA_COOKIE..][..4].copy_from_slice(&cookie.to_be_bytes());
     first[MODE].fill(WAL_MODE);
     sqlite_file::stamp(&mut first, number(&old_first, CHANGE_COUNTER).wrapping_add(1), page_count);

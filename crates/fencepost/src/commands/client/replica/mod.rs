@@ -14,7 +14,7 @@ use std::{ops::ControlFlow, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::FalseyValueParser;
-use fencepost::{At, Client, Detail, ErrorKind, Follow, Lsn, PAGE_BYTES, VolumeName};
+use fencepost::{At, Client, Detail, ErrorKind, Follow, Lsn, VolumeName};
 use futures::{TryStreamExt, future::OptionFuture};
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -36,6 +36,9 @@ pub struct Args {
     /// Stops once the file has every commit that was acknowledged before the start.
     #[arg(long, env = "FENCEPOST_ONCE", value_parser = FalseyValueParser::new())]
     once: bool,
+    /// Also takes indexes that belong to the nodes, in which a reader with another SQLite may miss rows.
+    #[arg(long, env = "FENCEPOST_ANY_INDEX", value_parser = FalseyValueParser::new())]
+    any_index: bool,
 }
 
 fn beside(path: &Path, suffix: &str) -> PathBuf {
@@ -121,7 +124,7 @@ impl Args {
             let write_at = due.filter(|_| !is_inside_commit);
             if write_at.is_some_and(|at| at <= Instant::now()) {
                 let began = Instant::now();
-                match replica.apply(&mut staged)? {
+                match replica.apply(&mut staged, self.any_index)? {
                     Applied::Done => {
                         writable_at = Instant::now() + REST_MIN.max(3 * began.elapsed());
                         due = None;
@@ -134,14 +137,10 @@ impl Args {
                     }
                     Applied::Stale => return Ok(ControlFlow::Continue(())),
                     // A later commit may have mended it.
-                    Applied::NoDatabase => {
+                    Applied::Unfit(why) => {
                         let broken = staged.head().lsn;
                         (write_from, due) = (client.head(volume).await?.lsn, None);
-                        ensure!(
-                            write_from > broken,
-                            "at LSN {broken} the volume is not an SQLite database with pages of \
-                             {PAGE_BYTES} bytes"
-                        );
+                        ensure!(write_from > broken, "at LSN {broken} {why}");
                     }
                 }
                 continue;

@@ -1,0 +1,113 @@
+//! For `fencepost verify`: what in the shops' databases needs an operator's attention.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use fencepost_bucket::Store;
+use fencepost_core::{Commit, Head, Page, PageNo, Result, Shard, VolumeName};
+use fencepost_dbfile::records::{self, Outline};
+use fencepost_dbfile::{Catalog, Schema, header};
+use fencepost_history::{History, Priority, ShardHistory};
+use fencepost_log::{Depth, ShardState, read_shards};
+use futures::{StreamExt, TryStreamExt, stream};
+
+const CACHE_BYTES: usize = 256 << 20;
+/// Shards, and volumes of each.
+const AT_ONCE: usize = 8;
+const BATCH_PAGES: usize = 256;
+/// Running nodes may merge the segments that a pass reads from.
+const PASSES_MAX: usize = 8;
+
+/// For each volume that has any: its indexes that are not shared, and with `reads_records` a flaw in those.
+pub type Findings = BTreeMap<VolumeName, Vec<String>>;
+
+/// Looks at the latest state of every volume.
+pub async fn find(store: &Store, reads_records: bool) -> Result<Findings> {
+    let history = &History::new(store.clone(), CACHE_BYTES, None);
+    let (mut left, mut findings) = (Vec::from_iter(Shard::all()), Findings::new());
+    for pass in 1..=PASSES_MAX {
+        let states = &read_shards(store, history, Depth::Thorough).await?;
+        let look = async |shard| (shard, in_shard(history, &states[&shard], reads_records).await);
+        let mut looks = stream::iter(std::mem::take(&mut left)).map(look).buffer_unordered(AT_ONCE);
+        while let Some((shard, found)) = looks.next().await {
+            match found {
+                Ok(found) => findings.extend(found.into_iter().filter(|(_, it)| !it.is_empty())),
+                Err(error) if pass == PASSES_MAX => return Err(error),
+                Err(_) => left.push(shard),
+            }
+        }
+        if left.is_empty() {
+            break;
+        }
+    }
+    Ok(findings)
+}
+
+async fn in_shard(
+    history: &History,
+    state: &Result<ShardState>,
+    reads_records: bool,
+) -> Result<Findings> {
+    let ShardState { history: segments, logged, .. } = state.as_ref().map_err(Clone::clone)?;
+    let catalog = history.catalog(segments).await?.into_iter();
+    let mut volumes = BTreeMap::from_iter(catalog.map(|(name, head)| (name, (head, Vec::new()))));
+    for (_, (name, commit)) in logged {
+        let (compacted, later) = volumes.entry(name.clone()).or_default();
+        later.extend((commit.lsn() > compacted.lsn).then(|| commit.clone()));
+    }
+    let look = async |(name, (compacted, later))| {
+        let volume = Volume { history, segments, name, compacted, later };
+        volume.findings(reads_records).await.map(|found| (volume.name, found))
+    };
+    stream::iter(volumes).map(look).buffer_unordered(AT_ONCE).try_collect().await
+}
+
+/// One state of a volume, read from the bucket alone.
+struct Volume<'a> {
+    history: &'a History,
+    segments: &'a ShardHistory,
+    name: VolumeName,
+    compacted: Head,
+    later: Vec<Arc<Commit>>,
+}
+
+impl Volume<'_> {
+    async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
+        let Self { history, segments, name, compacted, later } = self;
+        let mut images =
+            history.pages(segments, name, compacted.lsn, pages, Priority::CatchUp).await?;
+        history.roll_forward(name, pages, &mut images, later, Priority::CatchUp).await?;
+        Ok(images)
+    }
+
+    async fn findings(&self, reads_records: bool) -> Result<Vec<String>> {
+        let page_count = self.later.last().map_or(self.compacted, |last| last.head).page_count;
+        let mut known = HashMap::<PageNo, Page>::new();
+        // The walk starts again whenever it lacks a page, which is cheap beside the read.
+        let schema = loop {
+            let read = |page| {
+                (page < page_count).then(|| known.get(&page).cloned().ok_or(page)).transpose()
+            };
+            match Schema::read_table(read) {
+                Ok(schema) => break schema,
+                Err(page) => known.extend([page].into_iter().zip(self.read(&[page]).await?)),
+            }
+        };
+        let first = known.get(&0).filter(|first| header::is_sqlite(first));
+        let Some(usable) = first.and_then(|it| header::usable_bytes(it)) else {
+            return Ok(Vec::new());
+        };
+        let catalog = Catalog::of(&schema);
+        let mut found = Vec::from_iter(catalog.owned.iter().map(ToString::to_string));
+        if reads_records {
+            let mut outlines = Vec::new();
+            for pages in Vec::from_iter(0..page_count).chunks(BATCH_PAGES) {
+                let read = pages.iter().zip(self.read(pages).await?);
+                outlines.extend(read.map(|(page, data)| Outline::of(*page, data, usable)));
+            }
+            let outline = |page| Result::<_>::Ok(outlines.get(page as usize).cloned().flatten());
+            found.extend(records::flaw(&Catalog::default(), &catalog, outline)?);
+        }
+        Ok(found)
+    }
+}
