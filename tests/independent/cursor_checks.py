@@ -52,9 +52,11 @@ def cursors_are_kept_and_only_rise(model: Model) -> Findings:
     cursors = Cursors(model)
     for entry in model.of("cursors", status=200):
         told = {at["volume"]: at for at in entry["answer"]["positions"]}
+        # A volume that is listed only for its lag counts from its first commit.
+        saved = {v: at["after"] for v, at in told.items() if at["after"] or not at.get("unsaved")}
         for volume in {*told, *cursors.saves[entry["consumer"]]}:
             possible = cursors.possible(entry["consumer"], volume, entry)
-            if told.get(volume, {}).get("after") not in possible:
+            if saved.get(volume) not in possible:
                 yield f"the cursor in {volume} is none of {possible}", entry
         for volume, position in told.items():
             if position["head"] not in model.volumes[volume].possible_heads(entry):

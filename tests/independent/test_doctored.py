@@ -309,6 +309,11 @@ def a_cursor_is_lost(model):
 
 
 @caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_saved_cursor_is_called_unsaved(model):
+    final_positions(model)[0] |= {"after": 0, "unsaved": True}
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
 def a_position_has_a_stale_head(model):
     final_positions(model)[0]["head"] -= 1
 

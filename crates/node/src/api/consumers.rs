@@ -37,6 +37,9 @@ pub struct Position {
     pub after: Lsn,
     pub head: Lsn,
     pub lag_seconds: u64,
+    /// Whether it has no cursor here, and so holds no retention back. It follows a prefix.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unsaved: bool,
     pub volume: VolumeName,
 }
 
@@ -56,6 +59,7 @@ impl Iterator for Survey {
         let position = |(volume, after): (&VolumeName, Lsn)| Position {
             head: self.backlog.head(volume),
             lag_seconds: self.backlog.seconds(volume, after),
+            unsaved: !standing.cursors.contains_key(volume),
             volume: volume.clone(),
             after,
         };
