@@ -9,25 +9,31 @@ from fencepost import PAGE_BYTES
 from fencepost.v1 import fencepost_pb2 as pb
 
 
-def origin_of_an_import_by_0_2(client, volume, path, note):
+def origin_of_a_stream(client, volume, path, script, note):
+    """Runs a script on a file, and sends all its pages as `import_file` of release 0.2 does."""
     with closing(sqlite3.connect(path)) as db:
-        db.executescript("CREATE TABLE sales(pence); INSERT INTO sales VALUES (5)")
+        db.executescript(script)
+    base, _ = client._last(volume)
     file = path.read_bytes()
     writes = [
         pb.Write(page=page, data=file[page * PAGE_BYTES :][:PAGE_BYTES])
         for page in range(len(file) // PAGE_BYTES)
     ]
-    commit = pb.CommitRequest(volume=volume, page_count=len(writes), note=note)
+    commit = pb.CommitRequest(volume=volume, base=base, page_count=len(writes), note=note)
     parts = [pb.CommitPart(commit=commit), pb.CommitPart(writes=writes), pb.CommitPart(end=True)]
     client._nodes.current.upload("CommitStream", iter(parts), pb.CommitReply)
-    with client.follow({volume: 0}, rows=True) as feed:
+    with client.follow({volume: base}, rows=True) as feed:
         return next(feed).origin
 
 
-def test_an_import_by_a_client_of_0_2_is_no_sale(client, volume, tmp_path):
-    assert origin_of_an_import_by_0_2(client, volume, tmp_path / "db", "import") == "import"
+@pytest.mark.parametrize("note", ["import", "stock"])
+def test_an_import_by_a_client_of_0_2_is_no_sale(cluster, client, volume, tmp_path, note):
+    cluster.run("sql", volume, "CREATE TABLE sales AS SELECT 1 AS pence")
+    script = "CREATE TABLE sales(pence);" + "INSERT INTO sales VALUES (5);" * 3
+    assert origin_of_a_stream(client, volume, tmp_path / "db", script, note) == "import"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any large commit")
-def test_nor_is_one_with_a_note_of_its_own(client, volume, tmp_path):
-    assert origin_of_an_import_by_0_2(client, volume, tmp_path / "db", "stock") == "import"
+def test_a_transaction_that_is_streamed_with_every_page_is_a_sale(client, volume, tmp_path):
+    path = tmp_path / "db"
+    origin_of_a_stream(client, volume, path, "CREATE TABLE sales(pence)", "import")
+    assert origin_of_a_stream(client, volume, path, "INSERT INTO sales VALUES (5)", "sale") is None

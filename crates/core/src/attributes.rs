@@ -9,6 +9,8 @@ use crate::rows::Origin;
 const SEPARATOR: u8 = 0xFF;
 const ORIGIN: u8 = b'o';
 const TRANSACTION: u8 = b't';
+/// In the place of an origin.
+const UNSTATED: &str = "?";
 
 /// A commit's note and its optional attributes, as they are stored: the note's text, and then for
 /// each attribute a separator, a letter and its text.
@@ -32,10 +34,16 @@ impl Attributes {
         }
     }
 
-    /// Records that the commit is an ordinary transaction, unless it has an origin.
+    /// Records that the writer may have had no way to state an origin, so that readers infer one.
+    #[must_use]
+    pub fn and_unstated_origin(self) -> Self {
+        self.and(ORIGIN, UNSTATED)
+    }
+
+    /// Records that the commit is an ordinary transaction, unless something else is recorded.
     #[must_use]
     pub(crate) fn or_ordinary(self) -> Self {
-        if self.has_origin() { self } else { self.and(ORIGIN, "") }
+        if self.get(ORIGIN).is_some() { self } else { self.and(ORIGIN, "") }
     }
 
     /// Records the id that a client gave to the SQL transaction that made the commit.
@@ -61,7 +69,7 @@ impl Attributes {
 
     /// Whether an origin is recorded, be it that of an ordinary transaction.
     pub fn has_origin(&self) -> bool {
-        self.get(ORIGIN).is_some()
+        self.get(ORIGIN).is_some_and(|origin| origin != UNSTATED)
     }
 
     /// The id of its SQL transaction, if the client gave one.

@@ -106,12 +106,24 @@ impl From<Proposal> for CommitRequest {
 }
 
 impl CommitRequest {
-    /// For a streamed commit. Clients of 0.2 know no `origin`, and this is how they begin an import.
-    pub fn mark_import_of_0_2(&mut self) {
-        let replaces = self.page_count.is_some() && self.reads.is_none();
-        if replaces && self.note == core::rows::Origin::IMPORT_NOTE && self.origin == 0 {
-            self.set_origin(Origin::Import);
-        }
+    /// [`CommitRequest::into_proposal`] for a streamed commit.
+    ///
+    /// Clients of 0.2 know no `origin`, and begin an import with a size and no reads. With their usual
+    /// note it is one. With another, it is judged as their nodes judged it: by what it writes.
+    pub fn into_streamed_proposal(self, new_id: impl FnOnce() -> CommitId) -> Result<Proposal> {
+        let is_blind = self.reads.is_none() && self.tip.is_none();
+        let may_import = is_blind && self.page_count.is_some() && self.origin == 0;
+        let proposal = self.into_proposal(new_id)?;
+        let attributes = match proposal.attributes.note() {
+            note if !may_import || note.starts_with(core::rows::Origin::RESTORE_NOTE) => {
+                proposal.attributes
+            }
+            core::rows::Origin::IMPORT_NOTE => {
+                proposal.attributes.and_origin(Some(core::rows::Origin::Import))
+            }
+            _ => proposal.attributes.and_unstated_origin(),
+        };
+        Ok(Proposal { attributes, ..proposal })
     }
 
     /// The proposal, which has yet to pass [`Proposal::checked`]. `new_id` supplies a missing id.

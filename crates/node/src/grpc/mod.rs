@@ -154,9 +154,9 @@ impl Fencepost for Face {
             let commit = first.commit.take();
             let mut commit =
                 commit.ok_or_else(|| Error::Invalid("the first part needs the commit".into()))?;
-            commit.mark_import_of_0_2();
             first.writes.splice(..0, std::mem::take(&mut commit.writes));
-            let (checked_with, proposal) = (commit.checked_with, commit.into_proposal(new_id)?);
+            let (checked_with, proposal) =
+                (commit.checked_with, commit.into_streamed_proposal(new_id)?);
             let lsn = caller.commit_stream(proposal, checked_with, writes(first, parts)).await?;
             Ok(proto::CommitReply { lsn: lsn.0 })
         })
