@@ -104,7 +104,7 @@ class Rig(ExitStack):
             "AWS_REGION": "us-east-1",
             "AWS_ACCESS_KEY_ID": name,
             "AWS_SECRET_ACCESS_KEY": "any",
-            "FENCEPOST_LOG": "fencepost_engine::edge::relay=debug",
+            "FENCEPOST_LOG": "fencepost_engine::replicas::relay=debug",
         }
         with (
             (self.folder / f"{name}.out").open("ab") as out,

@@ -109,7 +109,7 @@ async fn a_killed_node_goes_on_with_its_disk_and_the_commits_that_it_missed() {
     let mut options = Options { node_args: vec!["--cache-size=8MiB".into()], ..options() };
     options
         .node_env
-        .push(("FENCEPOST_LOG".into(), "fencepost_engine::edge::recovery=debug".into()));
+        .push(("FENCEPOST_LOG".into(), "fencepost_engine::pages::recovery=debug".into()));
     let mut rig = Rig::on(Cluster::start(options).await.unwrap(), 2).await;
     let page = |count: &u8| [vec![*count], vec![7; PAGE_BYTES - 1]].concat();
     let mut counts = vec![0; PAGES];

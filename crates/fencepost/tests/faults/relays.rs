@@ -36,7 +36,9 @@ fn served(cluster: &Cluster, relay: usize) -> usize {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_killed_relay_costs_its_followers_no_error_and_no_commit() {
     let mut options = Options { nodes: NODES, ..options() };
-    options.node_env.push(("FENCEPOST_LOG".into(), "fencepost_engine::edge::relay=debug".into()));
+    options
+        .node_env
+        .push(("FENCEPOST_LOG".into(), "fencepost_engine::replicas::relay=debug".into()));
     let mut rig = Rig::on(Cluster::start(options).await.unwrap(), 2).await;
     let mut kills = Vec::new();
     // Followers also leave a relay that works, and all may do so just before it is killed.
