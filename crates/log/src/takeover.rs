@@ -46,6 +46,8 @@ pub struct Takeover {
     fenced_from: Option<Position>,
     /// The shards that the audit could not check. The claim puts them in doubt.
     unchecked: Vec<Shard>,
+    /// Whether the audit has just read the log, and found no commit in it.
+    is_quiet: bool,
 }
 
 impl Takeover {
@@ -62,6 +64,7 @@ impl Takeover {
         let mut this = Self::new(store, manifest.clone());
         if manifest.is_stored() {
             this.read_log().await?;
+            this.is_quiet = this.walk.commits().next().is_none();
         }
         this.unchecked.extend(audit.check(&manifest, &folders, &this.walk).await?.into_keys());
         audit.pass_unread_by(&manifest, &folders).await?;
@@ -78,6 +81,7 @@ impl Takeover {
             nonce,
             fenced_from: None,
             unchecked: Vec::new(),
+            is_quiet: false,
         }
     }
 
@@ -118,7 +122,10 @@ impl Takeover {
     /// Fences the log, unless that is done, and claims it for `address`. `None` if another has it.
     pub async fn finish(mut self, address: &str) -> Result<Option<Taken>> {
         if self.walk.next.epoch == self.deposing && self.deposing.number > 0 {
-            self.walk.skim(&self.store).await?;
+            // A skim makes a hundred reads, and a lone node that starts takes every lane at once.
+            if !self.is_quiet {
+                self.walk.skim(&self.store).await?;
+            }
             self.fence_past_skim().await?;
         }
         loop {
