@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::{Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,25 +12,12 @@ use object_store::{aws::AmazonS3, path::Path};
 use tokio::time::sleep;
 use url::Url;
 
-use crate::{BucketError, Condition, Listed, Object, Pace, S3Bucket, S3Options, Version};
+use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, S3Options, Version};
 use crate::{pacing::Damage, s3_error::Failure};
 
 /// A later page of a listing is asked for again this often, each time after a longer pause.
 const PAGE_REPEATS_MAX: u32 = 8;
 const PAGE_BACKOFF: Duration = Duration::from_millis(50);
-
-impl S3Bucket {
-    /// Checks the options. It sends no request.
-    pub fn new(options: &S3Options) -> Result<Self> {
-        let servers = match &options.endpoints()?[..] {
-            [] => vec![Server::new(options, None)?],
-            list => {
-                list.iter().map(|url| Server::new(options, Some(url))).collect::<Result<_>>()?
-            }
-        };
-        Ok(Self { servers })
-    }
-}
 
 fn split_url(url: &str) -> Result<(&str, String)> {
     let invalid = || Error::Invalid(format!("a store is named s3://BUCKET/PREFIX; got {url:?}"));
@@ -49,16 +37,24 @@ fn version(tag: Option<String>) -> Result<Version, BucketError> {
     tag.ok_or_else(|| BucketError::Denied("the store's answer has no ETag".into()))
 }
 
-/// The methods of [`crate::Bucket`], at one endpoint.
-pub(crate) struct Server {
+/// One prefix of a bucket.
+pub struct S3Bucket {
     client: AmazonS3,
     /// Empty, or ends in a slash.
     prefix: String,
     has_role: bool,
 }
 
-impl Server {
-    fn new(options: &S3Options, endpoint: Option<&Url>) -> Result<Self> {
+impl S3Bucket {
+    /// Checks the options. It sends no request.
+    pub fn new(options: &S3Options) -> Result<Self> {
+        match &options.endpoints()?[..] {
+            [_, _, ..] => Err(Error::Invalid("this bucket takes one endpoint, not a list".into())),
+            one => Self::at(options, one.first()),
+        }
+    }
+
+    pub(crate) fn at(options: &S3Options, endpoint: Option<&Url>) -> Result<Self> {
         let (bucket, prefix) = split_url(&options.url)?;
         Ok(Self {
             client: options.client(bucket, endpoint)?,
@@ -77,7 +73,18 @@ impl Server {
             .map_err(|error| BucketError::Denied(error.to_string()))
     }
 
-    pub async fn get(
+    fn classify_put(&self, failure: Failure) -> BucketError {
+        match failure {
+            failure if failure.is_unmet_condition() => BucketError::Condition,
+            Failure::Reply { status: 409, .. } => BucketError::Contended,
+            failure => self.classify(failure),
+        }
+    }
+}
+
+#[async_trait]
+impl Bucket for S3Bucket {
+    async fn get(
         &self,
         key: &str,
         range: Option<Range<u64>>,
@@ -101,7 +108,7 @@ impl Server {
         Ok(Some(Object { bytes, version: version(meta.e_tag)?, modified }))
     }
 
-    pub async fn put(
+    async fn put_paced(
         &self,
         key: &str,
         bytes: Bytes,
@@ -122,7 +129,7 @@ impl Server {
         version(put.map_err(|error| self.classify_put(error.into()))?.e_tag)
     }
 
-    pub async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
+    async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
         let mut options = PutOptions::from(PutMode::Create);
         options.extensions.insert(Damage);
         let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
@@ -133,15 +140,7 @@ impl Server {
         }
     }
 
-    fn classify_put(&self, failure: Failure) -> BucketError {
-        match failure {
-            failure if failure.is_unmet_condition() => BucketError::Condition,
-            Failure::Reply { status: 409, .. } => BucketError::Contended,
-            failure => self.classify(failure),
-        }
-    }
-
-    pub async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
+    async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
         let path = self.path(folder)?;
         let prefix = (!path.as_ref().is_empty()).then(|| format!("{path}/"));
         let (mut listed, mut page_token, mut failures) = (Vec::new(), None, 0);
@@ -173,7 +172,7 @@ impl Server {
         }
     }
 
-    pub async fn delete(&self, keys: Vec<&String>) -> Result<(), BucketError> {
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
         let deleted = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
         deleted.try_for_each(|_| async { Ok(()) }).await.map_err(|e| self.classify(e))

@@ -3,30 +3,43 @@
 //! It lets a benchmark outgrow one process of the stand-in. Every client must list the same servers
 //! in the same order.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use fencepost_core::Result;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, Version, s3::Server};
+use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, S3Bucket, S3Options, Version};
 
-/// One prefix of a bucket.
-pub struct S3Bucket {
-    /// Never empty.
-    pub(crate) servers: Vec<Server>,
+/// The bucket that the options name, spread over their endpoints if they list several.
+pub fn open_bucket(options: &S3Options) -> Result<Arc<dyn Bucket>> {
+    let endpoints = options.endpoints()?;
+    if endpoints.len() < 2 {
+        return Ok(Arc::new(S3Bucket::new(options)?));
+    }
+    let servers = endpoints.iter().map(|endpoint| S3Bucket::at(options, Some(endpoint)));
+    Ok(Arc::new(Spread { servers: servers.collect::<Result<_>>()? }))
 }
 
-impl S3Bucket {
-    /// Which of the servers has a key.
-    pub fn place(&self, key: &str) -> usize {
-        (xxh3_64(key.as_bytes()) % self.servers.len() as u64) as usize
+/// Which of so many servers has a key.
+pub fn server_of(key: &str, servers: usize) -> usize {
+    (xxh3_64(key.as_bytes()) % servers as u64) as usize
+}
+
+struct Spread {
+    servers: Vec<S3Bucket>,
+}
+
+impl Spread {
+    fn place(&self, key: &str) -> usize {
+        server_of(key, self.servers.len())
     }
 }
 
 #[async_trait]
-impl Bucket for S3Bucket {
+impl Bucket for Spread {
     async fn get(
         &self,
         key: &str,
@@ -42,7 +55,7 @@ impl Bucket for S3Bucket {
         condition: Condition,
         pace: Pace,
     ) -> Result<Version, BucketError> {
-        self.servers[self.place(key)].put(key, bytes, condition, pace).await
+        self.servers[self.place(key)].put_paced(key, bytes, condition, pace).await
     }
 
     async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
@@ -54,8 +67,9 @@ impl Bucket for S3Bucket {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
-        let deletes = self.servers.iter().enumerate().map(|(place, server)| {
-            server.delete(keys.iter().filter(|key| self.place(key) == place).collect())
+        let deletes = self.servers.iter().enumerate().map(|(place, server)| async move {
+            let own = keys.iter().filter(|key| self.place(key) == place);
+            server.delete(&Vec::from_iter(own.cloned())).await
         });
         try_join_all(deletes).await.map(drop)
     }

@@ -1,9 +1,7 @@
 //! The options of every command that opens the bucket itself.
 
-use std::sync::Arc;
-
 use anyhow::Context;
-use fencepost_bucket::{Identity, S3Bucket, S3Options, Store, SystemHost};
+use fencepost_bucket::{Identity, S3Options, Store, SystemHost, open_bucket};
 
 #[derive(clap::Args)]
 pub struct StoreOptions {
@@ -24,8 +22,8 @@ impl StoreOptions {
 
     /// Checks the options. It sends no request.
     pub fn open(&self) -> anyhow::Result<Store> {
-        let bucket = S3Bucket::new(&self.s3())?;
-        Ok(Store::new(Arc::new(bucket), SystemHost::shared()))
+        let bucket = open_bucket(&self.s3())?;
+        Ok(Store::new(bucket, SystemHost::shared()))
     }
 
     /// Opens the bucket of a backup. If any `FENCEPOST_BACKUP_AWS_` variable is set, only those
@@ -37,12 +35,12 @@ impl StoreOptions {
         });
         let own = S3Options::from_variables(url, self.role_credentials, own);
         let bucket = match own.settings.is_empty() {
-            true => S3Bucket::new(&S3Options::from_env(url, self.role_credentials))?,
-            false => S3Bucket::new(&own).context(
+            true => open_bucket(&S3Options::from_env(url, self.role_credentials))?,
+            false => open_bucket(&own).context(
                 "the backup's bucket takes only the variables that start with FENCEPOST_BACKUP_AWS_",
             )?,
         };
-        Ok(Store::new(Arc::new(bucket), SystemHost::shared()))
+        Ok(Store::new(bucket, SystemHost::shared()))
     }
 
     /// Refuses a prefix that no node has set up, as its name is probably mistyped.

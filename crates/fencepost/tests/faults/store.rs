@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fencepost_bucket::S3Bucket;
+use fencepost_bucket::server_of;
 use fencepost_cluster::{Cluster, Fault, FaultKind, Options, StoreKind};
 use fencepost_core::Lane;
 use fencepost_log::Manifest;
@@ -100,7 +100,7 @@ async fn a_frozen_machine_of_the_store_fails_no_commit_and_deposes_nobody() {
     let rig = Rig::on(cluster.unwrap(), 3).await;
     let (manifest, sequencer) = (Manifest::key(Lane::FIRST), rig.sequencer().await);
     let store = rig.cluster.store();
-    let holder = S3Bucket::new(&store.s3_options("test")).unwrap().place(&manifest);
+    let holder = server_of(&manifest, 8);
     store.processes()[holder].pause();
     let frozen = rig.run_for(OUTAGE_SECONDS).await;
     store.processes()[holder].resume();

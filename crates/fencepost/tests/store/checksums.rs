@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use fencepost_bucket::{BucketError, Race, S3Bucket, S3Options, Store, SystemHost};
+use fencepost_bucket::{BucketError, Race, S3Options, Store, SystemHost, open_bucket};
 use fencepost_cluster::StoreKind;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -48,7 +48,7 @@ async fn a_flipped_bit_is_never_stored(kind: StoreKind, checksum: Option<&str>) 
     options.settings.extend(checksum.map(|name| ("AWS_CHECKSUM_ALGORITHM".into(), name.into())));
     let target = options.endpoint.as_ref().unwrap().replace("http://", "");
     let endpoint = Some(start_flipping_proxy(target, 2).await);
-    let flipped = S3Bucket::new(&S3Options { endpoint, ..options }).unwrap();
+    let flipped = open_bucket(&S3Options { endpoint, ..options }).unwrap();
     let body = [FILLER; 100];
 
     let refusal = create(&flipped, "key", &body).await;
@@ -58,7 +58,7 @@ async fn a_flipped_bit_is_never_stored(kind: StoreKind, checksum: Option<&str>) 
     );
     assert_eq!(read(&direct, "key").await, None);
 
-    let store = Store::new(Arc::new(flipped), SystemHost::shared());
+    let store = Store::new(flipped, SystemHost::shared());
     assert!(matches!(store.create("key", body.to_vec().into()).await, Ok(Race::Won(_))));
     assert!(store.counts().repeats >= 1);
     assert_eq!(read(&direct, "key").await.unwrap(), body);

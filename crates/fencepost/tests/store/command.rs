@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use fencepost_bucket::{S3Bucket, S3Options};
+use fencepost_bucket::{S3Options, open_bucket};
 use fencepost_cluster::{Control, StoreKind};
 use fencepost_devstore::{Backend, Config, Server};
 
@@ -42,7 +42,7 @@ async fn a_secret_guards_objects_and_control() {
         ..S3Options::default()
     };
     every_call_is_denied(&options("wrong"), "SignatureDoesNotMatch").await;
-    let bucket = S3Bucket::new(&options("right")).unwrap();
+    let bucket = open_bucket(&options("right")).unwrap();
     create(&bucket, "key", b"x").await.unwrap();
     assert_eq!(read(&bucket, "key").await.unwrap(), b"x");
     let control = Control::new(&url).unwrap();

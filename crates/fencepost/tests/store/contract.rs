@@ -1,19 +1,21 @@
 //! What `Bucket` promises, held against each kind of store. MinIO is the outside reference.
 
-use fencepost_bucket::{Bucket, BucketError, Condition, S3Bucket, S3Options};
+use std::sync::Arc;
+
+use fencepost_bucket::{Bucket, BucketError, Condition, S3Options, open_bucket};
 use fencepost_cluster::StoreKind;
 use futures::{StreamExt, future::join_all, stream};
 
 use crate::{create, read, start};
 
-async fn keeps_the_contract(bucket: &S3Bucket) {
+async fn keeps_the_contract(bucket: &Arc<dyn Bucket>) {
     conditions(bucket).await;
     races(bucket).await;
     ranges(bucket).await;
     listing_and_deleting(bucket).await;
 }
 
-async fn conditions(bucket: &S3Bucket) {
+async fn conditions(bucket: &Arc<dyn Bucket>) {
     assert_eq!(read(bucket, "a/key").await, None);
     let first = create(bucket, "a/key", b"one").await.unwrap();
     assert!(matches!(create(bucket, "a/key", b"two").await, Err(BucketError::Condition)));
@@ -24,7 +26,7 @@ async fn conditions(bucket: &S3Bucket) {
     assert_eq!(read(bucket, "a/key").await.unwrap(), b"two");
 }
 
-async fn races(bucket: &S3Bucket) {
+async fn races(bucket: &Arc<dyn Bucket>) {
     for round in 0..20 {
         let key = &format!("races/{round}");
         let mut condition = Condition::Absent;
@@ -41,7 +43,7 @@ async fn races(bucket: &S3Bucket) {
     }
 }
 
-async fn ranges(bucket: &S3Bucket) {
+async fn ranges(bucket: &Arc<dyn Bucket>) {
     let version = create(bucket, "digits", b"0123456789").await.unwrap();
     for (range, expected) in [(2..5, "234"), (8..99, "89"), (10..12, ""), (50..60, ""), (4..4, "")]
     {
@@ -54,7 +56,7 @@ async fn ranges(bucket: &S3Bucket) {
     assert_eq!(bucket.get("empty", Some(0..8)).await.unwrap().unwrap().bytes, "");
 }
 
-async fn listing_and_deleting(bucket: &S3Bucket) {
+async fn listing_and_deleting(bucket: &Arc<dyn Bucket>) {
     let keys: Vec<_> = (0..1100).map(|n| format!("many/{}/{n:04}", n / 500)).collect();
     let put = async |key: &String| drop(create(bucket, key, b"abc").await.unwrap());
     stream::iter(&keys).for_each_concurrent(16, put).await;
@@ -112,7 +114,7 @@ async fn on_minio() {
 }
 
 pub async fn every_call_is_denied(options: &S3Options, advice: &str) {
-    let bucket = S3Bucket::new(options).unwrap();
+    let bucket = open_bucket(options).unwrap();
     for result in [
         bucket.get("key", None).await.map(drop),
         create(&bucket, "key", b"").await.map(drop),
@@ -150,7 +152,7 @@ async fn names_work_as_typed_or_are_refused() {
     let (cluster, _) = start(StoreKind::Memory, 1).await;
     let open = |url: &str, endpoint: &str| {
         let (url, endpoint) = (url.into(), Some(endpoint.into()));
-        S3Bucket::new(&S3Options { url, endpoint, ..cluster.store().s3_options("first") })
+        open_bucket(&S3Options { url, endpoint, ..cluster.store().s3_options("first") })
     };
     let endpoint = cluster.store().endpoint();
     let odd = open("S3://B//my shop/~é%/\r\n", &format!(" {}/", endpoint.to_uppercase())).unwrap();

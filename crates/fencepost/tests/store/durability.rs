@@ -4,7 +4,6 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use fencepost_bucket::Bucket;
 use fencepost_cluster::{Cluster, StoreKind};
 use futures::future::join_all;
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use fencepost_bucket::{Bucket, BucketError};
+use fencepost_bucket::BucketError;
 use fencepost_cluster::{Counts, Fault, FaultKind, Latency, StoreKind};
 use futures::future::join_all;
 

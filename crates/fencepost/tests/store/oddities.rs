@@ -1,6 +1,5 @@
 //! Stores that answer oddly, or stop keeping their rules.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::{Router, http::StatusCode};
@@ -90,7 +89,7 @@ async fn a_folders_marker_is_not_listed_in_it() {
     put.header("content-length", 0).send().await.unwrap().error_for_status().unwrap();
     create(&bucket, "other", b"text").await.unwrap();
     assert_eq!(cluster.control().stats().await.unwrap().objects, Some(2));
-    let store = Store::new(Arc::new(bucket), SystemHost::shared());
+    let store = Store::new(bucket, SystemHost::shared());
     assert_eq!(store.list("consumers/").await, Ok(Vec::new()));
     assert!(Consumers::new(store).list().await.unwrap().is_empty());
 }

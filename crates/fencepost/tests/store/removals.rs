@@ -1,7 +1,6 @@
 //! Someone deletes objects under running nodes.
 
 use fencepost::{Client, Options as ClientOptions};
-use fencepost_bucket::Bucket;
 use fencepost_cluster::{Cluster, Options, StoreKind};
 
 use crate::{BINARY, client, create, eventually, read};
