@@ -45,6 +45,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 
 ## A node's caches and CPU
 
+- [The path of a commit: its buffer, its machine, its loop, and the steps to them](commit-path.md)
 - [Where a node's memory was](memory.md)
 - [Warming volumes of any size](warming.md)
 - [Cold shops: rehearsals, and when to warm](cold-shops.md)

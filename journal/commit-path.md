@@ -1,0 +1,125 @@
+# The path of a commit
+
+A commit cost the nodes 270 µs in 0.1 and in 0.4. A plain epoll loop that carries the same traffic costs 38. Tuning gave a factor of 1.5, twice. The rest is the path's shape: in 0.4 a commit took 12 locks 26 times, crossed seven tasks, allocated 107 times and was decoded and encoded again in every layer. The aim is 80 µs. This entry fixes what the steps share, and ends with [their order](#the-steps).
+
+## Who owns what
+
+| where | owns |
+|---|---|
+| `crates/wire` | Messages, and the list of a shard's segments. No Tokio. |
+| `crates/sequencer` | One lane's decisions. No Tokio. |
+| `crates/edge` | One shard's attempts, turns and commits in doubt. No Tokio. |
+| `engine/src/edge/` | The driver of those machines, an attempt's reads, and uploads. |
+| `engine/src/{links,lanes,transport}/` | Connections, takeovers, puts and compaction. |
+| `engine/src/replicas/` | Each followed volume's window and cached pages, and relays. |
+| `engine/src/reads/` | Heads, listings and commits that a window lacks. |
+| `engine/src/pages/` | Every miss, the disk, warming and eviction, with its own state for each replica. |
+| `engine/src/feeds/` | Cursors. |
+| `engine/src/homes.rs` | Where SQL runs. |
+
+`crates/engine/tests/layers.rs` keeps the engine's modules free of import cycles.
+
+## The buffer
+
+A commit has three parts, by who makes them.
+
+| part | made by | fields | size |
+|---|---|---|---|
+| Terms | the proposer, for the sequencer alone | base, reads, resize | tens of bytes; dropped at the verdict |
+| Body | the proposer, and never changed | id, attributes, changes | the id is inline, and the writes are one buffer |
+| Stamp | the sequencer | head, the size before, digest | 60 bytes |
+
+The stamp cannot share an allocation with the writes unless the sequencer copies them, so `Commit` stays a small struct around one `Writes`. That type is immutable, can only be made checked, and carries its content hash. Its bytes are the same in memory, on a link and in a slot:
+
+| bytes | field |
+|---|---|
+| 4 | `n`, the number of writes |
+| 4 | for each write, its key: bit 31 is the kind, bits 12 to 30 the page, bits 0 to 11 the offset |
+| 4 | for each write, after its key, where its data ends, counted from the start of all data |
+| rest | the data, in order |
+
+Numbers are little-endian. Entries ascend by page and offset, so a page's writes are found by binary search. One pass checks that no write is empty, leaves its page or overlaps the last, and that the last ends where the buffer does. That pass is the only parser, and the only way to a `Writes`. The content hash is the one of formats 1 to 4, so no checksum changes.
+
+- **A node copies it once**, out of the frame that brought it. A slice would pin a whole read buffer for as long as the window keeps the commit.
+- **Segments keep their own layout**, which compresses better and is what formats 1 to 4 hold. A block's decoder packs each commit's writes.
+- **Shifts** take kind 1. The data is a source offset and a length, two bytes each, and the source is the page as it was *before the commit*, so entries still do not depend on each other. It hashes as its four bytes under an offset with bit 15 set, which no write has. Until shifts exist, the parser refuses the bit. They come with a new item type for the iterator, so every reader must say what it does with one.
+- **Forks** are a variant of `Changes`, and have no buffer. Caches, updates and feeds ask `Changes::uncarried`, and all that must fetch the bytes match on the variant.
+- **Authors** are an attribute with the letter `a`. Attributes are outside the checksum, and the digest has only the note, so a resend under a renewed token is still the same commit.
+- **Rows** travel as a last field of the messages that carry a proposal or a commit, and are never stored. They begin with the XXH3-128 of the base's checksum, the content hash and their own bytes. A receiver uses them only if that matches the commit's parent, and otherwise decodes the pages as today. They count in `Reply::size_bytes`, but not in `Commit::weight_bytes` or a scan's bytes, on which verdicts depend.
+
+Rejected: protobuf as the buffer, which the gRPC face could pass on unread, since it has no canonical form to hash and no index. And postcard's own encoding of the writes, which would keep slots as they are, but can only be walked from the start.
+
+**The proposer gets back only the stamp.** `Answer::Saved` is sent after the commit itself, on the same link. So when the proposer follows directly and has not been lent the commit, the sequencer sends `Reply::Stamped(question, stamp)` in its place. The link keeps each proposal under its question's number until that is answered, even if its asker has gone, and puts the commit together as `Borrowed` does for loans. A link whose window is full holds it back like any commit, and later sends it whole.
+
+## The peers' handshake
+
+Today each request names one version in `fencepost-peer-version`, and any other is refused. Postcard has no field tags, so any change breaks every message. From protocol 5 on:
+
+1. **Versions are a range.** The header becomes `5-6`, the oldest and the newest that the node speaks. The answer's header has the highest that both speak, and a connection keeps it for life. With none, the refusal names both ranges. A call is encoded in the oldest version of the caller. A ring in the inbox has the same range, and a tunnel passes the `Hello` on unread, so `Hello` itself names the range and the first `Report` the choice. A release speaks its own version and the one before.
+2. **Each message has its length**, as a varint before it, where a frame now has bare messages one after another. The decoder ignores bytes that are left in a message.
+3. **A message gains a field at its end**, as `Added<T>`, which reads as its default where the message ends early. `Report`, `Presence`, `TurnTerms` and `Question::Commit` are each last in their messages, so all can grow. An old node ignores such a field, so it must be advice, as rows and zones are. It needs no new version.
+4. **A new variant needs a new version**, and is sent only on links that have agreed on it. An unknown one ends the link, as now. Variants are only appended. A test holds the bytes of one message of each kind, for each version that is spoken.
+5. **Formats wait for the operator.** The bucket names the format that nodes may write, and `fencepost upgrade --finish` raises it once every member's `Presence` says that it reads the new one. A new kind of commit, such as a shift or a fork, is refused until then, so no follower gets one that it cannot read.
+
+## The edge machine
+
+`crates/edge/src/interface.rs` is the reference, and `lib.rs` draws the states.
+
+| | |
+|---|---|
+| Inputs | `Call` (`Begin`, `AwaitTurn`, `Commit`, `Confirm`, `Settle`), `Abandon`, `Answered`, `Linked`, `ExcerptFellShort`, `Tick` |
+| Outputs | `Reply`; for the link `Ask`, `Send`, `Forget`, `AwaitLink`; for replicas `Expect`, `Pin`, `Preview`, `FollowDirectly`, `Lost`; for pages `Queued`; `DiscardUpload` |
+| An attempt | `Running`, `Peeking`, `Queued`, `Sending`. A sending waits for a link, an answer or a pause, and is in doubt or not. |
+| A volume's turn | `Idle`, `Resting`, `Asking`, `Holding`. A quiet volume has no entry. |
+
+It reads the link and the replicas through the trait `World`, and changes them only through outputs. That let it land before it owns them. There is one machine for each shard, under one lock, until the loop owns all 64.
+
+What it has yet to take in, each as a state with the attempt's one deadline:
+
+| state | replaces | input that ends it |
+|---|---|---|
+| `Admitting` | `Routes::admit` and its sleeps | `Tick`, `Terms`, `Linked` |
+| `Opening` | `Reads::replica` | `Following` |
+| `Fetching` | the await in `Attempt::read`; the output `Fetch` goes to `pages/` | `Fetched` |
+
+`Begin` then names its first pages and the state that the client has, and `Reply::Run` brings both. `Call::Read` joins the calls. A cached begin is then one step with no await.
+
+## The loop
+
+The loop is one future, `Core::run`, alone on a current-thread Tokio runtime with a thread of its own. It uses Tokio for epoll, timers and TLS only, through `poll_read` and `poll_write`. So `Host` and `Network` stay as they are, and the simulator runs the same future. A loop of our own on epoll would save little, and would need a second driver for the simulator.
+
+It owns the 64 edges, the routes, each link's state, each running lane's `Core`, and the sockets of links and framed clients. Each socket has a waker that puts its number on a ready list. A round:
+
+1. Reads the clock once.
+2. Takes the mailbox: calls from gRPC, HTTP and SQL, finished puts, fetched pages, new sockets. It is one `Mutex<Vec<Event>>` that is swapped out, and only a push to an empty one wakes the loop.
+3. Reads each ready socket once, up to 256 KiB, and steps a machine for each message. A local link is a function call.
+4. Ticks the machines that are due.
+5. Writes each socket that has output, once. A socket that is full keeps its bytes, and its peer gets no more credit.
+6. Gives each gRPC session its answers as one batch.
+
+Nothing on it may take over 200 µs: no compression, no listing, no dropping of a large batch. Dialling, searching for a sequencer, puts, compaction, misses and feeds that are behind stay tasks on the other runtime, and hand the loop their results.
+
+**Replicas keep their lock for now.** The loop is their only writer, and SQL and misses read under it for a few microseconds. Snapshots without a lock would make each commit copy every page that it patches while a reader is open, which on a busy shop is always. If the profile shows the loop waiting there, publish `Arc`s of 64-page chunks for that volume only. No thread of low priority may take the lock.
+
+## The steps
+
+Each lands alone, deletes what it replaces, and passes the simulator, the planted faults that it touches and the fault tests. Time it against the commit before, dense and thin.
+
+| | step | files | deletes | after |
+|---|---|---|---|---|
+| E1 | Attempts, turns and doubts as a machine. **Done.** | `crates/edge`, `engine/src/edge/` | four locks of a replica, a task for each turn, requests sent by `Drop` | |
+| B1 | `Writes` | `core/src/writes.rs`, and all who read writes | `Vec<Write>` in commits, repeated checks and hashes | |
+| B2 | The stamp for the proposer | `sequencer/src/loans.rs`, `links/serve.rs`, `wire` | the echo | B1 |
+| B3 | The handshake, points 1 to 4 | `wire`, `transport/{pipe,bounds,mailbox}.rs`, `node/src/peer/` | the single version | |
+| E2 | `Admitting`, `Opening`, `Fetching`; begin and read without an await | `crates/edge`, `engine/src/edge/`, `links/admission.rs` | `in_time` and the oneshot on a cached call; `foresight.rs`, if a run without it agrees | |
+| E3 | Sessions pass batches: `Service::calls(batch, sink)` | `node/src/grpc/{session,attempts}.rs`, `node/src/api/attempt.rs`, `service` | a boxed future, a lock and two timers for each call | E2 |
+| L1 | A link's state as a machine: questions, pings, receipts, loans | `links/{link,pings,serve,upkeep}.rs` | five locks of `Link`, `Recipient`; a tick for each link becomes one for each node | |
+| L2 | One task reads, steps and writes a link, at both ends | `transport/pipe.rs`, `lanes/{running,roster,drive}.rs`, `node/src/peer/frames.rs` | the writer tasks and their channels | L1 |
+| L3 | The loop owns L1, L2 and the edges | new `engine/src/core/`, `edge/drive.rs`, `lanes/drive.rs` | both drivers' locks and timer tasks, `Pipe::pair` | E3, L2 |
+| F1 | An event is encoded once, straight from the commit | `node/src/grpc/{feed,feeds}.rs`, `node/src/api/delivery.rs`, `proto/src/event.rs` | the `Event` built for each stream | B1 |
+| F2 | A feed that is current is a cursor in its connection's table | `feeds/`, `replicas/alerts.rs` | a stream and an alert queue for each feed | F1 |
+| C1 | Plain frames for the Rust client, with `Writes` as they are | `crates/client`, new `node/src/frames/` | HTTP/2 on its calls | E3, B1 |
+| C2 | The loop owns framed sockets | `engine/src/core/`, `node/src/frames/` | C1's task for each connection | C1, L3 |
+| P1 | The gap between puts follows the put's time, under a budget | `sequencer/src/pipeline.rs`, `plan/` | the hot gap, the fixed bounds | |
+
+The letters are tracks that share no files, and run side by side once B1 is in. B2 and B3 belong to the owner of L. Loading by shard (`pages/`, `history/src/{fetch,read}/`) and SQL (`crates/sql`, `homes.rs`) run beside them all. L3 is where E and L meet, so one person does it. Look again after E3: if calls and attempts still take over 15 µs, the loop will not mend that.
