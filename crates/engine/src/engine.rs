@@ -22,7 +22,7 @@ use crate::lanes::{Departure, Lanes};
 use crate::links::{Linker, Routes};
 use crate::transport::{Detector, Path};
 use crate::{
-    config::Config, deadline::in_time, edge::Edge, env::Env, feeds::Feeds, homes::Directory,
+    config::Config, deadline::in_time, edge::Transactions, env::Env, feeds::Feeds, homes::Directory,
 };
 use crate::{pages::Pages, planning, readers::Readers, reads::Reads, replicas::Replicas};
 
@@ -42,7 +42,7 @@ pub struct Engine {
     reads: Arc<Reads>,
     pub(crate) pages: Arc<Pages>,
     feeds: Arc<Feeds>,
-    edge: Arc<Edge>,
+    transactions: Arc<Transactions>,
     homes: Directory,
 }
 
@@ -79,8 +79,13 @@ impl Engine {
         let pages = Pages::start(env.clone(), routes.clone(), replicas.clone(), reads.clone());
         let feeds =
             Feeds::new(env.clone(), routes.clone(), replicas.clone(), reads.clone(), pages.clone());
-        let edge =
-            Edge::new(env.clone(), routes.clone(), replicas.clone(), reads.clone(), pages.clone());
+        let transactions = Transactions::start(
+            env.clone(),
+            routes.clone(),
+            replicas.clone(),
+            reads.clone(),
+            pages.clone(),
+        );
         let homes = Directory::new(
             env.clone(),
             routes.clone(),
@@ -88,7 +93,7 @@ impl Engine {
             reads.clone(),
             pages.clone(),
         );
-        Arc::new(Self { env, routes, lanes, replicas, reads, pages, feeds, edge, homes })
+        Arc::new(Self { env, routes, lanes, replicas, reads, pages, feeds, transactions, homes })
     }
 
     /// Ends feeds and passes this node's lanes on. Other requests are still served.
@@ -207,7 +212,7 @@ impl Service for Engine {
     }
 
     async fn commit(&self, proposal: Proposal) -> Result<Lsn> {
-        self.edge.commit(proposal, Instant::now() + REQUEST_TIME_MAX).await
+        self.transactions.commit(proposal, Instant::now() + REQUEST_TIME_MAX).await
     }
 
     async fn upload(
@@ -215,7 +220,7 @@ impl Service for Engine {
         volume: &VolumeName,
         writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Changes> {
-        self.edge.upload(volume, writes).await
+        self.transactions.upload(volume, writes).await
     }
 
     fn discard(&self, volume: &VolumeName, upload: Bulk) {
@@ -229,11 +234,11 @@ impl Service for Engine {
         turn: Option<Duration>,
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
-        self.edge.begin(volume, turn, first_pages).await
+        self.transactions.begin(volume, turn, first_pages).await
     }
 
     async fn preview(&self, volume: &VolumeName, have: Have, seen: Lsn) -> Option<CommitsSince> {
-        self.edge.preview(volume, have, seen).await
+        self.transactions.preview(volume, have, seen).await
     }
 
     async fn follow(&self, request: Follow) -> Result<Feed> {

@@ -3,6 +3,7 @@
 //! Every node is an *edge*: it serves clients from replicas of the volumes that they use. It keeps a
 //! *link* to the sequencer of each lane, and may run some of those *lanes* itself. A commit goes one
 //! way through the modules, `edge` to `links` to `lanes`, and its answer comes back the same way.
+//! Durable commits arrive in `replicas`, from which `reads`, `pages` and `feeds` serve readers.
 //!
 //! Time, tasks and randomness come only from [`fencepost_bucket::Host`] and Tokio's timers, so the
 //! simulator runs this code unchanged.

@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use fencepost_core::{Commit, Have, Head, Lsn, VolumeName};
 use fencepost_service::CommitsSince;
-use tokio::sync::watch;
 
-use super::Edge;
+use super::Transactions;
 use crate::replicas::{After, Replica};
 
 /// Fewer commits cost less than a message of their own.
@@ -17,17 +16,7 @@ const COMMITS_MIN: u64 = 4;
 /// A client that is further behind catches up by itself.
 const DURABLE_COMMITS_MAX: usize = 512;
 
-/// The provisional commits of a volume's last grant that had them whole.
-#[derive(Default)]
-pub struct LastGrant(watch::Sender<Vec<Arc<Commit>>>);
-
-impl LastGrant {
-    pub fn set(&self, queued: &[Arc<Commit>]) {
-        self.0.send_replace(queued.to_vec());
-    }
-}
-
-impl Edge {
+impl Transactions {
     pub async fn preview(
         &self,
         volume: &VolumeName,
@@ -35,7 +24,7 @@ impl Edge {
         seen: Lsn,
     ) -> Option<CommitsSince> {
         let replica = self.replicas.get(volume)?;
-        let mut grants = replica.waiting.lock().last_grant.0.subscribe();
+        let mut grants = replica.last_grant.subscribe();
         loop {
             let queued = grants.borrow_and_update().clone();
             if queued.last().is_some_and(|tip| tip.lsn().since(seen) >= COMMITS_MIN) {

@@ -1,4 +1,4 @@
-//! One attempt at a transaction: first on the replica's state, and after a conflict in a turn.
+//! A transaction as its client sees it: each attempt's pages, and the calls that end it.
 
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
@@ -8,43 +8,33 @@ use fencepost_core::{
     Base, Changes, Commit, CommitId, Error, Have, Page, PageNo, PageSet, Proposal, Resize, Result,
     VolumeName,
 };
+use fencepost_edge::{Call, Reply, Start, View};
 use fencepost_history::Priority;
-use fencepost_sequencer::{Answer, Grant, Question};
 use fencepost_service::{CommitsSince, Outcome, Transaction};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
-use super::Edge;
-use super::commits::{Sending, Sent};
-use super::peeks::Peeks;
-use super::table::{LeaseRequest, Seat};
-use super::turns::leave_queue;
-use super::view::{View, state_is_gone};
-use crate::deadline::{in_time, out_of_time, unexpected};
-use crate::replicas::{After, Replica, foresight};
+use super::{Transactions, drive::Entry, excerpts::state_is_gone};
+use crate::deadline::{in_time, out_of_time};
+use crate::replicas::{After, Replica};
 
 /// A client that is further behind starts afresh, as its turn would wait while it catches up.
 const BEHIND_MAX: u64 = 4096;
 
 struct Attempt {
-    edge: Arc<Edge>,
+    node: Arc<Transactions>,
     replica: Arc<Replica>,
+    entry: Entry,
     view: View,
     /// The view's provisional commits, once they have been needed whole.
     whole: OnceCell<Arc<Vec<Arc<Commit>>>>,
-    seat: Option<Seat>,
-    /// How many earlier attempts conflicted.
-    losses: u32,
-    peeks: Peeks,
     /// When it could start to run, after any wait.
     began: Instant,
     /// By when the call that began it must be answered.
     deadline: Instant,
-    /// The number under which its place in the queue for a turn is kept.
-    waiter: Option<NonZeroU64>,
 }
 
-impl Edge {
+impl Transactions {
     pub async fn begin(
         self: &Arc<Self>,
         volume: &VolumeName,
@@ -52,47 +42,28 @@ impl Edge {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
-        let (link, (replica, head)) = in_time(async {
-            Ok((
-                self.routes.admit(volume, &*self.env.host).await?,
-                self.reads.replica(volume).await?,
-            ))
+        let (replica, head) = in_time(async {
+            self.routes.admit(volume, &*self.env.host).await?;
+            self.reads.replica(volume).await
         })
         .await?;
-        if replica.waiting.lock().is_crowded() {
-            return Err(crowded());
-        }
-        // On a detour a turn costs more than the attempt that it would save.
-        let is_doomed =
-            replica.foresight.lock().expects_conflict(first_pages) && link.hears_directly();
-        let attempt = Box::new(Attempt {
-            edge: self.clone(),
-            replica,
-            view: View::at(head),
-            whole: OnceCell::new(),
-            seat: None,
-            losses: 0,
-            peeks: Peeks::default(),
-            began: Instant::now(),
-            deadline,
-            waiter: None,
-        });
-        match turn {
-            None if is_doomed => {
-                let pages: PageSet = first_pages.iter().copied().collect();
-                if let Some(after) = attempt.peeks.next_from(self, &attempt.replica, &pages)
-                    && let peek = self.peek(&attempt.replica, pages.clone(), after)
-                    && let Some(grant) =
-                        timeout_at(deadline, peek).await.map_err(|_| out_of_time())??
-                {
-                    return Ok(attempt.after_peek(grant));
-                }
-                attempt.in_turn(pages.clone(), pages, foresight::HOLD, deadline).await
+        let start = match turn {
+            Some(hold) => Start::Turn(hold),
+            None if replica.foresight.lock().expects_conflict(first_pages) => {
+                Start::Busy(first_pages.iter().copied().collect())
             }
-            None => Ok(attempt),
-            Some(hold) => attempt.in_turn(PageSet::all(), PageSet::all(), hold, deadline).await,
-        }
+            None => Start::Durable,
+        };
+        let mut entry = self.driver(volume).entry();
+        let view = view_of(entry.call(Call::Begin(volume.clone(), head, start), deadline).await?);
+        let (node, whole, began) = (self.clone(), OnceCell::new(), Instant::now());
+        Ok(Box::new(Attempt { node, replica, entry, view, whole, began, deadline }))
     }
+}
+
+fn view_of(reply: Reply) -> View {
+    let Reply::Run(view) = reply else { unreachable!("it has sent no proposal") };
+    view
 }
 
 impl Attempt {
@@ -112,7 +83,13 @@ impl Attempt {
     }
 
     async fn whole_commits(&self) -> Result<&Arc<Vec<Arc<Commit>>>> {
-        let fetch = || Box::pin(in_time(self.edge.whole_commits(&self.replica, &self.view)));
+        let fetch = || {
+            Box::pin(in_time(self.node.whole_commits(
+                &self.entry,
+                &self.replica.volume,
+                &self.view,
+            )))
+        };
         self.whole.get_or_try_init(fetch).await
     }
 
@@ -123,7 +100,7 @@ impl Attempt {
             false => self.whole_commits().await?,
         };
         if !provisional.is_empty() {
-            let (history, volume) = (&self.edge.env.history, &self.replica.volume);
+            let (history, volume) = (&self.node.env.history, &self.replica.volume);
             let rolled =
                 history.roll_forward(volume, pages, &mut images, provisional, Priority::Live);
             // A provisional commit may have been refused since, and its upload deleted.
@@ -135,43 +112,11 @@ impl Attempt {
         Ok(images)
     }
 
-    /// The next attempt, on the tip and with no turn.
-    fn after_peek(mut self: Box<Self>, grant: Grant) -> Box<dyn Transaction> {
-        self.view = self.peeks.take(grant, &self.replica, self.edge.env.host.random());
-        (self.whole, self.began) = (OnceCell::new(), Instant::now());
+    /// The transaction's next attempt.
+    fn again(mut self: Box<Self>, view: View) -> Box<dyn Transaction> {
+        (self.view, self.whole, self.began) = (view, OnceCell::new(), Instant::now());
         self
     }
-
-    /// The next attempt, in a turn on `pages`.
-    async fn in_turn(
-        mut self: Box<Self>,
-        pages: PageSet,
-        writes: PageSet,
-        hold: Duration,
-        deadline: Instant,
-    ) -> Result<Box<dyn Transaction>> {
-        self.seat = None;
-        self.peeks.stop();
-        if writes.is_empty() && !self.replica.waiting.lock().has_room_for_reader() {
-            return Err(crowded());
-        }
-        let request = LeaseRequest { pages, writes, hold, losses: self.losses };
-        let is_first = !self.replica.waiting.lock().is_busy();
-        let turn = self.edge.await_turn(&self.replica, request, self.waiter.take(), deadline);
-        let (view, seat) = self
-            .edge
-            .pages
-            .warm_if_queued(&self.replica, is_first, turn)
-            .await
-            .ok_or_else(crowded)??;
-        (self.view, self.seat, self.losses) = (view, Some(seat), self.losses + 1);
-        (self.whole, self.began) = (OnceCell::new(), Instant::now());
-        Ok(self)
-    }
-}
-
-fn crowded() -> Error {
-    Error::Overloaded("too many writers wait for the same pages; nothing was committed".into())
 }
 
 #[async_trait]
@@ -194,19 +139,9 @@ impl Transaction for Attempt {
         Ok(CommitsSince { from, commits, durable: self.view.durable.lsn })
     }
 
-    async fn wait_for_turn(
-        mut self: Box<Self>,
-        hold: Duration,
-        waiter: NonZeroU64,
-    ) -> Result<Box<dyn Transaction>> {
-        self.waiter = Some(waiter);
-        let deadline = self.deadline;
-        self.in_turn(PageSet::all(), PageSet::all(), hold, deadline).await
-    }
-
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
         in_time(async {
-            let images = self.edge.pages.pages(&self.replica, self.view.durable.lsn, pages).await?;
+            let images = self.node.pages.pages(&self.replica, self.view.durable.lsn, pages).await?;
             self.bring_to_tip(pages, images).await
         })
         .await
@@ -214,12 +149,21 @@ impl Transaction for Attempt {
 
     async fn read_cached(&self, pages: &[PageNo]) -> Result<Option<Vec<Page>>> {
         in_time(async {
-            match self.edge.pages.pages_at_hand(&self.replica, self.view.durable, pages).await? {
+            match self.node.pages.pages_at_hand(&self.replica, self.view.durable, pages).await? {
                 Some(images) => self.bring_to_tip(pages, images).await.map(Some),
                 None => Ok(None),
             }
         })
         .await
+    }
+
+    async fn wait_for_turn(
+        mut self: Box<Self>,
+        hold: Duration,
+        waiter: NonZeroU64,
+    ) -> Result<Box<dyn Transaction>> {
+        let reply = self.entry.call(Call::AwaitTurn { hold, waiter }, self.deadline).await?;
+        Ok(self.again(view_of(reply)))
     }
 
     async fn commit(
@@ -234,64 +178,25 @@ impl Transaction for Attempt {
                 "the commit must have its attempt's volume, base and tip".into(),
             ));
         }
-        let (deadline, seat) = (Instant::now() + REQUEST_TIME_MAX, self.seat.take());
-        let ran_for = self.began.elapsed();
+        let (deadline, ran_for) = (Instant::now() + REQUEST_TIME_MAX, self.began.elapsed());
         let unuploaded =
-            (retry.is_none() && self.edge.must_upload(&proposal)).then(|| proposal.clone());
-        let proposal = self.edge.prepare(proposal, deadline).await?;
-        let is_quick = retry.is_some() && ran_for < foresight::HOLD && !proposal.is_strict();
-        let footprint = proposal.footprint();
-        let peek = self.peeks.next_from(&self.edge, &self.replica, &footprint).filter(|_| is_quick);
-        let turn = proposal.base.tip.filter(|_| seat.is_some());
-        let writes =
-            || if proposal.is_strict() { PageSet::all() } else { proposal.changes.pages() };
-        // Others have committed while the link was down, so the copy will probably conflict. Asking
-        // for the turn only then would cost another round trip through the bucket.
-        let mut queue_early = || {
-            let (pages, losses) = (footprint.clone(), self.losses);
-            let request = retry.map(|hold| LeaseRequest { pages, writes: writes(), hold, losses });
-            self.waiter = request.map(|request| self.edge.queue_early(&self.replica, request));
-        };
-        let sending = Sending::First(seat, peek, &mut queue_early);
-        let outcome = self.edge.send(&proposal, sending, deadline).await;
-        if let (Ok(Sent::Saved(_)), Some(waiter)) = (&outcome, self.waiter) {
-            leave_queue(&self.replica, waiter);
-        }
-        if let Some(tip) = turn.filter(|_| !matches!(outcome, Ok(Sent::Saved(_)))) {
-            self.replica.waiting.lock().spoil(tip);
-        }
-        let is_refused = match &outcome {
-            // Unless this very copy is about to be settled.
-            Ok(Sent::Stale(_)) => retry.is_some() || unuploaded.is_some(),
-            other => matches!(
-                other,
-                Err(Error::Conflict { .. } | Error::Identical { .. } | Error::Overloaded(_))
-            ),
-        };
-        if is_refused {
-            self.edge.discard_upload(&proposal);
-        }
-        match (outcome, retry) {
-            (Ok(Sent::Saved(lsn)), _) => Ok(Outcome::Done(lsn)),
-            (Ok(Sent::Stale(Some(grant))), Some(_)) => {
-                self.replica.foresight.lock().lost(ran_for);
-                Ok(Outcome::Again(self.after_peek(*grant)))
+            (retry.is_none() && self.node.must_upload(&proposal)).then(|| proposal.clone());
+        let proposal = self.node.prepare(proposal, deadline).await?;
+        let commit = Call::Commit { proposal: proposal.clone(), retry, ran_for };
+        match (self.entry.call(commit, deadline).await?, unuploaded) {
+            (Reply::Run(view), _) => Ok(Outcome::Again(self.again(view))),
+            (Reply::Saved(lsn), _) => {
+                self.node.discard_if_twin_won(&proposal, lsn);
+                Ok(Outcome::Done(lsn))
             }
             // The upload may have outlived its tenure. A plain commit makes as many as it takes.
-            (Ok(Sent::Stale(_)), None) if let Some(unuploaded) = unuploaded => {
-                Box::pin(self.edge.commit(unuploaded, deadline)).await.map(Outcome::Done)
+            (Reply::Stale, Some(unuploaded)) => {
+                self.node.driver(&proposal.volume).discard_upload(&proposal);
+                Box::pin(self.node.commit(unuploaded, deadline)).await.map(Outcome::Done)
             }
-            (Ok(Sent::Stale(_)), None) => {
-                Box::pin(self.edge.settle(&proposal, deadline)).await.map(Outcome::Done)
+            (Reply::Stale, None) => {
+                Box::pin(self.node.settle(&proposal, deadline)).await.map(Outcome::Done)
             }
-            (
-                Ok(Sent::Stale(_)) | Err(Error::Conflict { .. } | Error::Identical { .. }),
-                Some(hold),
-            ) => {
-                self.replica.foresight.lock().lost(ran_for);
-                self.in_turn(footprint, writes(), hold, deadline).await.map(Outcome::Again)
-            }
-            (Err(error), _) => Err(error),
         }
     }
 
@@ -300,40 +205,26 @@ impl Transaction for Attempt {
         reads: PageSet,
         retry: Option<Duration>,
     ) -> Result<Outcome> {
-        let (deadline, volume) = (Instant::now() + REQUEST_TIME_MAX, self.replica.volume.clone());
+        let deadline = Instant::now() + REQUEST_TIME_MAX;
         // A reader in a turn would wait for the tip to be durable.
         self.replica.foresight.lock().forget();
-        let question = Question::Confirm(Arc::new(Proposal {
-            volume: volume.clone(),
-            id: CommitId::from_random(self.edge.env.host.random().into()),
+        let proposal = Arc::new(Proposal {
+            volume: self.replica.volume.clone(),
+            id: CommitId::from_random(self.node.env.host.random().into()),
             base: self.view.base,
-            reads: Some(reads.clone()),
+            reads: Some(reads),
             changes: Changes::Inline(Vec::new()),
             resize: Resize::Fit,
             attributes: Default::default(),
-        }));
-        let (edge, seat) = (self.edge.clone(), self.seat.take());
-        let ask = async {
-            // The question must be on the link before the turn's next commit.
-            let asked = edge.routes.link(volume.shard()).await?.ask(question.clone());
-            drop(seat);
-            match asked.answer().await {
-                None | Some(Ok(Answer::NotHere)) => edge.routes.ask(question).await,
-                Some(answer) => answer,
+        });
+        match self.entry.call(Call::Confirm { proposal, retry }, deadline).await? {
+            Reply::Run(view) => Ok(Outcome::Again(self.again(view))),
+            Reply::Saved(lsn) => Ok(Outcome::Done(lsn)),
+            Reply::Stale => {
+                let head =
+                    timeout_at(deadline, self.node.reads.fresh_head(&self.replica.volume)).await;
+                Err(Error::Conflict { head: head.map_err(|_| out_of_time())??.lsn })
             }
-        };
-        match (timeout_at(deadline, ask).await.map_err(|_| out_of_time())??, retry) {
-            (Answer::Saved(lsn), _) => Ok(Outcome::Done(lsn)),
-            (Answer::Stale, Some(hold)) => {
-                self.in_turn(reads, PageSet::default(), hold, deadline).await.map(Outcome::Again)
-            }
-            (Answer::Stale, None) => {
-                let head = timeout_at(deadline, edge.reads.fresh_head(&volume))
-                    .await
-                    .map_err(|_| out_of_time())??;
-                Err(Error::Conflict { head: head.lsn })
-            }
-            (other, _) => Err(unexpected(&other)),
         }
     }
 }

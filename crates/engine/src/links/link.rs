@@ -1,8 +1,8 @@
 //! One open link, as the rest of the node uses it.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use fencepost_core::{Lane, Result, VolumeName};
 use fencepost_sequencer::{Answer, Question, Request, flow::Inflow};
@@ -24,7 +24,7 @@ struct Open {
     next_number: u64,
     /// `next_number` when [`Link::is_kept_waiting`] last looked.
     seen_number: u64,
-    askers: FxHashMap<u64, oneshot::Sender<Result<Answer>>>,
+    askers: FxHashMap<u64, Asker>,
     inflow: Inflow,
     /// Starts that the sequencer has not been told of.
     offered: FxHashMap<VolumeName, u32>,
@@ -54,6 +54,8 @@ struct Proofs {
 }
 
 pub struct Link {
+    /// Tells it from the node's other links, earlier ones included.
+    pub serial: u64,
     pub lane: Lane,
     pub path: Path,
     open: Mutex<Option<Open>>,
@@ -67,15 +69,9 @@ pub struct Link {
     pub(super) is_slow: AtomicBool,
 }
 
-/// A question that has been sent.
-pub struct Asked {
-    link: Arc<Link>,
-    number: Option<u64>,
-    answer: oneshot::Receiver<Result<Answer>>,
-}
-
 impl Link {
     pub(super) fn new(
+        serial: u64,
         lane: Lane,
         path: Path,
         outbox: UnboundedSender<ToLane>,
@@ -97,6 +93,7 @@ impl Link {
         let open = Mutex::new(Some(open));
         let (report, doubted) = (Mutex::new(report), AtomicBool::new(false));
         Self {
+            serial,
             lane,
             path,
             open,
@@ -111,10 +108,6 @@ impl Link {
 
     pub fn report(&self) -> Arc<Report> {
         self.report.lock().clone()
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.open.lock().is_some()
     }
 
     pub fn is_trusted(&self) -> bool {
@@ -194,13 +187,45 @@ impl Link {
     /// Sends a question at once, behind all that was sent before.
     pub fn ask(self: &Arc<Self>, question: Question) -> Asked {
         let (asker, answer) = oneshot::channel();
-        let number = self.open.lock().as_mut().map(|open| {
-            open.next_number += 1;
-            open.askers.insert(open.next_number, asker);
-            open.send(ToLane::Request(Request::Ask(open.next_number, question)));
-            open.next_number
-        });
-        Asked { link: self.clone(), number, answer }
+        Asked { outstanding: self.send_question(Asker::Task(asker), question), answer }
+    }
+
+    /// The same for a recipient that is told the answer under its own number. `None` if the link has
+    /// closed, and then it is told nothing.
+    pub fn ask_for(
+        self: &Arc<Self>,
+        recipient: Weak<dyn Recipient>,
+        number: u64,
+        question: Question,
+    ) -> Option<Outstanding> {
+        self.send_question(Asker::Recipient(recipient, number), question)
+    }
+
+    fn send_question(self: &Arc<Self>, asker: Asker, question: Question) -> Option<Outstanding> {
+        let mut open = self.open.lock();
+        let open = open.as_mut()?;
+        open.next_number += 1;
+        open.askers.insert(open.next_number, asker);
+        open.send(ToLane::Request(Request::Ask(open.next_number, question)));
+        Some(Outstanding { link: self.clone(), number: Some(open.next_number) })
+    }
+
+    pub(super) fn deliver(&self, number: u64, answer: Result<Answer>) {
+        if let Some(asker) = self.take_asker(number) {
+            asker.tell(Some(answer));
+        }
+    }
+
+    pub(super) fn close(&self) {
+        let Some(open) = self.open.lock().take() else { return };
+        // Copies go to the next sequencer in the order in which they went to this one.
+        let mut askers = Vec::from_iter(open.askers);
+        askers.sort_unstable_by_key(|(number, _)| *number);
+        askers.into_iter().for_each(|(_, asker)| asker.tell(None));
+    }
+
+    fn take_asker(&self, number: u64) -> Option<Asker> {
+        self.open.lock().as_mut()?.askers.remove(&number)
     }
 
     pub(super) fn ask_for_proof(&self) {
@@ -217,33 +242,63 @@ impl Link {
     pub(super) fn proven_at(&self) -> Option<Instant> {
         self.proofs.lock().answered
     }
+}
 
-    pub(super) fn deliver(&self, number: u64, answer: Result<Answer>) {
-        if let Some(asker) = self.take_asker(number) {
-            drop(asker.send(answer));
+/// Takes answers on the link's own task, in the order in which they arrive.
+pub trait Recipient: Send + Sync {
+    /// `None` if the link broke first. The question may have arrived all the same.
+    fn answered(self: Arc<Self>, number: u64, answer: Option<Result<Answer>>);
+}
+
+enum Asker {
+    Task(oneshot::Sender<Option<Result<Answer>>>),
+    Recipient(Weak<dyn Recipient>, u64),
+}
+
+impl Asker {
+    /// No lock of the link may be held, as a recipient goes on to use it.
+    fn tell(self, answer: Option<Result<Answer>>) {
+        match self {
+            Self::Task(task) => drop(task.send(answer)),
+            Self::Recipient(recipient, number) => {
+                if let Some(recipient) = recipient.upgrade() {
+                    recipient.answered(number, answer);
+                }
+            }
         }
     }
+}
 
-    pub(super) fn close(&self) {
-        self.open.lock().take();
-    }
+/// A question that has been sent. Dropping it gives up on the answer.
+pub struct Outstanding {
+    link: Arc<Link>,
+    number: Option<u64>,
+}
 
-    fn take_asker(&self, number: u64) -> Option<oneshot::Sender<Result<Answer>>> {
-        self.open.lock().as_mut()?.askers.remove(&number)
+impl Outstanding {
+    /// The link has forgotten it already.
+    pub fn answered(mut self) {
+        self.number = None;
     }
+}
+
+impl Drop for Outstanding {
+    fn drop(&mut self) {
+        self.number.and_then(|number| self.link.take_asker(number));
+    }
+}
+
+/// A question whose answer a task awaits.
+pub struct Asked {
+    outstanding: Option<Outstanding>,
+    answer: oneshot::Receiver<Option<Result<Answer>>>,
 }
 
 impl Asked {
     /// `None` if the link broke first. The question may have arrived all the same.
-    pub async fn answer(mut self) -> Option<Result<Answer>> {
-        let answer = (&mut self.answer).await.ok();
-        self.number = None;
+    pub async fn answer(self) -> Option<Result<Answer>> {
+        let answer = self.answer.await.ok().flatten();
+        self.outstanding?.answered();
         answer
-    }
-}
-
-impl Drop for Asked {
-    fn drop(&mut self) {
-        self.number.and_then(|number| self.link.take_asker(number));
     }
 }

@@ -17,14 +17,14 @@ mod serve;
 mod upkeep;
 mod vacancy;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, sync::atomic::AtomicU64};
 
 use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
 use parking_lot::Mutex;
 
 use crate::{env::Env, lanes::Lanes, transport::Placement};
 use hints::Hints;
-pub use link::Link;
+pub use link::{Link, Outstanding, Recipient};
 pub use routes::Routes;
 
 /// Where links deliver the commits of the volumes that this node follows.
@@ -58,6 +58,7 @@ pub struct Linker {
     followers: Arc<dyn Followers>,
     /// The lanes that have a task.
     kept: Mutex<BTreeSet<Lane>>,
+    links_made: AtomicU64,
 }
 
 impl Linker {
@@ -67,7 +68,15 @@ impl Linker {
         lanes: Arc<Lanes>,
         followers: Arc<dyn Followers>,
     ) {
-        Arc::new(Self { env, routes, lanes, followers, kept: Mutex::default() }).keep_links();
+        Arc::new(Self {
+            env,
+            routes,
+            lanes,
+            followers,
+            kept: Mutex::default(),
+            links_made: 0.into(),
+        })
+        .keep_links();
     }
 
     /// Takes in the claims of one lane's manifest, and links to the lanes that they lead to.

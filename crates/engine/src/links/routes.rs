@@ -82,7 +82,7 @@ impl Routes {
         }
     }
 
-    pub async fn pause(&self) {
+    async fn pause(&self) {
         sleep(ASK_AGAIN).await;
     }
 

@@ -44,7 +44,15 @@ impl Linker {
         };
         health.heard();
         self.env.detector.note_epoch(lane, report.epoch);
-        let link = Arc::new(Link::new(lane, path, pipe.outbox, report.clone(), Pings::new(health)));
+        let serial = self.links_made.fetch_add(1, Relaxed);
+        let link = Arc::new(Link::new(
+            serial,
+            lane,
+            path,
+            pipe.outbox,
+            report.clone(),
+            Pings::new(health),
+        ));
         tracing::debug!(%lane, ?path, sequencer, "linked");
         self.env.check_for_twin(path, &sequencer);
         self.take_report(&link, report);

@@ -32,8 +32,6 @@ const LATER_MISS_REQUESTS: u32 = 7;
 const COPIES_PER_MISS: u32 = 8;
 /// See [`Pages::has_few_chunks`].
 const FEW_CHUNKS: u32 = 4;
-/// A turn that takes this long to come is held by another node.
-const QUEUED: Duration = Duration::from_millis(250);
 /// Chunks in flight in the background, at least and at most. They may take this part of the cache.
 const WINDOW: Range<usize> = 2..32;
 const WINDOW_SHARE: usize = 8;
@@ -143,30 +141,11 @@ impl Windows {
 }
 
 impl Pages {
-    /// Has all of a volume wanted here, as its standby home does.
+    /// Has all of a volume wanted here, as its standby home does. So do writers that queue: each miss
+    /// holds up all of them, and those on other nodes cannot even miss until their turn comes.
     pub fn keep_warm(self: &Arc<Self>, replica: &Arc<Replica>) {
         self.volume(replica).warmth.lock().is_wanted = true;
         self.start_pass(replica);
-    }
-
-    /// Waits for a `turn`. Where writers queue, each miss holds up all of them, and those on other
-    /// nodes cannot even miss until their turn comes. So the whole volume is wanted at once.
-    /// `is_first` says that no other writer of this node waits or runs.
-    pub async fn warm_if_queued<T>(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-        is_first: bool,
-        turn: impl Future<Output = T>,
-    ) -> T {
-        let mut turn = pin!(turn);
-        if !self.volume(replica).warmth.lock().is_wanted {
-            if is_first && let Ok(seated) = timeout(QUEUED, &mut turn).await {
-                return seated;
-            }
-            self.volume(replica).warmth.lock().is_wanted = true;
-        }
-        self.start_pass(replica);
-        turn.await
     }
 
     /// Notes a read that neither the local caches nor a sibling could answer. Its request to the
@@ -216,7 +195,7 @@ impl Pages {
     }
 
     /// Starts a pass if the volume is wanted and may lack pages.
-    pub(super) fn start_pass(self: &Arc<Self>, replica: &Arc<Replica>) {
+    pub fn start_pass(self: &Arc<Self>, replica: &Arc<Replica>) {
         let Some(head) = replica.head_with_gaps().filter(|head| !self.is_small(*head)) else {
             return;
         };

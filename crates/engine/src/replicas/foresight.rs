@@ -5,10 +5,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use fencepost_core::{PageNo, PageSet};
+use fencepost_edge::QUICK_RUN;
 use tokio::time::Instant;
 
-/// How long a transaction that has not run yet may keep others waiting.
-pub const HOLD: Duration = Duration::from_millis(50);
 /// Guessing starts after this many quick writers have lost, with no other kind of transaction since.
 const LOSERS_MIN: u32 = 3;
 /// A page is busy if it was written this often within the span, which is a few puts long.
@@ -28,7 +27,7 @@ pub struct Foresight {
 impl Foresight {
     /// Notes that a writer's attempt conflicted, after running for this long.
     pub fn lost(&mut self, ran_for: Duration) {
-        if ran_for < HOLD {
+        if ran_for < QUICK_RUN {
             self.losers = self.losers.saturating_add(1);
         } else {
             self.forget();

@@ -1,7 +1,7 @@
 //! All of a node's replicas, kept current, and their windows within one budget.
 
 mod alerts;
-pub mod foresight;
+mod foresight;
 mod relay;
 mod replica;
 

@@ -5,10 +5,10 @@ use std::sync::{Arc, Weak};
 
 use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, Timestamp, VolumeName};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::{alerts::Alerts, foresight::Foresight, relay::Source};
 use crate::cache::{Ages, Behind, Budget, Cache, Listing, by_page};
-use crate::edge::{Peekers, Waiting};
 
 /// A commit can be undone for this long, which covers the transactions that began before it.
 const UNDO_MICROS: u64 = 1_000_000;
@@ -22,8 +22,8 @@ pub struct Replica {
     /// Tells it from the volume's earlier and later replicas on this node.
     pub serial: u64,
     pub source: Mutex<Source>,
-    pub waiting: Mutex<Waiting>,
-    pub peekers: Peekers,
+    /// The provisional commits of the last grant that had them whole.
+    pub last_grant: watch::Sender<Vec<Arc<Commit>>>,
     pub foresight: Mutex<Foresight>,
     /// Held by whoever asks the sequencer for its first state, or pulls its next commits.
     pub opening: tokio::sync::Mutex<()>,
@@ -110,8 +110,8 @@ impl Replica {
             idle_seconds: 0,
         };
         let state = Mutex::new(state);
-        let (source, waiting, peekers, foresight, opening) = Default::default();
-        Self { volume, serial, source, waiting, peekers, foresight, opening, state }
+        let (source, last_grant, foresight, opening) = Default::default();
+        Self { volume, serial, source, last_grant, foresight, opening, state }
     }
 
     /// The latest state known here, which may be behind.

@@ -1,0 +1,110 @@
+//! Runs a node's waiting transactions in a turn that it holds, each on top of those before it.
+//!
+//! Each sees the tip and the commits sent before it started, without waiting for their LSNs. Those
+//! that do not clash run side by side. A seat is filled in the very step in which it is left, since
+//! one page is serial at the length of that step.
+
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
+
+use fencepost_core::{Head, PageSet, Proposal};
+
+use crate::{AttemptId, View};
+
+/// The longest that one transaction may keep others waiting.
+const HOLD_MAX: Duration = Duration::from_secs(120);
+
+/// What a transaction wants of a turn, going by its last attempt.
+pub struct LeaseRequest {
+    /// The pages that it reads or writes.
+    pub pages: PageSet,
+    pub writes: PageSet,
+    pub hold: Duration,
+    /// How many turns it has had.
+    pub losses: u32,
+}
+
+impl LeaseRequest {
+    fn clashes(&self, other: &Self) -> bool {
+        self.writes.overlaps(&other.pages) || other.writes.overlaps(&self.pages)
+    }
+}
+
+/// Whose a place in the queue is, or a seat.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Holder {
+    Attempt(AttemptId),
+    /// It is kept for whoever comes with this number.
+    Kept(NonZeroU64),
+}
+
+pub struct Waiter {
+    pub holder: Holder,
+    pub request: LeaseRequest,
+}
+
+pub struct Table {
+    /// Those who are to run in this turn, and have no seat yet.
+    pub standing: Vec<Waiter>,
+    /// Each with when it loses its seat.
+    seated: Vec<(Waiter, Duration)>,
+    /// The grant's tip, with those of `sent` that a runner has been shown.
+    view: View,
+    state: Head,
+    sent: Vec<Arc<Proposal>>,
+}
+
+impl Table {
+    pub fn new(view: View, tip: Head, standing: Vec<Waiter>) -> Self {
+        Self { standing, seated: Vec::new(), view, state: tip, sent: Vec::new() }
+    }
+
+    pub fn is_vacant(&self) -> bool {
+        self.seated.is_empty()
+    }
+
+    pub fn due_at(&self) -> Option<Duration> {
+        self.seated.iter().map(|(_, ends_at)| *ends_at).min()
+    }
+
+    pub fn waiters(&mut self) -> impl Iterator<Item = &mut Waiter> {
+        self.standing.iter_mut().chain(self.seated.iter_mut().map(|(waiter, _)| waiter))
+    }
+
+    pub fn leave(&mut self, holder: Holder) {
+        self.standing.retain(|waiter| waiter.holder != holder);
+        self.seated.retain(|(waiter, _)| waiter.holder != holder);
+    }
+
+    /// Takes their seats from those who have had their time. They may still commit.
+    pub fn unseat_overdue(&mut self, now: Duration) {
+        self.seated.retain(|(_, ends_at)| now < *ends_at);
+    }
+
+    /// Seats the first who clashes with nobody who is running.
+    pub fn seat_next(&mut self, now: Duration) -> Option<(Holder, View)> {
+        let is_free =
+            |next: &Waiter| !self.seated.iter().any(|(it, _)| it.request.clashes(&next.request));
+        let waiter = self.standing.remove(self.standing.iter().position(is_free)?);
+        let (holder, ends_at) = (waiter.holder, now + waiter.request.hold.min(HOLD_MAX));
+        self.seated.push((waiter, ends_at));
+        Some((holder, self.view()))
+    }
+
+    /// Gives a proposal its place among the turn's commits. Later runners build on it.
+    pub fn chain(&mut self, proposal: &Arc<Proposal>) -> u32 {
+        self.sent.push(proposal.clone());
+        self.sent.len() as u32 - 1
+    }
+
+    /// The state after all that has been sent so far.
+    fn view(&mut self) -> View {
+        let tip = self.view.base.tip.as_mut().expect("a turn starts at a tip");
+        for proposal in &self.sent[tip.position as usize..] {
+            let commit = Proposal::clone(proposal).into_commit(&self.state, self.state.time);
+            (self.state, tip.position) = (commit.head, tip.position + 1);
+            Arc::make_mut(&mut self.view.provisional).push(Arc::new(commit));
+        }
+        self.view.page_count = self.state.page_count;
+        self.view.clone()
+    }
+}

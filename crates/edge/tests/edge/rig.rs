@@ -1,0 +1,183 @@
+//! One machine, with a world that the test sets and a transcript of what it does.
+
+use std::{cell::Cell, sync::Arc, time::Duration};
+
+use fencepost_core::{
+    Changes, CommitId, Head, PageNo, Proposal, Resize, Result, Tenure, VolumeName, Write,
+};
+use fencepost_edge::*;
+use fencepost_wire::peers::Path;
+use fencepost_wire::requests::{Answer, Grant, Question, Request};
+
+pub const PATIENCE: Duration = Duration::from_secs(8);
+pub const RETRY: Option<Duration> = Some(Duration::from_secs(1));
+
+pub fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub fn shop() -> VolumeName {
+    "shop".parse().unwrap()
+}
+
+/// The answer that grants a turn or a peek on an empty volume.
+pub fn granted() -> Option<Result<Answer>> {
+    let (head, tenure) = (Head::default(), Tenure::default());
+    let grant =
+        Grant { volume: shop(), tenure, head, tip: head, queued: Vec::new(), excerpt: None };
+    Some(Ok(Answer::Turn(grant)))
+}
+
+/// A commit on `view` that reads and writes one page.
+pub fn sale(view: &View, page: PageNo) -> Arc<Proposal> {
+    Arc::new(Proposal {
+        volume: shop(),
+        id: CommitId::from_random(page.into()),
+        base: view.base,
+        reads: Some([page].into_iter().collect()),
+        changes: Changes::Inline(vec![Write { page, offset: 0, data: "sold".into() }]),
+        resize: Resize::Fit,
+        attributes: Default::default(),
+    })
+}
+
+pub struct Node {
+    pub link: Option<Link>,
+    pub is_late: bool,
+    drawn: Cell<u64>,
+}
+
+impl Node {
+    pub fn new() -> Self {
+        let mut node = Self { link: None, is_late: false, drawn: 0.into() };
+        node.relink(Path::Direct);
+        node
+    }
+
+    pub fn relink(&mut self, path: Path) {
+        self.link = Some(Link { serial: self.random(), path, is_trusted: true });
+    }
+}
+
+impl World for Node {
+    fn link(&self) -> Option<Link> {
+        self.link
+    }
+
+    fn hears_directly(&self) -> bool {
+        self.link.is_some_and(|link| link.path == Path::Direct)
+    }
+
+    fn round_trip(&self) -> Option<Duration> {
+        None
+    }
+
+    fn replica(&self, _: &VolumeName) -> Following {
+        Following { head: Some(Head::default()), is_relayed: self.is_late, is_late: self.is_late }
+    }
+
+    fn has_state(&self, _: &VolumeName, state: Head) -> bool {
+        state == Head::default()
+    }
+
+    fn random(&self) -> u64 {
+        self.drawn.replace(self.drawn.get() + 1)
+    }
+}
+
+/// Each method gives what the machine then says to the sequencer and to its clients.
+pub struct Rig {
+    pub edge: Edge,
+    pub node: Node,
+    now: Duration,
+    /// The last view of each transaction.
+    views: [Option<View>; 4],
+    /// Those that are open, oldest first.
+    questions: Vec<QuestionId>,
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        let (edge, now, views, questions) = Default::default();
+        Self { edge, node: Node::new(), now, views, questions }
+    }
+
+    pub fn call(&mut self, attempt: u64, call: Call) -> String {
+        self.take(Input::Call { attempt: AttemptId(attempt), call, deadline: self.now + PATIENCE })
+    }
+
+    pub fn begin(&mut self, attempt: u64, start: Start) -> String {
+        self.call(attempt, Call::Begin(shop(), Head::default(), start))
+    }
+
+    pub fn sell(&mut self, attempt: u64, page: PageNo, ran_for: Duration) -> String {
+        let proposal = sale(self.views[attempt as usize].as_ref().unwrap(), page);
+        self.call(attempt, Call::Commit { proposal, retry: RETRY, ran_for })
+    }
+
+    pub fn abandon(&mut self, attempt: u64) -> String {
+        self.take(Input::Abandon(AttemptId(attempt)))
+    }
+
+    /// Answers the oldest open question.
+    pub fn answer(&mut self, answer: Option<Result<Answer>>) -> String {
+        let question = self.questions.remove(0);
+        self.take(Input::Answered(question, answer))
+    }
+
+    /// Ends the oldest wait for a link.
+    pub fn linked(&mut self, outcome: Result<()>) -> String {
+        let question = self.questions.remove(0);
+        self.take(Input::Linked(question, outcome))
+    }
+
+    pub fn pass(&mut self, time: Duration) -> String {
+        let (end, mut said) = (self.now + time, Vec::new());
+        while let Some(at) = self.edge.due_at().filter(|at| *at <= end) {
+            self.now = at;
+            said.extend(Some(self.take(Input::Tick)).filter(|words| !words.is_empty()));
+        }
+        self.now = end;
+        said.join("; ")
+    }
+
+    fn take(&mut self, input: Input) -> String {
+        self.edge.handle(self.now, &self.node, input);
+        let outputs = Vec::from_iter(std::iter::from_fn(|| self.edge.poll()));
+        Vec::from_iter(outputs.into_iter().filter_map(|output| self.describe(output))).join("; ")
+    }
+
+    fn describe(&mut self, output: Output) -> Option<String> {
+        match output {
+            Output::Ask(id, _) | Output::AwaitLink(id) => self.questions.push(id),
+            Output::Forget(id) => self.questions.retain(|open| *open != id),
+            _ => {}
+        }
+        Some(match output {
+            Output::Reply(AttemptId(id), Ok(Reply::Run(view))) => {
+                match self.views[id as usize].insert(view).base.tip {
+                    Some(tip) => format!("{id} runs on the tip and {} more", tip.position),
+                    None => format!("{id} runs"),
+                }
+            }
+            Output::Reply(AttemptId(id), Ok(Reply::Saved(lsn))) => {
+                format!("{id} is saved at {lsn}")
+            }
+            Output::Reply(AttemptId(id), Ok(Reply::Stale)) => format!("{id} is stale"),
+            Output::Reply(AttemptId(id), Err(error)) => format!("{id} fails: {}", error.code()),
+            Output::Ask(_, Question::Commit { only_copy: false, .. }) => "resend".into(),
+            Output::Ask(_, Question::Commit { place: Some(place), .. }) => {
+                format!("commit {place} of the turn")
+            }
+            Output::Ask(_, Question::Commit { peek: Some(_), .. }) => "commit or peek".into(),
+            Output::Ask(_, Question::Commit { .. }) => "commit".into(),
+            Output::Ask(_, Question::Turn(..)) => "ask for a turn".into(),
+            Output::Send(Request::Widen(..)) => "widen".into(),
+            Output::Send(Request::Renew(..)) => "renew".into(),
+            Output::Send(Request::Release(..)) => "release".into(),
+            Output::AwaitLink(_) => "await a link".into(),
+            other @ (Output::Ask(..) | Output::Send(_)) => format!("{other:?}"),
+            _ => return None,
+        })
+    }
+}

@@ -1,0 +1,270 @@
+//! Carries out what one shard's [`Edge`] decides: questions on the link, replies and timers.
+
+use std::cell::OnceCell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use fencepost_core::limits::REQUEST_TIME_MAX;
+use fencepost_core::{Head, Proposal, Result, Shard, VolumeName};
+use fencepost_edge::{AttemptId, Call, Edge, Following, Input, Output, QuestionId, Reply, World};
+use fencepost_sequencer::Answer;
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::links::{Link, Outstanding, Recipient, Routes};
+use crate::{env::Env, pages::Pages, replicas::Replicas};
+
+pub struct Driver {
+    env: Arc<Env>,
+    routes: Arc<Routes>,
+    replicas: Arc<Replicas>,
+    pages: Arc<Pages>,
+    shard: Shard,
+    /// The machine's times count from here.
+    started_at: Instant,
+    state: Mutex<State>,
+    /// An attempt may be dropped on any thread, so all that waits is left to the driver's own task.
+    waits: UnboundedSender<Wait>,
+    attempts_made: AtomicU64,
+}
+
+#[derive(Default)]
+struct State {
+    edge: Edge,
+    calls: FxHashMap<AttemptId, oneshot::Sender<Result<Reply>>>,
+    questions: FxHashMap<QuestionId, Outstanding>,
+    /// When the driver's task will next look, if it is not woken.
+    timer_at: Option<Duration>,
+}
+
+enum Wait {
+    EarlierTimer,
+    Link(QuestionId),
+}
+
+/// A transaction's entry in its machine. Dropping it gives up its place or its seat.
+pub struct Entry {
+    driver: Arc<Driver>,
+    id: AttemptId,
+    has_ended: bool,
+}
+
+impl Entry {
+    pub async fn call(&mut self, call: Call, deadline: Instant) -> Result<Reply> {
+        let (driver, attempt, (caller, reply)) = (&self.driver, self.id, oneshot::channel());
+        let deadline = deadline.saturating_duration_since(driver.started_at);
+        {
+            let state = &mut *driver.state.lock();
+            state.calls.insert(attempt, caller);
+            driver.step(state, Input::Call { attempt, call, deadline });
+        }
+        let reply = reply.await.expect("every call gets a reply");
+        self.has_ended = !matches!(reply, Ok(Reply::Run(_)));
+        reply
+    }
+
+    pub fn note_short_excerpt(&self, volume: VolumeName) {
+        self.driver.handle(Input::ExcerptFellShort(volume));
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        if !self.has_ended {
+            let state = &mut *self.driver.state.lock();
+            state.calls.remove(&self.id);
+            self.driver.step(state, Input::Abandon(self.id));
+        }
+    }
+}
+
+impl Recipient for Driver {
+    fn answered(self: Arc<Self>, question: u64, answer: Option<Result<Answer>>) {
+        let (state, question) = (&mut *self.state.lock(), QuestionId(question));
+        state.questions.remove(&question).into_iter().for_each(Outstanding::answered);
+        self.step(state, Input::Answered(question, answer));
+    }
+}
+
+impl Driver {
+    pub fn start(
+        env: Arc<Env>,
+        routes: Arc<Routes>,
+        replicas: Arc<Replicas>,
+        pages: Arc<Pages>,
+        shard: Shard,
+    ) -> Arc<Self> {
+        let ((waits, queue), (state, attempts_made)) = (unbounded_channel(), Default::default());
+        let started_at = Instant::now();
+        let this = Arc::new(Self {
+            env,
+            routes,
+            replicas,
+            pages,
+            shard,
+            started_at,
+            state,
+            waits,
+            attempts_made,
+        });
+        this.env.host.detach(this.clone().wait(queue));
+        this
+    }
+
+    /// For a transaction that is about to start.
+    pub fn entry(self: &Arc<Self>) -> Entry {
+        let id = AttemptId(self.attempts_made.fetch_add(1, Relaxed));
+        Entry { driver: self.clone(), id, has_ended: false }
+    }
+
+    /// Deletes the upload of a proposal that no sequencer will ever accept.
+    pub fn discard_upload(&self, proposal: &Proposal) {
+        if let Some(bulk) = proposal.changes.bulk().cloned() {
+            let (history, volume) = (self.env.history.clone(), proposal.volume.clone());
+            self.env.host.detach(async move {
+                // Later transactions of its turn may still be reading it.
+                sleep(REQUEST_TIME_MAX).await;
+                history.discard(&volume, &bulk).await;
+            });
+        }
+    }
+
+    fn handle(self: &Arc<Self>, input: Input) {
+        self.step(&mut self.state.lock(), input);
+    }
+
+    fn step(self: &Arc<Self>, state: &mut State, input: Input) {
+        let (world, now) =
+            (Surroundings { driver: self, link: OnceCell::new() }, self.started_at.elapsed());
+        state.edge.handle(now, &world, input);
+        while let Some(output) = state.edge.poll() {
+            if let Some(unsent) = self.carry_out(state, &world, output) {
+                state.edge.handle(now, &world, Input::Answered(unsent, None));
+            }
+        }
+        let due_at = state.edge.due_at();
+        if due_at.is_some_and(|due_at| state.timer_at.is_none_or(|timer_at| due_at < timer_at)) {
+            state.timer_at = due_at;
+            drop(self.waits.send(Wait::EarlierTimer));
+        }
+    }
+
+    /// Gives a question that could not be sent, as its link has just closed.
+    fn carry_out(
+        self: &Arc<Self>,
+        state: &mut State,
+        world: &Surroundings,
+        output: Output,
+    ) -> Option<QuestionId> {
+        let link = || world.route().expect("the machine has just seen the link");
+        match output {
+            Output::Reply(attempt, reply) => drop(state.calls.remove(&attempt)?.send(reply)),
+            Output::Ask(id, question) => {
+                let recipient: Weak<Self> = Arc::downgrade(self);
+                let Some(outstanding) = link().ask_for(recipient, id.0, question) else {
+                    return Some(id);
+                };
+                state.questions.insert(id, outstanding);
+            }
+            Output::Send(request) => link().request(request),
+            Output::AwaitLink(id) => drop(self.waits.send(Wait::Link(id))),
+            Output::Forget(id) => drop(state.questions.remove(&id)),
+            Output::FollowDirectly(volume) => {
+                self.replicas.follow_directly(&*self.replicas.get(&volume)?)
+            }
+            Output::Expect(volume, head) => self.replicas.get(&volume)?.expect(head),
+            Output::Pin(volume, lsn) => self.replicas.get(&volume)?.pin(lsn),
+            Output::Preview(volume, queued) => {
+                drop(self.replicas.get(&volume)?.last_grant.send_replace(queued))
+            }
+            Output::Queued { volume, is_behind_others: true } => {
+                self.pages.keep_warm(&self.replicas.get(&volume)?)
+            }
+            Output::Queued { volume, is_behind_others: false } => {
+                self.pages.start_pass(&self.replicas.get(&volume)?)
+            }
+            Output::Lost(volume, ran_for) => {
+                self.replicas.get(&volume)?.foresight.lock().lost(ran_for)
+            }
+            Output::DiscardUpload(proposal) => self.discard_upload(&proposal),
+        }
+        None
+    }
+
+    /// Tells the machine when a timer is due, and when a link has come. It lasts as long as the node.
+    async fn wait(self: Arc<Self>, mut waits: UnboundedReceiver<Wait>) {
+        let await_link = async |id| {
+            // The machine asks again if it still cares.
+            let linked = timeout(REQUEST_TIME_MAX, self.routes.link(self.shard)).await;
+            Input::Linked(id, linked.map_or(Ok(()), |link| link.map(drop)))
+        };
+        let mut links = FuturesUnordered::new();
+        loop {
+            let timer = self.state.lock().timer_at.map(|at| sleep_until(self.started_at + at));
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(timer) => {
+                    let state = &mut *self.state.lock();
+                    self.step(state, Input::Tick);
+                    state.timer_at = state.edge.due_at();
+                }
+                Some(linked) = links.next() => self.handle(linked),
+                Some(wait) = waits.recv() => match wait {
+                    Wait::EarlierTimer => {}
+                    Wait::Link(id) => links.push(await_link(id)),
+                },
+            }
+        }
+    }
+}
+
+/// The node during one step of a machine.
+struct Surroundings<'a> {
+    driver: &'a Driver,
+    /// Looked up once, so that the step's requests go on the link that it decided by.
+    link: OnceCell<Option<Arc<Link>>>,
+}
+
+impl Surroundings<'_> {
+    fn route(&self) -> Option<&Arc<Link>> {
+        self.link.get_or_init(|| self.driver.routes.link_now(self.driver.shard)).as_ref()
+    }
+}
+
+impl World for Surroundings<'_> {
+    fn link(&self) -> Option<fencepost_edge::Link> {
+        let link = self.route()?;
+        Some(fencepost_edge::Link {
+            serial: link.serial,
+            path: link.path,
+            is_trusted: link.is_trusted(),
+        })
+    }
+
+    fn hears_directly(&self) -> bool {
+        self.route().is_some_and(|link| link.hears_directly())
+    }
+
+    fn round_trip(&self) -> Option<Duration> {
+        self.route()?.round_trip()
+    }
+
+    fn replica(&self, volume: &VolumeName) -> Following {
+        let Some(replica) = self.driver.replicas.get(volume) else { return Following::default() };
+        let (head, source) = (replica.head(), replica.source.lock());
+        Following { head, is_relayed: source.is_relayed(), is_late: source.is_late() }
+    }
+
+    fn has_state(&self, volume: &VolumeName, state: Head) -> bool {
+        self.driver.replicas.get(volume).is_some_and(|it| it.state_at(state.lsn) == Some(state))
+    }
+
+    fn random(&self) -> u64 {
+        self.driver.env.host.random()
+    }
+}
