@@ -8,7 +8,7 @@ use fencepost_service::Member;
 use tokio::sync::mpsc::UnboundedSender;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::transport::{FromLane, Hello, Members, Path, Presence, Report};
+use crate::transport::{FromLane, Hello, Members, PATIENCE_MIN, Path, Presence, Report};
 
 /// A link that has not sent its [`Presence`] for this long is closed.
 const SILENCE_MAX: Duration = Duration::from_secs(6);
@@ -163,6 +163,12 @@ impl Roster {
 
     pub fn standby(&self) -> Option<&String> {
         self.standby.as_ref()
+    }
+
+    /// Whether the standby, which pings many times a second, has just missed several.
+    pub fn is_standby_silent(&self, now: Duration) -> bool {
+        let its = self.links.values().filter(|linked| Some(&linked.hello.from) == self.standby());
+        its.map(|linked| linked.heard_at).max().is_some_and(|at| now > at + PATIENCE_MIN)
     }
 
     /// Keeps the standby while it can be dialled and no candidate has fewer lanes. Says whether it changed.

@@ -94,6 +94,10 @@ impl Running {
                 self.env.store.note_full_link();
             }
             // A full link would be as full at a successor, which would also have to read the log.
+            // Receipts cannot show one that lets nothing through, but the standby's silence does.
+            if self.with(|core| core.roster.is_standby_silent(core.now)) {
+                stall.ticks = 0;
+            }
             let hesitation = self.env.detector.hesitation(self.lane);
             if stall.tick(proof, hesitation, &self.env.store) && !self.is_congested() {
                 return self.end(Departure::Stalled);
