@@ -88,3 +88,22 @@ impl Generation {
         self.shards.values().map(|entry| entry.history.time()).max().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fencepost_bucket::{MemoryBucket, SystemHost};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_number_is_won_once_even_if_its_generation_has_expired() {
+        let store = Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared());
+        let mut quick = Generation::default();
+        assert!(quick.publish(&store).await.unwrap());
+        assert!(!Generation::default().publish(&store).await.unwrap());
+        assert!(quick.publish(&store).await.unwrap());
+        store.delete(&[Generation::key(1)]).await.unwrap();
+        assert!(!Generation::default().publish(&store).await.unwrap());
+        assert_eq!(Generation::numbers(&store).await.unwrap(), [2]);
+    }
+}

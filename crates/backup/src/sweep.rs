@@ -85,7 +85,9 @@ fn split(times: &[(u64, Timestamp)], keep: Duration) -> (Vec<u64>, Vec<u64>) {
         let is_at_an_edge = *index == 0
             || stretch(index - 1) != stretch(*index)
             || stretch(index + 1) > stretch(*index) + 1;
-        age <= keep && (age <= ALL_FOR || is_at_an_edge)
+        // A put that landed after its generation had gone may lack objects.
+        let is_late = times[*index].1.0 > replaced.0 + ALL_FOR.as_micros() as u64;
+        age <= keep && (age <= ALL_FOR || is_at_an_edge) && !is_late
     };
     let (kept, expired): (Vec<_>, Vec<_>) = (0..times.len()).partition(is_kept);
     let numbers = |indexes: Vec<usize>| indexes.into_iter().map(|index| times[index].0).collect();
@@ -106,6 +108,11 @@ mod tests {
         assert_eq!(kept([0, 10, 500, 990, 1000], 600), [10, 500, 990, 1000]);
         assert_eq!(kept([0, 10, 900_000], 1), [10, 900_000]);
         assert_eq!(kept([7], 1), [7]);
+    }
+
+    #[test]
+    fn a_generation_that_came_back_long_after_its_successor_goes_again() {
+        assert_eq!(kept([0, 8000, 300, 299, 9000], 90_000), [0, 300, 299, 9000]);
     }
 
     #[test]

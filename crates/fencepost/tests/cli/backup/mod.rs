@@ -161,7 +161,7 @@ async fn generations_expire_with_the_objects_that_only_they_need() {
 }
 
 #[tokio::test]
-async fn a_backup_that_wakes_after_its_number_has_expired_leaves_no_stale_generation() {
+async fn a_backup_that_wakes_after_another_has_swept_spoils_nothing() {
     let (shell, spare) = (Shell::new().await, Spare::new().await);
     shell.sell(1);
     shell.succeeds(&spare.backup());
