@@ -5,6 +5,7 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 ## Possible losses and wrong answers
 
 - Go's client has not been run against this release. By its source, it shows only the `error` of a failed request, which is `invalid` for an expired stream.
+- A backup can take in an upload that was replaced by another sound one, and can lack an object for a while if its source is put back during a second backup's sweep. [By reading](backup.md).
 
 ## Possible stalls
 
