@@ -40,6 +40,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The shape of the tiers](tiers.md)
 - [How catch-up reads are shared](catch-up-reads.md)
 - [A damaged shard must not hold its lane](quarantine.md)
+- [A backup beside running nodes](backup.md), and a faster `verify`
 - [Bounded memory for commits of tiny writes](tiny-writes.md)
 - [Freezing the format, and what a first day's use changed](format-freeze.md)
 
