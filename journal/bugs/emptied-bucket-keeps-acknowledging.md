@@ -9,4 +9,7 @@
   A node that looks for the lane in the bucket reads the identity too, so each comes to report the damage. It looks again every 3 s, and audits the lane before it takes it, which is what makes putting an object back safe.
 - **Measured:** The last sale was acknowledged 0 to 0.9 s after the deletion, in six runs: the manifest or the prefix, on the stand-in, MinIO, and MinIO with versioning. With the delete markers removed, sales went on, and the count of sales was one more than were acknowledged. We take that one for the sale in flight.
 - **Tests:** `crates/sim/tests/sim/roots.rs`, the planted fault `sell-without-a-manifest`, and `sales_stop_while_the_identity_or_a_manifest_is_missing`.
-- **Cost:** Two reads a second for each lane. One damaged lane fails `/readyz` on every node, although the other lanes still sell. Deleted segments are not noticed this way.
+- **Cost:** Two reads a second for each lane. Deleted segments are not noticed this way.
+- **Readiness:** At first one stopped lane failed `/readyz` on every node. With one of three manifests gone, 14 of 24 shops still sold, and a load balancer would have stopped those too.
+  It now fails only when all lanes have stopped, and `fencepost_lane_stopped` names a single one (`nodes_stay_ready_until_their_last_lane_stops`).
+  A node that starts while lane 0 has stopped learns of no other lane, and serves nothing.

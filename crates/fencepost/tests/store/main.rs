@@ -8,6 +8,7 @@ mod faults;
 mod lost_files;
 mod oddities;
 mod removals;
+mod stopped_lanes;
 #[path = "../shared/waiting.rs"]
 mod waiting;
 

@@ -162,6 +162,8 @@ impl Sheet {
     fn add_lanes(&mut self, Status { lanes, address, .. }: &Status) {
         let routes = ROUTES.map(|route| (route, lanes.iter().filter(|l| l.route == route).count()));
         self.gauges("lanes", "Lanes, by how this node reaches their sequencers", "route", routes);
+        let stopped = lanes.iter().map(|lane| (lane.lane, usize::from(lane.damage.is_some())));
+        self.gauges("lane_stopped", "1 while damage in the bucket stops the lane", "lane", stopped);
         let mut add = |name, help, value: fn(&LaneStatus) -> usize| {
             let own = lanes.iter().filter(|lane| lane.sequencer == *address);
             self.gauges(name, help, "lane", own.map(|lane| (lane.lane, value(lane))));

@@ -116,9 +116,10 @@ impl Observer {
     }
 
     /// Why this node should get no traffic, if so. A store that throttles is no reason, as another
-    /// node would do no better.
+    /// node would do no better. Nor is damage that leaves a lane running: every node sees it, so a
+    /// load balancer would stop that lane's volumes too.
     pub async fn unreadiness(&self) -> Option<&'static str> {
-        if self.service.status().lanes.iter().any(|lane| lane.damage.is_some()) {
+        if self.service.status().lanes.iter().all(|lane| lane.damage.is_some()) {
             return Some("the bucket is damaged; `fencepost status` and the log say how\n");
         }
         let reaches = self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok();
