@@ -131,6 +131,12 @@ async fn a_restore_that_undoes_later_commits_is_saved_once_through_any_nodes() {
     assert_eq!(tokio::join!(send(0), send(1)), (4, 4));
     bump(&till, "v", 10).await;
     assert_eq!(tokio::join!(send(0), send(1)), (4, 4));
+    // Without an id, a node could not tell a second sending from a new restore.
+    let volume = "v".into();
+    let bare = RestoreRequest { volume, lsn: 1, base: 2, undo_later: true, ..Default::default() };
+    let mut rpc = FencepostClient::connect(cluster.node(0).url()).await.unwrap();
+    let refusal = error_of(&rpc.restore(bare).await.unwrap_err());
+    assert!(matches!(refusal, Some(ErrorKind::Invalid(_))), "{refusal:?}");
     assert_eq!(stock(&till, "v").await, 11);
 }
 

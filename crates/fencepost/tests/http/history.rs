@@ -91,7 +91,8 @@ async fn a_restore_or_a_deletion_with_the_checksum_of_another_history_is_a_confl
     let (first, second) = (checksum(1).await, checksum(2).await);
     let restore = async |target: &str, base: &str, undo_later: bool| {
         let body = json!({
-            "lsn": 1, "checksum": target, "base": 2, "base_checksum": base, "undo_later": undo_later
+            "lsn": 1, "checksum": target, "base": 2, "base_checksum": base,
+            "id": "undo", "undo_later": undo_later
         });
         site.post(1, "v/restore", body).await
     };

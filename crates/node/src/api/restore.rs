@@ -50,6 +50,10 @@ impl Caller {
         if request.undo_later && request.tip.is_some() {
             return Err(Error::Invalid("with undo_later, a restore takes its own turn".into()));
         }
+        if request.undo_later && request.id.is_stand_in() {
+            let why = "undo_later needs an id, or each sending would undo the newest commits again";
+            return Err(Error::Invalid(why.into()));
+        }
         let (service, ticket) = (self.service().clone(), self.client().transfer(UPLOAD_BYTES)?);
         let id = request.id.clone();
         let job = self.node().restores.join(request.clone(), async move |clients| {
