@@ -5,7 +5,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Identity, Store, prove_conditions};
 use fencepost_core::{Error, Result, Shard, Timestamp};
-use fencepost_history::History;
+use fencepost_history::{History, Part};
 use fencepost_log::{Depth, ShardState, read_shards};
 use futures::future::{join_all, try_join};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -223,9 +223,10 @@ impl Backup {
         Ok(draft)
     }
 
+    /// Other keys are left out, so that no sweep deletes them. They may be a whole cluster's.
     async fn list_held(&self) -> Result<HashSet<String>> {
-        let listed = self.ends.target.list("shards/").await?;
-        let keys = HashSet::from_iter(listed.into_iter().map(|object| object.key));
+        let listed = self.ends.target.list("shards/").await?.into_iter();
+        let keys = HashSet::from_iter(listed.map(|it| it.key).filter(|key| Part::is_key(key)));
         self.ends.held.lock().clone_from(&keys);
         Ok(keys)
     }

@@ -6,7 +6,7 @@
 //! the marker decides between those two ends, so of two recoveries at once, one cannot delete what
 //! the other has finished.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -110,9 +110,11 @@ impl Source {
             let backup = self.backup.clone();
             (size_bytes, async move { Ok(copier::read(&backup, &key, size_bytes).await?.len()) })
         };
-        let objects = self.objects().await.map_err(of_backup)?;
-        self.copier.run(objects.into_iter().map(read).collect()).await.map_err(of_backup)?;
-        Ok(self.recovery())
+        let checked = async { self.copier.run(self.objects().await?.map(read).collect()).await };
+        match checked.await {
+            Ok(()) => Ok(self.recovery()),
+            Err(error) => Err(self.explained(self.chosen.number, error).await),
+        }
     }
 
     /// Recovers to `store`, which must be empty, or hold what the same recovery has left.
@@ -143,7 +145,7 @@ impl Source {
                 if marker.enter(store, version, Stage::Abandoned).await? {
                     empty(store).await?;
                 }
-                return Err(of_backup(damage));
+                return Err(self.explained(marker.generation, damage).await);
             }
             copied => copied.map_err(of_backup)?,
         }
@@ -167,7 +169,9 @@ impl Source {
         if let Some(object) = store.list("").await?.into_iter().find(is_foreign) {
             return Err(in_use(&object.key));
         }
-        self.objects().await.map_err(of_backup)?;
+        if let Err(error) = self.objects().await {
+            return Err(self.explained(self.chosen.number, error).await);
+        }
         let Generation { cluster, number: generation, .. } = self.chosen;
         let (stage, nonce) = (Stage::Copying, store.host().random());
         let marker = Marker { cluster, time: self.time, generation, stage, nonce };
@@ -179,8 +183,21 @@ impl Source {
         }
     }
 
-    /// The objects under `shards/` that the generation needs, with their sizes.
-    async fn objects(&self) -> Result<BTreeMap<String, usize>> {
+    /// An object that has expired with its generation is no damage.
+    async fn explained(&self, generation: u64, error: Error) -> Error {
+        let is_gone = async || self.backup.modified(&Generation::key(generation)).await == Ok(None);
+        if matches!(error, Error::Damaged { .. }) && is_gone().await {
+            return Error::Unavailable(format!(
+                "generation {generation} has expired meanwhile; stop `fencepost backup` for the \
+                 time, and run this again"
+            ));
+        }
+        of_backup(error)
+    }
+
+    /// The objects under `shards/` that the generation needs, with their sizes. Small ones come
+    /// first: merges soon replace them, so a backup that goes on deletes them with the generation.
+    async fn objects(&self) -> Result<impl Iterator<Item = (String, usize)>> {
         let history = History::new(self.backup.clone(), CACHE_BYTES, None);
         let reads =
             self.chosen.shards.values().map(|it| history.needed_parts(&it.history, |_| false));
@@ -190,13 +207,16 @@ impl Source {
             Ok(at) => Ok((key, (listed[at].size_bytes as usize).saturating_sub(SEAL_BYTES))),
             Err(_) => Err(Error::damaged(key, "it is missing")),
         };
-        parts.iter().flatten().map(|part| sized(part.key())).collect()
+        let objects = parts.iter().flatten().map(|part| sized(part.key()));
+        let mut objects = Vec::from_iter(objects.collect::<Result<BTreeMap<_, _>>>()?);
+        objects.sort_by_key(|(_, size_bytes)| *size_bytes);
+        Ok(objects.into_iter())
     }
 
     async fn copy(&self, store: &Store) -> Result<()> {
         check_unused(store).await?;
-        let (mut objects, there) = futures::try_join!(self.objects(), store.list("shards/"))?;
-        there.iter().for_each(|object| _ = objects.remove(&object.key));
+        let (objects, there) = futures::try_join!(self.objects(), store.list("shards/"))?;
+        let there = HashSet::<_>::from_iter(there.into_iter().map(|object| object.key));
         let copy = |(key, size_bytes): (String, usize)| {
             let (backup, store) = (self.backup.clone(), store.clone());
             let copy = async move {
@@ -205,7 +225,7 @@ impl Source {
             };
             (size_bytes, copy)
         };
-        self.copier.run(objects.into_iter().map(copy).collect()).await
+        self.copier.run(objects.filter(|(key, _)| !there.contains(key)).map(copy).collect()).await
     }
 
     /// Nothing here replaces an object, since nodes may run once another recovery has finished.

@@ -34,6 +34,13 @@ impl Part {
         self.object.key()
     }
 
+    /// Whether Fencepost could have made this key under `shards/`.
+    pub fn is_key(key: &str) -> bool {
+        let shard = key.split('/').nth(1).and_then(|number| number.parse().ok());
+        let shard = shard.and_then(|number: usize| Shard::all().nth(number));
+        shard.is_some_and(|shard| ObjectId::parse(shard, key).is_some())
+    }
+
     /// Its size, or a guess.
     pub fn size_bytes(&self) -> usize {
         let guess = if self.is_upload() { UPLOAD_PART_BYTES } else { PART_BYTES };

@@ -125,3 +125,53 @@ async fn those_who_saw_more_than_the_backup_are_told_and_the_backup_goes_on() {
     spare.0.remove("").await;
     assert_eq!(spare.recovered("").await, volumes);
 }
+
+#[tokio::test]
+async fn a_generation_that_expires_under_a_recovery_is_not_called_damaged() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    let no_flush = [Fault::new(FaultKind::Outage).path(".young")];
+    shell.cluster.control().set_faults(&no_flush).await.unwrap();
+    shell.sell(1);
+    shell.succeeds(&spare.backup());
+    let (cluster, mut late) = (&spare.0.cluster, Vec::new());
+    for target in ["--dry-run".to_owned(), format!("--store={}", cluster.store().url())] {
+        // It has chosen its generation, and waits for that one's only segment.
+        let (control, log) = (cluster.control(), cluster.dir().join(format!("{}.log", late.len())));
+        control.set_faults(&no_flush).await.unwrap();
+        let faulted = control.stats().await.unwrap().faulted;
+        let mut command = cluster.command();
+        command.args(["recover", "--from", BACKUP_URL, &target]);
+        let recovery = Process::spawn(command, &log).unwrap();
+        eventually("it reads", async || control.stats().await.unwrap().faulted > faulted).await;
+        recovery.pause();
+        control.heal().await.unwrap();
+        late.push(recovery);
+    }
+    for pause_s in [0, 2] {
+        tokio::time::sleep(Duration::from_secs(pause_s)).await;
+        shell.sell(1);
+        shell.succeeds(&format!("{} --keep 1s", spare.backup()));
+    }
+    for recovery in late {
+        recovery.resume();
+        assert!(!recovery.wait(PATIENCE).await.unwrap().success());
+        assert!(recovery.log().contains("generation 1 has expired"), "{}", recovery.log());
+    }
+    assert_eq!(spare.recovered("").await, shell.volumes());
+}
+
+#[tokio::test]
+async fn a_backup_deletes_no_cluster_that_lies_under_its_own_folders() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    shell.sell(1);
+    shell.succeeds(&spare.backup());
+    for folder in ["shards/eu", "shards/63"] {
+        let store = format!("--store {BACKUP_URL}/{folder}");
+        spare.0.succeeds(&format!("fencepost recover --from {BACKUP_URL} {store}"));
+        shell.succeeds(&spare.backup());
+        assert_eq!(
+            spare.0.succeeds(&format!("fencepost verify {store}"))["volumes"],
+            shell.volumes()
+        );
+    }
+}
