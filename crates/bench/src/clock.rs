@@ -10,6 +10,7 @@ use tokio::io::{Interest, unix::AsyncFd};
 pub type Micros = u64;
 
 pub const SECOND: Micros = 1_000_000;
+pub const MINUTE: Micros = 60 * SECOND;
 
 pub fn now() -> Micros {
     static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);

@@ -83,7 +83,7 @@ impl Http {
         Ok(Self(builder.connect_timeout(SILENCE_MAX).build()?))
     }
 
-    pub fn post(&self, url: &str) -> RequestBuilder {
+    pub fn post(&self, url: url::Url) -> RequestBuilder {
         self.0.post(url)
     }
 

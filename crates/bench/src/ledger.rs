@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use fencepost_check::{Answer, Attempt, Pages, Record, Rule, Verdict};
+use fencepost_check::{Answer, Attempt, Detail, Pages, Record, Rule, Subscription, Verdict};
 use fencepost_client::{At, Client, Commit, Event, Follow};
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, VolumeName, Write};
@@ -220,7 +220,7 @@ impl Ledger {
         while audit.cursor() < head.lsn {
             let before = audit.cursor();
             let replayed = async {
-                let mut feed = follow(history, &[(&self.name, before)], false).await?;
+                let mut feed = follow(history, &[(&self.name, before)], Wanted::Bytes).await?;
                 while audit.cursor() < head.lsn && !audit.is_abandoned() {
                     audit.replay(checked(&next_event(&mut feed).await?));
                 }
@@ -276,9 +276,32 @@ pub async fn persist<T, F: Future<Output = Result<T>>>(mut call: impl FnMut() ->
 /// Whole commits, with the bytes that they wrote, and their rows if asked for.
 pub type Events = BoxStream<'static, Result<Event>>;
 
-pub async fn follow(client: &Client, cursors: &[(&VolumeName, Lsn)], rows: bool) -> Result<Events> {
-    let request = Follow::new().detail(fencepost_client::Detail::Changes);
-    let request = if rows { request.rows() } else { request };
+/// What a subscriber takes of each commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wanted {
+    Bytes,
+    /// With the numbers of the pages written, which is the least that a feed carries.
+    Rows,
+    RowsAndBytes,
+}
+
+impl Wanted {
+    pub fn detail(self) -> Detail {
+        if self == Self::Rows { Detail::Numbers } else { Detail::Changes }
+    }
+}
+
+pub async fn follow(
+    client: &Client,
+    cursors: &[(&VolumeName, Lsn)],
+    wanted: Wanted,
+) -> Result<Events> {
+    let bytes = Follow::new().detail(fencepost_client::Detail::Changes);
+    let request = match wanted {
+        Wanted::Bytes => bytes,
+        Wanted::Rows => Follow::new().rows(),
+        Wanted::RowsAndBytes => bytes.rows(),
+    };
     let request = (cursors.iter())
         .fold(request, |request, (volume, after)| request.volume(volume.as_str(), Some(*after)));
     let feed = client.follow(request).await.map_err(|error| error.into_kind())?;
@@ -287,6 +310,7 @@ pub async fn follow(client: &Client, cursors: &[(&VolumeName, Lsn)], rows: bool)
         while event.more {
             let Some(part) = feed.next().await? else { return Ok(None) };
             event.writes.extend(part.writes);
+            event.pages = event.pages.iter().chain(part.pages.iter()).collect();
             event.rows.rows.extend(part.rows.rows);
             event.more = part.more;
         }
@@ -299,6 +323,14 @@ pub async fn follow(client: &Client, cursors: &[(&VolumeName, Lsn)], rows: bool)
 pub async fn next_event(feed: &mut Events) -> Result<Event> {
     let next = tokio::time::timeout(STALL_MAX, feed.next()).await;
     next.ok().flatten().unwrap_or_else(|| Err(Error::Unavailable("the feed fell silent".into())))
+}
+
+/// Notes a subscriber's next event, which has either bytes or only their pages' numbers.
+pub fn deliver(progress: &mut Subscription, event: &Event) {
+    let named = |page| Write { page, offset: 0, data: Default::default() };
+    let named = Vec::from_iter(event.pages.iter().map(named));
+    let writes = if event.writes.is_empty() { &named } else { &event.writes };
+    progress.deliver(fencepost_check::Event { writes, ..checked(event) });
 }
 
 pub fn checked(event: &Event) -> fencepost_check::Event<'_> {

@@ -16,7 +16,7 @@ use crate::network::Traffic;
 use crate::rig::Rig;
 use crate::seconds::{Group, Seconds};
 use crate::traffic::{Heat, Part, Volume};
-use crate::usage::Used;
+use crate::usage::{Machine, Used};
 use crate::{Options, Report, options};
 
 /// A generator that starts sales later than this, at p99, is a limit of the measurement.
@@ -25,6 +25,8 @@ const LATENESS_MS_MAX: f64 = 5.0;
 const STORE_EXCESS_MS_MAX: f64 = 10.0;
 /// The same for threads or cores that are this busy.
 const BUSY_SHARE_MAX: f64 = 0.85;
+/// The same for a host that withholds this much of its virtual machine's CPU.
+const WITHHELD_SHARE_MAX: f64 = 0.02;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Measured {
@@ -58,9 +60,12 @@ pub struct Measured {
     pub errors: BTreeMap<String, u64>,
     /// The same for those that were due in the timed part.
     pub timed_errors: BTreeMap<String, u64>,
+    /// Counts of the sales in SQL that were sent again, the warm-up's included.
+    pub resendings: BTreeMap<String, u64>,
     pub store: Option<StoreUse>,
     pub network: Option<Traffic>,
     pub used: BTreeMap<String, Used>,
+    pub machine: Machine,
     pub threads: usize,
     pub cores: usize,
     pub checks: Checks,
@@ -83,6 +88,8 @@ pub struct Setting {
 pub struct StoreUse {
     during: Stats,
     seconds: f64,
+    /// The bytes put in each minute, and the puts' p99 in milliseconds.
+    minutes: Vec<(u64, f64)>,
     /// The p99 that the store was told to have, if its times are even.
     told_ms: Option<u32>,
 }
@@ -90,6 +97,7 @@ pub struct StoreUse {
 impl StoreUse {
     pub fn between(
         (began, start): &(Micros, Stats),
+        minute_ends: &[Stats],
         (ended, end): &(Micros, Stats),
         options: &Options,
     ) -> Self {
@@ -99,7 +107,10 @@ impl StoreUse {
             }
             _ => None,
         };
-        Self { during: end.since(start), seconds: clock::seconds(ended - began), told_ms }
+        let marks = Vec::from_iter([start].into_iter().chain(minute_ends).chain([end]));
+        let minutes = marks.windows(2).map(|ends| ends[1].since(ends[0]));
+        let minutes = minutes.map(|minute| (minute.put_bytes, minute.put_ms(0.99))).collect();
+        Self { during: end.since(start), seconds: clock::seconds(ended - began), minutes, told_ms }
     }
 }
 
@@ -129,9 +140,11 @@ impl Measured {
             commits_min: BTreeMap::new(),
             errors: BTreeMap::new(),
             timed_errors: BTreeMap::new(),
+            resendings: BTreeMap::new(),
             store: None,
             network: None,
             used: BTreeMap::new(),
+            machine: Machine::default(),
             threads: rig.threads(),
             cores: options::cores(),
             checks: Checks::default(),
@@ -266,8 +279,12 @@ impl Measured {
         self.pages_written += part.pages_written;
         self.loaded_bytes_min += part.loaded_bytes_min;
         part.commits_min.iter().for_each(|(class, commits)| self.note_commits(class, *commits));
-        let errors = [(&mut self.errors, part.errors), (&mut self.timed_errors, part.timed_errors)];
-        for (ours, theirs) in errors {
+        let counts = [
+            (&mut self.errors, part.errors),
+            (&mut self.timed_errors, part.timed_errors),
+            (&mut self.resendings, part.resendings),
+        ];
+        for (ours, theirs) in counts {
             theirs.into_iter().for_each(|(code, count)| *ours.entry(code).or_default() += count);
         }
         // Each part that watched the store counted all of it.
@@ -276,12 +293,9 @@ impl Measured {
             self.network.get_or_insert_default().absorb(theirs);
         }
         for (group, theirs) in part.used {
-            let ours = self.used.entry(group).or_default();
-            ours.cpu_seconds += theirs.cpu_seconds;
-            ours.peak_rss_bytes += theirs.peak_rss_bytes;
-            ours.peak_process_rss_bytes =
-                ours.peak_process_rss_bytes.max(theirs.peak_process_rss_bytes);
+            self.used.entry(group).or_default().absorb(&theirs);
         }
+        self.machine = self.machine.join(part.machine, u64::saturating_add);
         self.threads += part.threads;
         self.cores += part.cores;
         self.checks.verdict.absorb(format!("part {:?}", part.parts), part.checks.verdict);
@@ -318,8 +332,10 @@ impl Measured {
         for (code, count) in &self.timed_errors {
             report.put(format!("failed_with_{code}"), *count);
         }
+        self.resendings.iter().for_each(|(name, count)| report.put(name, *count));
         report.figure("attempts_per_commit", self.attempts as f64 / commits);
         self.waits.iter().for_each(|(kind, waits)| report.percentiles(kind, waits));
+        report.figure("commit_worst_ms", sales.ms(1.0));
         if let Some(healthy) = self.waits.get("healthy_commit") {
             report.figure("healthy_commit_worst_ms", healthy.ms(1.0));
         }
@@ -329,6 +345,7 @@ impl Measured {
             report.percentiles(list, waits);
         }
         self.each_second.report(report);
+        self.report_minutes(report);
         report.figure(
             "feed_events_per_s",
             self.waits.get("feed").map_or(0, Latencies::count) as f64 / seconds,
@@ -348,9 +365,29 @@ impl Measured {
         if let Some(nodes) = self.used.get("nodes") {
             report.mib("one_node_peak_rss_mib", nodes.peak_process_rss_bytes);
         }
+        report.figure("machine_busy_percent", 100.0 * self.machine.busy_share());
+        report.figure("machine_withheld_percent", 100.0 * self.machine.withheld_share());
         report.put("limits", self.limits(seconds));
         report.figure("audit_s", self.audit_s);
         report.checks(self.checks.clone());
+    }
+
+    fn report_minutes(&self, report: &mut Report) {
+        let (p99_ms, commits): (Vec<_>, Vec<_>) = self.each_second.minutes().into_iter().unzip();
+        let commits = || commits.iter().map(|commits| *commits as f64);
+        report.series("each_minute_p99_ms", p99_ms.into_iter());
+        report.series("each_minute_commits", commits());
+        for (group, used) in &self.used {
+            let minutes = used.cpu_seconds_by_minute.iter().zip(commits());
+            let micros = minutes.map(|(seconds, commits)| 1e6 * seconds / commits);
+            report.series(&format!("each_minute_{group}_cpu_us_per_commit"), micros);
+        }
+        if let Some(store) = &self.store {
+            let minutes = || store.minutes.iter().zip(commits());
+            let bytes = minutes().map(|((bytes, _), commits)| *bytes as f64 / commits);
+            report.series("each_minute_store_put_bytes_per_commit", bytes);
+            report.series("each_minute_store_put_p99_ms", minutes().map(|((_, ms), _)| *ms));
+        }
     }
 
     fn report_missing(&self, report: &mut Report) {
@@ -370,6 +407,10 @@ impl Measured {
         report.figure("store_reads_per_s", during.reads as f64 / seconds);
         report.figure("store_put_p99_ms", during.put_ms(0.99));
         report.mib("store_put_mib_per_s", (during.put_bytes as f64 / seconds) as u64);
+        report.figure(
+            "store_put_bytes_per_commit",
+            during.put_bytes as f64 / seconds / commits_per_s,
+        );
         report.figure("commits_per_store_write", commits_per_s / writes_per_s);
         report.figure("store_writes_per_commit", writes_per_s / commits_per_s);
         report.figure("store_reads_per_commit", during.reads as f64 / seconds / commits_per_s);
@@ -415,6 +456,12 @@ impl Measured {
         let all = self.used.values().map(|used| used.cpu_seconds / seconds).sum::<f64>();
         if all > BUSY_SHARE_MAX * self.cores as f64 {
             limits.push(format!("machine: {all:.1} of its {} cores were busy", self.cores));
+        } else if self.machine.busy_share() > BUSY_SHARE_MAX {
+            limits.push("machine: other programs kept it busy".into());
+        }
+        if self.machine.withheld_share() > WITHHELD_SHARE_MAX {
+            let percent = 100.0 * self.machine.withheld_share();
+            limits.push(format!("machine: its host withheld {percent:.1}% of the CPU"));
         }
         limits
     }

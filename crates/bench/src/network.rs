@@ -45,7 +45,8 @@ struct Socket<'a> {
     ends: [&'a str; 2],
     ports: [u16; 2],
     pid: &'a str,
-    flow: Flow,
+    /// The rest of its line. Most sockets are not the nodes', so it is parsed only for those.
+    details: &'a str,
 }
 
 impl Network {
@@ -90,8 +91,9 @@ impl Network {
             "--network sees no node: run it on their machine, as their user"
         );
         let last = std::mem::take(&mut self.last);
-        for Socket { ends, ports: [near, far], pid, flow, .. } in open {
+        for Socket { ends, ports: [near, far], pid, details, .. } in open {
             let Some(&node) = nodes.get(pid) else { continue };
+            let flow = flow(details);
             let before = last.get(&ends.join(" ")).copied().unwrap_or_default();
             let carried = join(flow, before, u64::saturating_sub);
             self.last.insert(ends.join(" "), flow);
@@ -110,18 +112,24 @@ impl Network {
 
 impl<'a> Socket<'a> {
     fn parse(line: &'a str) -> Option<Self> {
-        let words: Vec<_> = line.split_whitespace().collect();
-        let [state, _, _, near, far, rest @ ..] = &words[..] else { return None };
+        let (head, details) = line.split_once("pid=")?;
+        let mut words = head.split_ascii_whitespace();
+        let (state, near, far) = (words.next()?, words.nth(2)?, words.next()?);
         let port = |end: &str| end.rsplit(':').next().and_then(|port| port.parse().ok());
-        let count = |name| rest.iter().find_map(|word| word.strip_prefix(name)?.parse().ok());
         Some(Self {
-            is_listening: *state == "LISTEN",
+            is_listening: state == "LISTEN",
             ends: [near, far],
             ports: [near, far].map(|end| port(end).unwrap_or(0)),
-            pid: line.split_once("pid=")?.1.split(',').next()?,
-            flow: COUNTERS.map(|name| count(name).unwrap_or(0)),
+            pid: details.split(',').next()?,
+            details,
         })
     }
+}
+
+fn flow(details: &str) -> Flow {
+    let words = Vec::from_iter(details.split_ascii_whitespace());
+    let count = |name| words.iter().find_map(|word| word.strip_prefix(name)?.parse().ok());
+    COUNTERS.map(|name| count(name).unwrap_or(0))
 }
 
 impl Traffic {

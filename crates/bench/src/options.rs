@@ -6,6 +6,7 @@ use clap::builder::BoolishValueParser;
 use fencepost_cluster::{Delay, Latency};
 use fencepost_core::limits::PAGES_MAX;
 
+use crate::ledger::Wanted;
 use crate::traffic::{Census, Content, HOT_PAGES_FACTOR, PAGES_USUAL, Part, Sale};
 
 const WARMUP_S_MAX: f64 = 60.0;
@@ -248,6 +249,9 @@ pub(crate) struct Variations {
     /// Writers and subscribers use HTTP and server-sent events.
     #[arg(long, env = "FENCEPOST_BENCH_HTTP", value_parser = BoolishValueParser::new())]
     pub http: bool,
+    /// Each subscriber has a connection of its own.
+    #[arg(long, env = "FENCEPOST_BENCH_CONNECTION_EACH", value_parser = BoolishValueParser::new())]
+    pub connection_each: bool,
     /// Tills with the extension, and turns over HTTP, do not opt in to seeing unsaved commits.
     #[arg(long, env = "FENCEPOST_BENCH_SAVED_ONLY", value_parser = BoolishValueParser::new())]
     pub saved_only: bool,
@@ -260,9 +264,12 @@ pub(crate) struct RealStores {
     /// scenarios of failures have real stores too. [default: 200, 2 for chores, 1 for late, or 14,000 x scale]
     #[arg(long, env = "FENCEPOST_BENCH_STORES", conflicts_with = "scale", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub stores: Option<u32>,
-    /// Subscribers take each sale's rows too, and check them. Not with chores.
+    /// Subscribers take each sale's rows in place of its bytes, and check them. Not with chores.
     #[arg(long, env = "FENCEPOST_BENCH_ROWS", conflicts_with = "http", value_parser = BoolishValueParser::new())]
     pub rows: bool,
+    /// Those that take rows take the bytes too.
+    #[arg(long, env = "FENCEPOST_BENCH_WITH_BYTES", value_parser = BoolishValueParser::new())]
+    pub with_bytes: bool,
     /// The size of a hot store.
     #[arg(long, env = "FENCEPOST_BENCH_HOT_MIB", default_value_t = 300.0, value_parser = between(1.0, STORE_MIB_MAX))]
     pub hot_mib: f64,
@@ -281,6 +288,12 @@ pub(crate) struct RealStores {
     /// The tills send each sale to their node as one batch of SQL over HTTP, and need no extension.
     #[arg(long, env = "FENCEPOST_BENCH_SQL_OVER_HTTP", value_parser = BoolishValueParser::new())]
     pub sql_over_http: bool,
+    /// The share of saved sales over HTTP that are sent again, and must be refused as saved.
+    #[arg(long, env = "FENCEPOST_BENCH_REPEAT", value_name = "SHARE", default_value_t = 0.01, value_parser = between(0.0, 1.0))]
+    pub repeat: f64,
+    /// All of a store's tills are at one node, which so becomes its home.
+    #[arg(long, env = "FENCEPOST_BENCH_AT_HOME", value_parser = BoolishValueParser::new())]
+    pub at_home: bool,
     /// The tills' SQLite extension. [default: libfencepost_sqlite beside the nodes' binary]
     #[arg(long, env = "FENCEPOST_BENCH_EXTENSION", value_name = "FILE")]
     pub extension: Option<PathBuf>,
@@ -341,6 +354,11 @@ impl Options {
     /// Whether subscribers take rows. They can check only those of sales, so chores have none.
     pub(crate) fn takes_rows(&self) -> bool {
         self.stores.rows && self.has_stores() && self.scenario != Scenario::Chores
+    }
+
+    /// What a subscriber of rows asks for.
+    pub(crate) fn rows(&self) -> Wanted {
+        if self.stores.with_bytes { Wanted::RowsAndBytes } else { Wanted::Rows }
     }
 
     pub(crate) fn scale(&self) -> f64 {

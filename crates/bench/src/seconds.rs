@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Report;
-use crate::clock::{Micros, SECOND};
+use crate::clock::{MINUTE, Micros, SECOND};
 use crate::latencies::NEVER;
 
 /// Each step of a second's histogram is this many times as long as the one before.
@@ -116,6 +116,16 @@ impl Seconds {
         sums
     }
 
+    /// The p99 of the sales that were due in each minute, and its acknowledgements.
+    pub fn minutes(&self) -> Vec<(f64, u64)> {
+        let minute = |seconds: &[Second]| {
+            let mut sum = Second::default();
+            seconds.iter().for_each(|second| sum.absorb(second));
+            (sum.ms(0.99), sum.commits)
+        };
+        self.sum(|_| true).chunks((MINUTE / SECOND) as usize).map(minute).collect()
+    }
+
     pub fn print(&self) {
         for (number, second) in self.sum(|_| true).iter().enumerate() {
             let (due, p50, p99) = (second.due(), second.ms(0.5), second.ms(0.99));
@@ -153,6 +163,16 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn each_minute_has_its_own_sales() {
+        let mut seconds = Seconds::new(MINUTE + SECOND);
+        for (due, ms) in [(0, 70), (MINUTE - 1, 20), (MINUTE, 30)] {
+            seconds.add_wait(Group::Uncontended, due, ms * 1000);
+            seconds.add_commit(Group::Uncontended, due + ms * 1000);
+        }
+        assert_eq!(seconds.minutes(), [(70.0, 1), (30.0, 2)]);
+    }
 
     #[test]
     fn parts_add_up_second_by_second_with_failing_nodes_apart() {

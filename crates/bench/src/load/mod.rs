@@ -253,7 +253,9 @@ impl Load {
         let store = self.store_at_start.take().zip(store_now(rig).await);
         self.traffic = self.timeline.take_traffic().await;
         let lanes = lanes_now(rig).await;
-        let store = store.map(|(start, end)| StoreUse::between(&start, &end, &rig.options));
+        let minutes = &self.timeline.store_minutes;
+        let store =
+            store.map(|(start, end)| StoreUse::between(&start, minutes, &end, &rig.options));
         self.ended = Some((store, lanes));
         for task in &mut self.pacer.1 {
             task.await??;
@@ -281,9 +283,11 @@ impl Load {
             shards_moved: ends.and_then(|(start, end)| shards_moved(start, end)),
             errors: self.writers.errors.lock().clone(),
             timed_errors: self.writers.timed_errors.lock().clone(),
+            resendings: chain.stores.as_deref().map(Stores::resendings).unwrap_or_default(),
             store,
             network: self.traffic,
             used: self.timeline.meter.groups,
+            machine: self.timeline.meter.machine,
             ..Measured::of_sales(rig, &timed, &volumes)
         };
         let Extras { heads, cached_pages, bulk_loads, bulk_ledgers, .. } = &*self.extras;
@@ -366,6 +370,11 @@ async fn preload(rig: &Rig, shape: &Shape, threads: Threads) -> Result<Arc<Chain
     let mut plan = Plan::new(shape.census, &shape.placement, rig.seed, rig.options.part());
     if !rig.options.running.beside.is_empty() {
         plan.settle_at(rig.options.part().index);
+    }
+    if rig.options.stores.at_home {
+        for Volume { writers, .. } in &mut plan.volumes {
+            *writers = vec![writers[0]; writers.len()];
+        }
     }
     ensure!(!plan.volumes.is_empty(), "this part has no volume: use fewer parts or a larger scale");
     let ledgers: Vec<_> =

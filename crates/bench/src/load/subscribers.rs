@@ -15,7 +15,7 @@ use super::Chain;
 use crate::clock;
 use crate::http::Http;
 use crate::latencies::Latencies;
-use crate::ledger::{self, Events, Ledger, RETRY_GAP};
+use crate::ledger::{self, Events, Ledger, RETRY_GAP, Wanted};
 use crate::rig::Rig;
 
 /// Subscribers share this many histograms, so that they seldom wait for one.
@@ -30,8 +30,8 @@ struct Subscriber {
     progress: Mutex<Vec<Subscription>>,
     /// `None` for one that stalls on purpose.
     delays: Option<Arc<Mutex<Latencies>>>,
-    /// Whether it takes rows. Each commit must then be a sale.
-    rows: bool,
+    /// If it takes rows, each commit must be a sale.
+    wanted: Wanted,
     connected: AtomicBool,
     verdict: Mutex<Verdict>,
 }
@@ -47,22 +47,24 @@ impl Subscribers {
     /// its own.
     pub fn new(rig: &Rig, chain: &Arc<Chain>, stalling: bool) -> anyhow::Result<Self> {
         let (clients, http) = (rig.clients()?, rig.options.traffic.http);
-        let detail = if http { Detail::Pages } else { Detail::Changes };
+        let wanted = if rig.options.takes_rows() { rig.options.rows() } else { Wanted::Bytes };
+        let detail = if http { Detail::Pages } else { wanted.detail() };
         let delays: Vec<Arc<Mutex<Latencies>>> = (0..HISTOGRAMS).map(|_| Arc::default()).collect();
         let mut all = Vec::new();
         for (number, seat) in chain.plan.subscribers.iter().enumerate() {
             let stalls = stalling && number % 2 == 1;
+            let is_alone = stalls || rig.options.traffic.connection_each;
             let ledgers = chain.ledgers[seat.volumes.clone()].iter();
             let progress = ledgers.map(|ledger| Subscription::new(ledger.last(), detail));
             all.push(Arc::new(Subscriber {
                 chain: chain.clone(),
                 node: seat.node,
                 volumes: seat.volumes.clone(),
-                client: if stalls { rig.client(seat.node)? } else { clients[seat.node].clone() },
+                client: if is_alone { rig.client(seat.node)? } else { clients[seat.node].clone() },
                 http: http.then(|| (rig.http.clone(), rig.route(seat.node))),
                 progress: Mutex::new(progress.collect()),
                 delays: (!stalls).then(|| delays[number % HISTOGRAMS].clone()),
-                rows: rig.options.takes_rows(),
+                wanted,
                 connected: AtomicBool::new(false),
                 verdict: Mutex::default(),
             }));
@@ -156,7 +158,7 @@ impl Subscriber {
         let cursors: Vec<_> =
             self.cursors().into_iter().map(|(ledger, at)| (&ledger.name, at)).collect();
         let Some((http, route)) = &self.http else {
-            return ledger::follow(&self.client, &cursors, self.rows).await;
+            return ledger::follow(&self.client, &cursors, self.wanted).await;
         };
         let node = &route[failures % route.len()];
         let feeds = cursors.iter().map(|(volume, after)| http.follow(node, volume, *after));
@@ -168,13 +170,9 @@ impl Subscriber {
         let position = self.ledgers().iter().position(|ledger| ledger.name == event.volume);
         let position =
             position.ok_or_else(|| Error::Invalid(format!("it delivered {}", event.volume)))?;
-        self.progress.lock()[position].deliver(ledger::checked(event));
-        if let Some(stores) = self.chain.stores.as_ref().filter(|_| self.rows)
-            && !stores.store(self.volumes.start + position).is_sale(&event.rows.rows)
-        {
-            self.verdict
-                .lock()
-                .report(Rule::Feed, format!("the rows of LSN {} are no sale's", event.head.lsn));
+        ledger::deliver(&mut self.progress.lock()[position], event);
+        if let Some(stores) = self.chain.stores.as_ref().filter(|_| self.wanted != Wanted::Bytes) {
+            stores.store(self.volumes.start + position).check_rows(event);
         }
         // An event that overtakes the acknowledgement has no delay.
         let acknowledged = self.ledgers()[position].acknowledged_at(event.head.lsn).unwrap_or(now);

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use fencepost_cluster::Stats;
 
 use super::writers::Writers;
-use crate::clock::{self, Micros, SECOND};
+use crate::clock::{self, MINUTE, Micros, SECOND};
 use crate::network::{Network, Traffic};
 use crate::rig::Rig;
 use crate::usage::Meter;
@@ -17,6 +17,8 @@ pub struct Timeline {
     origin: Micros,
     last: Micros,
     store: Option<Stats>,
+    /// The store's counts as each minute after `origin` ended.
+    pub store_minutes: Vec<Stats>,
 }
 
 impl Timeline {
@@ -30,7 +32,7 @@ impl Timeline {
             network.sample().await?;
         }
         let store = rig.store_stats().await.ok().flatten();
-        Ok(Self { meter, network, origin, last: clock::now(), store })
+        Ok(Self { meter, network, origin, last: clock::now(), store, store_minutes: Vec::new() })
     }
 
     /// With `--network`, what the nodes carried since the last call.
@@ -86,6 +88,9 @@ impl Timeline {
             );
         }
         eprintln!("{line}");
+        if now >= self.origin + (self.store_minutes.len() as Micros + 1) * MINUTE {
+            self.store_minutes.extend(store.clone());
+        }
         (self.last, self.store) = (now, store);
         self.sample_network().await;
     }

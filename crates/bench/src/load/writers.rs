@@ -10,7 +10,7 @@ use fencepost_client::Client;
 use fencepost_core::{Changes, CommitId, Error, Proposal, Resize, Result};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rand::{RngExt, rngs::SmallRng};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Chain;
@@ -73,6 +73,8 @@ pub struct Writers {
     shows_unsaved: bool,
     content: Content,
     patience: Micros,
+    /// The share of saved sales with ids that are sent again.
+    repeated_share: f64,
     /// For each volume.
     pub samples: Vec<Mutex<Vec<Sample>>>,
     /// Since the timeline last took them.
@@ -93,6 +95,7 @@ impl Writers {
             shows_unsaved: !rig.options.traffic.saved_only,
             content: rig.options.content(),
             patience: clock::micros(rig.options.patience),
+            repeated_share: rig.options.stores.repeat,
             samples: chain.ledgers.iter().map(|_| Mutex::default()).collect(),
             recent: Mutex::default(),
             errors: Mutex::default(),
@@ -155,11 +158,16 @@ impl Writers {
     /// Tells whether the sale was acknowledged.
     async fn sell(&self, due: Micros, arrival: Arrival, room: bool) -> bool {
         let lateness = clock::now() - due;
+        let mut saved = None;
         let (result, pages_written) = match &self.chain.stores {
             _ if !room => (Err("not_sent"), 0),
             Some(stores) => {
                 let sale = stores.store(arrival.volume).sell(arrival.seed, due + self.patience);
-                (Box::pin(sale).await.map(Sold::untimed), 0)
+                let sold = Box::pin(sale).await.map(|sold| {
+                    saved = sold.saved;
+                    Sold::untimed(sold.attempts)
+                });
+                (sold, 0)
             }
             None => self.sell_pages(&arrival).await,
         };
@@ -183,6 +191,12 @@ impl Writers {
             pages_written,
             broadcast: arrival.broadcast,
         });
+        if let Some((stores, (lsn, sale))) = self.chain.stores.as_ref().zip(saved)
+            && SmallRng::seed_from_u64(!arrival.seed).random_bool(self.repeated_share)
+        {
+            let store = stores.store(arrival.volume);
+            Box::pin(store.repeat(lsn, &sale, clock::now() + self.patience)).await;
+        }
         result.is_ok()
     }
 

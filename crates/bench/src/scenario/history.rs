@@ -236,7 +236,8 @@ async fn export(rig: &mut Rig, ledger: &Ledger, report: &mut Report) -> Result<(
 async fn replay(rig: &mut Rig, ledger: &Ledger, first: Lsn, report: &mut Report) -> Result<()> {
     let client = restart_reader(rig).await?;
     let (before, began, last) = (rig.counts().await?, clock::now(), ledger.last());
-    let mut feed = ledger::follow(&client, &[(&ledger.name, Lsn::EMPTY)], false).await?;
+    let mut feed =
+        ledger::follow(&client, &[(&ledger.name, Lsn::EMPTY)], ledger::Wanted::Bytes).await?;
     let (mut subscription, mut loaded) = (Subscription::new(Lsn::EMPTY, Detail::Changes), began);
     while subscription.cursor() < last {
         subscription.deliver(ledger::checked(&ledger::next_event(&mut feed).await?));

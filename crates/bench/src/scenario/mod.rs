@@ -37,6 +37,7 @@ pub async fn run(options: &Options) -> Result<Report> {
         ensure!(!options.traffic.http, "--http is not for real stores: give --sql-over-http");
     }
     ensure!(options.has_stores() || !options.stores.flat_out, "--flat-out is for real stores");
+    ensure!(options.has_stores() || !options.stores.at_home, "--at-home is for real stores");
     if let Some(path) = &options.running.save {
         let mergeable = [Scenario::Steady, Scenario::Stores, Scenario::Overload, Scenario::Stalled];
         ensure!(

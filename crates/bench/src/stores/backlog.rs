@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, anyhow};
-use fencepost_check::{Detail, Rule, Subscription};
+use fencepost_check::Subscription;
 use fencepost_core::{Lsn, VolumeName};
 use futures::future::try_join_all;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -41,7 +41,7 @@ impl Stores {
                 let number = (sale % self.all.len() as u64) as usize;
                 let (store, seed) = (self.all[number].clone(), rng.random());
                 let node = number % rig.urls.len();
-                let mut till = self.wiring.http_till(rig.http.clone(), &store.ledger.name, node);
+                let mut till = self.wiring.http_till(&store.ledger.name, node);
                 let deadline = clock::now() + clock::micros(rig.options.patience);
                 let sold = spawned(async move { store.sell_at(&mut till, seed, deadline).await });
                 sold.await?.map_err(|code| anyhow!("a sale of the backlog failed with {code}"))?;
@@ -55,17 +55,15 @@ impl Stores {
     pub async fn follow_rows(&self, rig: &Rig, start: &Cursors) -> Result<()> {
         let cursors = Vec::from_iter(start.iter().map(|(name, lsn)| (name, *lsn)));
         let numbers: HashMap<_, _> = cursors.iter().map(|(name, _)| *name).zip(0..).collect();
+        let wanted = rig.options.rows();
         let mut progress =
-            Vec::from_iter(start.iter().map(|(_, lsn)| Subscription::new(*lsn, Detail::Changes)));
-        let (mut feed, mut look_at) = (ledger::follow(&rig.client(0)?, &cursors, true).await?, 0);
+            Vec::from_iter(start.iter().map(|(_, lsn)| Subscription::new(*lsn, wanted.detail())));
+        let (mut feed, mut look_at) = (ledger::follow(&rig.client(0)?, &cursors, wanted).await?, 0);
         loop {
             let event = ledger::next_event(&mut feed).await?;
             let number: usize = *numbers.get(&event.volume).context("a stray volume came")?;
-            progress[number].deliver(ledger::checked(&event));
-            if !self.all[number].is_sale(&event.rows.rows) {
-                let what = format!("the late rows of LSN {} are no sale's", event.head.lsn);
-                self.all[number].books.lock().report(Rule::Feed, what);
-            }
+            ledger::deliver(&mut progress[number], &event);
+            self.all[number].check_rows(&event);
             if clock::now() >= look_at {
                 look_at = clock::now() + LOOK_GAP;
                 let due = self.cursors(clock::now().saturating_sub(LAG_MAX));

@@ -6,14 +6,14 @@ use fencepost_check::{Rule, Verdict};
 use fencepost_core::Lsn;
 use serde_json::Value;
 
-use super::shop::Shop;
-use super::sql::{Cause, Outcome, Rows, Statement};
+use super::shop::{Basket, Shop};
+use super::sql::{Cause, Failure, Outcome, Rows, Statement};
 
 /// One sale, by how its last attempt ended.
 enum Receipt {
-    /// With the id and the prices that the till read.
+    /// With the id and the prices that the till read, unless those were lost.
     Saved {
-        read: Vec<i64>,
+        read: Option<Vec<i64>>,
         lsn: Option<Lsn>,
     },
     Refused,
@@ -25,6 +25,10 @@ pub struct Books {
     /// By the basket's seed.
     receipts: BTreeMap<u64, Receipt>,
     verdict: Verdict,
+    /// Saved sales that were sent again on purpose, and rightly refused.
+    pub repeated: u64,
+    /// Sales whose outcome was unknown until they were sent again.
+    pub settled: u64,
 }
 
 /// A line as the database holds it: its item, quantity and price.
@@ -32,13 +36,22 @@ type Line = [i64; 3];
 
 impl Books {
     pub fn new(shop: Shop) -> Self {
-        Self { shop, receipts: BTreeMap::new(), verdict: Verdict::default() }
+        Self {
+            shop,
+            receipts: BTreeMap::new(),
+            verdict: Verdict::default(),
+            repeated: 0,
+            settled: 0,
+        }
     }
 
     /// Notes how an attempt at the sale of a basket ended.
     pub fn file(&mut self, seed: u64, outcome: &Outcome) {
         let receipt = match outcome {
-            Ok(done) => Receipt::Saved { read: done.integers(), lsn: done.lsn },
+            Ok(done) => Receipt::Saved { read: Some(done.integers()), lsn: done.lsn },
+            Err(Failure { cause: Cause::AlreadySaved(lsn), .. }) => {
+                Receipt::Saved { read: None, lsn: Some(*lsn) }
+            }
             Err(failure) if failure.cause.leaves_doubt() => Receipt::Unknown,
             Err(failure) => {
                 if failure.cause == Cause::Corrupt {
@@ -69,7 +82,8 @@ impl Books {
         ]
     }
 
-    pub fn check(&self, answers: &[Rows]) -> Verdict {
+    /// `delivered` has the id and the receipt in the rows that subscribers got for each LSN.
+    pub fn check(&self, answers: &[Rows], delivered: &BTreeMap<Lsn, [i64; 2]>) -> Verdict {
         let [_, integrity, sales, lines, stock, prices, updates] = answers else {
             panic!("each question has its answer")
         };
@@ -84,6 +98,7 @@ impl Books {
                 verdict.report(Rule::Once, format!("sale {id} repeats sale {first}"));
             }
         }
+        self.check_delivered(&ids, delivered, &mut verdict);
         let mut lines_by_sale = BTreeMap::<i64, Vec<Line>>::new();
         for [sale, item, quantity, price] in integers(lines) {
             lines_by_sale.entry(sale).or_default().push([item, quantity, price]);
@@ -102,6 +117,24 @@ impl Books {
         verdict
     }
 
+    /// The rows of each LSN must be those of the very sale that was saved there.
+    fn check_delivered(
+        &self,
+        ids: &BTreeMap<i64, i64>,
+        delivered: &BTreeMap<Lsn, [i64; 2]>,
+        verdict: &mut Verdict,
+    ) {
+        for (lsn, [id, receipt]) in delivered {
+            let is_at_lsn = |seed| match self.receipts.get(&seed) {
+                Some(Receipt::Saved { lsn: saved, .. }) => *saved == Some(*lsn),
+                other => matches!(other, Some(Receipt::Unknown)),
+            };
+            if ids.get(receipt) != Some(id) || !Basket::seeds(*receipt).into_iter().any(is_at_lsn) {
+                verdict.report(Rule::Feed, format!("the rows of LSN {lsn} are another sale's"));
+            }
+        }
+    }
+
     /// Takes each receipt's sale out of `ids` and `lines`. Gives the stock that should be left.
     fn check_sales(
         &self,
@@ -117,8 +150,8 @@ impl Books {
             verdict.answers += 1;
             let basket = self.shop.basket(*seed);
             let Some(id) = ids.remove(&basket.receipt) else {
-                if let Receipt::Saved { read, .. } = receipt {
-                    verdict.report(Rule::Durable, format!("the sale that read {read:?} is gone"));
+                if let Receipt::Saved { .. } = receipt {
+                    verdict.report(Rule::Durable, format!("receipt {} is gone", basket.receipt));
                 }
                 continue;
             };
@@ -136,7 +169,9 @@ impl Books {
             match receipt {
                 Receipt::Saved { read, lsn } => {
                     let prices = expected.iter().map(|[.., price]| price);
-                    if !read.iter().eq([&id].into_iter().chain(prices)) {
+                    if let Some(read) = read
+                        && !read.iter().eq([&id].into_iter().chain(prices))
+                    {
                         let what = format!("sale {id} of {expected:?} read {read:?}");
                         verdict.report(Rule::Serializable, what);
                     }
@@ -163,7 +198,7 @@ mod tests {
     use rusqlite::Connection;
 
     use super::*;
-    use crate::stores::sql::{Done, Failure};
+    use crate::stores::sql::Done;
     use crate::stores::worker::run;
 
     /// A small store that has made sales 1 to 3, with a price update before the last.
@@ -188,7 +223,10 @@ mod tests {
         }
 
         fn sell(&self, seed: u64) -> Done {
-            Done { rows: run(&self.file, &self.books.shop.basket(seed).sale()).unwrap(), lsn: None }
+            Done {
+                rows: run(&self.file, &self.books.shop.basket(seed).sale(None)).unwrap(),
+                lsn: None,
+            }
         }
 
         fn fail(&mut self, seed: u64, cause: Cause) {
@@ -196,8 +234,12 @@ mod tests {
         }
 
         fn broken(&self) -> Vec<Rule> {
+            self.broken_with(&BTreeMap::new())
+        }
+
+        fn broken_with(&self, delivered: &BTreeMap<Lsn, [i64; 2]>) -> Vec<Rule> {
             let answers = run(&self.file, &self.books.questions()).unwrap();
-            self.books.check(&answers).broken.into_keys().collect()
+            self.books.check(&answers, delivered).broken.into_keys().collect()
         }
     }
 
@@ -208,6 +250,26 @@ mod tests {
         [10, 20].into_iter().for_each(|seed| day.fail(seed, Cause::Unknown));
         day.fail(30, Cause::Busy);
         assert_eq!(day.broken(), []);
+    }
+
+    #[test]
+    fn rows_belong_to_the_sale_of_their_lsn() {
+        let day = Day::new();
+        let second = [day.books.shop.past_sales + 2, day.books.shop.basket(2 << 8).receipt];
+        assert_eq!(day.broken_with(&[(Lsn(2), second)].into()), []);
+        assert_eq!(day.broken_with(&[(Lsn(3), second)].into()), [Rule::Feed]);
+        assert_eq!(day.broken_with(&[(Lsn(2), [1, second[1]])].into()), [Rule::Feed]);
+    }
+
+    #[test]
+    fn a_sale_that_is_said_to_be_saved_already_must_be_at_that_lsn() {
+        let mut day = Day::new();
+        day.fail(10, Cause::AlreadySaved(Lsn(4)));
+        assert_eq!(day.broken(), [Rule::Durable]);
+        day.sell(10);
+        assert_eq!(day.broken(), []);
+        day.fail(10, Cause::AlreadySaved(Lsn(2)));
+        assert_eq!(day.broken(), [Rule::Linear]);
     }
 
     #[test]

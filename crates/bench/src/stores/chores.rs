@@ -143,13 +143,13 @@ impl Shift {
             let mut outcome = match (index.zip(client), &proof) {
                 (Some((sql, client)), _) => build_aside(client, busy, sql).await,
                 (None, Some(_)) => {
-                    rows(busy.transact(till, &transaction, began + patience).await.0)
+                    rows(busy.transact(till, &transaction, false, began + patience).await.0)
                 }
-                (None, None) => rows(till.run(transaction).await),
+                (None, None) => rows(till.run(&transaction).await),
             };
             let span = began..clock::now();
             if let Some(proof) = proof.filter(|_| outcome.is_ok()) {
-                outcome = rows(connect(busy).await?.run(vec![proof]).await);
+                outcome = rows(connect(busy).await?.run(&[proof]).await);
             }
             let answer = outcome.inspect_err(|failure| eprintln!("{name} failed: {failure}"));
             shift.chores.push(Finished { name, span, began_calm, answer: answer.ok() });
@@ -221,15 +221,12 @@ impl Stores {
         let (busy_file, largest_file) = tokio::try_join!(make(busy.shop), make(largest.shop))?;
         let connect = async |store: &Store| {
             let file = if std::ptr::eq(store, largest) { &largest_file } else { &busy_file };
-            Worker::start(Database::file(&file.path(), timeout))
-                .await
-                .map(Box::new)
-                .map(Till::Sqlite)
+            Worker::start(Database::file(&file.path(), timeout)).await.map(Till::sqlite)
         };
         let mut tills = Vec::new();
         for _ in &volume.writers {
             let till = tills.push_mut(connect(busy).await?);
-            till.run(batch(&["PRAGMA journal_mode = WAL"])).await?;
+            till.run(&batch(&["PRAGMA journal_mode = WAL"])).await?;
         }
         let local = Store::new(Ledger::new(volume.name.clone()), busy.shop, Tills::new(tills));
 

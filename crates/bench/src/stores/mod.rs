@@ -5,12 +5,14 @@ mod books;
 mod chores;
 mod hrana;
 mod rows;
+mod sales;
 mod shop;
 mod sink;
 mod sql;
 mod tills;
 mod worker;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::iter::repeat_n;
 use std::path::PathBuf;
@@ -22,7 +24,7 @@ use fencepost_check::{Rule, Verdict};
 use fencepost_client::Client;
 use fencepost_core::PAGE_BYTES;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::LogNormal;
@@ -31,7 +33,6 @@ use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::checks::Checks;
-use crate::clock::{self, Micros};
 use crate::ledger::Ledger;
 use crate::load::Neighbours;
 use crate::options::{STORE_MIB_MAX, cores};
@@ -39,9 +40,9 @@ use crate::rig::Rig;
 use crate::traffic::{Heat, Plan, Volume};
 use books::Books;
 pub use chores::Shift;
+use rows::Deliveries;
 use shop::Shop;
 pub use sink::Sink;
-use sql::Cause;
 pub use sql::{Outcome, Statement};
 pub use tills::{GuestTills, extension};
 use tills::{Till, Tills, Wiring};
@@ -54,6 +55,8 @@ const SIZE_SIGMA: f64 = 0.5;
 const ROOM_MIB: f64 = 96.0;
 /// How long a sale keeps a till, when all is well.
 const SALE_S: f64 = 0.08;
+/// Tills that connect at once. More would open connections over HTTP that no sale needs.
+const CONNECTING_MAX: usize = 512;
 
 pub struct Stores {
     /// For each of the plan's volumes.
@@ -65,6 +68,7 @@ pub struct Store {
     ledger: Arc<Ledger>,
     shop: Shop,
     books: Mutex<Books>,
+    deliveries: Mutex<Deliveries>,
     tills: Tills,
 }
 
@@ -92,7 +96,7 @@ impl Stores {
                 let name = &volume.name;
                 let tills = volume.writers.iter().enumerate().map(|(till, &node)| async move {
                     match neighbours.beside(node) {
-                        Some(part) => Ok(Till::Beside(part.clone(), name.clone(), till)),
+                        Some(part) => Ok(wiring.till_beside(part, name, till)),
                         None => wiring.till(name, node).await,
                     }
                 });
@@ -116,14 +120,26 @@ impl Stores {
 
     /// Has every till connect and read one row. It waits for none of them.
     pub fn connect(&self, patience: Duration) {
-        for store in self.all.iter().flat_map(|store| repeat_n(store, store.tills.count)) {
-            let store = store.clone();
+        let tills = self.all.iter().flat_map(|store| repeat_n(store.clone(), store.tills.count));
+        let connect = move |store: Arc<Store>| async move {
             let read = async |till: &mut Till| {
-                till.run(sql::batch(&["SELECT price FROM items LIMIT 1"])).await
+                till.run(&sql::batch(&["SELECT price FROM items LIMIT 1"])).await
             };
             // A failure only leaves the till to connect at its first sale.
-            tokio::spawn(async move { drop(store.tills.with(patience, read).await) });
-        }
+            drop(store.tills.with(patience, read).await);
+        };
+        let tills = stream::iter(Vec::from_iter(tills));
+        tokio::spawn(tills.for_each_concurrent(CONNECTING_MAX, move |store| {
+            tokio::spawn(connect(store)).map(drop)
+        }));
+    }
+
+    /// How many sales were sent again, by the figures' names.
+    pub fn resendings(&self) -> BTreeMap<String, u64> {
+        let sum =
+            |of: fn(&Books) -> u64| self.all.iter().map(|store| of(&store.books.lock())).sum();
+        let (repeated, settled) = (sum(|books| books.repeated), sum(|books| books.settled));
+        [("sales_repeated".into(), repeated), ("sales_settled_by_id".into(), settled)].into()
     }
 
     /// Checks every store. Nobody may be using them.
@@ -194,45 +210,8 @@ async fn import(shop: Shop, ledger: Arc<Ledger>, client: Client) -> Result<u32> 
 
 impl Store {
     fn new(ledger: Arc<Ledger>, shop: Shop, tills: Tills) -> Arc<Self> {
-        Arc::new(Self { ledger, shop, books: Mutex::new(Books::new(shop)), tills })
-    }
-
-    /// Sells the basket of this seed. Gives the number of attempts, or the code of the failure.
-    pub async fn sell(&self, seed: u64, deadline: Micros) -> Result<u32, &'static str> {
-        let sell = async |till: &mut Till| self.sell_at(till, seed, deadline).await;
-        self.tills.with(clock::until(deadline), sell).await.ok_or("no_free_till")?
-    }
-
-    async fn sell_at(
-        &self,
-        till: &mut Till,
-        seed: u64,
-        deadline: Micros,
-    ) -> Result<u32, &'static str> {
-        let sale = self.shop.basket(seed).sale();
-        let (outcome, attempts) = self.transact(till, &sale, deadline).await;
-        self.books.lock().file(seed, &outcome);
-        outcome.map(|_| attempts).map_err(|failure| failure.cause.code())
-    }
-
-    /// Runs a batch that is one write transaction, and again for as long as SQLite says so.
-    async fn transact(
-        &self,
-        till: &mut Till,
-        batch: &[Statement],
-        deadline: Micros,
-    ) -> (Outcome, u32) {
-        for attempt in 1.. {
-            let (span, outcome) = clock::timed(till.run(batch.to_vec())).await;
-            match outcome.as_ref().map(|done| done.lsn).map_err(|failure| failure.cause) {
-                Ok(lsn) => self.ledger.answered_unseen(span.start, lsn),
-                Err(cause) if cause.leaves_doubt() => self.ledger.answered_unseen(span.start, None),
-                Err(Cause::Busy) if span.end < deadline => continue,
-                Err(_) => {}
-            }
-            return (outcome, attempt);
-        }
-        unreachable!("the deadline comes first")
+        let (books, deliveries) = (Mutex::new(Books::new(shop)), Mutex::default());
+        Arc::new(Self { ledger, shop, books, deliveries, tills })
     }
 
     /// Exports the final snapshot through one node, and holds the books against it. Holds that
@@ -244,7 +223,10 @@ impl Store {
         let questions = self.books.lock().questions();
         let mut auditor = Worker::start(Database::file(&file.path(), Duration::ZERO)).await?;
         match auditor.run(questions).await {
-            Ok(answers) => verdict.absorb("the books", self.books.lock().check(&answers.rows)),
+            Ok(answers) => {
+                let delivered = self.deliveries.lock().sales();
+                verdict.absorb("the books", self.books.lock().check(&answers.rows, &delivered));
+            }
             Err(failure) => verdict.report(Rule::Snapshot, format!("its export: {failure}")),
         }
         Ok(verdict)

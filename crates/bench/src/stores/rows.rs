@@ -1,19 +1,22 @@
 //! The rows that a store's sales make: whether they are right, and what it costs to derive them.
 
-use std::collections::{BTreeMap, HashMap};
-use std::pin::pin;
+use std::collections::{BTreeMap, HashMap, btree_map::Entry};
+use std::hash::{Hash, Hasher};
+use std::{mem::discriminant, pin::pin};
 
 use anyhow::Result;
-use fencepost_client::{At, Client, Op, Record, Row, Value};
+use fencepost_check::Rule;
+use fencepost_client::{At, Client, Event, Op, Record, Row, Value};
 use fencepost_core::{Changes, Commit, CommitId, Lsn, Page, PageNo, VolumeName};
 use fencepost_rows::{Reader, Source, Tables};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use rustc_hash::FxHasher;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Store;
 use super::shop::{Basket, Shop};
-use crate::ledger;
+use crate::ledger::{self, Wanted};
 
 /// The sales that are decoded for a measurement.
 const TIMED_SALES_MAX: u64 = 20_000;
@@ -43,10 +46,65 @@ impl Source for Remembered<'_> {
     }
 }
 
+/// For each LSN, the rows that its first subscriber got.
+#[derive(Default)]
+pub struct Deliveries(BTreeMap<Lsn, Delivery>);
+
+struct Delivery {
+    digest: u64,
+    /// The sale's id and receipt.
+    sale: [i64; 2],
+}
+
+impl Deliveries {
+    /// The first rows for an LSN must be exactly those of one sale, and all later ones the same.
+    fn accept(&mut self, shop: &Shop, lsn: Lsn, rows: &[Row], digest: u64) -> bool {
+        match self.0.entry(lsn) {
+            Entry::Occupied(first) => first.get().digest == digest,
+            Entry::Vacant(place) => {
+                sale_of(shop, rows).map(|sale| place.insert(Delivery { digest, sale })).is_some()
+            }
+        }
+    }
+
+    /// The id and the receipt in the rows of each LSN.
+    pub fn sales(&self) -> BTreeMap<Lsn, [i64; 2]> {
+        self.0.iter().map(|(lsn, delivery)| (*lsn, delivery.sale)).collect()
+    }
+}
+
+/// A hash of every name and value.
+fn digest(rows: &[Row]) -> u64 {
+    let mut hasher = FxHasher::default();
+    for Row { table, key, before, after } in rows {
+        table.hash(&mut hasher);
+        for record in [Some(key), before.as_ref(), after.as_ref()] {
+            record.map(|record| record.values.len()).hash(&mut hasher);
+            for (column, value) in record.iter().flat_map(|record| record.iter()) {
+                (column, discriminant(value)).hash(&mut hasher);
+                match value {
+                    Value::Null => {}
+                    Value::Integer(integer) => integer.hash(&mut hasher),
+                    Value::Real(real) => real.to_bits().hash(&mut hasher),
+                    Value::Text(text) => text.hash(&mut hasher),
+                    Value::Blob(bytes) | Value::InvalidText(bytes) => bytes.hash(&mut hasher),
+                }
+            }
+        }
+    }
+    hasher.finish()
+}
+
 impl Store {
-    /// Whether these are exactly the rows of one sale.
-    pub fn is_sale(&self, rows: &[Row]) -> bool {
-        is_sale(&self.shop, rows)
+    /// Checks the rows that a subscriber got. The audit then checks that they are this LSN's.
+    pub fn check_rows(&self, event: &Event) {
+        let (lsn, rows) = (event.head.lsn, &event.rows.rows);
+        let digest = digest(rows);
+        if !self.deliveries.lock().accept(&self.shop, lsn, rows, digest) {
+            self.books
+                .lock()
+                .report(Rule::Feed, format!("the rows of LSN {lsn} are not its sale's"));
+        }
     }
 
     /// How many of its sales a new reader turns into rows and JSON in a second of one core.
@@ -55,7 +113,7 @@ impl Store {
         let start = Lsn(last.0.saturating_sub(TIMED_SALES_MAX).max(1));
         let mut page_count = client.read(volume.as_str(), At::Lsn(start), &[]).await?.0.page_count;
         let (mut feed, mut commits) =
-            (ledger::follow(client, &[(volume, start)], false).await?, Vec::new());
+            (ledger::follow(client, &[(volume, start)], Wanted::Bytes).await?, Vec::new());
         for _ in 0..last.since(start) {
             let event = ledger::next_event(&mut feed).await?;
             let (head, id, changes) =
@@ -97,13 +155,13 @@ async fn decode(source: &dyn Source, commits: &[std::sync::Arc<Commit>]) -> Resu
     Ok(())
 }
 
-fn is_sale(shop: &Shop, rows: &[Row]) -> bool {
+/// The id and the receipt of the sale that makes exactly these rows.
+fn sale_of(shop: &Shop, rows: &[Row]) -> Option<[i64; 2]> {
     let of = |table, op| rows.iter().filter(move |row| &*row.table == table && row.op() == op);
-    let Some(sale) = of("sales", Op::Insert).next() else { return false };
-    let [id, receipt] = integers(&sale.after, ["id", "receipt"]);
+    let [id, receipt] = integers(&of("sales", Op::Insert).next()?.after, ["id", "receipt"]);
     let lines = Vec::from_iter(
         of("lines", Op::Insert)
-            .map(|row| integers(&row.after, ["sale", "line", "item", "quantity"])),
+            .map(|row| integers(&row.after, ["sale", "line", "item", "quantity", "price"])),
     );
     let sold = of("stock", Op::Update).map(|row| {
         let [[item, before], [_, after]] =
@@ -111,19 +169,18 @@ fn is_sale(shop: &Shop, rows: &[Row]) -> bool {
         (item, before.wrapping_sub(after))
     });
     let sold = Vec::from_iter(sold);
-    let fits = |basket: Basket| {
-        let mut totals = BTreeMap::new();
-        basket
-            .lines
-            .iter()
-            .for_each(|(item, count)| *totals.entry(item.barcode).or_default() += count);
-        let bought =
-            (1..).zip(basket.lines).map(|(line, (item, count))| [id, line, item.barcode, count]);
+    let fits = |seed| {
+        let (basket, mut totals) = (shop.basket(seed), BTreeMap::new());
+        for (item, count) in &basket.lines {
+            *totals.entry(item.barcode).or_default() += count;
+        }
+        let bought = (1..).zip(basket.lines);
+        let bought = bought
+            .map(|(line, (item, count))| [id, line, item.barcode, count, item.price_after(0)]);
         bought.eq(lines.iter().copied()) && totals.into_iter().eq(sold.iter().copied())
     };
-    // A receipt's number is its basket's seed without the last bit.
-    let mut baskets = [0, 1].into_iter().map(|bit| shop.basket((receipt as u64) << 1 | bit));
-    rows.len() == 1 + lines.len() + sold.len() && baskets.any(fits)
+    let has_no_others = rows.len() == 1 + lines.len() + sold.len();
+    (has_no_others && Basket::seeds(receipt).into_iter().any(fits)).then_some([id, receipt])
 }
 
 /// A value of another type becomes one that no check expects.
@@ -156,6 +213,7 @@ mod tests {
         let basket =
             (0..).map(|seed| shop.basket(seed)).find(|basket| basket.lines.len() == 1).unwrap();
         let (item, count) = (basket.lines[0].0.barcode, basket.lines[0].1);
+        let price = basket.lines[0].0.price_after(0);
         let row = |table: &str, before, after| Row {
             table: table.into(),
             key: record(&[]).unwrap(),
@@ -167,14 +225,25 @@ mod tests {
         let line = row(
             "lines",
             None,
-            record(&[("sale", 9), ("line", 1), ("item", item), ("quantity", count)]),
+            record(&[
+                ("sale", 9),
+                ("line", 1),
+                ("item", item),
+                ("quantity", count),
+                ("price", price),
+            ]),
         );
         let rows = [sale, line, row("stock", stock(50), stock(50 - count))];
-        assert!(is_sale(&shop, &rows));
+        let mut others = vec![[&rows[..2], &[row("stock", stock(50), stock(40))]].concat()];
         for at in 0..rows.len() {
-            assert!(!is_sale(&shop, &[&rows[..at], &rows[at + 1..]].concat()));
-            assert!(!is_sale(&shop, &[&rows[..=at], &rows[at..]].concat()));
+            others.push([&rows[..at], &rows[at + 1..]].concat());
+            others.push([&rows[..=at], &rows[at..]].concat());
         }
-        assert!(!is_sale(&shop, &[&rows[..2], &[row("stock", stock(50), stock(40))]].concat()));
+        let mut deliveries = Deliveries::default();
+        let mut accepts = |rows: &[Row]| deliveries.accept(&shop, Lsn(2), rows, digest(rows));
+        assert!(!others.iter().any(|rows| accepts(rows)) && accepts(&rows));
+        // These could be the sale's, but the first subscriber got others.
+        others.push([&rows[..2], &[row("stock", stock(60), stock(60 - count))]].concat());
+        assert!(!others.iter().any(|rows| accepts(rows)) && accepts(&rows));
     }
 }

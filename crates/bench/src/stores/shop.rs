@@ -6,10 +6,13 @@ use rusqlite::{Connection, params};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::sql::Statement;
+use super::sql::{Arg, Statement};
 
-const TABLES: &str = "
-    PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -16384;
+/// The indexes grow with their tables, as a real shop's have. `CREATE INDEX` afterwards would fill
+/// every leaf, so that the first sales would split one for nearly each line.
+/// The cache holds a leaf of `lines_by_item` for each item.
+const SCHEMA: &str = "
+    PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -262144;
     BEGIN;
     CREATE TABLE items(barcode INTEGER PRIMARY KEY, name TEXT NOT NULL, aisle INTEGER NOT NULL,
         price INTEGER NOT NULL);
@@ -18,19 +21,18 @@ const TABLES: &str = "
         payment TEXT NOT NULL);
     CREATE TABLE lines(sale INTEGER, line INTEGER, item INTEGER NOT NULL, name TEXT NOT NULL,
         quantity INTEGER NOT NULL, price INTEGER NOT NULL, PRIMARY KEY(sale, line)) WITHOUT ROWID;
-    CREATE TABLE price_updates(after_sale INTEGER NOT NULL);";
-/// Made last, so that each index is one sort, and past sales leave the stock alone.
-/// A small cache makes the sorter's runs fit the processor's.
-const INDEXES: &str = "
-    PRAGMA cache_size = -1024; PRAGMA threads = 4;
+    CREATE TABLE price_updates(after_sale INTEGER NOT NULL);
     CREATE INDEX items_by_name ON items(name);
     CREATE INDEX items_by_aisle ON items(aisle);
     CREATE INDEX sales_by_time ON sales(time);
-    CREATE INDEX lines_by_item ON lines(item);
+    CREATE INDEX lines_by_item ON lines(item);";
+/// Made last, so that past sales leave the stock alone.
+const TRIGGER: &str = "
     CREATE TRIGGER sold AFTER INSERT ON lines BEGIN
         UPDATE stock SET quantity = quantity - new.quantity WHERE item = new.item;
     END;
     COMMIT;";
+const ID: &str = "SELECT fencepost_id(?)";
 const HEADER: &str = "INSERT INTO sales(receipt, time, payment)
     VALUES (?1, unixepoch(), printf('card %019d approved, reference %X, chip and PIN', ?1, ?1))
     RETURNING id";
@@ -39,8 +41,8 @@ const LINE: &str = "INSERT INTO lines
     SELECT last_insert_rowid(), ?1, barcode, name, ?2, price FROM items WHERE barcode = ?3";
 
 /// What an item and a past sale take in the file, with their index entries. Measured.
-const ITEM_BYTES: u64 = 166;
-const SALE_BYTES: u64 = 741;
+const ITEM_BYTES: u64 = 174;
+const SALE_BYTES: u64 = 750;
 /// Small stores have fewer than the usual items, so that those take at most half of the file.
 const ITEMS: std::ops::RangeInclusive<u64> = 20_000..=60_000;
 const LINES_MAX: usize = 12;
@@ -134,7 +136,7 @@ impl Shop {
 
     /// Fills an empty database.
     pub fn make(&self, file: &Connection) -> rusqlite::Result<()> {
-        file.execute_batch(TABLES)?;
+        file.execute_batch(SCHEMA)?;
         let mut items = file.prepare("INSERT INTO items VALUES (?, ?, ?, ?)")?;
         let mut stock = file.prepare("INSERT INTO stock VALUES (?, ?)")?;
         for item in self.items() {
@@ -158,7 +160,7 @@ impl Shop {
                 ])?;
             }
         }
-        file.execute_batch(INDEXES)
+        file.execute_batch(TRIGGER)
     }
 }
 
@@ -179,15 +181,42 @@ impl Item {
 }
 
 impl Basket {
-    /// The sale as one transaction. It answers with the sale's id, and then each line's price.
-    pub fn sale(&self) -> Vec<Statement> {
-        let mut batch =
-            vec![Statement::new("BEGIN IMMEDIATE", &[]), Statement::new(HEADER, &[self.receipt])];
+    /// The seeds that give this receipt, which lacks their last bit.
+    pub fn seeds(receipt: i64) -> [u64; 2] {
+        [0, 1].map(|bit| (receipt as u64) << 1 | bit)
+    }
+
+    /// The sale as one transaction, which an `id` makes safe to send again. The integers of its
+    /// answer are the sale's rowid, and then each line's price.
+    pub fn sale(&self, id: Option<String>) -> Vec<Statement> {
+        let mut batch = Vec::with_capacity(4 + 2 * self.lines.len());
+        batch.push(Statement::new("BEGIN IMMEDIATE", &[]));
+        batch.extend(id.map(|id| Statement { sql: ID.into(), args: vec![Arg::Text(id)] }));
+        batch.push(Statement::new(HEADER, &[self.receipt]));
         for (line, (item, quantity)) in (1..).zip(&self.lines) {
             batch.push(Statement::new(PRICE, &[item.barcode]));
             batch.push(Statement::new(LINE, &[line, *quantity, item.barcode]));
         }
         batch.push(Statement::new("COMMIT", &[]));
         batch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shop_has_about_the_size_asked_for_and_room_in_its_index() {
+        for bytes in [2 << 20, 24 << 20] {
+            let file = Connection::open_in_memory().unwrap();
+            Shop::new(7, bytes).make(&file).unwrap();
+            let ask = |sql| file.query_row(sql, [], |row| row.get::<_, f64>(0)).unwrap();
+            let size = 4096.0 * ask("PRAGMA page_count") / bytes as f64;
+            assert!((0.95..1.03).contains(&size), "{size} of {bytes}");
+            let before = ask("PRAGMA page_count") - ask("PRAGMA freelist_count");
+            file.execute_batch("REINDEX lines_by_item").unwrap();
+            assert!(ask("PRAGMA page_count") - ask("PRAGMA freelist_count") < before);
+        }
     }
 }

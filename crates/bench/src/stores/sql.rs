@@ -10,12 +10,18 @@ use serde_json::Value;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Statement {
     pub sql: Cow<'static, str>,
-    pub args: Vec<i64>,
+    pub args: Vec<Arg>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Arg {
+    Integer(i64),
+    Text(String),
 }
 
 impl Statement {
     pub fn new(sql: impl Into<Cow<'static, str>>, args: &[i64]) -> Self {
-        Self { sql: sql.into(), args: args.into() }
+        Self { sql: sql.into(), args: args.iter().copied().map(Arg::Integer).collect() }
     }
 }
 
@@ -53,6 +59,10 @@ pub struct Failure {
 pub enum Cause {
     /// Nothing was saved, and the transaction may run again.
     Busy,
+    /// The same, as the node cannot be reached or cannot serve.
+    Unreachable,
+    /// A sending with the same id was saved at this LSN, and its results are lost.
+    AlreadySaved(Lsn),
     /// Nothing was saved.
     Refused,
     /// It may have been saved.
@@ -71,11 +81,19 @@ impl Cause {
     pub fn code(self) -> &'static str {
         match self {
             Self::Busy => "sqlite_busy",
+            Self::Unreachable => "unavailable",
+            Self::AlreadySaved(_) => "already_saved",
             Self::Refused => "sqlite_error",
             Self::Unknown => "outcome_unknown",
             Self::Crashed => "till_crashed",
             Self::Corrupt => "sqlite_corrupt",
         }
+    }
+}
+
+impl Failure {
+    pub fn new(cause: Cause, message: impl ToString) -> Self {
+        Self { cause, message: message.to_string() }
     }
 }
 

@@ -7,22 +7,29 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use fencepost_cluster::Distance;
-use fencepost_core::VolumeName;
+use fencepost_core::{Lsn, VolumeName};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use url::form_urlencoded::byte_serialize;
+use url::{Url, form_urlencoded::byte_serialize};
 
-use super::hrana::HranaTill;
+use super::hrana::{Connections, HranaTill};
 use super::sql::{Cause, Failure, Outcome, Statement};
 use super::worker::{Database, Worker};
 use crate::Options;
-use crate::http::Http;
-use crate::ledger::RETRY_GAP;
+use crate::ledger::{Ledger, RETRY_GAP};
 use crate::load::Neighbour;
 use crate::rig::Rig;
 
-/// One connection to a store's database.
-pub enum Till {
+/// One client of a store's database.
+pub struct Till {
+    line: Line,
+    /// Whether it sends SQL over HTTP.
+    pub sends_sql: bool,
+    /// The LSN of its last answer that had one.
+    seen: Option<Lsn>,
+}
+
+enum Line {
     /// SQLite in a process of its own.
     Sqlite(Box<Worker>),
     Http(HranaTill),
@@ -31,22 +38,32 @@ pub enum Till {
 }
 
 impl Till {
-    pub async fn run(&mut self, batch: Vec<Statement>) -> Outcome {
-        match self {
-            Self::Sqlite(worker) => worker.run(batch).await,
-            Self::Http(till) => till.run(batch).await,
-            Self::Beside(part, volume, till) => {
-                part.run(volume, *till, batch).await.unwrap_or_else(|| {
-                    Err(Failure { cause: Cause::Crashed, message: "its part is silent".into() })
-                })
-            }
-        }
+    pub fn sqlite(worker: Worker) -> Self {
+        Self { line: Line::Sqlite(worker.into()), sends_sql: false, seen: None }
     }
 
-    pub fn pid(&self) -> Option<u32> {
-        match self {
-            Self::Sqlite(worker) => worker.pid(),
-            Self::Http(_) | Self::Beside(..) => None,
+    /// An id for its next sale, if it sends SQL: the last LSN that it saw, and a nonce. A till that
+    /// has seen none takes the last that another has.
+    pub fn new_id(&self, ledger: &Ledger) -> Option<String> {
+        let lsn = || self.seen.unwrap_or_else(|| ledger.last());
+        self.sends_sql.then(|| format!("{}-{:032x}", lsn(), rand::random::<u128>()))
+    }
+
+    pub async fn run(&mut self, batch: &[Statement]) -> Outcome {
+        let outcome = match &mut self.line {
+            Line::Sqlite(worker) => worker.run(batch.to_vec()).await,
+            Line::Http(till) => till.run(batch).await,
+            Line::Beside(part, volume, till) => (part.run(volume, *till, batch.to_vec()).await)
+                .unwrap_or_else(|| Err(Failure::new(Cause::Crashed, "its part is silent"))),
+        };
+        self.seen = outcome.as_ref().ok().and_then(|done| done.lsn).or(self.seen);
+        outcome
+    }
+
+    fn pid(&self) -> Option<u32> {
+        match &self.line {
+            Line::Sqlite(worker) => worker.pid(),
+            Line::Http(_) | Line::Beside(..) => None,
         }
     }
 }
@@ -57,7 +74,8 @@ pub struct Wiring {
     extension: Option<PathBuf>,
     shows_unsaved: bool,
     /// For each node, the URLs that its tills use.
-    routes: Vec<String>,
+    routes: Vec<Vec<Url>>,
+    connections: Arc<Connections>,
     access: fencepost_client::Options,
     _distances: Vec<Distance>,
 }
@@ -65,38 +83,44 @@ pub struct Wiring {
 impl Wiring {
     pub fn new(rig: &Rig) -> Result<Self> {
         let round_trip = Duration::from_secs_f64(rig.options.round_trip_ms() / 1000.0);
-        let (mut urls, mut distances) = (rig.urls.clone(), Vec::new());
+        let urls = rig.urls.iter().map(|url| Url::parse(url));
+        let (mut urls, mut distances) = (urls.collect::<Result<Vec<_>, _>>()?, Vec::new());
         for url in urls.iter_mut().filter(|_| !round_trip.is_zero()) {
-            let node = url::Url::parse(url)?;
-            let distance = Distance::start(node.socket_addrs(|| None)?[0], round_trip)?;
-            *url = format!("{}://{}", node.scheme(), distance.address());
+            let distance = Distance::start(url.socket_addrs(|| None)?[0], round_trip)?;
+            *url = format!("{}://{}", url.scheme(), distance.address()).parse()?;
             distances.push(distance);
         }
-        let route = |node| {
-            let route: Vec<_> = rig.route_numbers(node).map(|node| &*urls[node]).collect();
-            route.join(",")
-        };
+        let route = |node| rig.route_numbers(node).map(|node| urls[node].clone()).collect();
         Ok(Self {
             extension: extension(&rig.options)?,
             shows_unsaved: !rig.options.traffic.saved_only,
             routes: (0..urls.len()).map(route).collect(),
+            connections: Connections::new(&rig.access),
             access: rig.access.clone(),
             _distances: distances,
         })
     }
 
-    pub fn http_till(&self, http: Http, volume: &VolumeName, node: usize) -> Till {
-        Till::Http(HranaTill::new(http, &self.routes[node], volume))
+    pub fn http_till(&self, volume: &VolumeName, node: usize) -> Till {
+        let till = HranaTill::new(self.connections.clone(), &self.routes[node], volume);
+        Till { line: Line::Http(till), sends_sql: true, seen: None }
+    }
+
+    /// The volume's till of this number, which another part runs.
+    pub fn till_beside(&self, part: &Arc<Neighbour>, volume: &VolumeName, number: usize) -> Till {
+        let line = Line::Beside(part.clone(), volume.clone(), number);
+        Till { line, sends_sql: self.extension.is_none(), seen: None }
     }
 
     /// A new till, which connects when it is first used.
     pub async fn till(&self, volume: &VolumeName, node: usize) -> Result<Till> {
         if self.extension.is_none() {
-            return Ok(self.http_till(Http::new(&self.access)?, volume, node));
+            return Ok(self.http_till(volume, node));
         }
+        let route = self.routes[node].iter().map(|url| url.as_str().trim_end_matches('/'));
         let fencepost_client::Options { token, ca_file, timeout, .. } = &self.access;
         let parameters = [
-            ("node", Some(self.routes[node].clone())),
+            ("node", Some(Vec::from_iter(route).join(","))),
             ("timeout", Some(timeout.as_secs_f64().to_string())),
             ("unsaved", self.shows_unsaved.then(|| "1".into())),
             ("token", token.clone()),
@@ -112,7 +136,7 @@ impl Wiring {
         }
         let extension = self.extension.clone();
         let worker = Worker::start(Database { name, extension, busy_timeout: *timeout }).await?;
-        Ok(Till::Sqlite(worker.into()))
+        Ok(Till::sqlite(worker))
     }
 }
 
@@ -137,7 +161,7 @@ impl GuestTills {
             Some(till) => till,
             None => self.wiring.till(volume, self.node).await.map_err(refused)?,
         };
-        let outcome = till.run(batch).await;
+        let outcome = till.run(&batch).await;
         self.idle.lock().insert(key, till);
         outcome
     }

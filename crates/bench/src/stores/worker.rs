@@ -10,15 +10,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use fencepost_core::Lsn;
-use rusqlite::types::ValueRef;
-use rusqlite::{Connection, ErrorCode, ffi, params_from_iter};
+use rusqlite::types::{Assign, ValueRef};
+use rusqlite::{Connection, ErrorCode, ToSql, ffi, params_from_iter};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use super::shop::Shop;
-use super::sql::{Cause, Done, Failure, Outcome, Rows, Statement};
+use super::sql::{Arg, Cause, Done, Failure, Outcome, Rows, Statement};
 
 /// What a worker connects to, when it gets its first order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -167,6 +167,15 @@ pub fn run(connection: &Connection, batch: &[Statement]) -> rusqlite::Result<Vec
         statement.query_map(params_from_iter(args), values)?.collect()
     };
     batch.iter().map(rows).collect()
+}
+
+impl ToSql for Arg {
+    fn to_sql(&self, to: Assign) -> rusqlite::Result<()> {
+        match self {
+            Self::Integer(integer) => integer.to_sql(to),
+            Self::Text(text) => text.to_sql(to),
+        }
+    }
 }
 
 fn value(cell: ValueRef) -> Value {

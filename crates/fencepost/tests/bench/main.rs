@@ -24,9 +24,12 @@ fn figures(output: &Output) -> Value {
 }
 
 async fn clean_run(args: &str) -> Value {
-    let output = bench(args).await;
+    clean(&bench(args).await)
+}
+
+fn clean(output: &Output) -> Value {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let figures = figures(&output);
+    let figures = figures(output);
     assert_eq!(
         (&figures["wrong_answers"], &figures["failed"]),
         (&0.into(), &0.into()),
@@ -41,9 +44,13 @@ async fn a_run_reports_every_promised_figure() {
     let figures = clean_run(&format!("{TINY} --nodes 3 --latency 2-5 --network")).await;
     let promised = "offered_per_s commits_per_s commit_p50_ms commit_p99_ms commit_p999_ms \
         hot_commit_p99_ms hot_min_commits_per_s feed_p99_ms store_writes_per_s store_reads_per_s \
-        store_put_p99_ms shards_moved";
+        store_put_p99_ms store_put_bytes_per_commit shards_moved machine_withheld_percent";
     for key in promised.split_whitespace() {
         assert!(figures[key].is_number(), "{key} in {figures}");
+    }
+    for key in ["p99_ms", "nodes_cpu_us_per_commit", "store_put_bytes_per_commit"] {
+        let minutes = figures[format!("each_minute_{key}")].as_array().unwrap();
+        assert!(minutes.len() == 1 && minutes[0].as_u64() > Some(0), "{key} in {figures}");
     }
     let counted = ["peer", "store", "client"].map(|to| format!("{to}_bytes_per_commit"));
     assert!(counted.iter().all(|key| figures[key].as_f64() > Some(100.0)), "{figures}");

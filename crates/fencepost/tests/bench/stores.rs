@@ -1,6 +1,11 @@
 //! Real stores of a few MiB. These need the extension: `cargo build -p fencepost-sqlite`.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use fencepost::Commit;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 
@@ -15,7 +20,7 @@ fn assert_numbers(figures: &Value, keys: &str) {
 
 #[tokio::test]
 async fn cold_stores_report_every_promised_figure() {
-    let figures = clean_run(&format!("{SMALL} {QUICK} --stores 4 --warmup 0 --tls")).await;
+    let figures = clean_run(&format!("{SMALL} {QUICK} --stores 4 --warmup 0 --tls --rows")).await;
     assert_numbers(
         &figures,
         "commits_per_s commit_p999_ms hot_commit_p99_ms worst_volume_p99_ms feed_p99_ms \
@@ -93,4 +98,93 @@ async fn a_missing_extension_is_named() {
     let output = bench("--scenario stores --extension ./absent.so").await;
     let errors = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && errors.contains("absent.so is not there"), "{errors}");
+}
+
+#[tokio::test]
+async fn shops_in_sql_are_checked_through_a_stampede() {
+    let stampede = "--scenario stampede --seconds 1 --behind 1 --warmup 1 --nodes 2 --latency 2-5";
+    let shops = "--stores 4 --sql-over-http --at-home --rows --with-bytes --connection-each";
+    let figures = clean_run(&format!("{SMALL} {stampede} {shops}")).await;
+    assert_numbers(&figures, "catch_up_s commit_worst_ms");
+    assert!(figures["missed_events"].as_u64() > Some(0), "{figures}");
+}
+
+/// What a proxy does to every fifth sending of a sale.
+#[derive(Clone, Copy, PartialEq)]
+enum Mishap {
+    LoseTheRequest,
+    LoseTheAnswer,
+    /// To its till, the node then seems to have forgotten the id.
+    ChangeTheId,
+}
+
+/// Runs sales over HTTP through such a proxy, and sends each saved one again.
+async fn sell_through(mishap: Mishap) -> Output {
+    let cluster = Cluster::start(Options::new(BINARY, 1)).await.unwrap();
+    let node = cluster.node(0).url().replace("http://", "");
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (proxy, sendings) = (listener.local_addr().unwrap(), Arc::<AtomicU64>::default());
+    let serve = async {
+        loop {
+            let (till, node) = (listener.accept().await.unwrap().0, TcpStream::connect(&node));
+            tokio::spawn(relay(till, node.await.unwrap(), mishap, sendings.clone()));
+        }
+    };
+    let shops = "--scenario stores --stores 1 --sql-over-http --rows --repeat 1";
+    let args = format!("{SMALL} {shops} --seconds 2 --warmup 1 --node http://{proxy}");
+    tokio::select! {
+        output = bench(&args) => output,
+        never = serve => never,
+    }
+}
+
+async fn relay(
+    mut till: TcpStream,
+    mut node: TcpStream,
+    mishap: Mishap,
+    sendings: Arc<AtomicU64>,
+) -> std::io::Result<()> {
+    const BEFORE_ID: &[u8] = br#""type":"text","value":""#;
+    let (mut request, mut answer, mut is_lost) = (vec![0; 1 << 16], vec![0; 1 << 16], false);
+    till.set_nodelay(true).and(node.set_nodelay(true))?;
+    loop {
+        tokio::select! {
+            read = till.read(&mut request) => {
+                let request = &mut request[..read?];
+                let id = request.windows(BEFORE_ID.len()).position(|bytes| bytes == BEFORE_ID);
+                let id = id.filter(|_| sendings.fetch_add(1, Relaxed).is_multiple_of(5));
+                match (id, mishap) {
+                    (None, _) if request.is_empty() => return Ok(()),
+                    (None, _) => {}
+                    (Some(_), Mishap::LoseTheRequest) => return Ok(()),
+                    (Some(_), Mishap::LoseTheAnswer) => is_lost = true,
+                    (Some(id), Mishap::ChangeTheId) => request[id + BEFORE_ID.len() + 20] = b'x',
+                }
+                node.write_all(request).await?;
+            }
+            read = node.read(&mut answer) => match read? {
+                0 => return Ok(()),
+                _ if is_lost => return Ok(()),
+                length => till.write_all(&answer[..length]).await?,
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_sale_whose_request_or_answer_is_lost_counts_once() {
+    for mishap in [Mishap::LoseTheRequest, Mishap::LoseTheAnswer] {
+        let figures = clean(&sell_through(mishap).await);
+        assert!(figures["sales_settled_by_id"].as_u64() > Some(0), "{figures}");
+        // Every commit but the import is a sale, and each of those was refused when it came again.
+        let sales = figures["commits_replayed"].as_u64().unwrap() - 1;
+        assert_eq!(figures["sales_repeated"], sales, "{figures}");
+    }
+}
+
+#[tokio::test]
+async fn a_sale_that_counts_twice_fails_the_run() {
+    let output = sell_through(Mishap::ChangeTheId).await;
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && errors.contains("no client sent LSN"), "{errors}");
 }
