@@ -3,6 +3,7 @@
 mod extras;
 mod neighbours;
 mod places;
+mod schedule;
 mod start;
 mod subscribers;
 mod threads;
@@ -21,6 +22,7 @@ use fencepost_client::Client;
 use fencepost_cluster::{Disk, Stats};
 use fencepost_core::Shard;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio::task::JoinHandle;
 use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
@@ -36,6 +38,7 @@ use crate::traffic::{Arrivals, Census, Heat, Pace, Placement, Plan, Volume};
 use extras::Extras;
 use neighbours::{Counter, receipt_time_max};
 pub use neighbours::{Neighbour, Neighbours};
+use schedule::Schedule;
 use start::wait_for_start;
 use subscribers::Subscribers;
 use threads::Threads;
@@ -102,8 +105,6 @@ pub struct Load {
 }
 
 /// The tasks that start sales. They end when this is dropped, if not before.
-///
-/// Each thread of writers draws all arrivals and starts its own, as waking another costs more.
 struct Pacer(Arc<Chain>, Vec<JoinHandle<std::io::Result<()>>>);
 
 impl Pacer {
@@ -118,11 +119,15 @@ impl Pacer {
                 }
             }
         }
-        let any = paced.iter().any(|volume| volume.per_s > 0.0);
-        let threads = chain.threads.all_of_writers().iter().enumerate().filter(|_| any);
-        let tasks = threads.map(|(number, thread)| {
-            thread.spawn(writers.clone().pace(number, Arrivals::new(&paced, pace.clone(), seed)))
-        });
+        if paced.iter().all(|volume| volume.per_s == 0.0) {
+            return Self(chain.clone(), Vec::new());
+        }
+        let arrivals = Arrivals::new(&paced, pace, seed);
+        let schedule =
+            Arc::new(Mutex::new(Schedule::new(arrivals, chain.timed().start, &chain.threads)));
+        let threads = chain.threads.all_of_writers().iter().enumerate();
+        let tasks = threads
+            .map(|(number, thread)| thread.spawn(writers.clone().pace(number, schedule.clone())));
         Self(chain.clone(), tasks.collect())
     }
 }

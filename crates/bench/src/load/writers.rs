@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Chain;
 use super::places::Places;
+use super::schedule::Schedule;
 use super::till::{self, left, read};
 use crate::clock::{self, Alarm, Micros};
 use crate::http::Http;
@@ -25,7 +26,6 @@ use crate::traffic::{Arrival, Content, Sale};
 
 /// Sales that fall due within this time start together.
 const TICK: Duration = Duration::from_micros(400);
-const IDLE_TICK: Duration = Duration::from_millis(50);
 /// Sales past this many unanswered ones fail without being sent, to bound the generator's memory.
 const UNANSWERED_MAX: u64 = 250_000;
 
@@ -118,26 +118,25 @@ impl Writers {
     pub async fn pace(
         self: Arc<Self>,
         thread: usize,
-        arrivals: impl Iterator<Item = Arrival>,
+        schedule: Arc<Mutex<Schedule>>,
     ) -> std::io::Result<()> {
-        let (origin, alarm) = (self.chain.timed().start as f64, Alarm::new()?);
-        let due = |arrival: &Arrival| (origin + arrival.due_s * clock::SECOND as f64) as Micros;
-        let mut arrivals = arrivals.peekable();
-        while let Some(next) = arrivals.peek().map(due).filter(|due| *due < self.chain.timed().end)
-        {
-            alarm.sleep(clock::until(next).clamp(TICK, IDLE_TICK)).await?;
-            let limit = clock::now().min(self.chain.timed().end);
-            let batch = std::iter::from_fn(|| arrivals.next_if(|arrival| due(arrival) < limit));
-            for arrival in batch.filter(|sale| self.chain.threads.number(sale.node) == thread) {
+        let (alarm, mut batch) = (Alarm::new()?, Vec::new());
+        loop {
+            let (now, end) = (clock::now(), self.chain.timed().end);
+            let next = schedule.lock().take(thread, now.min(end), &mut batch);
+            for (due, arrival) in batch.drain(..) {
                 let room = self.unanswered.fetch_add(1, Relaxed) < UNANSWERED_MAX;
-                let (writers, due) = (self.clone(), due(&arrival));
+                let writers = self.clone();
                 tokio::spawn(async move {
                     writers.sell(due, arrival, room).await;
                     writers.unanswered.fetch_sub(1, Relaxed);
                 });
             }
+            if now >= end {
+                return Ok(());
+            }
+            alarm.sleep(clock::until(next.min(end)).max(TICK)).await?;
         }
-        Ok(())
     }
 
     /// Starts one of a volume's writers, which sells without a pause until the timed part ends.
