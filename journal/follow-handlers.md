@@ -15,7 +15,7 @@ Printing into a pipe made 62,000. Each figure is one run of 30,000 small commits
 
 A batch is whatever has arrived, so there is no timer: a quiet feed has batches of one, and a slow handler gets thousands. Commits travel only on standard input, so no note or value can reach a shell.
 
-- **A handler sees only whole commits.** A batch is spooled first, to a file if it is large. The parts of a commit that a trouble cuts short are dropped from it. That needs a feed that does not interleave.
+- **A handler sees only whole commits.** A batch is spooled to a file first, and [a process of its own](bugs/handler-gets-half-a-batch.md) feeds it to the handler. A large commit joins it with its last part, so a trouble or a reconnection leaves no half in it.
 - **Unread input is a failure.** `read line; handle` exits with 0 after one line of many. `follow` keeps the pipe's reading end too, and counts what is left in it. A program that buffers more than it handles still gets past that.
   A file as the input would be simpler, but a program that opens `/dev/stdin` anew leaves its offset at 0.
 - **A worker fills its batch with `try_next`.** `next` may hand volumes over, and another worker would then repeat the batch's commits beside this one.

@@ -2,12 +2,13 @@
 
 import json
 import sys
+import time
 from contextlib import ExitStack
 
 import pytest
 
 import fencepost
-from fencepost import Write
+from fencepost import PAGE_BYTES, Write
 
 COMMITS = 20
 # Appends its commits to a file, and dies at the one whose LSN it is given.
@@ -22,6 +23,10 @@ for line in sys.stdin:
     with open(sys.argv[1], "a") as handled:
         handled.write(line)
 """
+
+
+def whole_pages(count):
+    return [Write(page, b"x" * PAGE_BYTES) for page in range(count)]
 
 
 class Shop:
@@ -74,6 +79,54 @@ def test_a_crash_during_a_batch_saves_none_of_it(shop):
     shop.sell(COMMITS)
     assert shop.commands.run(*shop.follow(*shop.bridge(dies_at=11, how="kill")))[0] == -9
     assert shop.saved() <= 10
+
+
+def test_a_handler_gets_all_of_its_batch_though_follow_is_killed(shop):
+    shop.client.commit(shop.name, 0, whole_pages(100))
+    handler = f"kill -9 $PPID; sleep 0.2; cat > {shop.handled}"
+    assert shop.commands.run(*shop.follow("--detail", "pages", "--exec", handler))[0] == -9
+    assert sum(len(event["pages"]) for event in shop.events()) == 100
+
+
+def test_a_batch_has_no_half_of_a_commit_that_a_reconnection_has_split(commands, start_cluster):
+    cluster = start_cluster(nodes=1)
+    others, folder = [f"shop-{number}" for number in range(8)], commands.folder
+    # The first batch waits, while the large commit's first parts arrive.
+    handler = "cat > $(mktemp batch-XXXXXX); until [ -e go ]; do sleep 0.05; done"
+    options = ["--prefix", "shop-", "--after", "0", "--detail", "pages", "--node", cluster.urls[0]]
+    with fencepost.Client(cluster.urls) as client:
+        client.commit("shop-large", 0, whole_pages(1))
+        client.commit("shop-large", 1, whole_pages(3000))
+        options += ["--batch", "1", "--limit", str(2 + len(others)), "--exec", handler]
+        with commands.start("follow", *options, cwd=folder) as follow:
+            try:
+                while not any(folder.glob("batch-*")):
+                    assert follow.poll() is None
+                    time.sleep(0.05)
+                time.sleep(0.5)
+                cluster.nodes[0].kill()
+                cluster.nodes[0].start()
+                for other in others:
+                    client.commit(other, 0, whole_pages(1))
+            finally:
+                (folder / "go").touch()
+            assert follow.wait(60) == 0
+    sizes = []
+    for batch in folder.glob("batch-*"):
+        parts = [json.loads(line) for line in batch.read_text().splitlines()]
+        assert len({(part["volume"], part["lsn"]) for part in parts}) == 1
+        sizes.append(sum(len(part["pages"]) for part in parts))
+    assert sorted(sizes) == [1] * (1 + len(others)) + [3000]
+
+
+def test_a_line_that_a_crash_has_cut_short_spoils_no_other(shop):
+    shop.sell(2)
+    shop.handled.write_text('{"checksum":')
+    for _ in range(2):
+        with shop.handled.open("a") as file:
+            assert shop.commands.run(*shop.follow("--json", "--limit", "1"), stdout=file) == (0, "")
+    _, *lines = shop.handled.read_text().splitlines()
+    assert [json.loads(line)["lsn"] for line in lines] == [1, 2]
 
 
 def test_a_signal_lets_the_handler_finish_and_saves_its_batch(shop):

@@ -1,79 +1,91 @@
 //! `follow --exec`: a command that gets batches of commits on its standard input, and acknowledges
 //! each by exiting with 0.
 
-use std::io::{self, Seek, SeekFrom, Write};
-use std::process::Command;
+use std::collections::HashMap;
+use std::io::{self, BufWriter, Seek, Write};
+use std::process::{Command, Stdio};
+use std::{fs::File, os::unix::process::CommandExt};
 
 use anyhow::{Context, Result, ensure};
 use fencepost::{Event, VolumeName};
-use tempfile::SpooledTempFile;
+use tempfile::tempfile;
 
 use super::events;
 use crate::commands::output::json_text;
 
-/// A batch takes no further commit past this size. What one commit adds beyond it waits in a file.
-const BATCH_BYTES: usize = 8 << 20;
+/// A batch takes no further commit past this size.
+const BATCH_BYTES: u64 = 8 << 20;
 
 pub struct Handler {
     command: String,
     has_rows: bool,
-    /// The next batch, as JSON lines. The command sees none of it until its last commit is whole.
-    lines: SpooledTempFile,
-    whole_bytes: u64,
-    /// The volume of the commit that has come in part, if any.
-    unfinished: Option<VolumeName>,
+    /// The next batch: whole commits, as JSON lines.
+    batch: BufWriter<File>,
+    batch_bytes: u64,
+    /// The commits that have come in part. Other volumes' commits may pass them.
+    unfinished: HashMap<VolumeName, File>,
 }
 
 impl Handler {
-    pub fn new(command: &str, has_rows: bool) -> Self {
-        let lines = SpooledTempFile::new(2 * BATCH_BYTES);
-        Self { command: command.into(), has_rows, lines, whole_bytes: 0, unfinished: None }
+    pub fn new(command: &str, has_rows: bool) -> Result<Self> {
+        let (command, batch) = (command.into(), BufWriter::new(spool()?));
+        Ok(Self { command, has_rows, batch, batch_bytes: 0, unfinished: HashMap::new() })
     }
 
-    /// The parts of one commit must follow each other directly.
-    pub fn add(&mut self, event: &Event) -> io::Result<()> {
+    pub fn add(&mut self, event: &Event) -> Result<()> {
         let line = json_text(&events::to_json(event, self.has_rows)) + "\n";
-        self.lines.write_all(line.as_bytes())?;
-        self.unfinished = event.more.then(|| event.volume.clone());
-        if !event.more {
-            self.whole_bytes = self.lines.stream_position()?;
+        let earlier = self.unfinished.remove(&event.volume);
+        if event.more {
+            let mut parts = earlier.map_or_else(spool, Ok)?;
+            parts.write_all(line.as_bytes())?;
+            self.unfinished.insert(event.volume.clone(), parts);
+            return Ok(());
         }
+        let mut bytes = line.len() as u64;
+        if let Some(mut parts) = earlier {
+            parts.rewind()?;
+            bytes += io::copy(&mut parts, &mut self.batch)?;
+        }
+        self.batch.write_all(line.as_bytes())?;
+        self.batch_bytes += bytes;
         Ok(())
     }
 
     /// Drops the parts of a commit that the feed will bring again from its start.
-    pub fn abandon(&mut self, volume: &VolumeName) -> io::Result<()> {
-        if self.unfinished.take_if(|unfinished| unfinished == volume).is_some() {
-            self.lines.seek(SeekFrom::Start(self.whole_bytes))?;
-        }
-        Ok(())
-    }
-
-    pub fn is_inside_commit(&self) -> bool {
-        self.unfinished.is_some()
+    pub fn abandon(&mut self, volume: &VolumeName) {
+        self.unfinished.remove(volume);
     }
 
     pub fn is_full(&self) -> bool {
-        self.whole_bytes >= BATCH_BYTES as u64
+        self.batch_bytes >= BATCH_BYTES
     }
 
     /// Runs the command on the whole commits, if there are any, and starts a new batch.
     pub fn run(&mut self) -> Result<()> {
-        let next = Self::new(&self.command, self.has_rows);
-        let Self { command, mut lines, whole_bytes, .. } = std::mem::replace(self, next);
-        if whole_bytes == 0 {
+        if self.batch_bytes == 0 {
             return Ok(());
         }
-        lines.set_len(whole_bytes)?;
-        lines.rewind()?;
-        let (mut input, mut feeder) = io::pipe()?;
-        let mut shell = Command::new("sh");
-        shell.args(["-c", &command]).stdin(input.try_clone()?);
-        let feeding = std::thread::spawn(move || io::copy(&mut lines, &mut feeder));
-        let status = shell.status().context("cannot start the handler")?;
+        let mut batch =
+            std::mem::replace(&mut self.batch, BufWriter::new(spool()?)).into_inner()?;
+        // A write that failed may have left half a commit.
+        batch.set_len(std::mem::take(&mut self.batch_bytes))?;
+        batch.rewind()?;
+        // A process of its own feeds the command, which would take a cut batch for a whole one if
+        // `follow` were killed. In its own group, it is also spared the terminal's Ctrl-C.
+        let (mut input, output) = io::pipe()?;
+        let feeder = Command::new("cat")
+            .stdin(batch)
+            .stdout(output)
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn();
+        let mut feeder = feeder.context("cannot start `cat` to feed the handler")?;
+        let status =
+            Command::new("sh").args(["-c", &self.command]).stdin(input.try_clone()?).status();
         let unread = io::copy(&mut input, &mut io::sink())?;
-        feeding.join().expect("a copy does not panic")?;
+        let (fed, status) = (feeder.wait()?, status.context("cannot start the handler")?);
         ensure!(status.success(), "the handler failed ({status}), so its batch is not saved");
+        ensure!(fed.success(), "the handler's input was cut ({fed}), so its batch is not saved");
         ensure!(
             unread == 0,
             "the handler left {unread} bytes of its input unread, so its batch is not saved. It \
@@ -81,4 +93,8 @@ impl Handler {
         );
         Ok(())
     }
+}
+
+fn spool() -> Result<File> {
+    tempfile().context("cannot make a temporary file for the handler's input; set TMPDIR")
 }

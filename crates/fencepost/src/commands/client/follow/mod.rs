@@ -108,8 +108,7 @@ impl Args {
             DetailName::Pages => Detail::Pages,
         });
         if self.has_rows() {
-            // A handler gets only whole commits, and interleaved ones might never all be whole.
-            follow = if self.exec.is_some() { follow.rows() } else { follow.interleave() };
+            follow = follow.interleave();
         }
         if self.restate {
             follow = follow.restate();
@@ -158,7 +157,7 @@ impl Run for Args {
             );
         }
         let recipient = match &self.exec {
-            Some(command) => Recipient::Handler(Handler::new(command, self.has_rows())),
+            Some(command) => Recipient::Handler(Handler::new(command, self.has_rows())?),
             None => Recipient::printer(out, self.has_rows(), saves)?,
         };
         let left = self.limit.unwrap_or(u64::MAX);
@@ -229,14 +228,11 @@ impl Relay<'_> {
                 Ok(None) => self.left = 0,
                 Err(error) => self.bear(error)?,
             }
-            next = match self.recipient.needs_more() {
-                true => self.source.next().await?,
-                false if self.left <= left_at_end || self.recipient.is_full(began) => return Ok(()),
-                false => match self.source.try_next() {
-                    Some(next) => next,
-                    None => return Ok(()),
-                },
-            };
+            if self.left <= left_at_end || self.recipient.is_full(began) {
+                return Ok(());
+            }
+            let Some(arrived) = self.source.try_next() else { return Ok(()) };
+            next = arrived;
         }
     }
 
@@ -250,7 +246,7 @@ impl Relay<'_> {
     fn bear(&mut self, error: fencepost::Error) -> Result<()> {
         match error.trouble() {
             Some(trouble) => {
-                self.recipient.note_trouble(&trouble.volume)?;
+                self.recipient.note_trouble(&trouble.volume);
                 let cause = printable(&trouble.to_string());
                 remark(format_args!("Warning: {cause}; the other volumes go on"));
             }

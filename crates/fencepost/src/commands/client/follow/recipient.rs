@@ -1,7 +1,8 @@
 //! Who gets the commits of `follow`, and what shows that they have been handled.
 
-use std::io::{self, stdout};
-use std::{fs::File, os::fd::AsFd, os::unix::fs::FileTypeExt, time::Duration};
+use std::io::{self, Write, stdout};
+use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::{fs::File, os::fd::AsFd, time::Duration};
 
 use anyhow::Result;
 use fencepost::{Event, VolumeName};
@@ -32,6 +33,13 @@ pub fn prints_into_pipe() -> io::Result<bool> {
     Ok(kind.is_fifo() || kind.is_socket())
 }
 
+/// A kill or a full disk can leave that in a file, and the next line must not be joined to it.
+fn ends_inside_a_line() -> io::Result<bool> {
+    let (file, mut last) = (File::open("/dev/stdout")?, [b'\n']);
+    file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+    Ok(last != *b"\n")
+}
+
 fn standard_output() -> io::Result<File> {
     Ok(stdout().as_fd().try_clone_to_owned()?.into())
 }
@@ -40,16 +48,20 @@ impl<'a> Recipient<'a> {
     pub fn printer(out: &'a mut Output, has_rows: bool, saves: bool) -> io::Result<Self> {
         let file = standard_output()?;
         let file = (saves && file.metadata()?.is_file()).then_some(file);
+        // A file that this process may only write cannot be looked at.
+        if file.is_some() && ends_inside_a_line().unwrap_or(false) {
+            writeln!(out.bytes)?;
+        }
         Ok(Self::Printer(Printer { out, has_rows, repeats: Repeats::default(), file }))
     }
 
-    pub fn add(&mut self, mut event: Event) -> io::Result<()> {
+    pub fn add(&mut self, mut event: Event) -> Result<()> {
         match self {
             Self::Printer(Printer { out, has_rows, repeats, .. }) => {
                 match (repeats.trim(&mut event), has_rows) {
                     (false, _) => Ok(()),
-                    (true, true) => events::print_with_rows(&event, out),
-                    (true, false) => events::print(&event, out),
+                    (true, true) => Ok(events::print_with_rows(&event, out)?),
+                    (true, false) => Ok(events::print(&event, out)?),
                 }
             }
             Self::Handler(handler) => handler.add(&event),
@@ -57,17 +69,11 @@ impl<'a> Recipient<'a> {
     }
 
     /// The commit that the volume was in, if any, will come again from its start.
-    pub fn note_trouble(&mut self, volume: &VolumeName) -> io::Result<()> {
+    pub fn note_trouble(&mut self, volume: &VolumeName) {
         match self {
             Self::Printer(printer) => printer.repeats.note_trouble(volume),
-            Self::Handler(handler) => handler.abandon(volume)?,
+            Self::Handler(handler) => handler.abandon(volume),
         }
-        Ok(())
-    }
-
-    /// Whether the batch cannot end before the rest of a commit has come.
-    pub fn needs_more(&self) -> bool {
-        matches!(self, Self::Handler(handler) if handler.is_inside_commit())
     }
 
     pub fn is_full(&self, began: Instant) -> bool {
