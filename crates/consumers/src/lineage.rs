@@ -111,8 +111,10 @@ async fn inspect(store: &Store) -> Result<Option<CopyId>> {
         record.witness = new.clone();
         record.unconfirmed = is_copy.then_some(CopyId(nonce)).or(record.unconfirmed);
     };
-    let outcome = cell.update_in_turn(&mut Turn::default(), is_replaced, replace).await?;
-    let (needless, deleter) = (outcome.map_or(vec![key], |()| stale), store.clone());
+    // A write whose answer was lost can look like a lost race, so only the record tells who won.
+    _ = cell.update_in_turn(&mut Turn::default(), is_replaced, replace).await?;
+    let has_won = new.is_some() && cell.value().witness == new;
+    let (needless, deleter) = (if has_won { stale } else { vec![key] }, store.clone());
     store.host().detach(async move { drop(deleter.delete(&needless).await) });
     Ok(cell.value().unconfirmed)
 }

@@ -1,15 +1,19 @@
 //! Which ways of copying a prefix stop its consumers, and what lets them go on. In virtual time.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
+use async_trait::async_trait;
 use bytes::Bytes;
-use fencepost_bucket::{MemoryBucket, Store, VirtualHost};
+use fencepost_bucket::{
+    Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Store, Version, VirtualHost,
+};
 use fencepost_consumers::{Consumers, mark_copied};
 use fencepost_core::Lsn;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 type Objects = BTreeMap<String, Bytes>;
+type Answer<T> = Result<T, BucketError>;
 
 struct Prefix(Store);
 
@@ -108,4 +112,53 @@ async fn a_prefix_without_its_witness_or_with_a_damaged_lineage_counts_as_a_copy
         node.confirm(None).await.unwrap();
         assert!(goes_on(&node, "audit").await);
     }
+}
+
+/// A put of `lineage` takes effect at once, but only a repeat at this time is answered.
+struct LosesReply(Arc<MemoryBucket>, Instant);
+
+#[async_trait]
+impl Bucket for LosesReply {
+    async fn get(&self, key: &str, part: Option<Range<u64>>) -> Answer<Option<Object>> {
+        self.0.get(key, part).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+        _: Pace,
+    ) -> Answer<Version> {
+        if key == "lineage" {
+            _ = self.0.put(key, bytes.clone(), when.clone()).await;
+            sleep_until(self.1).await;
+        }
+        self.0.put(key, bytes, when).await
+    }
+
+    async fn list(&self, folder: &str) -> Answer<Vec<Listed>> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Answer<()> {
+        self.0.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_whose_reply_is_lost_during_a_confirmation_keeps_its_witness() {
+    let (bucket, host) = (Arc::new(MemoryBucket::default()), Arc::new(VirtualHost::new(0)));
+    let prefix = Prefix(Store::new(bucket.clone(), host.clone()));
+    mark_copied(&prefix.0).await.unwrap();
+    let first = prefix.start().await;
+    let lossy = LosesReply(bucket, Instant::now() + Duration::from_secs(2));
+    let unlucky = Prefix(Store::new(Arc::new(lossy), host));
+    let confirm = async {
+        sleep(Duration::from_millis(100)).await;
+        first.confirm(None).await.unwrap();
+    };
+    tokio::join!(unlucky.start(), confirm);
+    assert_eq!(prefix.0.list("witnesses/").await.unwrap().len(), 1);
+    assert!(goes_on(&prefix.start().await, "audit").await);
 }
