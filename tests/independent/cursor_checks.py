@@ -50,6 +50,7 @@ class Cursors:
 
 def cursors_are_kept_and_only_rise(model: Model) -> Findings:
     cursors = Cursors(model)
+    followers = {feed.get("consumer") for feed in model.of("feed") if "prefix" in feed}
     for entry in model.of("cursors", status=200):
         told = {at["volume"]: at for at in entry["answer"]["positions"]}
         # A volume that is listed only for its lag counts from its first commit.
@@ -61,6 +62,8 @@ def cursors_are_kept_and_only_rise(model: Model) -> Findings:
         for volume, position in told.items():
             if position["head"] not in model.volumes[volume].possible_heads(entry):
                 yield f"the head of {volume} is wrong or stale", entry
+            if position.get("unsaved") and (volume in saved or entry["consumer"] not in followers):
+                yield f"{volume} is listed as unsaved, but has a cursor or was not followed", entry
 
 
 def consumers_resume_from_their_cursors(model: Model) -> Findings:

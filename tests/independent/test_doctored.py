@@ -314,6 +314,21 @@ def a_saved_cursor_is_called_unsaved(model):
 
 
 @caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_cursor_that_has_moved_is_called_unsaved(model):
+    max(final_positions(model), key=lambda at: at["after"])["unsaved"] = True
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_consumer_lags_in_a_volume_that_it_never_followed(model):
+    look = one(model, "cursors", 200, lambda entry: entry["consumer"] == "guard")
+    volume = next(name for name in model.volumes if name not in str(look["answer"]))
+    head = min(model.volumes[volume].possible_heads(look))
+    look["answer"]["positions"].append(
+        {"volume": volume, "after": 0, "head": head, "unsaved": True}
+    )
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
 def a_position_has_a_stale_head(model):
     final_positions(model)[0]["head"] -= 1
 
