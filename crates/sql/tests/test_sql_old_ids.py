@@ -1,6 +1,7 @@
 """An id is found however old it is, and one that cannot be looked for is not taken for new."""
 
 import random
+import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -47,17 +48,22 @@ def test_a_sale_whose_commit_has_expired_does_not_apply_again_by_any_clock(start
     till.run(*sale("a", base=1))
     till.run("INSERT INTO t VALUES (1, 1)")
     cluster.run("retention", "1s", "--short")
-    restart(node)
+    # Every commit that expires must look old, or a node that went by clocks would have its doubts.
+    restart(node, with_clock("-12m"))
     with fencepost.Client(cluster.urls) as client, pytest.raises(fencepost.Expired):
         while True:
             till.run("REPLACE INTO t VALUES (1, randomblob(1000))")
             time.sleep(0.3)
             client.snapshot("shop", 2)
+    refusals = []
     for through in (), with_clock("+12m"):
         restart(node, through)
-        with pytest.raises(SqlError, match=UNREADABLE):
+        try:
             till.run(*sale("a", base=1))
+        except SqlError as error:
+            refusals.append(str(error))
         assert till.one(TEA) == 9
+    assert [bool(re.search(UNREADABLE, it)) for it in refusals] == [True, True], refusals
     assert "ahead of the object store's" in node.log.read_text()
     till.run(*sale("b", base=till.lsn))
 
