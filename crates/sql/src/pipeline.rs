@@ -282,6 +282,7 @@ impl Pipeline<'_> {
     fn describe(&mut self, sql: &str) -> Result<hrana::DescribeResult, Stop> {
         self.session.refresh()?;
         let statement = self.prepare_one(sql)?;
+        self.session.has_described |= statement.column_count() > 0;
         let name = |index| hrana::DescribeParam { name: statement.parameter_name(index) };
         let params: Vec<_> = (0..statement.parameter_count()).map(name).collect();
         self.count(params.len() * ITEM_BYTES + sql.len())?;
@@ -370,15 +371,16 @@ impl Pipeline<'_> {
             return Err(Failure::drop_cascades(table).into());
         }
         let has_changed = total != total_before;
-        // That a write has found nothing to do is an answer, as with `INSERT OR IGNORE`.
-        // SQLite counts `BEGIN IMMEDIATE` as a write too.
-        self.session.has_told |=
-            statement.column_count() > 0 || (was_open && statement.writes() && !has_changed);
+        let affected_row_count = if has_changed { changes } else { 0 };
+        // That a write has found nothing to do is an answer, as with `INSERT OR IGNORE`, whatever its
+        // triggers have written. SQLite counts `BEGIN IMMEDIATE` as a write too.
+        self.session.has_told |= statement.column_count() > 0
+            || (was_open && statement.writes() && affected_row_count == 0);
         Ok(hrana::StmtResult {
             // Only now, as the first step prepares the statement again if the schema has changed.
             cols: self.columns(statement)?,
             rows,
-            affected_row_count: if has_changed { changes } else { 0 },
+            affected_row_count,
             last_insert_rowid: has_changed.then(|| self.session.connection.last_insert_rowid()),
             rows_written: total - total_before,
             query_duration_ms: began.elapsed().as_secs_f64() * 1e3,

@@ -45,6 +45,8 @@ pub struct Session {
     has_final_results: bool,
     /// Whether it has a result that its client could act on without committing.
     pub has_told: bool,
+    /// Whether it has named a statement's columns, which rest only on the schema.
+    pub has_described: bool,
     /// Whether that client has asked to be shown unsaved commits.
     pub shows_unsaved: bool,
     /// The id of a transaction that the running request has committed.
@@ -104,6 +106,7 @@ impl Session {
             has_begun: false,
             has_final_results: false,
             has_told: false,
+            has_described: false,
             shows_unsaved: false,
             committed_id: None,
             mixing: Mixing::default(),
@@ -159,15 +162,17 @@ impl Session {
             self.connection.disk().reads = Reads::default();
         }
         let reads = &self.connection.disk().reads;
-        self.has_final_results
-            || (self.has_told && !self.shows_unsaved && reads.rest_on(&turn.unsaved))
+        let tells_of_unsaved = (self.has_told && reads.rest_on(&turn.unsaved))
+            || (self.has_described && Reads::none_yet().rest_on(&turn.unsaved));
+        self.has_final_results || (tells_of_unsaved && !self.shows_unsaved)
     }
 
     /// Starts a request. A `source` is given unless the open transaction has one, and
     /// [wants no turn](Self::wants_turn).
     pub fn start(&mut self, source: Option<Source>, deadline: Instant) -> Result<(), Failure> {
         (self.deadline, self.is_inherited) = (deadline.min(Instant::now() + RUN_TIME_MAX), true);
-        (self.has_begun, self.has_final_results, self.has_told) = (false, false, false);
+        (self.has_begun, self.has_final_results) = (false, false);
+        (self.has_told, self.has_described) = (false, false);
         let turn_ends_at = self.turn_ends_at();
         self.keep_within(turn_ends_at);
         (self.was_open, self.has_run) = (!self.connection.is_autocommit(), false);

@@ -10,6 +10,9 @@ from hrana import ITEMS, RICE, SELL, SHOP, SqlError
 
 LOOK = ["BEGIN IMMEDIATE", ITEMS]
 SALES, PRICES = "SELECT * FROM sales", "SELECT * FROM prices"
+RICE_IF_NEW = RICE.replace("INSERT", "INSERT OR IGNORE")
+TRIGGER = "CREATE TRIGGER t BEFORE INSERT ON stock BEGIN INSERT INTO sales VALUES (1); END"
+NEW_COLUMN = "ALTER TABLE prices ADD b DEFAULT 'new'"
 INSERT_AND_CLOSE = f"""
 import libsql, sys
 db = libsql.connect(sys.argv[1])
@@ -53,9 +56,9 @@ def shop(start_cluster, stream):
     [
         (RICE, [], LOOK, "rice"),
         (RICE, ["BEGIN"], [RICE], "UNIQUE"),
-        (RICE, ["BEGIN"], [RICE.replace("INSERT", "INSERT OR IGNORE")], "[[]]"),
+        (RICE, ["BEGIN"], [RICE_IF_NEW], "[[]]"),
         (RICE, ["BEGIN", "INSERT INTO sales SELECT item FROM stock"], [SALES], "rice"),
-        ("ALTER TABLE prices ADD b DEFAULT 'new'", ["BEGIN", SELL], [PRICES], "new"),
+        (NEW_COLUMN, ["BEGIN", SELL], [PRICES], "new"),
     ],
     ids=["rows", "an error", "no change", "rows of its own write", "the schema"],
 )
@@ -72,6 +75,26 @@ def test_what_rests_on_an_unsaved_commit_waits(shop, stream, unsaved, earlier, s
     till.run("COMMIT")
 
 
+@pytest.mark.parametrize(
+    ("unsaved", "asked", "told"),
+    [
+        (RICE, {"type": "execute", "stmt": {"sql": RICE_IF_NEW}}, "'affected_row_count': 0"),
+        (NEW_COLUMN, {"type": "describe", "sql": PRICES}, "'name': 'b'"),
+    ],
+    ids=["no change but a trigger's", "columns"],
+)
+def test_what_tells_of_an_unsaved_commit_without_rows_waits(shop, stream, unsaved, asked, told):
+    cluster, leave_unsaved = shop
+    till = stream(on=cluster).script(TRIGGER)
+    leave_unsaved(unsaved)
+    till.run("BEGIN", SELL)
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(till.send, asked)
+        assert not wait([answer], timeout=0.3).done
+        cluster.set_store_faults()
+        assert told in str(answer.result())
+
+
 def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
     cluster, leave_unsaved = shop
     # The file grows, so the first page changes too.
@@ -79,6 +102,7 @@ def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
     till = stream(on=cluster)
     assert till.run("BEGIN IMMEDIATE", PRICES)[1] == [(3,)]
     till.run(SELL)
+    till.send({"type": "describe", "sql": ITEMS})
     # This one gets its turn when the first has been silent for long enough.
     other = stream(on=cluster)
     other.run("BEGIN IMMEDIATE", SELL)
