@@ -59,6 +59,15 @@ def test_a_request_without_a_stream_keeps_its_status(stream):
     assert refusal.value.status == 400
 
 
+def test_the_refusal_of_a_streams_first_request_has_a_baton(till, stream):
+    """The shell of 0.4 takes one without for the answer of something that is no node."""
+    new = stream()
+    with pytest.raises(SqlError, match="INVALID") as refusal:
+        new.run("BEGIN", SELL, "SELECT 9e999")
+    new.baton = refusal.value.body["baton"]
+    assert new.baton and new.one(TEA) == 10
+
+
 def test_a_rollback_does_not_call_a_commit_in_doubt_unsaved(start_cluster, volume):
     cluster = start_cluster(nodes=1)
     token = cluster.run("token", "--all", "--write").strip()

@@ -11,7 +11,7 @@ use axum::body::{Body, to_bytes};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use fencepost_core::Error;
-use fencepost_sql::{Failure, hrana::StreamRequest};
+use fencepost_sql::{Baton, Failure, hrana::StreamRequest};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -71,8 +71,10 @@ impl Outline {
 
     /// A node that is still starting has no `keys`.
     pub fn refuse(self, refused: Refused, keys: Option<&Keys>) -> Response {
-        let starts_stream = self.baton.is_none() && self.goes_on;
-        let (baton, failure) = match self.baton {
+        // A client that is to go on needs a baton, as none would say that its stream is closed.
+        let first =
+            || keys.filter(|_| self.goes_on).map(|it| baton::seal(it, Baton::default(), None));
+        let (baton, failure) = match self.baton.or_else(first) {
             Some(sent) => baton::after_refusal(sent, refused, keys),
             None => match refused {
                 Refused::Ended(failure) | Refused::Unended(failure) => (None, failure),
@@ -81,7 +83,7 @@ impl Outline {
         let mut head = error_body(&failure);
         let (mut parts, _) = Refusal(failure.error).into_response().into_parts();
         parts.headers.remove(header::CONTENT_LENGTH);
-        if baton.is_none() && !starts_stream {
+        if baton.is_none() {
             return (parts, Json(head)).into_response();
         }
         parts.status = StatusCode::OK;
