@@ -2,10 +2,14 @@
 //!
 //! All that a request commits becomes one commit. If that alters or drops a table, feeds give all of
 //! its rows the origin `migration`, and consumers do not count them. That is right only for rows
-//! which changed in the same transaction.
+//! which changed in the same transaction, and for those of a table that the request *rebuilds*: it
+//! creates and fills the table, and also alters or drops one of that name. The scripts of Prisma and
+//! drizzle-kit do that without a transaction.
 
 use fencepost_core::Error;
 use fencepost_dbfile::header::{self, CHANGE_COUNTER, SCHEMA_COOKIE};
+use fencepost_dbfile::words::{tokens, unquoted};
+use rustc_hash::FxHashSet;
 
 use crate::Failure;
 use crate::words::starts;
@@ -32,32 +36,71 @@ pub struct Mixing {
     /// What the running request has committed.
     has_migration: bool,
     has_sale: bool,
+    /// The tables that it has created, those of them that it has filled, and the names that it has
+    /// altered or dropped. Only statements outside a transaction count.
+    created: FxHashSet<String>,
+    filled: FxHashSet<String>,
+    altered: FxHashSet<String>,
 }
 
 impl Mixing {
     pub fn note_statement(&mut self, sql: &str, changes_rows: bool) {
-        self.alters |= starts(sql, &["ALTER"]) || starts(sql, &["DROP", "TABLE"]);
+        self.alters |= alters(sql);
         // A new virtual table fills tables of its own.
         self.changes_rows |= changes_rows && !starts(sql, &["CREATE"]);
     }
 
-    /// A transaction has ended with the statement that ran between these counts.
-    pub fn note_end(&mut self, before: Counts, after: Counts) {
-        let migrates = std::mem::take(&mut self.alters) && before.schemas != after.schemas;
+    /// A transaction has ended with this statement, which ran between these counts. If it
+    /// `has_triggered`, it may have changed other tables than its own.
+    pub fn note_end(&mut self, sql: &str, has_triggered: bool, before: Counts, after: Counts) {
+        let changed_schema = before.schemas != after.schemas;
+        let migrates = std::mem::take(&mut self.alters) && changed_schema;
         let sells = std::mem::take(&mut self.changes_rows) && before.commits != after.commits;
         self.has_migration |= migrates;
-        self.has_sale |= sells && !migrates;
+        if alters(sql) {
+            let table = table_after("TABLE", sql);
+            // An older table may get its name.
+            table.iter().filter(|_| migrates).for_each(|table| _ = self.created.remove(table));
+            self.altered.extend(table);
+        } else if changed_schema && starts(sql, &["CREATE", "TABLE"]) {
+            self.created.extend(table_after("TABLE", sql));
+        } else if sells && !migrates {
+            let may_fill = !self.created.is_empty() && !has_triggered && starts(sql, &["INSERT"]);
+            match may_fill.then(|| table_after("INTO", sql)).flatten() {
+                Some(table) if self.created.contains(&table) => _ = self.filled.insert(table),
+                _ => self.has_sale = true,
+            }
+        }
     }
 
     /// Must come at the end of each request. A volume that it creates has no table to migrate.
     pub fn finish(&mut self, volume_existed: bool) -> Result<(), Failure> {
-        let is_mixed = std::mem::take(&mut self.has_migration) & std::mem::take(&mut self.has_sale);
+        let of_transaction =
+            Self { alters: self.alters, changes_rows: self.changes_rows, ..Self::default() };
+        let Self { has_migration, has_sale, filled, altered, .. } =
+            std::mem::replace(self, of_transaction);
+        let is_mixed = has_migration && (has_sale || !filled.is_subset(&altered));
         let message = "one transaction of this request alters or drops a table and another changes \
                        rows, which feeds would take for part of the migration; nothing was saved. If \
-                       they are, put all between BEGIN and COMMIT, and otherwise send them apart";
+                       they are, put all between BEGIN and COMMIT, but for any PRAGMA foreign_keys, and \
+                       otherwise send them apart";
         if is_mixed && volume_existed {
             return Err(Error::Invalid(message.into()).into());
         }
         Ok(())
     }
+}
+
+fn alters(sql: &str) -> bool {
+    starts(sql, &["ALTER"]) || starts(sql, &["DROP", "TABLE"])
+}
+
+/// The name that follows a keyword, as SQLite compares it.
+fn table_after(keyword: &str, sql: &str) -> Option<String> {
+    let is_among = |word: &str, all: &[&str]| all.iter().any(|it| it.eq_ignore_ascii_case(word));
+    let rest = tokens(sql).skip_while(|word| !is_among(word, &[keyword])).skip(1);
+    let mut rest = rest.skip_while(|word| is_among(word, &["IF", "NOT", "EXISTS"]));
+    let first = rest.next()?;
+    let name = if rest.next() == Some(".") { rest.next()? } else { first };
+    Some(unquoted(name).to_ascii_lowercase())
 }

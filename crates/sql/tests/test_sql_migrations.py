@@ -2,7 +2,7 @@
 
 import libsql
 import pytest
-from hrana import SELL, SHOP, TEA, SqlError
+from hrana import RICE, SELL, SHOP, TEA, SqlError
 
 OFF, ON = "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON"
 REBUILD = [
@@ -113,3 +113,43 @@ def test_only_what_a_request_commits_counts_as_a_sale_or_a_migration(till):
     assert till.one(TEA) == 8
     till.volume += "-new"
     till.script(f"{SHOP}; ALTER TABLE stock ADD price")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        """-- RedefineTables
+        PRAGMA defer_foreign_keys=ON;
+        PRAGMA foreign_keys=OFF;
+        CREATE TABLE "new_Items" ("id" INTEGER NOT NULL PRIMARY KEY, "size" TEXT);
+        INSERT INTO "new_Items" ("id") SELECT "id" FROM "items";
+        DROP TABLE "items";
+        ALTER TABLE "new_Items" RENAME TO "items";
+        PRAGMA foreign_keys=ON;
+        PRAGMA defer_foreign_keys=OFF;""",
+        f"""{OFF}; DROP TABLE IF EXISTS main.items;
+        CREATE TABLE IF NOT EXISTS `items`(id INTEGER PRIMARY KEY, size);
+        insert or ignore into ITEMS values (1, NULL); {ON};""",
+    ],
+    ids=["copied", "dropped first"],
+)
+def test_a_script_may_rebuild_a_table_without_a_transaction(shop, cluster, volume, script):
+    cluster.run("sql", volume, "--", script)
+    assert shop.run("SELECT id, size FROM items", SOLD) == [[(1, None)], [(1,)]]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "CREATE TABLE new(a); INSERT INTO new VALUES (1); ALTER TABLE stock ADD price",
+        f"CREATE TABLE IF NOT EXISTS stock(a); {RICE}; ALTER TABLE stock ADD price",
+        "CREATE TABLE main.new(a); INSERT INTO main.stock VALUES (1, 1); DROP TABLE main.new",
+        """CREATE TABLE new(a); DROP TABLE new; ALTER TABLE stock RENAME TO new;
+        INSERT INTO new VALUES (1, 1)""",
+        f"""CREATE TABLE new(a); CREATE TRIGGER t INSERT ON new BEGIN {SELL}; END;
+        INSERT INTO new VALUES (1); DROP TABLE new""",
+    ],
+)
+def test_a_sale_does_not_pass_for_the_rebuilding_of_a_table(till, script):
+    with pytest.raises(SqlError, match=r"INVALID.*between BEGIN and COMMIT"):
+        till.script(script)

@@ -37,9 +37,11 @@ impl Pipeline<'_> {
     ) -> Result<(), Failure> {
         let (work, session) = (self.work() - before.work, &mut *self.session);
         let connection = &mut session.connection;
-        session.mixing.note_statement(sql, connection.total_changes() != before.total_changes);
+        let changed = connection.total_changes().wrapping_sub(before.total_changes) as u64;
+        session.mixing.note_statement(sql, changed > 0);
         if connection.is_autocommit() {
-            session.mixing.note_end(before.counts, connection.disk().counts());
+            let has_triggered = changed > connection.changes().0;
+            session.mixing.note_end(sql, has_triggered, before.counts, connection.disk().counts());
         }
         let is_first = !std::mem::replace(&mut session.has_run, true);
         let transcript = match session.transcript.take() {
