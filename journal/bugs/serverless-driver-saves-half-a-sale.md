@@ -26,6 +26,13 @@ A baton of another store, or of a stream with only stored SQL, gets the status a
 - Python shows only the message, so that ends with the code.
 - A cursor's `error` line was the first try. libSQL's Python client takes its object for a malformed string. One `step_error` alone would make Turso's Python driver believe that a transaction is open. So each step gets one.
 
+**What a model that tested the fix found.**
+
+- The refusal of a stream's first request had no baton. The shell of 0.4 takes that for a stranger's answer, and exited with "unknown" for a token that only reads. It now has a new stream's baton.
+- If the bucket is out for both a `COMMIT` and its `ROLLBACK`, the deprecated `transaction()` never rolls back again, and its connection fails until the program does. That is left, with a line in the manual.
+  A free baton after a refused rollback would let Python's drivers, which still believe in their transaction, commit each later statement alone.
+  Taking `BEGIN` for a rollback would put the rest of one sale into another's transaction on a shared connection.
+
 **Out of reach.** After a broken connection or a proxy's own error, these drivers drop the baton too, and no node is asked. The manual says to await each statement.
 
 **Test.** `test_sql_serverless.py`, with both real drivers.

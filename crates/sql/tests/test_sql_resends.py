@@ -1,12 +1,15 @@
 """A transaction with an id applies once, and nodes settle what a lost sequencer was running."""
 
 import json
+import re
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from concurrent.futures import TimeoutError as FutureTimeout
 from contextlib import suppress
 from itertools import count
+from pathlib import Path
 
 import pytest
 from hrana import SELL, SHOP, TEA, SqlError, naming, sequencer
@@ -221,3 +224,24 @@ def test_other_nodes_settle_what_a_lost_sequencer_was_running(start_cluster, str
     assert [till.result() for till in tills] == [None] * 16
     [saved] = stream(others[0], cluster).run("SELECT receipt, id FROM sales ORDER BY receipt")
     assert saved == sorted(rows.items())
+
+
+@pytest.mark.parametrize(
+    ("twist", "error", "left"),
+    [
+        ("", "", 8),
+        ("await db.batch(sale);", "", 8),
+        ('sale[0].args = ["99" + id];', "OUTCOME_UNKNOWN", 9),
+    ],
+    ids=["new", "saved before", "never found"],
+)
+def test_the_recipe_of_the_manual_ends(cluster, volume, stream, twist, error, left):
+    here = Path(__file__).parent
+    manual = (here.parents[2] / "docs/sql.md").read_text()
+    start, recipe = re.findall(r"```js\n(.*?)```", manual, re.DOTALL)
+    start = start.replace("http://127.0.0.1:7400", cluster.urls[0]).replace("shop-7", volume)
+    program = start + recipe.replace("for (", f"{twist} for (")
+    command = ["node", "--input-type=module", "--eval", program]
+    done = subprocess.run(command, cwd=here, env=cluster.env, capture_output=True, text=True)
+    assert (done.returncode, error in done.stderr) == (bool(error), True), done.stderr
+    assert stream().one(TEA) == left
