@@ -29,8 +29,9 @@ def send_until_saved(till):
     pytest.fail("the sale is not saved")
 
 
-@pytest.mark.parametrize("is_in_flight", [False, True])
-def test_an_id_counts_in_a_commit_with_the_bytes_of_a_lost_one(own_cluster, stream, is_in_flight):
+@pytest.mark.parametrize("state", ["in its turn", "has given way", "in flight"])
+def test_an_id_counts_in_a_commit_with_the_bytes_of_a_lost_one(own_cluster, stream, state):
+    is_in_flight = state == "in flight"
     stream(on=own_cluster).script(SHOP)
     first = own_cluster.nodes.index(sequencer(own_cluster))
     holder, late, again = (
@@ -48,6 +49,8 @@ def test_an_id_counts_in_a_commit_with_the_bytes_of_a_lost_one(own_cluster, stre
             with pytest.raises(SqlError, match="infinite"):
                 late.run("SELECT 9e999")
         assert late.baton
+        if state == "has given way":
+            time.sleep(0.7)
         if is_in_flight:
             commit = pool.submit(late.run, "COMMIT")
             time.sleep(0.1)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 import turso_serverless
-from hrana import ITEMS, RICE, SELL, SHOP, TEA, SqlError, Stream
+from hrana import ITEMS, RICE, SELL, SHOP, TEA, SqlError, Stream, naming
 from turso_serverless import OperationalError
 
 
@@ -52,11 +52,20 @@ def test_every_refusal_hands_back_a_baton_that_cannot_commit(start_cluster, volu
     assert till.run(ITEMS, TEA) == [[("tea",)], [(10,)]]
 
 
-def test_a_request_without_a_stream_keeps_its_status(stream):
-    infinite = {"type": "execute", "stmt": {"sql": "SELECT 9e999"}}
-    with pytest.raises(SqlError, match="INVALID") as refusal:
-        stream().send(infinite, {"type": "close"})
-    assert refusal.value.status == 400
+@pytest.mark.parametrize(
+    ("sql", "code", "status"),
+    [
+        ("SELECT 9e999", "INVALID", 400),
+        (naming("a"), "ALREADY_SAVED", 409),
+        (naming("b", base=9), "OUTCOME_UNKNOWN", 504),
+    ],
+)
+def test_a_request_without_a_stream_keeps_its_status(till, stream, sql, code, status):
+    till.run("BEGIN", naming("a"), "COMMIT")
+    requests = ({"type": "execute", "stmt": {"sql": it}} for it in ("BEGIN", sql))
+    with pytest.raises(SqlError, match=code) as refusal:
+        stream().send(*requests, {"type": "close"})
+    assert refusal.value.status == status
 
 
 def test_the_refusal_of_a_streams_first_request_has_a_baton(till, stream):
