@@ -87,6 +87,13 @@ def test_the_wait_for_a_commit_that_is_stuck_ends(tip):
         assert not db.in_transaction
 
 
+def test_so_it_does_at_a_busy_timeout(tip):
+    with tip.open(uri("shop", tip.node)) as db:
+        db.execute("PRAGMA busy_timeout = 1000")
+        with fails("SQLITE_BUSY"):
+            tip.follow(db)
+
+
 def test_a_commit_that_is_only_slow_fails_no_writer(start_cluster, connect):
     cluster = start_cluster(nodes=1, latency="0")
     first, second = connect(on=cluster), connect(on=cluster)
@@ -198,6 +205,17 @@ def test_outside_a_block_no_row_rests_on_a_lost_commit(tip, read):
         tip.lose()
         with fails("SQLITE_BUSY_SNAPSHOT"):
             db.execute(read)
+
+
+@pytest.mark.parametrize("call", ["execute", "executemany"])
+def test_nor_does_a_write_that_changes_nothing(tip, call):
+    """Its count of 0 says that the order is there."""
+    with closing(fencepost.connect("shop", tip.node, timeout=2, check_same_thread=False)) as db:
+        tip.follow(db, "INSERT INTO orders VALUES (0)")
+        tip.lose()
+        order = [7] if call == "execute" else [[7]]
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            getattr(db, call)("INSERT OR IGNORE INTO orders VALUES (?)", order)
 
 
 @pytest.mark.parametrize("factory", [fencepost.Connection, sqlite3.Connection])

@@ -302,8 +302,12 @@ class Connection(Guard):
         had_transaction = self.in_transaction
         if not had_transaction and self._commits_by_itself():
             self._end_reads(goes_on=False)
+        changes = self.total_changes
         try:
             yield
+            # A count of 0 tells what is there, as a constraint's error does.
+            if self._confirms_rows and self.total_changes == changes and kind(sql) == "write":
+                self._confirm_rows()
             if had_transaction and not self.in_transaction and kind(sql) == "other":
                 if rolls_back(sql):
                     self._give_up()
