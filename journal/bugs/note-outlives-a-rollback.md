@@ -18,6 +18,7 @@ But a program's own `RELEASE` removes it too, so a note that was set in an inner
 Release 0.4 took the temporary database's write lock, to spare the note a turn. If the next transaction wrote to a temporary table first, that lock looked unbroken and the note stayed.
 It also kept `PRAGMA temp_store` from running. The turn was not worth sparing: a transaction with a note is about to write.
 
-**Cost.** The note waits for a turn, and can fail as a write does. `wal_checkpoint` fails after it, as in any write transaction on a file. With `auto_vacuum=INCREMENTAL` it may drop one free page.
+**Cost.** The note waits for a turn, and can fail as a write does. `wal_checkpoint` fails after it, as in any write transaction on a file. With `auto_vacuum=INCREMENTAL` it drops one free page, if there is one, so a transaction with only a note makes a commit. In a trial, rows, open cursors and `integrity_check` were unharmed.
+That was left, as the other ways to the lock also change the first page, or reset `changes()`.
 
 **Test.** `crates/sqlite/tests/test_sqlite_notes.py`.

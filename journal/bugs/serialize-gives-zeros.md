@@ -12,6 +12,7 @@
 
 That left zeros for other drivers if a token or an LSN expired during the transaction, or a page was damaged. So the pragma now fetches every page if `sqlite3_serialize` is on the stack,
 and the copy is made from those. Before 3.39 SQLite does not show an extension that function. We first took that for "not on the stack", and 13 of 14 pages were zeros after a token expired. Now it counts as there.
+That guess also showed SQLite 3.38 the blank page that stands for an empty volume, and `PRAGMA "main".page_count` failed with "file is not a database". Only a sure `serialize` gets that page now.
 
 **Cost.** `serialize` waits for as long as the outage lasts, and the volume's pages stay in memory until its transaction ends. `PRAGMA page_count` in a write transaction may wait for one put. Before 3.39, in any transaction, it fetches the volume.
 

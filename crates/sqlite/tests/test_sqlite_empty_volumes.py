@@ -1,10 +1,11 @@
 """Open connections, when their volume stops or starts being empty."""
 
 import sqlite3
+import subprocess
 from contextlib import closing, suppress
 
 import pytest
-from volumes import assert_sound, fails, in_another_thread, one, sell, tea
+from volumes import OLD_SHELL, assert_sound, fails, in_another_thread, one, sell, tea, uri
 
 
 def undo(db, statement, *afterwards):
@@ -117,3 +118,9 @@ def test_the_blank_page_of_a_copy_is_never_seen_again(connect, is_filled):
     db.executescript("SAVEPOINT a; CREATE TABLE t(x); ROLLBACK TO a; CREATE TABLE u(x); RELEASE a")
     assert one(other, "SELECT count(*) FROM sqlite_schema") == 1 + is_filled
     assert one(other, "PRAGMA integrity_check") == "ok"
+
+
+def test_an_old_sqlite_counts_no_pages_in_the_words_that_serialize_uses(extension, cluster, volume):
+    script = [f".load {extension}", f".open {uri(volume, cluster.urls[0])}"]
+    command = [OLD_SHELL, ":memory:", *script, 'PRAGMA "main".page_count']
+    assert subprocess.run(command, text=True, capture_output=True).stdout == "0\n"

@@ -6,12 +6,9 @@ import sqlite3
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from pathlib import Path
 
 import pytest
-from volumes import fails, fill, in_another_thread, one, sell, tea, uri
-
-OLD_SHELL = Path(__file__).parents[3] / ".tools/sqlite-3.38/bin/sqlite3"
+from volumes import OLD_SHELL, fails, fill, in_another_thread, one, sell, tea, uri
 
 
 @pytest.fixture

@@ -3,8 +3,11 @@
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from pathlib import Path
 
 import pytest
+
+OLD_SHELL = Path(__file__).parents[3] / ".tools/sqlite-3.38/bin/sqlite3"
 
 
 def load(extension):

@@ -24,7 +24,7 @@ impl Database {
     /// `PRAGMA page_count` is being prepared. It will take no lock if SQLite has one already.
     pub fn prepare_page_count(&mut self) -> Result<()> {
         self.confirm_tip()?;
-        if !matches!(self.phase, Phase::Unlocked) && callers::is_in_serialize() {
+        if !matches!(self.phase, Phase::Unlocked) && callers::is_in_serialize() != Some(false) {
             self.fetch_all()?;
         }
         Ok(())
@@ -33,12 +33,14 @@ impl Database {
     /// SQLite has taken a lock, perhaps for that pragma.
     pub(super) fn lock_to_serialize(&mut self) -> Result<()> {
         self.serialized = Serialized::default();
-        if !self.connection.is_running(Kind::Serialize) || !callers::is_in_serialize() {
+        if !self.connection.is_running(Kind::Serialize) || callers::is_in_serialize() == Some(false)
+        {
             return Ok(());
         }
         // Nothing else may see that page, so the lock has to end with the call.
-        self.serialized.is_blank =
-            self.state().first.is_none() && self.connection.is_one_statement();
+        self.serialized.is_blank = self.state().first.is_none()
+            && callers::is_in_serialize() == Some(true)
+            && self.connection.is_one_statement();
         self.fetch_all()
     }
 

@@ -8,9 +8,9 @@ pub fn is_in_reset() -> bool {
     is_on_stack(api().sqlite3_reset as *const ())
 }
 
-/// Always true before SQLite 3.39, which does not show an extension that function.
-pub fn is_in_serialize() -> bool {
-    api().sqlite3_serialize.is_none_or(|function| is_on_stack(function as *const ()))
+/// Unknown before SQLite 3.39, which does not show an extension that function.
+pub fn is_in_serialize() -> Option<bool> {
+    api().sqlite3_serialize.map(|function| is_on_stack(function as *const ()))
 }
 
 /// Null if the process has none of that name.
