@@ -18,12 +18,15 @@ A client sees an unsaved commit only if it has a call that can fail before it ac
 | A plain driver | Its turn waits until the tip is saved. `unsaved=1` opts out. |
 | A turn over HTTP | The same, on the node. A writer with nothing to write just leaves. |
 | A `with` block of `fencepost.connect` | Reads the tip. Every way out confirms. |
-| That connection outside a block | A write runs on the tip, since `commit()` can fail. Rows and errors confirm first, since nothing says that the program will ever end the transaction. |
+| That connection outside a block | A write runs on the tip, since `commit()` can fail. Rows, errors and [writes that change nothing](bugs/count-of-zero-on-a-lost-commit.md) confirm first, since nothing says that the program will ever end the transaction. |
 | `transact`, in Rust and Python | Reads the tip, and confirms before it returns a value or an error. Python let `SystemExit` past, and now holds it too. |
-| An attempt, in Rust or gRPC | Unchanged: it has a result only when it is finished. |
+| An attempt in Rust | Waits in the client, at its start and after a conflict. `with_unsaved_commits` opts out. The extension's wait is this one. |
+| An attempt in raw gRPC | Unchanged: it has a result only when it is finished. |
 
-Attempts were left because they are what `transact` is made of. A wait on the node would slow every older client's `transact`, which is safe already.
-It would also use up a retry's short turn, so on a slow bucket the attempt could starve. A program that reads in an attempt and drops it has broken its contract, and is not protected.
+gRPC was left because its attempts are what `transact` is made of. A wait on the node would slow every older client's `transact`, which is safe already.
+
+Rust's attempts were left at first too, but a `?` drops one, and a drop cannot fail. The wait uses up a retry's short turn, so on a slow bucket an attempt could starve.
+Each retry therefore asks for twice the last wait more. A panic in `transact` is not held back: it is a bug's report, and not an answer.
 
 ## Details that mattered
 

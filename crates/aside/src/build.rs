@@ -109,7 +109,8 @@ impl Build {
         let known = FreeList::read(layer.read(0)?, self.usable, async |page| Ok(layer.read(page)?));
         let wanted = Vec::from_iter([0].into_iter().chain(known.await?.trunks()));
         let asked = Instant::now();
-        let attempt = self.client.begin(&self.job.volume, &wanted, Some(TURN)).await?;
+        let client = self.client.clone().with_unsaved_commits();
+        let attempt = client.begin(&self.job.volume, &wanted, Some(TURN)).await?;
         let waited = asked.elapsed();
         self.least_wait = self.least_wait.min(waited);
         let progress = self.in_turn(attempt).await;

@@ -32,6 +32,8 @@ pub struct Client {
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) cache: PageCache,
     pub(crate) upkeep: Arc<Upkeep>,
+    /// Whether its attempts start without waiting for the commits before them to be saved.
+    pub(crate) shows_unsaved: bool,
 }
 
 impl Client {
@@ -46,27 +48,39 @@ impl Client {
     pub fn with_options(nodes: &str, options: Options) -> Result<Self> {
         let nodes = node_urls(nodes)?.into_iter().map(|url| Node::new(url, &options));
         let nodes = Arc::new(Nodes::new(nodes.collect::<Result<_>>()?, options.timeout));
-        Ok(Self { nodes, cache: PageCache::new(PAGE_CACHE_BYTES), upkeep: Arc::default() })
+        let cache = PageCache::new(PAGE_CACHE_BYTES);
+        Ok(Self { nodes, cache, upkeep: Arc::default(), shows_unsaved: false })
     }
 
     /// The same client with an empty page cache of this size, for all its volumes. By default it
     /// has 256 MiB, and the least is 2 MiB.
     #[must_use]
     pub fn with_page_cache(self, bytes: u64) -> Self {
-        Self { nodes: self.nodes, cache: PageCache::new(bytes), upkeep: Arc::default() }
+        Self { cache: PageCache::new(bytes), upkeep: Arc::default(), ..self }
     }
 
     /// The same client with the page cache of `other`, which must use the same cluster. Their tokens
     /// may differ, as a node checks the start of each transaction.
     #[must_use]
     pub fn with_pages_of(self, other: &Self) -> Self {
-        Self { nodes: self.nodes, cache: other.cache.clone(), upkeep: other.upkeep.clone() }
+        Self { cache: other.cache.clone(), upkeep: other.upkeep.clone(), ..self }
     }
 
     /// The same client with pages of its own, which count towards the size of `other`'s cache.
     #[must_use]
     pub fn with_budget_of(self, other: &Self) -> Self {
-        Self { nodes: self.nodes, cache: other.cache.for_another_cluster(), upkeep: Arc::default() }
+        Self { cache: other.cache.for_another_cluster(), upkeep: Arc::default(), ..self }
+    }
+
+    /// The same client, whose [attempts](crate::Attempt) may read commits that are not in the bucket
+    /// yet. A busy volume then takes many commits for each put, in place of one.
+    ///
+    /// It is off by default since such commits can be lost, which a dropped attempt never hears of.
+    /// Turn it on if you act on an attempt's reads only once it is done. See
+    /// `journal/unsaved-commits.md`.
+    #[must_use]
+    pub fn with_unsaved_commits(self) -> Self {
+        Self { shows_unsaved: true, ..self }
     }
 
     /// Changes the size of the page cache, for all clients that share it.

@@ -206,7 +206,8 @@ impl Client {
     /// `None` if the volume's history no longer has the state `seen`.
     async fn delete_once(&self, volume: &str, seen: Head) -> Result<Option<Lsn>> {
         let head = self.head(volume).await?.lsn;
-        let attempt = self.begin(volume, &[], Some(DELETE_TURN)).await?;
+        let client = self.clone().with_unsaved_commits();
+        let attempt = client.begin(volume, &[], Some(DELETE_TURN)).await?;
         // This comes after the attempt has begun, whose own checksum covers the time from then on.
         if head < seen.lsn || !self.state_at(volume, seen.lsn).await?.is_same(&seen) {
             return Ok(None);

@@ -58,7 +58,7 @@ impl Client {
         let cache_user = self.upkeep.use_cache(&volume);
         loop {
             let mut transaction = Transaction::new(
-                self.clone(),
+                self.clone().with_unsaved_commits(),
                 volume.clone(),
                 attempt.take(),
                 cache_user.is_some(),

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// How long, and how often, to ask whether a tip has become durable.
-pub const DURABLE_WAIT: Duration = Duration::from_secs(1);
+const DURABLE_WAIT: Duration = Duration::from_secs(1);
 const DURABLE_POLL: Duration = Duration::from_millis(5);
 /// The tops of the trees may take 16 MiB, or an eighth of the cache if that is less.
 const TOP_PAGES_MAX: u64 = 4096;
@@ -58,23 +58,17 @@ impl Remote {
 
     /// A fresh head, once it has reached `lsn` or has had the time to.
     pub fn head_from(&mut self, lsn: Lsn) -> Result<Head> {
-        self.head_within(lsn, DURABLE_WAIT, || Ok(()))
+        self.head_within(lsn, DURABLE_WAIT)
     }
 
-    /// A fresh head, once it has reached `lsn` or `wait` has passed. `check` may end the wait.
-    pub fn head_within(
-        &mut self,
-        lsn: Lsn,
-        wait: Duration,
-        check: impl Fn() -> Result<()>,
-    ) -> Result<Head> {
+    /// A fresh head, once it has reached `lsn` or `wait` has passed.
+    fn head_within(&mut self, lsn: Lsn, wait: Duration) -> Result<Head> {
         let deadline = Instant::now() + wait;
         loop {
             let head = self.head(At::Head)?;
             if head.lsn >= lsn || Instant::now() >= deadline {
                 return Ok(head);
             }
-            check()?;
             std::thread::sleep(DURABLE_POLL);
         }
     }
@@ -86,7 +80,7 @@ impl Remote {
 
     pub fn comes_to_within(&mut self, state: &State, wait: Duration) -> Result<bool> {
         let lsn = state.head.lsn;
-        let head = self.head_within(lsn, wait, || Ok(()))?;
+        let head = self.head_within(lsn, wait)?;
         Ok(state.is(&head) || (head.lsn > lsn && state.is(&self.head(At::Lsn(lsn))?)))
     }
 
@@ -124,11 +118,13 @@ impl Remote {
         &mut self,
         pages: &[PageNo],
         turn: Duration,
+        must_be_saved: bool,
         patience: &Patience,
     ) -> Result<(Attempt, Head)> {
         let (process, served) = (self.process(), Cell::new(None));
         let (client, volume) = (self.client.get()?.client(), self.options.volume.as_str());
-        let begin = client.wait_for_turn(volume, pages, turn);
+        let writer = if must_be_saved { client } else { &client.clone().with_unsaved_commits() };
+        let begin = writer.wait_for_turn(volume, pages, turn);
         let head = async {
             head(client, volume, At::Head).await.inspect(|_| served.set(Some(Instant::now())))
         };

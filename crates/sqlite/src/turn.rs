@@ -1,13 +1,9 @@
 //! A turn on the whole volume: the only way in which a connection writes.
 
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use fencepost_client::{Attempt, Commit, CommitId, Outcome, Page, PageNo};
 use fencepost_dbfile::Draft;
-use libsqlite3_sys as sys;
 use rand::{TryRng, rngs::SysRng};
 
 use crate::{
@@ -17,7 +13,7 @@ use crate::{
     patience::Patience,
     process::Bound,
     read_ahead::ReadAhead,
-    remote::{DURABLE_WAIT, Remote},
+    remote::Remote,
     state::{Durable, State},
 };
 
@@ -44,24 +40,25 @@ impl Turn {
         remote: &mut Remote,
         wanted: &[PageNo],
         length: Duration,
+        must_be_saved: bool,
         patience: &Patience,
     ) -> Result<Self> {
         let driving = remote.process().bind(remote.process().driver.take_over());
         for _ in 0..STALE_TURNS_MAX {
-            let (mut attempt, head) = remote.begin(wanted, length, patience)?;
+            let (mut attempt, head) = remote.begin(wanted, length, must_be_saved, patience)?;
             let read = remote.process().driver.block_on(attempt.read(&[0]));
             let first = match read.map_err(Fault::in_turn) {
                 Err(fault) if fault.is_lost() => continue,
                 read => read?.remove(0),
             };
             let state = State::new(attempt.head(), first);
-            let is_provisional = state.head.lsn > head.lsn;
-            if is_provisional || state.is(&head) {
+            let is_ahead = state.head.lsn > head.lsn;
+            if is_ahead || state.is(&head) {
                 let attempt = remote.process().bind(attempt);
                 return Ok(Self {
                     attempt,
                     state,
-                    is_provisional,
+                    is_provisional: is_ahead && !must_be_saved,
                     reads: BTreeSet::new(),
                     descents: Descents::default(),
                     driving: Some(driving),
@@ -69,35 +66,6 @@ impl Turn {
             }
         }
         Err(Fault::lost("each turn was lost, or behind the head, by the time that it came"))
-    }
-
-    /// A turn whose state is in the bucket. Other writers wait meanwhile, so the head comes to it.
-    ///
-    /// Nothing tells a lost commit from a slow one. So after a wait it takes a new turn, which
-    /// lacks a lost commit, and gives a slow one twice as long.
-    pub fn take_saved(
-        remote: &mut Remote,
-        wanted: &[PageNo],
-        length: Duration,
-        patience: &Patience,
-    ) -> Result<Self> {
-        let (mut wait, mut time_left) = (DURABLE_WAIT, remote.options.client.timeout);
-        while !time_left.is_zero() {
-            let mut turn = Self::take(remote, wanted, length, patience)?;
-            if !turn.is_provisional {
-                return Ok(turn);
-            }
-            let (began, lsn) = (Instant::now(), turn.state.head.lsn);
-            let check = || patience.check(Some(began));
-            if turn.state.is(&remote.head_within(lsn, wait.min(time_left), check)?) {
-                turn.is_provisional = false;
-                return Ok(turn);
-            }
-            (wait, time_left) = (wait.saturating_mul(2), time_left.saturating_sub(began.elapsed()));
-        }
-        let message = "earlier writers' commits did not reach the bucket within the timeout; this \
-                       transaction has not begun";
-        Err(Fault::new(sys::SQLITE_IOERR, message))
     }
 
     pub fn read(&mut self, ahead: &mut ReadAhead, page: PageNo) -> Result<Page> {

@@ -76,13 +76,16 @@ def wait_for_commits(db, count):
         time.sleep(0.05)
 
 
+@pytest.mark.parametrize("opts_in", [True, False], ids=["unsaved", "default"])
 @pytest.mark.parametrize(
     "faults",
     [kill_each_node, kill_all_nodes, freeze_each_node, fail_the_store, kill_and_freeze_tills],
 )
 def test_forty_writers_keep_exact_totals(
-    start_cluster, connect, extension, volume, tmp_path, faults
+    start_cluster, connect, extension, volume, tmp_path, faults, opts_in
 ):
+    # By default each sale takes a put, so there is time for only about one of each till's.
+    commits = 200 if opts_in else TILLS
     cluster = start_cluster(latency="20-80")
     db = connect(None, on=cluster)
     db.executescript(SCHEMA)
@@ -90,17 +93,17 @@ def test_forty_writers_keep_exact_totals(
         tills = []
         for index in range(TILLS):
             nodes = ",".join(cluster.urls[index % 3 :] + cluster.urls[: index % 3])
-            place = uri(volume, nodes, unsaved=int(index > 0))
+            place = uri(volume, nodes, unsaved=int(opts_in and index > 0))
             arguments = [extension, place, f"till{index}", tmp_path / f"{index}.log"]
             command = [sys.executable, Path(__file__).with_name("till.py"), *arguments]
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
             tills.append(stack.enter_context(subprocess.Popen(command, **pipes)))
             stack.callback(tills[-1].kill)
         assert [till.stdout.readline() for till in tills] == [b"ready\n"] * TILLS
-        wait_for_commits(db, 200)
+        wait_for_commits(db, commits)
         for _ in faults(cluster, tills):
-            wait_for_commits(db, 200)
-        wait_for_commits(db, 200)
+            wait_for_commits(db, commits)
+        wait_for_commits(db, commits)
         for till in tills:
             till.stdin.close()
         killed = 5 if faults is kill_and_freeze_tills else 0

@@ -7,6 +7,7 @@ mod put_back;
 mod restores;
 mod rows;
 mod transactions;
+mod unsaved;
 mod wire;
 
 use std::time::Duration;

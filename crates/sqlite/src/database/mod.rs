@@ -246,8 +246,7 @@ impl Database {
         let may_wait_for_itself = self.remote.process().thread_may_write(&self.remote.options);
         let (wanted, patience) =
             (self.first_pages(), Patience::new(&self.connection, may_wait_for_itself));
-        let take = if must_be_saved { Turn::take_saved } else { Turn::take };
-        take(&mut self.remote, &wanted, length, &patience)
+        Turn::take(&mut self.remote, &wanted, length, must_be_saved, &patience)
     }
 
     fn begin(&mut self) -> Result<Phase> {

@@ -1,10 +1,12 @@
 //! One attempt at a transaction: the level under [`Client::transact`].
 
+mod saved;
+
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_cache::{self as cache, Held};
 use fencepost_core::Proposal;
-use fencepost_core::limits::{READ_PAGES_MAX, REQUEST_TIME_MAX};
+use fencepost_core::limits::{PAGES_MAX, READ_PAGES_MAX, REQUEST_TIME_MAX};
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
@@ -23,8 +25,10 @@ use crate::{VolumeName, error::Fault, route::Tries, settle::fits_a_message};
 /// this many of their commits.
 const WAITER_BEHIND_MIN: u64 = 256;
 
-/// A view of a volume to build one commit on. What it reads is provisional until it is
-/// [`Outcome::Done`]. Dropping it gives up its turn.
+/// A view of a volume to build one commit on. Dropping it gives up its turn.
+///
+/// It starts once all that it sees is in the bucket. After [`Client::with_unsaved_commits`] it starts
+/// at once, and what it reads is provisional until it is [`Outcome::Done`].
 ///
 /// After [`ErrorKind::Unavailable`] or [`ErrorKind::Overloaded`] nothing is saved: begin again.
 pub struct Attempt {
@@ -35,6 +39,8 @@ pub struct Attempt {
     coming: Coming,
     /// How long it waited for its turn, until a miss has counted that.
     queued: Duration,
+    /// How long it waited for its state to be saved.
+    saving_took: Duration,
 }
 
 /// The pages that an attempt has.
@@ -47,7 +53,8 @@ enum Pages {
 /// What to ask for if an attempt conflicts.
 #[derive(Clone, Debug)]
 pub struct Retry {
-    /// How long the next attempt may keep other writers waiting.
+    /// How long the next attempt may keep other writers waiting. Twice the time that this one waited
+    /// for its state to be saved is added, as the next one's wait counts towards its turn.
     pub turn: Duration,
     /// Pages to send along with it. The first 512 are.
     pub pages: Vec<PageNo>,
@@ -83,11 +90,11 @@ impl Client {
         pages: &[PageNo],
         turn: Option<Duration>,
     ) -> Result<Attempt> {
-        self.start(&volume.parse()?, pages, turn, None, true).await
+        self.start_saved(&volume.parse()?, pages, turn, None, None).await
     }
 
     /// [`Client::begin`] with a turn, however long other writers take. The client's timeout counts
-    /// only while nodes fail. Drop the future to stop waiting.
+    /// only while nodes or the bucket fail. Drop the future to stop waiting.
     pub async fn wait_for_turn(
         &self,
         volume: &str,
@@ -97,12 +104,7 @@ impl Client {
         // Forked children draw the same numbers from the generator.
         let number = rand::random::<u64>() ^ (u64::from(std::process::id()) << 1);
         let (volume, waiter) = (volume.parse()?, Some(NonZeroU64::MIN | number));
-        loop {
-            match self.start(&volume, pages, Some(turn), waiter, true).await {
-                Err(error) if matches!(error.kind(), ErrorKind::Overloaded(_)) => {}
-                answer => return answer,
-            }
-        }
+        self.start_saved(&volume, pages, Some(turn), waiter, None).await
     }
 
     /// An attempt that goes without the cache must not reach the application, as it has no
@@ -254,8 +256,9 @@ impl Attempt {
     /// It settles an unknown outcome as [`Client::commit`] does. Without `retry`, a conflict is
     /// [`ErrorKind::Conflict`].
     pub async fn commit(self, commit: Commit, retry: Option<Retry>) -> Result<Outcome> {
+        let (retry, waiting_retry) = self.plan(retry);
         let Self { place, ticket, base, mut pages, .. } = self;
-        place.commit(ticket, base, &mut pages, commit, retry).await
+        place.commit(ticket, base, &mut pages, commit, retry).await?.saved(waiting_retry).await
     }
 
     /// Commits only if nothing else has been since the attempt began, whatever it read, and gives
@@ -289,9 +292,12 @@ impl Attempt {
     /// Ends an attempt that writes nothing. It is done once `reads` are known to be durable, and to
     /// have been current at some moment since the attempt began.
     pub async fn confirm(self, reads: PageSet, retry: Option<Retry>) -> Result<Outcome> {
+        let (retry, waiting_retry) = self.plan(retry);
         let Self { place, ticket, mut pages, .. } = self;
         let next = place.next(retry);
-        let kind = finish::Kind::Confirm((&reads).into());
+        // Each page is sent by itself, and no number past the limit says more than the first.
+        let listed = reads.iter().take_while(|page| *page <= PAGES_MAX).collect();
+        let kind = finish::Kind::Confirm(proto::Reads { pages: listed });
         // A confirmation saves nothing, so it cannot be in doubt.
         let reply = place.finish(ticket, kind, &next).await.map_err(Fault::before_sending);
         let reply = reply.map_err(|fault| place.failed(fault))?;
@@ -299,7 +305,7 @@ impl Attempt {
         if let (Outcome::Done(lsn), Pages::Cached(view)) = (&outcome, &mut pages) {
             view.done(*lsn, None);
         }
-        Ok(outcome)
+        outcome.saved(waiting_retry).await
     }
 }
 
@@ -430,11 +436,11 @@ impl Place {
         let Reply::Attempt(ticket, attempt) = reply else { return Err(Fault::misfit()) };
         let (Client { cache, upkeep, .. }, volume) = (&self.client, &self.volume);
         let base = proto::base(attempt.base, attempt.tip, &attempt.checksum)?;
-        let (coming, queued) = Default::default();
+        let (coming, queued, saving_took) = Default::default();
         let Some(held) = held else {
             let sent = asked.iter().copied().zip(check_pages(attempt.pages, asked.len())?);
             let pages = Pages::Sent(sent.collect(), attempt.page_count);
-            return Ok(Attempt { place: self, ticket, base, pages, coming, queued });
+            return Ok(Attempt { place: self, ticket, base, pages, coming, queued, saving_took });
         };
         let update = attempt.update.ok_or_else(Fault::misfit)?;
         let mut pages = cache.update_again(volume, held, previewed, update.try_into()?);
@@ -445,7 +451,8 @@ impl Place {
                 pages.keep(*page, &content);
             }
         }
-        Ok(Attempt { place: self, ticket, base, pages: Pages::Cached(pages), coming, queued })
+        let pages = Pages::Cached(pages);
+        Ok(Attempt { place: self, ticket, base, pages, coming, queued, saving_took })
     }
 }
 

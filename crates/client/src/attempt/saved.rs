@@ -1,0 +1,105 @@
+//! The wait that keeps an application's attempt from reading a commit that may yet be lost.
+
+use std::{num::NonZeroU64, time::Duration};
+
+use tokio::time::{Instant, sleep};
+
+use super::{Attempt, Outcome, Pages, Retry};
+use crate::{At, Client, ErrorKind, Head, PageNo, Result, VolumeName};
+
+/// How long at first, and how often, to ask whether an attempt's state has been saved.
+const SAVE_WAIT: Duration = Duration::from_secs(1);
+const SAVE_POLL: Duration = Duration::from_millis(5);
+
+impl Client {
+    /// An attempt for the application: `begun`, or a new one. A `waiter` has no limit on its wait
+    /// for the turn.
+    ///
+    /// Nothing tells a lost commit from a slow one. So after a wait this begins again, which leaves
+    /// a lost commit out, and gives a slow one twice as long.
+    pub(super) async fn start_saved(
+        &self,
+        volume: &VolumeName,
+        pages: &[PageNo],
+        turn: Option<Duration>,
+        waiter: Option<NonZeroU64>,
+        mut begun: Option<Attempt>,
+    ) -> Result<Attempt> {
+        let (mut wait, mut waited) = (SAVE_WAIT, Duration::ZERO);
+        loop {
+            let mut attempt = match begun.take() {
+                Some(attempt) => attempt,
+                None => match self.start(volume, pages, turn, waiter, true).await {
+                    Err(error) if waiter.is_some() && error.is_overloaded() => continue,
+                    started => started?,
+                },
+            };
+            let Pages::Cached(view) = &mut attempt.pages else {
+                unreachable!("applications get only attempts that use the cache")
+            };
+            if self.shows_unsaved || view.provisional() == 0 {
+                return Ok(attempt);
+            }
+            let (tip, began) = (view.head(), Instant::now());
+            let time_left = self.nodes.timeout.saturating_sub(waited);
+            let is_saved = self.comes_to(volume, &tip, began + wait.min(time_left)).await?;
+            (wait, waited) = (wait.saturating_mul(2), waited + began.elapsed());
+            if is_saved {
+                view.done(tip.lsn, None);
+                return Ok(Attempt { saving_took: waited, ..attempt });
+            }
+            if waited >= self.nodes.timeout {
+                let why = "earlier writers' commits did not reach the bucket within the timeout; \
+                           this transaction has not begun";
+                return Err(ErrorKind::Unavailable(why.into()).into());
+            }
+        }
+    }
+
+    /// Whether the volume's history gets the state `tip` by the deadline.
+    async fn comes_to(&self, volume: &VolumeName, tip: &Head, deadline: Instant) -> Result<bool> {
+        loop {
+            match self.snapshot(volume.as_str(), At::Lsn(tip.lsn)).await {
+                Ok(saved) => return Ok(saved.head().is_same(tip)),
+                Err(error) => match error.kind() {
+                    ErrorKind::NoSuchLsn { .. } | ErrorKind::NoSuchVolume { .. } => {}
+                    _ => return Err(error),
+                },
+            }
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            sleep(SAVE_POLL).await;
+        }
+    }
+}
+
+impl Attempt {
+    /// What to ask for after a conflict, and a copy of that if the next attempt is to wait.
+    ///
+    /// The wait uses up a turn. Without more time, a short one would never do on a slow bucket.
+    pub(super) fn plan(&self, retry: Option<Retry>) -> (Option<Retry>, Option<Retry>) {
+        if self.place.client.shows_unsaved {
+            return (retry, None);
+        }
+        let longer = |Retry { turn, pages }| Retry {
+            turn: turn.saturating_add(2 * self.saving_took),
+            pages,
+        };
+        let retry = retry.map(longer);
+        (retry.clone(), retry)
+    }
+}
+
+impl Outcome {
+    /// With a `retry`, the next attempt waits until its state is saved.
+    pub(super) async fn saved(self, retry: Option<Retry>) -> Result<Self> {
+        let (attempt, Retry { turn, pages }) = match (self, retry) {
+            (Self::Again(attempt), Some(retry)) => (attempt, retry),
+            (outcome, _) => return Ok(outcome),
+        };
+        let (client, volume) = (attempt.place.client.clone(), attempt.place.volume.clone());
+        let saved = client.start_saved(&volume, &pages, Some(turn), None, Some(attempt));
+        Box::pin(saved).await.map(Self::Again)
+    }
+}
