@@ -13,15 +13,25 @@ A pragma that names the volume checks the mode too, as it is prepared.
 SQLite never offers the first page. So a small schema, and a pragma that was prepared before, still stayed stale. SQLite then makes no call at all, unless that page has left its cache.
 
 **Second fix.** Only an authorizer hears of the pragma in time, so the extension gives one to each connection as it opens, and denies the pragma there.
-If ours does not hear the `ATTACH`, the program has replaced it, and the attach is refused.
-Asking at each lock whether ours is still called refused every attach: SQLite calls no authorizer while it loads a schema, or resolves a view.
 Attaching only to another volume would have needed no guard at all, but it breaks the documented attaching to a file.
 
-**Still open.** A connection that is older than the extension, such as the shell's after `.load`. No call tells whether it has an authorizer, and replacing a program's own would silently lift its restrictions.
-Refusing such connections would break `.load` and then `ATTACH`. They keep the first fix, and the case of the first page is expected to fail. So does a connection that sets its authorizer after it has attached.
+That left connections without our authorizer: the program's own, and those older than the extension. No call tells whether one is set, and replacing it would silently lift its restrictions.
+An independent test found them worse off than was listed. After `locking_mode=NORMAL` the check passes, but the lock lasts for one more read, and that read gave a table's old rows.
 
-**Tried and undone.** A `cache_size` of 0, set as a query takes its lock, with the mode checked at each read of the first page. That caught `user_version`. But a join on an attached volume took 27 ms for 8, in a debug build,
-and the application's own setting was gone. That pragma also loads the schema, so it cannot be run under the lock of a statement that has none, as `user_version` itself.
+**Third fix.** At each lock the volume sees whether our authorizer is called. If not, it sets its `cache_size` to no pages, once. SQLite then reads the first page for every transaction,
+so a second read under one lock shows that the lock was kept, whatever the mode is now. That read fails, and SQLite unlocks. A wrong guess, as while SQLite resolves a view, costs only speed.
+So a program's own authorizer need no longer be refused at `ATTACH`.
+
+The pragma loads the schema, which locks the volume again. So it runs before the volume is borrowed, and is refused if SQLite would keep that inner lock. It cannot run at `ATTACH`: while a schema loads, SQLite takes no database's name.
+
+| option | why not |
+|---|---|
+| Refuse older connections | `db.execute("ATTACH ?", [fencepost.sqlite_uri(..)])` is one, since that call loads the extension. So is the shell's after `.load`. |
+| No cache for any attached volume, and no authorizer | A join of 100,000 rows took 93 ms of CPU for 20 if its inner table fits the cache, and 293 for 209 if not. Scans and inserts took the same. That is the best of five, in a release build. And it misses an empty volume. |
+| The header's default cache size | It is at least one page, and that is the first. |
+
+**Still open.** SQLite reads no page of an empty volume. And an authorizer that is set inside the read comes after the lock. Both are expected to fail.
+By reading, two more cases keep only the first fix: a SQLite whose connections share one page cache, as with `SQLITE_ENABLE_MEMORY_MANAGEMENT`, and an `ATTACH` whose lock outlives it because two cursors are open.
 
 **Cost.** A call for each page used, and a pragma for each table opened, on attached volumes only. Not measured.
 

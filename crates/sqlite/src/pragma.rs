@@ -11,6 +11,9 @@ use crate::{
 pub const OWN: [&str; 5] =
     ["busy_timeout", "cache_spill", "locking_mode", "mmap_size", "temp_store"];
 
+/// A `cache_size` of 1 KiB, which holds no page. SQLite would take 0 for a size that is not set.
+pub const NO_CACHE: &str = "-1";
+
 /// Refuses `PRAGMA name = value`, answers it, or with `None` leaves it to SQLite.
 pub fn intercept(name: &str, value: &str) -> Result<Option<&'static str>> {
     match (name.to_lowercase().as_str(), value.to_lowercase().as_str()) {
@@ -40,16 +43,8 @@ pub fn exclusive_locking() -> Fault {
 
 pub fn unauthorized() -> Fault {
     Fault::refused(
-        "an attached volume has to ask for PRAGMA locking_mode, as it would go stale in exclusive \
-         mode; let the connection's authorizer allow that pragma",
-    )
-}
-
-pub fn own_authorizer() -> Fault {
-    Fault::refused(
-        "set_authorizer has replaced the check that keeps an attached volume out of exclusive \
-         locking mode, where it would go stale; open the volume as the main database, and attach \
-         the other",
+        "an attached volume needs PRAGMA locking_mode and cache_size, as it would go stale in \
+         exclusive mode; let the connection's authorizer allow those pragmas",
     )
 }
 

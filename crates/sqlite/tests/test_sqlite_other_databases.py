@@ -8,12 +8,18 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
-from volumes import OLD_SHELL, fails, fill, in_another_thread, one, sell, tea, uri
+from volumes import OLD_SHELL, assert_sound, fails, fill, in_another_thread, one, sell, tea, uri
 
 
 @pytest.fixture
-def attached(cluster, volume, shop):
+def attached(shop, attached_alone):
     """A database in memory, with the shop attached."""
+    return attached_alone
+
+
+@pytest.fixture
+def attached_alone(extension, cluster, volume):
+    """The same, whether or not the volume exists."""
     with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
         db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
         yield db
@@ -133,35 +139,76 @@ def test_exclusive_mode_is_allowed_beside_a_past_state(cluster, volume, shop, tm
         assert (one(db, "PRAGMA locking_mode = EXCLUSIVE"), tea(db)) == ("exclusive", 10)
 
 
-def test_a_connection_with_its_own_authorizer_attaches_only_to_a_volume(
-    cluster, volume, shop, capfd
+READS = [
+    "SELECT count FROM stock",
+    "PRAGMA shop.user_version",
+    "SELECT count(*) FROM shop.sqlite_schema",
+]
+
+
+def allow(*_):
+    return sqlite3.SQLITE_OK
+
+
+def keep_the_lock(db, read, meanwhile=lambda: None):
+    db.execute("BEGIN")
+    one(db, read)
+    meanwhile()
+    for statement in "PRAGMA shop.cache_size = 100", "PRAGMA locking_mode = EXCLUSIVE", "COMMIT":
+        db.execute(statement)
+
+
+@pytest.mark.parametrize("read", READS)
+@pytest.mark.parametrize("has_schema", [True, False])
+def test_exclusive_mode_gives_no_stale_read_under_a_programs_authorizer(
+    shop, attached, read, has_schema
 ):
-    attach = f"ATTACH '{uri(volume, cluster.urls[0])}' AS shop"
-    with closing(sqlite3.connect(":memory:", uri=True)) as db:
-        for connection in db, shop:
-            connection.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
-        with fails("SQLITE_ERROR"):
-            db.execute(attach)
-        assert "set_authorizer" in capfd.readouterr().err
-        db.execute("VACUUM INTO ?", [uri(f"{volume}-2", cluster.urls[0])])
-    shop.execute(attach)
+    attached.set_authorizer(allow)
+    if not has_schema:
+        attached.execute("VACUUM")
+    before = one(shop, read.replace("shop.", ""))
+    keep_the_lock(attached, read)
+    shop.executescript("UPDATE stock SET count = 11; CREATE TABLE jobs(x); PRAGMA user_version = 1")
+    with fails("SQLITE_ERROR"):
+        one(attached, read)
+    attached.execute("PRAGMA locking_mode = NORMAL")
+    assert one(attached, read) == before + 1
 
 
-FIRST_PAGE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the extension sets no authorizer on this connection"
-)
+def test_a_connection_with_its_own_authorizer_may_attach_and_write(cluster, volume, shop):
+    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
+        db.set_authorizer(allow)
+        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+        db.execute("CREATE TABLE shop.notes(x)")
+        for end in "ROLLBACK", "COMMIT":
+            db.execute("BEGIN")
+            fill(db, "notes", 100)
+            sell(db)
+            db.execute(end)
+        db.execute("VACUUM shop")
+        db.execute("VACUUM shop INTO ?", [uri(f"{volume}-2", cluster.urls[0])])
+        assert (tea(db), one(shop, "SELECT count(*) FROM notes")) == (9, 100)
+        assert_sound(db)
 
 
-@pytest.mark.parametrize(
-    "read",
-    [
-        "SELECT count FROM stock",
-        "PRAGMA shop.user_version",
-        pytest.param("SELECT count(*) FROM shop.sqlite_schema", marks=FIRST_PAGE),
-    ],
-)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="SQLite makes no call at all")
+@pytest.mark.parametrize("is_empty", [True, False])
+def test_exclusive_mode_never_leaves_a_schema_stale(connect, attached_alone, is_empty):
+    db, read = attached_alone, "SELECT count(*) FROM shop.sqlite_schema"
+    if is_empty:
+        db.set_authorizer(allow)
+    else:
+        connect().execute("CREATE TABLE stock(x)")
+    keep_the_lock(db, read, lambda: db.set_authorizer(allow))
+    connect().execute("CREATE TABLE jobs(x)")
+    with fails("SQLITE_ERROR"):
+        one(db, read)
+
+
+@pytest.mark.parametrize("read", READS)
+@pytest.mark.parametrize("afterwards", ["", "PRAGMA locking_mode = NORMAL"])
 def test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_extension(
-    binary, extension, cluster, volume, shop, tmp_path, read
+    binary, extension, cluster, volume, shop, tmp_path, read, afterwards
 ):
     (tmp_path / "change.sql").write_text("UPDATE stock SET count = 9; CREATE TABLE jobs(x)")
     script = [
@@ -169,13 +216,13 @@ def test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_exten
         f"ATTACH '{uri(volume, cluster.urls[0])}' AS shop",
         "BEGIN; SELECT * FROM stock WHERE 0; PRAGMA locking_mode = EXCLUSIVE; COMMIT",
         f".shell {binary} sql --node {cluster.urls[0]} {volume} <change.sql",
-        read,
+        f"{afterwards}; {read}",
     ]
-    command = ["sqlite3", ":memory:", *script]
-    done = subprocess.run(command, cwd=tmp_path, text=True, capture_output=True)
-    if tea(shop) != 9:
-        pytest.fail(done.stderr)
-    assert "exclusive locking" in done.stderr
+    for shell in "sqlite3", OLD_SHELL:
+        shop.executescript("UPDATE stock SET count = 10; DROP TABLE IF EXISTS jobs")
+        command = [shell, ":memory:", *script]
+        done = subprocess.run(command, cwd=tmp_path, text=True, capture_output=True)
+        assert tea(shop) == 9 and "exclusive locking" in done.stderr
 
 
 @pytest.mark.parametrize("verdict", [sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE])

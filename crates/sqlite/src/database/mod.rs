@@ -6,6 +6,7 @@ mod others;
 mod pages;
 mod reruns;
 mod serialize;
+mod uncached;
 mod untold;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -35,6 +36,7 @@ use crate::{
 use indexes::Indexes;
 use reruns::Reruns;
 use serialize::Serialized;
+use uncached::Cache;
 use untold::Untold;
 
 /// The turn taken in case a transaction goes on to write. It is short because that is a guess.
@@ -68,6 +70,7 @@ pub struct Database {
     shown: State,
     /// Whether SQLite's own cache may hold pages of any other state.
     sqlite_is_stale: bool,
+    cache: Cache,
     /// SQLite has no cache before its first lock, and does not check it then.
     has_locked: bool,
     /// Whether SQLite found a database when it last looked, or has made one since. Unknown while
@@ -118,6 +121,7 @@ impl Database {
             indexes: Indexes::default(),
             shown: State::default(),
             sqlite_is_stale: false,
+            cache: Cache::default(),
             has_locked: false,
             sqlite_has_pages: Some(false),
             sqlite_is_mistaken: false,
@@ -179,6 +183,7 @@ impl Database {
     /// SQLite reads the first page before it asks to write, and cannot move to another state in
     /// between. So a statement that is going to write takes its turn here.
     pub fn lock_to_read(&mut self) -> Result<()> {
+        self.start_counting_reads()?;
         self.keep_rowid();
         self.tell_deferred()?;
         self.start_reading().or_else(|fault| self.defer(fault))
@@ -192,9 +197,6 @@ impl Database {
         }
         let may_go_stale = self.may_go_stale();
         if may_go_stale {
-            if !self.has_locked {
-                self.connection.check_attaching()?;
-            }
             self.connection.check_unlocking()?;
         }
         self.phase = self.begin()?;

@@ -113,6 +113,9 @@ impl File for Database {
             buffer.fill(header::VERSION_UNSEEN);
             return Ok(buffer.len());
         }
+        if span == (0..PAGE_BYTES) {
+            self.check_first_read()?;
+        }
         let mut done = 0;
         while done < buffer.len() {
             let position = offset + done as u64;

@@ -6,31 +6,32 @@
 //! an authorizer hears of it in time.
 //!
 //! A connection has one authorizer, and no call tells whether it is set. So the extension sets its
-//! own only as a connection opens, when it cannot displace the application's.
+//! own only as a connection opens, when it cannot displace the application's. A volume on any other
+//! connection goes without SQLite's cache, as `database/uncached.rs` explains.
 
 use std::{
-    collections::BTreeSet,
+    cell::Cell,
     ffi::{c_char, c_int, c_void},
-    sync::Mutex,
 };
 
 use libsqlite3_sys as sys;
 
 use super::{Connection, api, report, text};
-use crate::{pragma, process::lock};
+use crate::pragma;
 
-/// The addresses of connections that were given the authorizer, until it hears them attach. Every
-/// later connection is given it too, so an address that is used again needs no removing.
-static UNHEARD: Mutex<BTreeSet<usize>> = Mutex::new(BTreeSet::new());
+thread_local! {
+    static HAS_HEARD: Cell<bool> = const { Cell::new(false) };
+}
 
 pub(super) unsafe fn install(db: *mut sys::sqlite3) {
     unsafe { (api().sqlite3_set_authorizer)(db, authorize, db.cast()) };
-    lock(&UNHEARD).insert(db.addr());
 }
 
-/// Of a connection that has attached a database: whether it had set its own authorizer by then.
-pub(super) fn was_replaced(db: *mut sys::sqlite3) -> bool {
-    lock(&UNHEARD).contains(&db.addr())
+/// Whether SQLite calls this authorizer during `work`.
+pub(super) fn hears(work: impl FnOnce()) -> bool {
+    HAS_HEARD.set(false);
+    work();
+    HAS_HEARD.get()
 }
 
 unsafe extern "C" fn authorize(
@@ -41,9 +42,7 @@ unsafe extern "C" fn authorize(
     schema: *const c_char,
     _: *const c_char,
 ) -> c_int {
-    if action == sys::SQLITE_ATTACH {
-        lock(&UNHEARD).remove(&db.addr());
-    }
+    HAS_HEARD.set(true);
     let is = |word, wanted| unsafe { text(word) }.is_some_and(|it| it.eq_ignore_ascii_case(wanted));
     let db = db.cast();
     if action == sys::SQLITE_PRAGMA

@@ -68,6 +68,10 @@ impl Connection {
         self.running().next().is_none()
     }
 
+    pub fn runs_several(&self) -> bool {
+        self.running().nth(1).is_some()
+    }
+
     /// Whether the transaction is a single running statement.
     pub fn is_one_statement(&self) -> bool {
         !self.is_in_transaction() && self.running().count() == 1
@@ -199,7 +203,7 @@ impl Connection {
 
     /// Fails every statement until all have ended, if any outlasts the one that is ending.
     pub fn stop_other_statements(&self) {
-        if self.running().nth(1).is_some() {
+        if self.runs_several() {
             unsafe { (api().sqlite3_interrupt)(self.db()) }
         }
     }

@@ -16,7 +16,6 @@ use crate::{
     database::Database,
     fault::{Fault, Result},
     pragma,
-    statement::Kind,
 };
 
 /// How `struct sqlite3` starts in 3.34 to 3.38, which have no call for the databases' names.
@@ -47,14 +46,21 @@ impl Connection {
         }
     }
 
-    /// Fails if the volume is being attached where nothing could keep exclusive locking mode from
-    /// it. `VACUUM INTO` attaches its target, but only for that statement.
-    pub fn check_attaching(&self) -> Result<()> {
-        let is_guarded = self.main_is_a_volume() || !authorizer::was_replaced(self.db());
-        if is_guarded || self.is_running(Kind::Vacuum) {
-            Ok(())
-        } else {
-            Err(pragma::own_authorizer())
+    /// Whether the extension would hear in time of a pragma that names no database.
+    pub fn is_guarded(&self) -> bool {
+        self.main_is_a_volume() || authorizer::hears(|| drop(self.check_unlocking()))
+    }
+
+    /// Has SQLite keep none of the volume's pages that it is not using.
+    ///
+    /// It may load the schema, so the volume may not be borrowed.
+    pub(super) fn turn_cache_off(&self) -> Result<()> {
+        let name = self.name().unwrap_or_default().to_string_lossy().replace('"', "\"\"");
+        let size = format!("PRAGMA \"{name}\".cache_size");
+        self.try_column(&format!("{size} = {}", pragma::NO_CACHE))?;
+        match self.try_column(&size)? {
+            Some(size) if size == pragma::NO_CACHE => Ok(()),
+            _ => Err(pragma::unauthorized()),
         }
     }
 

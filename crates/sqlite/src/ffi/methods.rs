@@ -58,11 +58,21 @@ pub unsafe fn is_database(handle: *mut sys::sqlite3_file) -> bool {
 
 unsafe extern "C" fn lock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {
     let lock = match level {
-        sys::SQLITE_LOCK_SHARED => return unsafe { call(handle, Database::lock_to_read) },
+        sys::SQLITE_LOCK_SHARED => return unsafe { lock_to_read(handle) },
         sys::SQLITE_LOCK_RESERVED => Database::lock_to_write,
         _ => Database::lock_to_commit,
     };
     unsafe { call(handle, |db: &mut Database| db.check_autocommit().and_then(|()| lock(db))) }
+}
+
+unsafe fn lock_to_read(handle: *mut sys::sqlite3_file) -> c_int {
+    let connection = unsafe { file::<Database>(handle) }.start_uncaching();
+    let outcome = connection.map(|connection| connection.turn_cache_off());
+    let lock = |db: &mut Database| {
+        outcome.map_or(Ok(()), |outcome| db.end_uncaching(outcome))?;
+        db.lock_to_read()
+    };
+    unsafe { call(handle, lock) }
 }
 
 unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {
@@ -141,6 +151,11 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
                 && let Err(fault) = file::<Database>(handle).check_pragma() =>
             {
                 Err(fault)
+            }
+            ("cache_size" | "default_cache_size", Some(_))
+                if file::<Database>(handle).is_uncached() =>
+            {
+                Ok(Some(pragma::NO_CACHE))
             }
             ("page_count", _) => file::<Database>(handle).prepare_page_count().map(|()| None),
             ("integrity_check" | "quick_check", _) if api().checks_virtual_tables() => {
