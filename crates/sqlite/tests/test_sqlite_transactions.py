@@ -160,7 +160,7 @@ def test_a_cache_that_is_far_behind(start_cluster, connect, commits):
     fill(reader, "t", commits, size=100)
 
     def overwrite(part):
-        db = connect(on=cluster)
+        db = connect(on=cluster, unsaved=1)
         for row in range(part * commits // 24, (part + 1) * commits // 24):
             db.execute("UPDATE t SET x = zeroblob(100) WHERE rowid = ?", [row + 1])
 
