@@ -65,11 +65,11 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         let writes = pages.iter().enumerate().flat_map(|(page, new)| {
             changed_bytes(page as PageNo, old.get(page).unwrap_or(&zeros), new)
         });
-        let (changes, page_count_before) = (Changes::Inline(writes.collect()), head.page_count);
+        let (changes, page_count_before) = (Changes::of(writes.collect()).unwrap(), head.page_count);
         head = head.next(changes.content(), pages.len() as u32, false, head.time);
         states.0.push(pages);
-        let (id, note) = (CommitId::stand_in(0), String::new());
-        let commit = Commit { head, page_count_before, id, digest: 0, note, changes };
+        let (id, attributes) = (CommitId::stand_in(0), Default::default());
+        let commit = Commit { head, page_count_before, id, digest: 0, attributes, changes };
         block_on(reader.rows(&states, &commit).count());
     }
 });

@@ -139,7 +139,7 @@ impl Http {
             "base": turn.is_none().then_some(proposal.base.lsn),
             "turn": turn,
             "reads": proposal.reads.iter().flat_map(PageSet::iter).collect::<Vec<_>>(),
-            "writes": proposal.changes.inline().iter().map(write).collect::<Vec<_>>(),
+            "writes": proposal.changes.inline_shared().map(|it| write(&it)).collect::<Vec<_>>(),
         });
         let request = self.0.post(format!("{node}/v1/volumes/{}/commits", proposal.volume));
         let unknown = |_| Error::OutcomeUnknown { id: proposal.id.clone() };

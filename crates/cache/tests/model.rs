@@ -132,7 +132,7 @@ impl World {
             write.apply(&mut page);
             pages[write.page as usize] = page.into();
         }
-        let mut changes = Changes::Inline(writes);
+        let mut changes = Changes::of(writes).unwrap();
         if matches!(edit, Edit::Upload(_)) {
             let (pages, content, layout) = (changes.pages(), changes.content(), Page::new());
             let bulk = Bulk { tenure: Default::default(), nonce: 0, pages, content, layout };

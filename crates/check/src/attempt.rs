@@ -77,10 +77,7 @@ pub struct Attempt {
 impl Attempt {
     /// A proposal, exactly as sent.
     pub fn of(proposal: &Proposal) -> Self {
-        let mut changes = proposal.changes.clone();
-        if let fencepost_core::Changes::Inline(writes) = &mut changes {
-            writes.sort_by_key(|write| (write.page, write.offset));
-        }
+        let changes = &proposal.changes;
         let condition = proposal.base.tip.is_none().then(|| Condition {
             base: proposal.base.lsn,
             reads: proposal.reads.clone().filter(|_| proposal.resize == Resize::Fit),

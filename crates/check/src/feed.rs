@@ -20,9 +20,8 @@ pub struct Event<'a> {
 }
 
 impl<'a> Event<'a> {
-    /// A commit with inline writes. For uploaded ones, fetch them and set `writes`.
-    pub fn of(commit: &'a Commit) -> Self {
-        let writes = commit.changes.inline();
+    /// A commit with its writes, whether they were inline or uploaded.
+    pub fn of(commit: &'a Commit, writes: &'a [Write]) -> Self {
         Self { head: commit.head, id: commit.id.as_str(), note: commit.attributes.note(), writes }
     }
 

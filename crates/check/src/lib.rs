@@ -17,7 +17,7 @@
 //!     id: "sale-1".parse()?,
 //!     base: Lsn::EMPTY.into(),
 //!     reads: None,
-//!     changes: Changes::Inline(vec![Write::whole(0, zero_page())]),
+//!     changes: Changes::of(vec![Write::whole(0, zero_page())]).unwrap(),
 //!     resize: Resize::Fit,
 //!     attributes: Default::default(),
 //! };

@@ -4,6 +4,10 @@ use fencepost_core::*;
 
 use crate::*;
 
+fn event_of(commit: &Commit) -> Event<'_> {
+    Event::of(commit, Vec::from_iter(commit.changes.inline_shared()).leak())
+}
+
 fn filled(byte: u8) -> Page {
     vec![byte; PAGE_BYTES].into()
 }
@@ -19,7 +23,7 @@ fn proposal(id: &str, base: u64, reads: &[PageNo], writes: &[(PageNo, u8)]) -> P
         id: id.parse().unwrap(),
         base: Lsn(base).into(),
         reads: Some(reads.iter().copied().collect()),
-        changes: Changes::Inline(writes.collect()),
+        changes: Changes::of(writes.collect()).unwrap(),
         resize: Resize::Fit,
         attributes: fencepost_core::Attributes::with_note(format!("note {id}")),
     }
@@ -56,7 +60,7 @@ impl Run {
 
     fn follow(&mut self, detail: Detail, commits: &[Commit], complete: bool) {
         let mut subscription = Subscription::new(Lsn::EMPTY, detail);
-        commits.iter().for_each(|commit| subscription.deliver(Event::of(commit)));
+        commits.iter().for_each(|commit| subscription.deliver(event_of(commit)));
         self.record.feed(subscription, complete);
     }
 }
@@ -65,7 +69,7 @@ impl Run {
 fn expect(rules: &[Rule], bend: impl FnOnce(&mut Run)) {
     let mut run = Run::new();
     bend(&mut run);
-    let verdict = run.record.check(run.history.iter().map(Event::of));
+    let verdict = run.record.check(run.history.iter().map(event_of));
     assert_eq!(verdict.broken.keys().copied().collect::<Vec<_>>(), rules, "{verdict}");
 }
 
@@ -265,7 +269,7 @@ fn a_404_is_fresh() {
 #[test]
 fn a_feed_is_the_history_in_order() {
     let [one, two] = &Run::new().history[..] else { panic!("a run starts with two commits") };
-    let wrong_page = Changes::Inline(vec![Write::whole(1, filled(2))]);
+    let wrong_page = Changes::of(vec![Write::whole(1, filled(2))]).unwrap();
     for detail in [Detail::Numbers, Detail::Changes, Detail::Pages] {
         for (commits, rules) in [
             (vec![one.clone(), two.clone()], &[][..]),
@@ -290,7 +294,7 @@ fn a_feed_is_the_history_in_order() {
             expect(rules, |run| run.follow(detail, &commits, true));
         }
     }
-    let wrong_bytes = Changes::Inline(vec![Write::whole(0, filled(9))]);
+    let wrong_bytes = Changes::of(vec![Write::whole(0, filled(9))]).unwrap();
     let commits = [one.clone(), Commit { changes: wrong_bytes, ..two.clone() }];
     expect(&[Rule::Feed], |run| run.follow(Detail::Changes, &commits, true));
     expect(&[Rule::Feed], |run| run.follow(Detail::Pages, &commits, true));
@@ -313,7 +317,7 @@ fn commits_that_are_known_only_by_their_lsns() {
         let mut run = Run::new();
         run.append(&proposal("c", 2, &[], &[(1, 3)]));
         answers.iter().for_each(|lsn| run.record.unseen(40..50, lsn.map(Lsn)));
-        let verdict = run.record.check(run.history.iter().map(Event::of));
+        let verdict = run.record.check(run.history.iter().map(event_of));
         verdict.broken.into_keys().collect::<Vec<_>>()
     };
     assert_eq!(broken(&[Some(3)]), []);

@@ -108,7 +108,7 @@ impl Commit {
     pub(crate) fn proposal(&self) -> Result<Proposal> {
         let Self { volume, id, base, reads, writes, resize, note, origin, misfit } = self.clone();
         misfit.map_or(Ok(()), Err)?;
-        let changes = Changes::Inline(writes);
+        let changes = Changes::of(writes)?;
         let attributes = Attributes::with_note(note).and_origin(origin);
         Ok(Proposal { volume, id, base, reads, changes, resize, attributes }.checked()?)
     }

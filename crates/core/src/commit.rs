@@ -1,14 +1,15 @@
 //! A commit as history keeps it.
 
-use std::{ops::Range, sync::Arc};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::rows::Origin;
 use crate::{
-    Attributes, Checksum, CommitId, Lsn, PageNo, PageSet, Tenure, Timestamp, VolumeName, Write,
+    Attributes, Checksum, CommitId, Lsn, PageNo, PageSet, Result, Tenure, Timestamp, VolumeName,
+    Write, WriteRef, WriteRun, Writes,
 };
 
 /// A volume as of one LSN. The default is the empty state.
@@ -56,9 +57,13 @@ pub struct ContentHasher(u128);
 impl ContentHasher {
     /// Adds the next write.
     pub fn add(&mut self, write: &Write) {
+        self.add_ref(write.borrowed());
+    }
+
+    pub(crate) fn add_ref(&mut self, write: WriteRef) {
         let mut link = [0; 38];
         link[..16].copy_from_slice(&self.0.to_le_bytes());
-        link[16..32].copy_from_slice(&xxh3_128(&write.data).to_le_bytes());
+        link[16..32].copy_from_slice(&xxh3_128(write.data).to_le_bytes());
         link[32..36].copy_from_slice(&write.page.to_le_bytes());
         link[36..].copy_from_slice(&write.offset.to_le_bytes());
         self.0 = xxh3_128(&link);
@@ -86,37 +91,77 @@ pub struct Bulk {
 }
 
 /// The writes of one commit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Changes {
-    /// Carried in the commit, sorted by page and offset.
-    Inline(#[serde(deserialize_with = "in_one_buffer")] Vec<Write>),
+    /// Carried in the commit.
+    Inline(Writes),
     /// Kept in objects of their own.
     Bulk(Box<Bulk>),
 }
 
-/// Each commit is decoded and freed on several nodes, and an allocation for each write would be
-/// most of that work.
-fn in_one_buffer<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Write>, D::Error> {
-    let writes = Vec::<(PageNo, u16, &[u8])>::deserialize(from)?;
-    let mut buffer = Vec::with_capacity(writes.iter().map(|(.., data)| data.len()).sum());
-    writes.iter().for_each(|(.., data)| buffer.extend_from_slice(data));
-    let mut buffer = Bytes::from(buffer);
-    let own = |&(page, offset, data): &(_, _, &[u8])| Write {
-        page,
-        offset,
-        data: buffer.split_to(data.len()),
-    };
-    Ok(writes.iter().map(own).collect())
+/// [`Changes`] as they are stored and sent.
+#[derive(Serialize, Deserialize)]
+enum Encoded<'a> {
+    /// The page, the offset and the bytes of each write, as formats 1 to 4 have them.
+    #[serde(borrow)]
+    Listed(Vec<(PageNo, u16, &'a [u8])>),
+    Bulk(Cow<'a, Bulk>),
+    Packed(Cow<'a, Writes>),
+}
+
+impl Serialize for Changes {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Inline(writes) => Encoded::Packed(Cow::Borrowed(writes)).serialize(to),
+            Self::Bulk(bulk) => Encoded::Bulk(Cow::Borrowed(bulk)).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Changes {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        match Encoded::deserialize(from)? {
+            Encoded::Packed(writes) => Ok(Self::Inline(writes.into_owned())),
+            Encoded::Bulk(bulk) => Ok(Self::Bulk(Box::new(bulk.into_owned()))),
+            Encoded::Listed(writes) => {
+                let writes =
+                    writes.iter().map(|&(page, offset, data)| WriteRef { page, offset, data });
+                Writes::pack(writes).map(Self::Inline).map_err(de::Error::custom)
+            }
+        }
+    }
+}
+
+impl Default for Changes {
+    /// No write at all.
+    fn default() -> Self {
+        Self::Inline(Writes::default())
+    }
 }
 
 impl Changes {
+    /// Sorts and checks writes, and copies them into one buffer.
+    pub fn of(mut writes: Vec<Write>) -> Result<Self> {
+        writes.sort_by_key(|write| (write.page, write.offset));
+        Writes::pack(writes.iter().map(Write::borrowed)).map(Self::Inline)
+    }
+
     /// The writes that the commit itself carries. Whoever keeps pages must also heed
     /// [`Changes::uncarried`].
-    pub fn inline(&self) -> &[Write] {
+    pub fn inline(&self) -> WriteRun<'_> {
         match self {
-            Self::Inline(writes) => writes,
-            Self::Bulk(_) => &[],
+            Self::Inline(writes) => writes.iter(),
+            Self::Bulk(_) => WriteRun::default(),
         }
+    }
+
+    /// The same, each with a share of the commit's buffer.
+    pub fn inline_shared(&self) -> impl Iterator<Item = Write> + '_ {
+        let writes = match self {
+            Self::Inline(writes) => Some(writes),
+            Self::Bulk(_) => None,
+        };
+        writes.into_iter().flat_map(Writes::shared)
     }
 
     /// The pages that it writes without carrying their bytes, if it is of such a kind.
@@ -138,7 +183,7 @@ impl Changes {
     /// The pages written.
     pub fn pages(&self) -> PageSet {
         match self {
-            Self::Inline(writes) => writes.iter().map(|write| write.page).collect(),
+            Self::Inline(writes) => writes.iter().pages().collect(),
             Self::Bulk(bulk) => bulk.pages.clone(),
         }
     }
@@ -146,7 +191,7 @@ impl Changes {
     /// One past the highest page written, or 0.
     pub fn end(&self) -> PageNo {
         match self {
-            Self::Inline(writes) => writes.last().map_or(0, |last| last.page.saturating_add(1)),
+            Self::Inline(writes) => writes.iter().pages().next_back().map_or(0, |last| last + 1),
             Self::Bulk(bulk) => bulk.pages.end(),
         }
     }
@@ -154,7 +199,7 @@ impl Changes {
     /// Whether any of `pages` is written.
     pub fn overlaps(&self, pages: &PageSet) -> bool {
         match self {
-            Self::Inline(writes) => writes.iter().any(|write| pages.contains(write.page)),
+            Self::Inline(writes) => writes.iter().pages().any(|page| pages.contains(page)),
             Self::Bulk(bulk) => bulk.pages.overlaps(pages),
         }
     }
@@ -162,19 +207,17 @@ impl Changes {
     /// The hash of the writes.
     pub fn content(&self) -> Checksum {
         match self {
-            Self::Inline(writes) => {
-                let mut hasher = ContentHasher::default();
-                writes.iter().for_each(|write| hasher.add(write));
-                hasher.finish()
-            }
+            Self::Inline(writes) => writes.content(),
             Self::Bulk(bulk) => bulk.content,
         }
     }
 
-    /// Roughly the memory that these changes take.
+    /// Roughly the memory that these changes take once each write is apart, as in a flush.
     pub fn weight_bytes(&self) -> usize {
         match self {
-            Self::Inline(writes) => writes.iter().map(|w| size_of::<Write>() + w.data.len()).sum(),
+            Self::Inline(writes) => {
+                writes.iter().len() * size_of::<Write>() + writes.iter().data_bytes()
+            }
             Self::Bulk(bulk) => bulk.layout.len() + size_of_val(bulk.pages.runs()),
         }
     }
@@ -210,7 +253,6 @@ impl Commit {
         let Head { page_count, deleted, time, .. } = self.head;
         self.head == before.next(self.changes.content(), page_count, deleted, time)
             && self.page_count_before == before.page_count
-            && crate::check_writes(self.changes.inline()).is_ok()
     }
 
     /// Whether the state just before this commit has that checksum.
@@ -256,7 +298,7 @@ impl Commit {
         let kept = self.page_count_before.min(self.head.page_count) as usize;
         match &self.changes {
             Changes::Inline(writes) => {
-                (1..=writes.len()).contains(&kept) && writes.iter().all(Write::is_whole)
+                (1..=writes.iter().len()).contains(&kept) && writes.iter().all(WriteRef::is_whole)
             }
             Changes::Bulk(bulk) => bulk.pages.len() >= kept.max(1),
         }

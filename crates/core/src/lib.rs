@@ -19,6 +19,7 @@ pub mod rows;
 mod share;
 mod stretch;
 mod update;
+mod writes;
 
 pub use attributes::Attributes;
 pub use commit::{Bulk, Changes, Commit, ContentHasher, Head, VolumeCommit, VolumeCommits};
@@ -30,7 +31,8 @@ pub use names::{CommitId, VolumeName};
 pub use numbers::{Checksum, Lane, Lsn, Shard, Tenure, Timestamp};
 pub use pages::{Page, PageNo, PageSet, Write, zero_page};
 pub use patches::changed_bytes;
-pub use proposal::{Base, Proposal, Resize, Tip, check_writes};
+pub use proposal::{Base, Proposal, Resize, Tip};
 pub use share::Share;
 pub use stretch::Stretch;
 pub use update::{Change, Have, Update};
+pub use writes::{WriteRef, WriteRun, Writes, check_writes};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::PAGE_BYTES;
+use crate::{PAGE_BYTES, WriteRef};
 
 /// A page's position in its volume, from 0.
 pub type PageNo = u32;
@@ -37,17 +37,22 @@ impl Write {
 
     /// Whether the page's earlier content no longer matters.
     pub fn is_whole(&self) -> bool {
-        self.data.len() == PAGE_BYTES
+        self.borrowed().is_whole()
     }
 
     /// The bytes of the page that change.
     pub fn span(&self) -> Range<usize> {
-        usize::from(self.offset)..usize::from(self.offset) + self.data.len()
+        self.borrowed().span()
     }
 
     /// Changes `page`. The write must have passed [`check_writes`](crate::check_writes).
     pub fn apply(&self, page: &mut [u8]) {
-        page[self.span()].copy_from_slice(&self.data);
+        self.borrowed().apply(page);
+    }
+
+    /// The same write, without a share of its bytes.
+    pub fn borrowed(&self) -> WriteRef<'_> {
+        WriteRef { page: self.page, offset: self.offset, data: &self.data }
     }
 }
 

@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::limits::{NOTE_BYTES_MAX, PAGE_BYTES, PAGES_MAX};
+use crate::limits::{NOTE_BYTES_MAX, PAGES_MAX};
 use crate::{
     Attributes, Changes, Checksum, Commit, CommitId, Error, Head, Lsn, PageSet, Result, Tenure,
-    Timestamp, VolumeName, Write,
+    Timestamp, VolumeName, writes::too_many_pages,
 };
 
 /// The state that a transaction saw.
@@ -77,20 +77,16 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// Sorts the writes, and refuses a proposal that no state of the volume could accept.
-    pub fn checked(mut self) -> Result<Self> {
-        if let Changes::Inline(writes) = &mut self.changes {
-            writes.sort_by_key(|write| (write.page, write.offset));
-        }
+    /// Refuses a proposal that no state of the volume could accept.
+    pub fn checked(self) -> Result<Self> {
         self.check().map(|()| self)
     }
 
-    /// Refuses a proposal that has not passed [`Proposal::checked`].
+    /// The same for one that is shared.
     pub fn check(&self) -> Result<()> {
         if self.attributes.note().len() > NOTE_BYTES_MAX {
             return Err(Error::TooLarge(format!("a note is at most {NOTE_BYTES_MAX} bytes")));
         }
-        check_writes(self.changes.inline())?;
         let page_count = self.page_count_after(0);
         if page_count > PAGES_MAX {
             return Err(too_many_pages());
@@ -176,34 +172,4 @@ impl Proposal {
             Resize::Delete => 0,
         }
     }
-}
-
-/// Checks that writes lie inside their pages, ascend by page and offset, and do not overlap.
-pub fn check_writes(writes: &[Write]) -> Result<()> {
-    let mut previous: Option<&Write> = None;
-    for write in writes {
-        let page = write.page;
-        if page >= PAGES_MAX {
-            return Err(too_many_pages());
-        }
-        if write.data.is_empty() || write.span().end > PAGE_BYTES {
-            return Err(Error::Invalid(format!(
-                "a write to page {page} has {} bytes at offset {}; it needs at least one, all \
-                 within the page's {PAGE_BYTES}",
-                write.data.len(),
-                write.offset
-            )));
-        }
-        if previous.is_some_and(|last| (last.page, last.span().end) > (page, write.span().start)) {
-            return Err(Error::Invalid(format!(
-                "the writes to page {page} overlap or are out of order; write each byte once"
-            )));
-        }
-        previous = Some(write);
-    }
-    Ok(())
-}
-
-fn too_many_pages() -> Error {
-    Error::TooLarge(format!("a volume has at most {PAGES_MAX} pages, numbered from 0"))
 }

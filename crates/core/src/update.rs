@@ -65,10 +65,7 @@ impl Commit {
 impl From<Commit> for Change {
     fn from(commit: Commit) -> Self {
         let dropped = commit.dropped();
-        let writes = match commit.changes {
-            crate::Changes::Inline(writes) => writes,
-            crate::Changes::Bulk(_) => Vec::new(),
-        };
+        let writes = commit.changes.inline_shared().collect();
         Self { head: commit.head, writes, dropped }
     }
 }

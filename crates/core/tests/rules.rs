@@ -26,7 +26,7 @@ fn proposal(reads: Option<&BTreeSet<PageNo>>, writes: Vec<Write>, resize: Resize
         id: CommitId::from_random(1),
         base: Lsn(1).into(),
         reads: reads.map(|reads| reads.iter().copied().collect()),
-        changes: Changes::Inline(writes),
+        changes: Changes::of(writes).unwrap(),
         resize,
         attributes: Default::default(),
     }
@@ -98,7 +98,7 @@ proptest! {
             let is_fresh = |byte| byte < PAGE_BYTES && written.insert((write.page, byte));
             !write.data.is_empty() && write.span().all(is_fresh)
         });
-        prop_assert_eq!(proposal(None, writes, Resize::Fit).checked().is_ok(), expected);
+        prop_assert_eq!(Changes::of(writes).is_ok(), expected);
     }
 
     #[test]

@@ -298,7 +298,7 @@ impl Audit<'_> {
                 Some(bulk) => self.history.hash_upload(volume, bulk, lsn).await?,
                 None => 0,
             };
-            let hashes = commit.changes.inline().iter().map(|write| hash(lsn, write));
+            let hashes = commit.changes.inline_shared().map(|write| hash(lsn, &write));
             account.balance = hashes.chain([uploaded]).fold(account.balance, u128::wrapping_add);
             account.cuts.0.extend(Cut::of(commit));
         }

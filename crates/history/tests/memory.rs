@@ -161,7 +161,7 @@ async fn tiny_writes_take_bounded_memory() {
                 bounded(of("roll forward"), &mut excesses, rig.roll_forward()).await;
                 bounded(of("feed"), &mut excesses, rig.follow()).await;
                 bounded(of("read of uploads"), &mut excesses, rig.read()).await;
-                rig.commit(Changes::Inline(Vec::new()));
+                rig.commit(Changes::default());
                 rig.flush(shape.commits.into()).await;
                 bounded(of("merge"), &mut excesses, rig.merge(Horizon::default())).await;
             }

@@ -16,8 +16,7 @@ pub fn writes(writes: Vec<Write>) -> Result<Vec<core::Write>> {
     writes.into_iter().map(TryInto::try_into).collect()
 }
 
-/// The same with copies of their data. A node keeps commits for long, and a write would pin the whole
-/// message that brought it.
+/// The same with copies of their data. A write that is kept would pin the whole message that brought it.
 pub fn owned_writes(received: Vec<Write>) -> Result<Vec<core::Write>> {
     let mut writes = writes(received)?;
     for write in &mut writes {
@@ -90,7 +89,7 @@ impl From<Proposal> for CommitRequest {
             base_checksum: crate::checksum_bytes(proposal.base.checksum),
             reads: proposal.reads.as_ref().map(Into::into),
             writes: match proposal.changes {
-                Changes::Inline(writes) => writes.into_iter().map(Into::into).collect(),
+                Changes::Inline(writes) => writes.shared().map(Into::into).collect(),
                 Changes::Bulk(_) => Vec::new(),
             },
             page_count: match proposal.resize {
@@ -143,13 +142,13 @@ impl CommitRequest {
         let origin = origin.ok_or_else(|| {
             Error::Invalid(format!("there is no origin {} for a commit", self.origin))
         })?;
-        let writes = owned_writes(self.writes)?;
+        let changes = Changes::of(writes(self.writes)?)?;
         Ok(Proposal {
             volume: self.volume.parse()?,
             id: if self.id.is_empty() { new_id() } else { self.id.parse()? },
             base: base(self.base, self.tip, &self.base_checksum)?,
             reads: self.reads.map(Into::into),
-            changes: Changes::Inline(writes),
+            changes,
             resize,
             attributes: Attributes::with_note(self.note).and_origin(origin.into()),
         })
@@ -168,10 +167,11 @@ mod tests {
             id: "sale".parse().unwrap(),
             base: Base { lsn: Lsn(41), tip: Some(tip), checksum: Some(core::Checksum([7; 16])) },
             reads: Some([3, 9].into_iter().collect()),
-            changes: Changes::Inline(vec![
+            changes: Changes::of(vec![
                 core::Write::whole(1, core::zero_page()),
                 core::Write { page: 2, offset: 0, data: "ab".into() },
-            ]),
+            ])
+            .unwrap(),
             resize: Resize::To(5),
             attributes: Attributes::with_note("note").and_origin(Some(core::rows::Origin::Import)),
         };

@@ -37,8 +37,8 @@ fn change_bytes(commit: &Commit) -> usize {
     STATE_BYTES + RUN_BYTES * runs + packed_bytes(commit.changes.inline())
 }
 
-fn packed_bytes(writes: &[core::Write]) -> usize {
-    writes.iter().map(|write| WRITE_HEADER_BYTES + write.data.len()).sum()
+fn packed_bytes(writes: core::WriteRun) -> usize {
+    writes.len() * WRITE_HEADER_BYTES + writes.data_bytes()
 }
 
 impl Update {
@@ -60,7 +60,7 @@ impl Change {
             writes.put_u32_le(write.page);
             writes.put_u16_le(write.offset);
             writes.put_u16_le(write.data.len() as u16);
-            writes.put_slice(&write.data);
+            writes.put_slice(write.data);
         }
         let dropped = page_runs(&commit.dropped());
         Self { state: Some(commit.head.into()), writes: writes.into(), dropped }

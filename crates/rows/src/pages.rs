@@ -4,7 +4,7 @@ use std::{borrow::Cow, fmt::Display, future::poll_fn, mem, sync::Arc, task::Poll
 
 use async_trait::async_trait;
 use fencepost_core::limits::ROW_BYTES_MAX;
-use fencepost_core::{Commit, Error, Lsn, Page, PageNo, PageSet, Result, Write, zero_page};
+use fencepost_core::{Commit, Error, Lsn, Page, PageNo, PageSet, Result, WriteRun, zero_page};
 use fencepost_dbfile::btree::{Cell, Node, pointer};
 use futures::channel::oneshot;
 use rustc_hash::FxHashSet;
@@ -63,10 +63,8 @@ pub struct Cache {
 impl Cache {
     /// The first of the pages below `end` that these commits write, and that would have to be read.
     pub fn lacking(&self, commits: &[Arc<Commit>], end: PageNo) -> Vec<PageNo> {
-        let written = commits
-            .iter()
-            .flat_map(|commit| commit.changes.inline().chunk_by(|a, b| a.page == b.page));
-        let lacking = written.map(|writes| writes[0].page).filter(|page| {
+        let written = commits.iter().flat_map(|commit| commit.changes.inline().by_page());
+        let lacking = written.map(|(page, _)| page).filter(|page| {
             *page < end && !self.outside.contains(page) && !self.images.contains_key(page)
         });
         lacking.take(READ_AHEAD_PAGES_MAX).collect::<PageSet>().iter().collect()
@@ -191,10 +189,10 @@ impl<'a> Pages<'a> {
     fn cached(&mut self, side: Side, page: PageNo) -> Option<Page> {
         if side == Side::New && self.written.contains(page) {
             if !self.new.contains_key(&page) && self.home(side, page) == Side::Old {
-                let image = match self.writes(page) {
-                    [write] if write.is_whole() => write.data.clone(),
-                    writes => patched(self.old_image(page)?, writes),
-                };
+                let writes = self.writes(page);
+                let is_whole = writes.clone().any(|write| write.is_whole());
+                let image =
+                    patched(if is_whole { zero_page() } else { self.old_image(page)? }, writes);
                 self.new.insert(page, image);
             }
             return self.new.get(page);
@@ -207,10 +205,8 @@ impl<'a> Pages<'a> {
         if is_past_the_end { Some(zero_page()) } else { self.old.images.get(page) }
     }
 
-    fn writes(&self, page: PageNo) -> &'a [Write] {
-        let writes = self.commit.changes.inline();
-        let writes = &writes[writes.partition_point(|write| write.page < page)..];
-        &writes[..writes.partition_point(|write| write.page == page)]
+    fn writes(&self, page: PageNo) -> WriteRun<'a> {
+        self.commit.changes.inline().within(page..page.saturating_add(1))
     }
 
     /// Reads those of at most [`READ_PAGES_MAX`] pages that are not at hand.
@@ -311,8 +307,8 @@ pub async fn fill(
     Ok(true)
 }
 
-fn patched(old: Page, writes: &[Write]) -> Page {
+fn patched(old: Page, writes: WriteRun) -> Page {
     let mut image = Vec::from(old);
-    writes.iter().for_each(|write| write.apply(&mut image));
+    writes.for_each(|write| write.apply(&mut image));
     image.into()
 }

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use async_stream::try_stream;
 use fencepost_core::rows::{Origin, Rows};
-use fencepost_core::{Attributes, Changes, Commit, Error, Head, PAGE_BYTES, Result, Write};
+use fencepost_core::{Attributes, Changes, Commit, Error, Head, PAGE_BYTES, Result};
 use fencepost_dbfile::header::{CHANGE_COUNTER, number};
 use futures::Stream;
 
@@ -81,7 +81,7 @@ pub fn snapshot(head: Head) -> Commit {
         id: Origin::Snapshot.as_str().parse().expect("a word is an id"),
         digest: 0,
         attributes: Attributes::default().and_origin(Some(Origin::Snapshot)),
-        changes: Changes::Inline(Vec::new()),
+        changes: Changes::default(),
     }
 }
 
@@ -201,7 +201,7 @@ fn may_import(commit: &Commit) -> bool {
     let kept = commit.page_count_before.min(commit.head.page_count);
     let pages = commit.changes.pages();
     (0..kept).all(|page| pages.contains(page))
-        && commit.changes.inline().iter().all(Write::is_whole)
+        && commit.changes.inline().all(|write| write.is_whole())
 }
 
 /// What the commit records. Those of formats 1 and 2 record nothing, so theirs is inferred.

@@ -84,7 +84,8 @@ impl Volume {
     }
 
     async fn commit(&mut self, cluster: &Cluster, (writes, resize): (Vec<Write>, Resize)) {
-        let (base, changes) = (Lsn(self.commits.len() as u64), Changes::Inline(writes.clone()));
+        let (base, changes) =
+            (Lsn(self.commits.len() as u64), Changes::of(writes.clone()).unwrap());
         let mut proposal = Proposal { changes, resize, ..sale(&self.name, base) };
         proposal.attributes = match base.0 % 5 {
             0 => proposal.attributes.and_origin(Some(Origin::Import)),

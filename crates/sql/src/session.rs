@@ -450,7 +450,7 @@ impl Session {
                     base: turn.transaction.base(),
                     // SQLite does not say which pages it took from its cache.
                     reads: None,
-                    changes: Changes::Inline(writes),
+                    changes: Changes::of(writes)?,
                     resize: if is_resized { Resize::To(page_count) } else { Resize::Fit },
                     attributes: name
                         .iter()

@@ -307,14 +307,16 @@ impl Writers {
             id: CommitId::from_random(rand::random()),
             base,
             reads: Some(sale.reads().iter().copied().collect()),
-            changes: Changes::Inline(sale.writes(&seen, self.content)),
+            changes: Changes::of(sale.writes(&seen, self.content))
+                .expect("a sale writes each byte once"),
             resize: Resize::Fit,
             attributes: Default::default(),
         };
         let attempt = match turn {
-            Some(_) => {
-                Attempt::leaving(proposal.id.as_str(), left(&seen, proposal.changes.inline()))
-            }
+            Some(_) => Attempt::leaving(
+                proposal.id.as_str(),
+                left(&seen, &Vec::from_iter(proposal.changes.inline_shared())),
+            ),
             None => Attempt::of(&proposal),
         };
         Ok((proposal, turn, attempt.having_read(read(sale, &seen))))

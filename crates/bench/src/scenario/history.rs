@@ -111,7 +111,7 @@ async fn commit(ledger: &Ledger, client: &Client, writes: &[Write]) -> Result<Ls
         id: commit.id().clone(),
         base: base.into(),
         reads: Some(Default::default()),
-        changes: Changes::Inline(writes.to_vec()),
+        changes: Changes::of(writes.to_vec())?,
         resize: Resize::Fit,
         attributes: Default::default(),
     });

@@ -117,7 +117,7 @@ impl Store {
         for _ in 0..last.since(start) {
             let event = ledger::next_event(&mut feed).await?;
             let (head, id, changes) =
-                (event.head, CommitId::stand_in(0), Changes::Inline(event.writes));
+                (event.head, CommitId::stand_in(0), Changes::of(event.writes)?);
             let page_count_before = std::mem::replace(&mut page_count, head.page_count);
             commits.push(
                 Commit {

@@ -29,7 +29,7 @@ struct Run {
 /// Each client writes the page with its own number.
 fn writer(question: &Question) -> Option<AttemptId> {
     let Question::Commit { proposal, .. } = question else { return None };
-    Some(AttemptId(proposal.changes.inline()[0].page.into()))
+    Some(AttemptId(proposal.changes.inline().next()?.page.into()))
 }
 
 impl Run {

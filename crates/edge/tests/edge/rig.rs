@@ -35,7 +35,7 @@ pub fn sale(view: &View, page: PageNo) -> Arc<Proposal> {
         id: CommitId::from_random(page.into()),
         base: view.base,
         reads: Some([page].into_iter().collect()),
-        changes: Changes::Inline(vec![Write { page, offset: 0, data: "sold".into() }]),
+        changes: Changes::of(vec![Write { page, offset: 0, data: "sold".into() }]).unwrap(),
         resize: Resize::Fit,
         attributes: Default::default(),
     })

@@ -9,7 +9,9 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use bytes::BytesMut;
-use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, Stretch, Timestamp, zero_page};
+use fencepost_core::{
+    Commit, Lsn, PAGE_BYTES, Page, PageNo, Stretch, Timestamp, WriteRef, WriteRun, zero_page,
+};
 use rustc_hash::FxHashMap;
 
 use super::budget::{Budget, Charge};
@@ -103,14 +105,16 @@ impl Images {
             self.queues.iter_mut().for_each(|queue| queue.retain(|page| !sweeps(commit, *page)));
             self.settle();
         }
-        let bytes = commit.changes.inline().iter().map(|write| 1 + write.data.len()).sum();
+        let bytes = undo_bytes(&commit.changes.inline());
         let mut undo = Undo { time: commit.head.time, replaced: vec![0; bytes] };
         apply(commit, &mut self.pages, Some(&mut undo), Image::touch);
         self.undos.push_back(undo);
         for (page, writes) in by_page(commit).filter(|_| adopt) {
-            if (writes[0].is_whole() || commit.grown().contains(&page)) && !self.has(page) {
+            if (writes.clone().all(WriteRef::is_whole) || commit.grown().contains(&page))
+                && !self.has(page)
+            {
                 let mut content = zero_page();
-                edit(&mut content, |bytes| writes.iter().for_each(|write| write.apply(bytes)));
+                edit(&mut content, |bytes| writes.for_each(|write| write.apply(bytes)));
                 self.insert(page, Image { content, changed: commit.lsn(), uses: 0 });
             }
         }
@@ -166,7 +170,7 @@ impl Images {
             }
             let mut rest = undos.next().map_or(&[][..], |undo| &undo.replaced);
             for (page, writes) in by_page(commit) {
-                let bytes = writes.iter().map(|write| 1 + write.data.len()).sum();
+                let bytes = undo_bytes(&writes);
                 let replaced = rest.split_off(..bytes).filter(|replaced| replaced[0] != 0);
                 let first = changed.partition_point(|(other, _)| *other < page);
                 for (_, place) in changed[first..].iter().take_while(|(other, _)| *other == page) {
@@ -175,7 +179,7 @@ impl Images {
                         continue;
                     };
                     edit(content, |bytes| {
-                        for write in writes {
+                        for write in writes.clone() {
                             let (old, later) = replaced[1..].split_at(write.data.len());
                             bytes[write.span()].copy_from_slice(old);
                             replaced = later;
@@ -268,7 +272,7 @@ fn apply(
 ) {
     let mut rest = undo.map_or(&mut [][..], |undo| &mut undo.replaced);
     for (page, writes) in by_page(commit) {
-        let bytes = writes.iter().map(|write| 1 + write.data.len()).sum();
+        let bytes = undo_bytes(&writes);
         let mut replaced = rest.split_off_mut(..bytes).unwrap_or_default();
         let Some(image) = images.get_mut(&page) else { continue };
         image.changed = commit.lsn();
@@ -283,6 +287,11 @@ fn apply(
             }
         });
     }
+}
+
+/// The room that some writes take in an [`Undo`].
+fn undo_bytes(writes: &WriteRun) -> usize {
+    writes.len() + writes.data_bytes()
 }
 
 /// Changes a page in place, or a copy of it if it is shared.

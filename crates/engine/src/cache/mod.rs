@@ -21,7 +21,7 @@ mod tests;
 
 use std::{ops::Range, sync::Arc};
 
-use fencepost_core::{Commit, Head, Page, PageNo, Write};
+use fencepost_core::{Commit, Head, Page, PageNo, WriteRun};
 
 pub use ages::Ages;
 pub use budget::Budget;
@@ -98,9 +98,8 @@ impl Behind {
 }
 
 /// The pages that a commit's own writes change, each with its writes.
-pub fn by_page(commit: &Commit) -> impl Iterator<Item = (PageNo, &[Write])> {
-    let groups = commit.changes.inline().chunk_by(|one, next| one.page == next.page);
-    groups.map(|writes| (writes[0].page, writes))
+pub fn by_page(commit: &Commit) -> impl Iterator<Item = (PageNo, WriteRun<'_>)> {
+    commit.changes.inline().by_page()
 }
 
 fn is_sweeping(commit: &Commit) -> bool {

@@ -7,7 +7,7 @@
 use std::{mem, ops::Range, sync::Arc};
 
 use bytes::BytesMut;
-use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Stretch, Write};
+use fencepost_core::{Commit, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Stretch, WriteRun};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -210,7 +210,7 @@ impl Stored {
                 later.retain(|page, _| !sweeps(commit, *page));
             }
             for (page, writes) in by_page(commit) {
-                later.get_mut(&page).into_iter().for_each(|list| encode(writes, list));
+                later.get_mut(&page).into_iter().for_each(|list| encode(writes.clone(), list));
             }
         }
         later
@@ -255,11 +255,11 @@ impl Stored {
     }
 }
 
-fn encode(writes: &[Write], list: &mut Vec<u8>) {
-    list.reserve(writes.iter().map(|write| PATCH_HEADER_BYTES + write.data.len()).sum());
+fn encode(writes: WriteRun, list: &mut Vec<u8>) {
+    list.reserve(writes.len() * PATCH_HEADER_BYTES + writes.data_bytes());
     for write in writes {
         list.extend_from_slice(&write.offset.to_le_bytes());
         list.extend_from_slice(&(write.data.len() as u16).to_le_bytes());
-        list.extend_from_slice(&write.data);
+        list.extend_from_slice(write.data);
     }
 }

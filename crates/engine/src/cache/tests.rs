@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use fencepost_core::{
-    Bulk, Changes, CommitId, Lsn, PAGE_BYTES, Proposal, Resize, Stretch, Timestamp, zero_page,
+    Bulk, Changes, CommitId, Lsn, PAGE_BYTES, Proposal, Resize, Stretch, Timestamp, Write,
+    zero_page,
 };
 use proptest::{prelude::*, sample::Index as Pick, test_runner::RngSeed};
 
@@ -114,8 +115,8 @@ impl Volume {
             true => vec![Write::whole(page, vec![filler; PAGE_BYTES].into())],
             false => vec![patch(page, 30 * u16::from(filler)), patch(page, 4000)],
         });
-        let mut changes = Changes::Inline(writes.collect());
-        for write in changes.inline() {
+        let mut changes = Changes::of(writes.collect()).unwrap();
+        for write in changes.inline_shared() {
             let mut page = state[write.page as usize].to_vec();
             write.apply(&mut page);
             state[write.page as usize] = page.into();

@@ -1,8 +1,8 @@
 //! Commits that belong to no attempt, and the uploads of those that are too large for a slot.
 
-use std::{mem, sync::Arc};
+use std::sync::Arc;
 
-use fencepost_core::{Changes, Error, Lsn, Proposal, Result, VolumeName, Write, check_writes};
+use fencepost_core::{Changes, Error, Lsn, Proposal, Result, VolumeName, Write, Writes};
 use fencepost_edge::{Call, Reply};
 use fencepost_sequencer::{Answer, Question};
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -43,7 +43,7 @@ impl Transactions {
         let (mut first, mut bytes) = (Vec::new(), 0);
         while bytes <= self.env.config.tuning.inline_bytes_max {
             let Some(batch) = writes.next().await.transpose()? else {
-                return check_writes(&first).map(|()| Changes::Inline(first));
+                return Writes::pack(first.iter().map(Write::borrowed)).map(Changes::Inline);
             };
             bytes += batch.iter().map(|write| size_of::<Write>() + write.data.len()).sum::<usize>();
             first.extend(batch);
@@ -64,11 +64,13 @@ impl Transactions {
     ) -> Result<Arc<Proposal>> {
         let mut proposal = proposal.checked()?;
         if self.must_upload(&proposal)
-            && let Changes::Inline(writes) = &mut proposal.changes
+            && let Changes::Inline(writes) = &proposal.changes
         {
-            let upload = Box::pin(
-                self.upload(&proposal.volume, stream::iter([Ok(mem::take(writes))]).boxed()),
-            );
+            let upload =
+                Box::pin(self.upload(
+                    &proposal.volume,
+                    stream::iter([Ok(writes.shared().collect())]).boxed(),
+                ));
             proposal.changes = timeout_at(deadline, upload).await.map_err(|_| out_of_time())??;
         }
         Ok(Arc::new(proposal))

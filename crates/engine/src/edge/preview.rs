@@ -70,7 +70,7 @@ mod tests {
                 id: CommitId::from_random(0),
                 base: before.lsn.into(),
                 reads: None,
-                changes: Changes::Inline(Vec::new()),
+                changes: Changes::default(),
                 resize: Resize::Fit,
                 attributes: Default::default(),
             };

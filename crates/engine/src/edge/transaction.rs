@@ -213,7 +213,7 @@ impl Transaction for Attempt {
             id: CommitId::from_random(self.node.env.host.random().into()),
             base: self.view.base,
             reads: Some(reads),
-            changes: Changes::Inline(Vec::new()),
+            changes: Changes::default(),
             resize: Resize::Fit,
             attributes: Default::default(),
         });

@@ -87,10 +87,7 @@ impl Pages {
 /// Like [`Commit::alters`], but quicker for a commit of many writes, and it may err towards yes.
 fn may_alter(commit: &Commit, pages: &PageSet) -> bool {
     let writes = commit.changes.inline();
-    let is_written = |run: &Range<PageNo>| {
-        let first = writes.partition_point(|write| write.page < run.start);
-        writes.get(first).is_some_and(|write| write.page < run.end)
-    };
+    let is_written = |run: &Range<PageNo>| writes.clone().within(run.clone()).len() > 0;
     commit.changes.uncarried().is_some()
         || pages.meets(commit.cut())
         || pages.runs().len() > writes.len()

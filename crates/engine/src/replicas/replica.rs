@@ -423,7 +423,7 @@ mod tests {
             id: CommitId::from_random(0),
             base: before.lsn.into(),
             reads: None,
-            changes: Changes::Inline(vec![Write::whole(0, vec![filler; PAGE_BYTES].into())]),
+            changes: Changes::of(vec![Write::whole(0, vec![filler; PAGE_BYTES].into())]).unwrap(),
             resize: Resize::Fit,
             attributes: Default::default(),
         };
@@ -448,14 +448,10 @@ mod tests {
     #[test]
     fn a_commit_that_does_not_follow_empties_the_replica() {
         let (_, [empty, first, second]) = replica();
-        let past_its_page = Write { page: 0, offset: 4095, data: vec![0; 2].into() };
         let altered = |changes| Commit { changes, ..commit(second, 3) };
-        for wrong in [
-            altered(commit(second, 4).changes),
-            altered(Changes::Inline(vec![past_its_page])),
-            commit(commit(first, 9).head, 3),
-            commit(empty, 9),
-        ] {
+        for wrong in
+            [altered(commit(second, 4).changes), commit(commit(first, 9).head, 3), commit(empty, 9)]
+        {
             let (replica, _) = replica();
             assert!(replica.push(Arc::new(wrong), 8).is_err());
             assert_eq!((replica.head(), replica.read(Lsn(2), &[0])), (None, vec![None]));

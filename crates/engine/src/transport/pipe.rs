@@ -127,7 +127,7 @@ mod tests {
             id: CommitId::from_random(1),
             base: Lsn(4).into(),
             reads: Some(PageSet::from_iter([1, 2, 7])),
-            changes: Changes::Inline(vec![Write { page: 7, offset: 9, data: "sold".into() }]),
+            changes: Changes::of(vec![Write { page: 7, offset: 9, data: "sold".into() }]).unwrap(),
             resize: Resize::Fit,
             attributes: fencepost_core::Attributes::with_note("till 4"),
         };

@@ -122,8 +122,8 @@ impl Site {
         volume: &Volume,
         proposal: &Proposal,
     ) -> Answer {
-        let writes = proposal.changes.inline().iter().map(|write| {
-            let data = BASE64_STANDARD.encode(&write.data);
+        let writes = proposal.changes.inline().map(|write| {
+            let data = BASE64_STANDARD.encode(write.data);
             json!({"page": write.page, "offset": write.offset, "data": data})
         });
         let (id, base) = (proposal.id.as_str(), proposal.base.lsn.0);
@@ -237,7 +237,7 @@ pub fn proposal(volume: &Volume, base: Lsn, writes: Vec<Write>) -> Proposal {
         id: CommitId::from_random(rand::random()),
         base: base.into(),
         reads: Some(Default::default()),
-        changes: Changes::Inline(writes),
+        changes: Changes::of(writes).unwrap(),
         resize: Resize::Fit,
         attributes: Default::default(),
     }

@@ -49,7 +49,7 @@ impl Till {
         let pages = Vec::from_iter(0..self.page_count);
         let commit = |pages: &[PageNo]| {
             let writes = pages.iter().map(|page| self.whole(*page)).collect();
-            self.commit(Changes::Inline(writes), 0.0)
+            self.commit(Changes::of(writes).unwrap(), 0.0)
         };
         pages.chunks(128).map(commit).collect()
     }
@@ -70,7 +70,7 @@ impl Till {
             false => self.patch(page),
         };
         let writes = pages.into_iter().map(write).collect();
-        self.commit(Changes::Inline(writes), second)
+        self.commit(Changes::of(writes).unwrap(), second)
     }
 
     /// A page, by Zipf's law with exponent 0.9.

@@ -48,7 +48,7 @@ pub trait Block: Sized + Send + Sync + 'static {
 /// Frames a block: `fields` in postcard, then the `data` whose lengths they give.
 pub fn seal<'a, B: Block>(
     fields: &impl Serialize,
-    data: impl IntoIterator<Item = &'a Bytes>,
+    data: impl IntoIterator<Item = &'a [u8]>,
 ) -> Bytes {
     let mut plain = postcard::to_stdvec(fields).expect("blocks have no unsized sequences");
     data.into_iter().for_each(|bytes| plain.extend_from_slice(bytes));
@@ -118,6 +118,11 @@ impl Data {
     pub fn after<'a, F: serde::Deserialize<'a>>(plain: &'a Bytes) -> Option<(F, Self)> {
         let (fields, rest) = postcard::take_from_bytes(plain).ok()?;
         Some((fields, Self(plain.slice(plain.len() - rest.len()..))))
+    }
+
+    /// The next `len` bytes, if it has them.
+    pub fn take_all(&mut self, len: usize) -> Option<Bytes> {
+        (len <= self.0.len()).then(|| self.0.split_to(len))
     }
 
     /// The bytes of the next write, if it lies inside its page.

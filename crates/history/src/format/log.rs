@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{
     Attributes, Bulk, Changes, Checksum, Commit, Head, PAGE_BYTES, PageNo, PageSet, Timestamp,
-    Write,
+    WriteRef, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +38,7 @@ impl Logged {
             return Self { commit: commit.clone(), paged: None };
         }
         let paged = Paged { pages: commit.changes.pages(), content: commit.changes.content() };
-        let bare = Commit { changes: Changes::Inline(Vec::new()), ..Commit::clone(commit) };
+        let bare = Commit { changes: Changes::default(), ..Commit::clone(commit) };
         Self { commit: Arc::new(bare), paged: Some(paged.into()) }
     }
 
@@ -123,7 +123,7 @@ impl LogBlock {
             weight_bytes: commits.iter().map(Logged::weight_bytes).sum::<usize>() as u32,
             refers_to_patches: false,
         };
-        let data = all().flat_map(|commit| commit.changes.inline()).map(|write| &write.data);
+        let data = all().flat_map(|commit| commit.changes.inline()).map(|write| write.data);
         (about, frame::seal::<Self>(&fields, data))
     }
 }
@@ -132,13 +132,13 @@ impl Body<'_> {
     fn decode(self, data: &mut Data) -> Option<(Changes, Option<Box<Paged>>)> {
         let (changes, paged) = match self {
             Self::Inline(shapes) => {
-                let mut writes = Vec::with_capacity(shapes.len());
-                for (page, offset, len) in shapes {
-                    writes.push(Write { page, offset, data: data.take(offset, len)? });
-                }
-                (Changes::Inline(writes), None)
+                let all = data.take_all(shapes.iter().map(|(.., len)| usize::from(*len)).sum())?;
+                let writes = shapes.iter().scan(&all[..], |rest, &(page, offset, len)| {
+                    Some(WriteRef { page, offset, data: rest.split_off(..usize::from(len))? })
+                });
+                (Changes::Inline(Writes::pack(writes).ok()?), None)
             }
-            Self::Paged(paged) => (Changes::Inline(Vec::new()), Some(Box::new(paged.into_owned()))),
+            Self::Paged(paged) => (Changes::default(), Some(Box::new(paged.into_owned()))),
             Self::Bulk(bulk) => (Changes::Bulk(bulk.into_owned().into()), None),
         };
         let end = paged.as_ref().map_or(changes.end(), |paged| paged.pages.end());

@@ -154,7 +154,7 @@ impl RowBlock {
             weight_bytes: all().map(Row::merge_weight_bytes).sum::<usize>() as u32,
             refers_to_patches: rows.iter().any(Row::refers_to_patches),
         };
-        (about, frame::seal::<Self>(&columns, all().filter_map(Row::data)))
+        (about, frame::seal::<Self>(&columns, all().filter_map(Row::data).map(|data| &data[..])))
     }
 }
 

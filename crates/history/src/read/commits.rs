@@ -249,11 +249,11 @@ impl Reader<'_> {
             writes.extend(rows.filter_map(Row::to_write).map(own));
             rest = later;
         }
-        let changes = Changes::Inline(writes);
-        if changes.content() != paged.content {
+        let Some(changes) = Changes::of(writes).ok().filter(|it| it.content() == paged.content)
+        else {
             let reason = format!("the writes of {} at LSN {lsn} are wrong", self.volume);
             return Err(segment.id().damaged(reason));
-        }
+        };
         Ok(Arc::new(Commit { changes, ..Commit::clone(&logged.commit) }))
     }
 }

@@ -86,9 +86,9 @@ impl History {
             }
             match &commit.changes {
                 Changes::Inline(writes) => {
-                    for write in writes {
+                    for write in writes.iter() {
                         for (_, position) in among(write.page..write.page.saturating_add(1)) {
-                            chains[position].push(Row::new(commit.lsn(), write.clone()));
+                            chains[position].push(Row::new(commit.lsn(), writes.share(write)));
                         }
                     }
                 }

@@ -124,7 +124,7 @@ fn rows(volume: &VolumeName, commits: &[Arc<Commit>]) -> Result<impl Iterator<It
         let lsn = commit.lsn();
         match &commit.changes {
             Changes::Inline(writes) => {
-                inline.extend(writes.iter().map(|write| Row::new(lsn, write.clone())));
+                inline.extend(writes.shared().map(|write| Row::new(lsn, write)));
             }
             Changes::Bulk(bulk) => {
                 let layout = Layout::of(volume, bulk)?;

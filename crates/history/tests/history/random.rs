@@ -191,7 +191,7 @@ async fn spot_check(world: &mut World, volume: usize, oldest: Lsn) {
     for commit in later {
         let Some(bulk) = commit.changes.bulk() else { continue };
         let writes = sendable(node.bulk_writes(name, bulk, &PageSet::all())).await.unwrap();
-        assert_eq!(fencepost_core::Changes::Inline(writes).content(), bulk.content);
+        assert_eq!(fencepost_core::Changes::of(writes).unwrap().content(), bulk.content);
     }
     if oldest > Lsn(1) {
         let (gone, expired) = (oldest.previous(), Some(Error::Expired { oldest }));

@@ -85,7 +85,7 @@ impl World {
     }
 
     pub fn commit(&mut self, volume: usize, writes: Vec<Write>, resize: Resize) {
-        self.accept(volume, Changes::Inline(writes.clone()), &writes, resize);
+        self.accept(volume, Changes::of(writes.clone()).unwrap(), &writes, resize);
     }
 
     pub async fn commit_uploaded(&mut self, volume: usize, writes: Vec<Write>) {

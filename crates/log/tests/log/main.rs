@@ -26,7 +26,7 @@ fn batch(number: u64) -> Vec<VolumeCommit> {
         id: CommitId::from_random(number.into()),
         base: Lsn(number).into(),
         reads: None,
-        changes: Changes::Inline(vec![Write { page: 3, offset: 9, data: "sold".into() }]),
+        changes: Changes::of(vec![Write { page: 3, offset: 9, data: "sold".into() }]).unwrap(),
         resize: Resize::Fit,
         attributes: fencepost_core::Attributes::with_note("till 4"),
     };

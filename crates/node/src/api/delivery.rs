@@ -3,7 +3,7 @@
 use std::task::{Context, Poll, ready};
 use std::{collections::VecDeque, iter, pin::Pin, sync::Arc};
 
-use fencepost_core::{Commit, PAGE_BYTES, PageNo, Result, VolumeName, Write};
+use fencepost_core::{Commit, PAGE_BYTES, PageNo, Result, VolumeName, Write, WriteRef};
 use fencepost_history::upload_stretches;
 use fencepost_service::{Feed, FeedItem, Service};
 use futures::future::{BoxFuture, Either};
@@ -218,9 +218,10 @@ impl Part {
 fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Vec<Planned> {
     let whole = Part { volume, commit, content: Content::Inline, rows: None, more: false };
     let changes = &whole.commit.changes;
-    let suits =
-        |write: &Write| detail == Detail::Changes || (detail == Detail::Pages && write.is_whole());
-    if changes.uncarried().is_none() && changes.inline().iter().all(suits) {
+    let suits = |write: WriteRef| {
+        detail == Detail::Changes || (detail == Detail::Pages && write.is_whole())
+    };
+    if changes.uncarried().is_none() && changes.inline().all(suits) {
         return split(whole).collect();
     }
     let mut chunks = match (detail, changes.bulk()) {
@@ -257,9 +258,9 @@ async fn load(
 /// A part that has its writes, as one step or several.
 fn split(part: Part) -> impl DoubleEndedIterator<Item = Planned> {
     let mut pieces = Vec::new();
-    if part.writes().len() > WRITES_AT_ONCE {
+    if part.write_count() > WRITES_AT_ONCE {
         let piece = |writes: &[Write]| part.with(Content::Writes(writes.to_vec()), true);
-        pieces.extend(part.writes().chunks(WRITES_AT_ONCE).map(piece));
+        pieces.extend(Vec::from_iter(part.shared_writes()).chunks(WRITES_AT_ONCE).map(piece));
     }
     if let Some(last) = pieces.last_mut() {
         last.more = part.more;
@@ -270,7 +271,7 @@ fn split(part: Part) -> impl DoubleEndedIterator<Item = Planned> {
 
 fn weigh(step: &Step) -> usize {
     let Step::Part(part) = step else { return 64 };
-    let bytes: usize = part.writes().iter().map(|write| 16 + write.data.len()).sum();
+    let bytes: usize = part.writes().map(|write| 16 + write.data.len()).sum();
     let rows = part.rows.as_ref().map_or(0, |rows| rows.bytes);
     128 + rows + part.commit.attributes.note().len() + 16 * part.numbers().len() + bytes
 }

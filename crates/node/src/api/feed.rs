@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, Cursor, Error, PageNo, Result, VolumeName, Write};
+use fencepost_core::{Changes, Commit, Cursor, Error, PageNo, Result, VolumeName, Write, WriteRef};
 use fencepost_service::{FeedItem, Follow};
 use futures::{StreamExt, future::Either, stream::BoxStream};
 
@@ -66,20 +66,39 @@ impl Part {
         matches!(self.content, Content::Inline) && !self.more
     }
 
+    /// Empty if the detail is [`Detail::Numbers`].
+    pub fn writes(&self) -> impl Iterator<Item = WriteRef<'_>> {
+        self.loaded()
+            .iter()
+            .map(Write::borrowed)
+            .chain(self.carried().into_iter().flat_map(Changes::inline))
+    }
+
+    /// The same, each with a share of its bytes.
+    pub fn shared_writes(&self) -> impl Iterator<Item = Write> {
+        self.loaded()
+            .iter()
+            .cloned()
+            .chain(self.carried().into_iter().flat_map(Changes::inline_shared))
+    }
+
+    pub fn write_count(&self) -> usize {
+        self.loaded().len() + self.carried().map_or(0, |changes| changes.inline().len())
+    }
+
+    fn loaded(&self) -> &[Write] {
+        if let Content::Writes(writes) = &self.content { writes } else { &[] }
+    }
+
+    fn carried(&self) -> Option<&Changes> {
+        matches!(self.content, Content::Inline).then_some(&self.commit.changes)
+    }
+
     /// Empty unless the detail is [`Detail::Numbers`].
     pub fn numbers(&self) -> &[PageNo] {
         match &self.content {
             Content::Numbers(pages) => pages,
             Content::Writes(_) | Content::Inline => &[],
-        }
-    }
-
-    /// Empty if the detail is [`Detail::Numbers`].
-    pub fn writes(&self) -> &[Write] {
-        match &self.content {
-            Content::Numbers(_) => &[],
-            Content::Writes(writes) => writes,
-            Content::Inline => self.commit.changes.inline(),
         }
     }
 }

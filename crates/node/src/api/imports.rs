@@ -21,7 +21,7 @@ pub fn sketch_for(proposal: &Proposal, checked_with: u32) -> Option<Sketch> {
 /// For a proposal that has its writes.
 pub fn check(proposal: &Proposal) -> Result<()> {
     let Some(mut sketch) = sketch_for(proposal, 0) else { return Ok(()) };
-    add(&mut sketch, proposal.changes.inline());
+    add(&mut sketch, &Vec::from_iter(proposal.changes.inline_shared()));
     verdict(&sketch)
 }
 

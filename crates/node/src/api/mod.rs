@@ -273,7 +273,7 @@ impl Caller {
             id: id.clone(),
             base,
             reads: None,
-            changes: Changes::Inline(Vec::new()),
+            changes: Changes::default(),
             resize: Resize::Delete,
             attributes: Default::default(),
         };

@@ -101,9 +101,11 @@ pub fn trouble(volume: Option<VolumeName>, error: Error) -> proto::Event {
 }
 
 fn without_rows(part: &Part) -> proto::Event {
+    let mut writes = Vec::with_capacity(part.write_count());
+    writes.extend(part.shared_writes().map(proto::Write::from));
     proto::Event {
         pages: proto::page_runs(&part.numbers().iter().copied().collect()),
-        writes: part.writes().iter().cloned().map(Into::into).collect(),
+        writes,
         more: part.more,
         ..proto::Event::bare(&part.volume, &part.commit)
     }

@@ -229,7 +229,7 @@ impl Encoder {
                 let _ = write!(self.text, ",\"offset\":{}", write.offset);
             }
             self.text.push_str(",\"data\":\"");
-            BASE64_STANDARD.encode_string(&write.data, &mut self.text);
+            BASE64_STANDARD.encode_string(write.data, &mut self.text);
             self.text.push_str("\"}");
         }
         if !part.more {

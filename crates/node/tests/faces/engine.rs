@@ -126,7 +126,7 @@ async fn behave(volume: &VolumeName) -> Result<()> {
 
 fn commit(lsn: u64, writes: Vec<Write>) -> Arc<Commit> {
     let head = Head { lsn: Lsn(lsn), page_count: PAGES_MAX, ..Head::default() };
-    let (id, changes) = ("0123456789012345678901".parse().unwrap(), Changes::Inline(writes));
+    let (id, changes) = ("0123456789012345678901".parse().unwrap(), Changes::of(writes).unwrap());
     Arc::new(Commit {
         head,
         page_count_before: 0,

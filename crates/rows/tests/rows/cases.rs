@@ -229,7 +229,8 @@ fn imports_and_restores_of_earlier_formats_are_marked() {
     // Only its note tells an import of the file's next transaction.
     let next = Commit::clone(&rig.commit("INSERT INTO t VALUES (4)"));
     let pages = (0..).zip(rig.volume.states.last().unwrap().clone());
-    let changes = Changes::Inline(pages.map(|(page, data)| Write::whole(page, data)).collect());
+    let changes =
+        Changes::of(pages.map(|(page, data)| Write::whole(page, data)).collect()).unwrap();
     let import = Commit { attributes: Attributes::with_note("import"), changes, ..next };
     assert_eq!(rig.check(&import)[0].origin, Some(Origin::Import));
 }

@@ -46,7 +46,7 @@ impl Volume {
                 writes.extend(changed_bytes(page as PageNo, old, &state[page]));
             }
         }
-        let mut changes = Changes::Inline(writes);
+        let mut changes = Changes::of(writes).unwrap();
         if is_uploaded {
             let (pages, content, (tenure, nonce, layout)) =
                 (changes.pages(), changes.content(), Default::default());

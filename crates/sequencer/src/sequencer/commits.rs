@@ -17,7 +17,7 @@ const QUEUED_BYTES_MAX: usize = 96 << 20;
 const UNCOMPACTED_BYTES_MAX: usize = 192 << 20;
 
 impl Sequencer {
-    /// Takes a proposal from a node. A write past its page would be stored for good, and break
+    /// Takes a proposal from a node. A write past the volume's end would be stored for good, and break
     /// every reader of the volume, so the node's own check is not relied on.
     pub(super) fn propose(&mut self, submission: Submission) {
         let Submission { asker, ref proposal, .. } = submission;

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Attributes, Changes, Commit, Error, Head, Lsn, PageSet, VolumeName};
+use fencepost_core::{Attributes, Changes, Commit, Error, Head, Lsn, PageSet, VolumeName, Writes};
 
 use super::{Asker, Sequencer, Submission};
 use crate::{Answer, Excerpt, Grant, TurnTerms, turns::Waiter, volume::Volume};
@@ -121,11 +121,11 @@ fn has_recent_state(volume: &Volume, state: Head) -> bool {
 /// The commit with only its writes to `pages`. Its checksum no longer fits them.
 fn cut_down(commit: &Arc<Commit>, pages: &PageSet) -> Arc<Commit> {
     let Changes::Inline(writes) = &commit.changes else { return commit.clone() };
-    let writes = writes.iter().filter(|write| pages.contains(write.page)).cloned().collect();
+    let writes = writes.iter().filter(|write| pages.contains(write.page));
     Arc::new(Commit {
         id: commit.id.clone(),
         attributes: Attributes::default(),
-        changes: Changes::Inline(writes),
+        changes: Changes::Inline(Writes::pack(writes).expect("some of sound writes are sound")),
         ..**commit
     })
 }

@@ -94,7 +94,7 @@ fn a_base_with_another_checksum_conflicts() {
 #[test]
 fn a_base_from_before_a_deletion_conflicts_whatever_its_pages() {
     let mut rig = Rig::new();
-    let changes = Changes::Inline(Vec::new());
+    let changes = Changes::default();
     rig.commit(Proposal { changes, resize: Resize::Delete, ..sale("closing", Lsn(1), 0) });
     let sent = [rig.commit(sale("a", Lsn(1), 50))];
     rig.store();
@@ -125,24 +125,17 @@ fn a_commit_without_an_id_is_told_of_its_like_and_never_that_it_was_saved() {
 }
 
 #[test]
-fn a_peer_cannot_have_malformed_writes_stored() {
+fn a_peer_cannot_have_writes_stored_that_do_not_fit_their_commit() {
     let mut rig = Rig::new();
     let write = |page, offset, size| Write { page, offset, data: vec![1; size].into() };
     let with = |changes, resize| Proposal { changes, resize, ..sale("a", Lsn(1), 0) };
-    let writing = |writes: &[Write]| with(Changes::Inline(writes.into()), Resize::Fit);
     let proposals = [
-        writing(&[write(0, 4095, 2)]),
-        writing(&[write(0, 0, 0)]),
-        writing(&[write(0, 0, 2), write(0, 1, 1)]),
-        writing(&[write(1, 0, 1), write(0, 0, 1)]),
-        with(Changes::Inline(vec![write(3, 0, 1)]), Resize::To(3)),
-        with(Changes::Inline(vec![write(0, 0, 1)]), Resize::Delete),
+        with(Changes::of(vec![write(3, 0, 1)]).unwrap(), Resize::To(3)),
+        with(Changes::of(vec![write(0, 0, 1)]).unwrap(), Resize::Delete),
         with(upload(TENURE, &[9]), Resize::Fit),
     ];
     let sent = proposals.map(|proposal| rig.commit(proposal));
-    let past_the_last_page = rig.commit(writing(&[write(u32::MAX, 0, 1)]));
-    assert_eq!(rig.answers(sent), ["invalid"; 7]);
-    assert_eq!(rig.answers([past_the_last_page]), ["too_large"]);
+    assert_eq!(rig.answers(sent), ["invalid"; 3]);
     assert_eq!(rig.sequencer.slots_needed(), rig.sequencer.slots_durable());
 }
 

@@ -10,7 +10,7 @@ use crate::rig::{Rig, TENURE, sale, shop};
 /// Saves a commit of 40 KiB on top of `base`.
 fn save_ten_pages(rig: &mut Rig, base: u64) {
     let pages = (0..10).map(|page| Write::whole(page, vec![base as u8; PAGE_BYTES].into()));
-    let changes = Changes::Inline(pages.collect());
+    let changes = Changes::of(pages.collect()).unwrap();
     rig.commit(Proposal { changes, ..sale(&format!("on-{base}"), Lsn(base), 0) });
     rig.store();
 }
@@ -44,7 +44,10 @@ fn rationing() -> Rig {
     let mut rig = Rig::new();
     [0, 200].into_iter().for_each(|delay_ms| rig.tick_with_delay(delay_ms));
     let pages = (0..500).map(|page| Write::whole(page, vec![0; PAGE_BYTES].into()));
-    rig.commit(Proposal { changes: Changes::Inline(pages.collect()), ..sale("heavy", Lsn(1), 0) });
+    rig.commit(Proposal {
+        changes: Changes::of(pages.collect()).unwrap(),
+        ..sale("heavy", Lsn(1), 0)
+    });
     rig.tick_with_delay(200);
     assert!(rig.sequencer.is_rationing());
     rig

@@ -12,7 +12,8 @@ const LARGE: Lsn = Lsn(2);
 /// The commit at [`LARGE`] has a quarter of a MiB.
 fn rig() -> Rig {
     let mut rig = Rig::new();
-    let changes = Changes::Inline((0..64).map(|page| Write::whole(page, zero_page())).collect());
+    let changes =
+        Changes::of((0..64).map(|page| Write::whole(page, zero_page())).collect()).unwrap();
     rig.commit(Proposal { changes, ..sale("large", Lsn(1), 0) });
     rig.store();
     rig

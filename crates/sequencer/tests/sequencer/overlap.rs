@@ -31,7 +31,10 @@ fn a_commit_is_saved_by_the_first_slot_that_holds_it() {
 
 fn sell_a_lot(rig: &mut Rig) -> u64 {
     let pages = (10..110).map(|page| Write::whole(page, vec![7; PAGE_BYTES].into()));
-    rig.commit(Proposal { changes: Changes::Inline(pages.collect()), ..sale("large", Lsn(1), 9) })
+    rig.commit(Proposal {
+        changes: Changes::of(pages.collect()).unwrap(),
+        ..sale("large", Lsn(1), 9)
+    })
 }
 
 #[test]
@@ -156,7 +159,8 @@ fn a_busy_lane_carries_the_backlog_of_a_pause_and_does_not_wait_for_it() {
     let mut pages = 10..;
     let carries = [120, 14, 14, 14, 14, 14].map(|commits| {
         for page in pages.by_ref().take(commits) {
-            let changes = Changes::Inline(vec![Write::whole(page, vec![7; PAGE_BYTES].into())]);
+            let changes =
+                Changes::of(vec![Write::whole(page, vec![7; PAGE_BYTES].into())]).unwrap();
             rig.commit(Proposal { changes, ..sale(&page.to_string(), Lsn(1), page) });
         }
         carried(&mut rig)

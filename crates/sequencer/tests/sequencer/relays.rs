@@ -43,7 +43,7 @@ impl Crowd {
     /// Has a commit to these pages accepted. It is not durable yet.
     fn queue(&mut self, pages: &[PageNo]) {
         let write = |&page| Write { page, offset: 0, data: vec![self.head as u8].into() };
-        let changes = Changes::Inline(pages.iter().map(write).collect());
+        let changes = Changes::of(pages.iter().map(write).collect()).unwrap();
         let id = format!("on-{}-to-{}", self.head, pages[0]);
         self.rig.commit(Proposal { changes, ..sale(&id, Lsn(self.head), pages[0]) });
     }
@@ -110,7 +110,7 @@ impl Crowd {
 /// Each commit's distance from `from`, and the pages that it brings.
 fn pages_after(from: Head, commits: &[Arc<Commit>]) -> String {
     let commits = commits.iter().map(|commit| {
-        let pages = Vec::from_iter(commit.changes.inline().iter().map(|write| write.page));
+        let pages = Vec::from_iter(commit.changes.inline().pages());
         format!("+{} {pages:?}", commit.lsn().since(from.lsn))
     });
     Vec::from_iter(commits).join(", ")

@@ -31,7 +31,7 @@ pub fn sale(id: &str, base: impl Into<Base>, page: PageNo) -> Proposal {
         id: id.parse().unwrap(),
         base: base.into(),
         reads: Some([page].into_iter().collect()),
-        changes: Changes::Inline(vec![Write { page, offset: 0, data: vec![1].into() }]),
+        changes: Changes::of(vec![Write { page, offset: 0, data: vec![1].into() }]).unwrap(),
         resize: Resize::Fit,
         attributes: Default::default(),
     }

@@ -32,7 +32,7 @@ impl Archive {
 
     fn pad(&mut self, count: usize) {
         let writes = (PADDING..FREE).map(|page| Write::whole(page, zero_page()));
-        let changes = Changes::Inline(writes.collect());
+        let changes = Changes::of(writes.collect()).unwrap();
         let padding = Proposal { changes, ..sale("padding", Lsn::EMPTY, 0) };
         (0..count).for_each(|_| _ = self.push(padding.clone()));
     }
@@ -79,7 +79,8 @@ impl Archive {
 
 fn old(reads: impl IntoIterator<Item = PageNo>, writes: &[PageNo]) -> Proposal {
     let writes = writes.iter().map(|&page| Write { page, offset: 0, data: vec![1].into() });
-    let (reads, changes) = (Some(reads.into_iter().collect()), Changes::Inline(writes.collect()));
+    let (reads, changes) =
+        (Some(reads.into_iter().collect()), Changes::of(writes.collect()).unwrap());
     Proposal { reads, changes, ..sale("old", Lsn(1), 0) }
 }
 

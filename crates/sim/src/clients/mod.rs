@@ -38,7 +38,7 @@ pub struct Whole {
 
 impl Whole {
     fn event(&self) -> Event<'_> {
-        Event { writes: &self.writes, ..Event::of(&self.commit) }
+        Event::of(&self.commit, &self.writes)
     }
 }
 
@@ -163,7 +163,7 @@ impl Clients {
         commit: std::sync::Arc<Commit>,
     ) -> Option<Result<Whole>> {
         let writes = match commit.changes.bulk() {
-            None => Ok(commit.changes.inline().to_vec()),
+            None => Ok(commit.changes.inline_shared().collect()),
             Some(bulk) => {
                 let request = node.engine.bulk_writes(volume, commit.lsn(), bulk, &bulk.pages);
                 self.ask(node, ("bulk_writes", &(volume, commit.lsn())), request).await?

@@ -141,7 +141,7 @@ impl Till {
             id: CommitId::from_random(u128::from(dice::any()) << 64 | u128::from(dice::any())),
             base: transaction.base(),
             reads: Some(pages.iter().copied().collect()),
-            changes: Changes::Inline(writes),
+            changes: Changes::of(writes).unwrap(),
             resize: Resize::Fit,
             attributes: Default::default(),
         };

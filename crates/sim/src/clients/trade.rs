@@ -188,7 +188,7 @@ impl Trade {
             let proposal = Proposal {
                 base: attempt.base(),
                 reads: Some(pages.iter().copied().collect()),
-                changes: Changes::Inline(writes.collect()),
+                changes: Changes::of(writes.collect()).unwrap(),
                 ..sale(volume, Lsn::EMPTY)
             };
             let (began, commit) = (clients.tick(), attempt.commit(proposal.clone(), Some(TURN)));

@@ -30,7 +30,7 @@ fn proposal(volume: &VolumeName, base: Base, writes: Vec<Write>) -> Proposal {
         id: format!("{:012x}", dice::any() >> 16).parse::<CommitId>().expect("it is short"),
         base,
         reads: Some(some_pages().into_iter().collect()),
-        changes: Changes::Inline(writes),
+        changes: Changes::of(writes).unwrap(),
         resize: Resize::Fit,
         attributes: fencepost_core::Attributes::with_note(if dice::chance(0.2) {
             format!("note {}", dice::any())
@@ -175,7 +175,7 @@ impl Clients {
         let volumes = Vec::from_iter(self.volumes.borrow().keys().cloned());
         if !volumes.is_empty() {
             let volume = dice::pick(&volumes);
-            let (changes, reads) = (Changes::Inline(Vec::new()), Some(Default::default()));
+            let (changes, reads) = (Changes::default(), Some(Default::default()));
             let proposal = Proposal { changes, reads, ..sale(&volume, self.acknowledged(&volume)) };
             let settled = is_final(self.commit(node, &proposal).await.as_ref());
             self.pursue(proposal, settled).await;
@@ -204,10 +204,10 @@ impl Clients {
         let writes = some_pages().into_iter().map(any_write).collect();
         let mut proposal = proposal(volume, base.into(), writes);
         if dice::chance(uploads) {
-            proposal.changes = Changes::Inline(many_writes());
+            proposal.changes = Changes::of(many_writes()).unwrap();
         }
         match dice::within(0..30) {
-            0 => (proposal.changes, proposal.resize) = (Changes::Inline(vec![]), Resize::Delete),
+            0 => (proposal.changes, proposal.resize) = (Changes::default(), Resize::Delete),
             1..4 => proposal.resize = Resize::To(proposal.changes.end() + dice::within(0..3)),
             4..10 => proposal.reads = None,
             _ => {}
@@ -215,7 +215,8 @@ impl Clients {
         // An upload serves one tenure, so a resend starts from the writes again.
         let mut first = proposal.clone();
         if first.changes.inline().len() > 2 && dice::chance(0.5) {
-            first.changes = self.upload(node, volume, first.changes.inline()).await?;
+            first.changes =
+                self.upload(node, volume, &Vec::from_iter(first.changes.inline_shared())).await?;
         }
         let answer = self.commit(node, &first).await;
         self.pursue(proposal, is_final(answer.as_ref())).await;
@@ -228,7 +229,7 @@ impl Clients {
         let changes =
             node.wait(node.engine.upload(volume, stream::iter(parts).boxed())).await?.ok()?;
         trace::count(if changes.bulk().is_some() { "upload: bulk" } else { "upload: inline" });
-        if changes.content() != Changes::Inline(writes.to_vec()).content() {
+        if changes.content() != Changes::of(writes.to_vec()).unwrap().content() {
             trace::violation(format_args!("an upload to {volume} came back with other writes"));
         }
         Some(changes)

@@ -113,7 +113,7 @@ async fn cost_of_a_patched_page(clients: &Clients, patches: u64, reads: u64) -> 
     let (cluster, start) = (&clients.cluster, clients.acknowledged(&shop()).0);
     for _ in 0..patches {
         let data = (0..125).flat_map(|_| dice::any().to_le_bytes()).collect();
-        let changes = Changes::Inline(vec![Write { page: 0, offset: 100, data }]);
+        let changes = Changes::of(vec![Write { page: 0, offset: 100, data }]).unwrap();
         let patch = Proposal { changes, ..sale(&shop(), clients.acknowledged(&shop())) };
         clients.commit(&cluster.node(0), &patch).await.unwrap().unwrap();
     }

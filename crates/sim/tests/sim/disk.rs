@@ -29,7 +29,7 @@ async fn warm(clients: &Clients) {
 async fn patch(clients: &Clients, round: u32) {
     let write = |page| Write { page, offset: round as u16, data: vec![round as u8; 20].into() };
     let pages = (0..4).map(|quarter| 100 * quarter + round % 25);
-    let changes = Changes::Inline(pages.map(write).collect());
+    let changes = Changes::of(pages.map(write).collect()).unwrap();
     let proposal = Proposal { changes, ..sale(&shop(), clients.acknowledged(&shop())) };
     clients.commit(&clients.cluster.node(0), &proposal).await.unwrap().unwrap();
 }

@@ -166,7 +166,7 @@ fn prefix_feeds_find_new_volumes_without_a_listing_each() {
 
 async fn delete(clients: &Clients, node: usize, volume: &VolumeName) -> Lsn {
     let deletion = Proposal {
-        changes: Changes::Inline(Vec::new()),
+        changes: Changes::default(),
         resize: Resize::Delete,
         ..sale(volume, clients.acknowledged(volume))
     };

@@ -212,7 +212,8 @@ fn an_attempt_on_an_excerpt_sees_the_tip_in_its_own_pages_and_in_all_others() {
         cluster.process(relay).pause();
         // Pages 1 and 2 change in a commit that the relay has, and 3 and 4 in one that is queued.
         let [durable, queued] = [1..3, 3..5].map(|pages| blind(whole_pages(&clients, pages)));
-        let [early, late] = [&durable, &queued].map(|p| p.changes.inline()[0].data.clone());
+        let [early, late] =
+            [&durable, &queued].map(|p| p.changes.inline_shared().next().unwrap().data);
         clients.commit(&hub, &durable).await.unwrap().unwrap();
         let (trap, seller) = (Trap::hold(cluster, puts_commits), clients.clone());
         let saved = spawn(async move { seller.commit(&hub, &queued).await });

@@ -259,7 +259,7 @@ fn an_older_manifest_is_refused_if_it_lacks_only_a_volume_that_was_deleted_and_h
         assert!(clients.consume(None, &[shop()]).await);
         let (node, base) = (cluster.node(0), Lsn(3));
         let deletion = Proposal {
-            changes: Changes::Inline(Vec::new()),
+            changes: Changes::default(),
             resize: Resize::Delete,
             ..sale(&ledger(), base)
         };

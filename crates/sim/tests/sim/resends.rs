@@ -56,7 +56,7 @@ fn a_base_that_is_far_behind_is_judged_by_the_index() {
         let (base, node) = (clients.acknowledged(&shop()), cluster.node(others[0]));
         let blind = |base, writes| Proposal {
             reads: Some(PageSet::default()),
-            changes: Changes::Inline(writes),
+            changes: Changes::of(writes).unwrap(),
             ..sale(&shop(), base)
         };
         let write = |page| Write::whole(page, vec![7; PAGE_BYTES].into());

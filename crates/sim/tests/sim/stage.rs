@@ -56,7 +56,8 @@ pub async fn sell_many(clients: &Clients, node: usize, count: usize) {
 /// A commit on the head that replaces these pages. From 256 of them on, it is uploaded.
 pub fn whole_pages(clients: &Clients, pages: std::ops::Range<u32>) -> Proposal {
     let page = bytes::Bytes::from(dice::any().to_le_bytes().repeat(PAGE_BYTES / 8));
-    let changes = Changes::Inline(pages.map(|number| Write::whole(number, page.clone())).collect());
+    let changes =
+        Changes::of(pages.map(|number| Write::whole(number, page.clone())).collect()).unwrap();
     Proposal { changes, ..sale(&shop(), clients.acknowledged(&shop())) }
 }
 

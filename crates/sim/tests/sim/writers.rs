@@ -156,7 +156,8 @@ fn two_sales_with_the_same_bytes_both_count() {
     script(three_nodes, async |clients| {
         let (_, others) = open_shop(&clients).await;
         let set_stock = |base, stock: u8| {
-            let changes = Changes::Inline(vec![Write::whole(0, vec![stock; PAGE_BYTES].into())]);
+            let changes =
+                Changes::of(vec![Write::whole(0, vec![stock; PAGE_BYTES].into())]).unwrap();
             Proposal { changes, reads: Some([0].into_iter().collect()), ..sale(&shop(), base) }
         };
         let tills = [others[0], others[1]].map(|node| clients.cluster.node(node));
@@ -189,7 +190,7 @@ fn a_commit_that_timed_out_and_was_overwritten_keeps_its_lsn() {
                 let mut proposal = sale(&shop(), base);
                 if !writes_a_page {
                     (proposal.changes, proposal.reads) =
-                        (Changes::Inline(vec![]), Some([].into_iter().collect::<Vec<_>>().into()));
+                        (Changes::default(), Some([].into_iter().collect::<Vec<_>>().into()));
                 }
                 let trap = Trap::hold(cluster, puts_commits);
                 let hasty = cluster.node(others[0]).within(ms(200));

@@ -1,0 +1,100 @@
+//! The buffer of a commit's writes, against plain lists of writes.
+
+use fencepost_core::{Changes, ContentHasher, PAGE_BYTES, Write, Writes, check_writes};
+use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
+
+/// Sound ones, on the first pages and the last.
+fn writes() -> impl Strategy<Value = Vec<Write>> {
+    let page = prop_oneof![0..4u32, Just(fencepost_core::limits::PAGES_MAX - 1)];
+    let offset = prop_oneof![Just(0), Just(8), Just(PAGE_BYTES as u16 - 8)];
+    let data = prop::collection::vec(any::<u8>(), 1..=8);
+    prop::collection::btree_map((page, offset), data, 0..8).prop_map(|writes| {
+        let write =
+            |((page, offset), data): (_, Vec<u8>)| Write { page, offset, data: data.into() };
+        writes.into_iter().map(write).collect()
+    })
+}
+
+fn packed(writes: &[Write]) -> Writes {
+    Writes::pack(writes.iter().map(Write::borrowed)).unwrap()
+}
+
+#[test]
+fn the_bytes_are_those_of_the_stored_format() {
+    let writes = [
+        Write { page: 1, offset: 2, data: "ab".into() },
+        Write { page: 16, offset: 0, data: "c".into() },
+    ];
+    let bytes = b"\x02\0\0\0\x02\x10\0\0\x02\0\0\0\0\0\x01\0\x03\0\0\0abc";
+    assert_eq!(packed(&writes).as_bytes(), bytes);
+    assert_eq!(packed(&[]), Writes::default());
+}
+
+#[test]
+fn a_write_past_its_page_or_the_volume_or_over_another_is_refused() {
+    let parse = |entries: &[(u32, u32)], data: &[u8]| {
+        let table = entries.iter().flat_map(|(key, end)| [*key, *end]);
+        let numbers = [entries.len() as u32].into_iter().chain(table).flat_map(u32::to_le_bytes);
+        Writes::from_bytes(&Vec::from_iter(numbers.chain(data.iter().copied()))).is_ok()
+    };
+    assert!(parse(&[(4094, 2)], b"ab") && parse(&[(0, 1), (1, 2)], b"ab"));
+    for wrong in [
+        &[(4095, 2)][..],
+        &[(1 << 31, 2)],
+        &[(0, 1), (0, 2)],
+        &[(4096, 1), (0, 2)],
+        &[(0, 0), (1, 2)],
+        &[(0, 3), (8, 2)],
+        &[(0, 1)],
+        &[(0, 3)],
+        &[],
+    ] {
+        assert!(!parse(wrong, b"ab"), "{wrong:?}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 4000,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn it_holds_what_it_was_given(writes in writes(), start in 0..5u32, count in 0..3u32) {
+        let (buffer, mut hasher) = (packed(&writes), ContentHasher::default());
+        writes.iter().for_each(|write| hasher.add(write));
+        prop_assert_eq!(buffer.content(), hasher.finish());
+        prop_assert_eq!(&Vec::from_iter(buffer.shared()), &writes);
+        prop_assert_eq!(&Writes::from_bytes(buffer.as_bytes()).unwrap(), &buffer);
+        prop_assert_eq!(Changes::of(writes.iter().rev().cloned().collect()), Ok(Changes::Inline(buffer.clone())));
+
+        let (pages, plain) = (start..start + count, || writes.iter().map(Write::borrowed));
+        let within = buffer.iter().within(pages.clone());
+        prop_assert_eq!(within.data_bytes(), within.clone().map(|write| write.data.len()).sum::<usize>());
+        prop_assert!(within.eq(plain().filter(|write| pages.contains(&write.page))));
+        for (page, run) in buffer.iter().by_page() {
+            prop_assert!(run.eq(plain().filter(|write| write.page == page)));
+        }
+        prop_assert!(buffer.iter().by_page().flat_map(|(_, run)| run).eq(plain()));
+    }
+
+    #[test]
+    fn altered_bytes_are_refused_or_are_sound_writes_with_another_hash(
+        writes in writes(),
+        edits in prop::collection::vec(any::<(Index, u8)>(), 1..3),
+        cut in prop::option::weighted(0.2, any::<Index>()),
+    ) {
+        let sound = packed(&writes);
+        let mut bytes = sound.as_bytes().to_vec();
+        edits.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
+        bytes.truncate(cut.map_or(usize::MAX, |cut| cut.index(bytes.len())));
+        if let Ok(read) = Writes::from_bytes(&bytes) {
+            let list = Vec::from_iter(read.shared());
+            prop_assert!(check_writes(&list).is_ok());
+            prop_assert_eq!(&packed(&list), &read);
+            prop_assert_eq!(read.content() == sound.content(), list == writes);
+        }
+    }
+}
