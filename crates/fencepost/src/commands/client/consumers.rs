@@ -18,10 +18,10 @@ pub struct Args {
     /// Lets the consumer go on from its saved cursors, after the bucket was copied or put back.
     ///
     /// First make it forget whatever it has handled beyond them: those commits may be lost.
-    #[arg(long, requires = "name", conflicts_with = "remove")]
+    #[arg(long, env = "FENCEPOST_CONFIRM", requires = "name", conflicts_with = "remove", value_parser = FalseyValueParser::new())]
     confirm: bool,
     /// The same for every consumer, those that do not exist yet included.
-    #[arg(long, conflicts_with_all = ["name", "remove"])]
+    #[arg(long, env = "FENCEPOST_CONFIRM_ALL", conflicts_with_all = ["name", "remove"], value_parser = FalseyValueParser::new())]
     confirm_all: bool,
 }
 
