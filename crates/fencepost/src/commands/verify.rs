@@ -17,7 +17,7 @@ pub struct Args {
 
     /// Also read every database's rows, for a cut column or a default that versions of SQLite read
     /// differently. Only releases before 0.5 stored those.
-    #[arg(long)]
+    #[arg(long, env = "FENCEPOST_RECORDS", value_parser = BoolishValueParser::new())]
     records: bool,
 
     /// Print the verdict, and every volume's head, as one JSON object.
