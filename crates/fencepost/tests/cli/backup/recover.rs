@@ -129,35 +129,28 @@ async fn those_who_saw_more_than_the_backup_are_told_and_the_backup_goes_on() {
 #[tokio::test]
 async fn a_generation_that_expires_under_a_recovery_is_not_called_damaged() {
     let (shell, spare) = (Shell::new().await, Spare::new().await);
-    let no_flush = [Fault::new(FaultKind::Outage).path(".young")];
-    shell.cluster.control().set_faults(&no_flush).await.unwrap();
     shell.sell(1);
-    shell.succeeds(&spare.backup());
-    let (cluster, mut late) = (&spare.0.cluster, Vec::new());
-    for target in ["--dry-run".to_owned(), format!("--store={}", cluster.store().url())] {
-        // It has chosen its generation, and waits for that one's only segment.
-        let (control, log) = (cluster.control(), cluster.dir().join(format!("{}.log", late.len())));
-        control.set_faults(&no_flush).await.unwrap();
+    let (cluster, control) = (&spare.0.cluster, spare.0.cluster.control());
+    let targets = ["--dry-run".to_owned(), format!("--store={}", cluster.store().url())];
+    for (run, target) in targets.iter().enumerate() {
+        shell.succeeds(&spare.backup());
+        let stuck = Fault::new(FaultKind::Hang).client("late").path(".young");
+        control.set_faults(&[stuck]).await.unwrap();
         let faulted = control.stats().await.unwrap().faulted;
         let mut command = cluster.command();
-        command.args(["recover", "--from", BACKUP_URL, &target]);
-        let recovery = Process::spawn(command, &log).unwrap();
+        command.envs(cluster.store().env("late")).args(["recover", "--from", BACKUP_URL, target]);
+        let late = Process::spawn(command, &cluster.dir().join(format!("{run}.log"))).unwrap();
+        // It has chosen its generation, and waits for that one's only segment.
         eventually("it reads", async || control.stats().await.unwrap().faulted > faulted).await;
-        recovery.pause();
+        // This is what a sweep does.
+        for folder in ["generations/", "shards/"] {
+            spare.bucket().delete(&spare.keys(folder).await).await.unwrap();
+        }
         control.heal().await.unwrap();
-        late.push(recovery);
+        assert!(!late.wait(PATIENCE).await.unwrap().success());
+        assert!(late.log().contains("generation 1 has expired"), "{}", late.log());
+        assert_eq!(spare.0.objects().await, Objects::new());
     }
-    for pause_s in [0, 2] {
-        tokio::time::sleep(Duration::from_secs(pause_s)).await;
-        shell.sell(1);
-        shell.succeeds(&format!("{} --keep 1s", spare.backup()));
-    }
-    for recovery in late {
-        recovery.resume();
-        assert!(!recovery.wait(PATIENCE).await.unwrap().success());
-        assert!(recovery.log().contains("generation 1 has expired"), "{}", recovery.log());
-    }
-    assert_eq!(spare.recovered("").await, shell.volumes());
 }
 
 #[tokio::test]
