@@ -12,10 +12,12 @@ from dataclasses import replace
 from pathlib import Path
 
 from . import bank_checks, lake_checks, ledger_checks, record, recorder, shop_checks
+from .backups import Backups
 from .checks import CHECKS, tally
 from .clients import RECOVERY_S
 from .companions import Companions
 from .faults import Faults
+from .handlers import Handler
 from .migrations import migrating
 from .model import Model
 from .rig import NODES_MIN, STORE, Rig
@@ -71,10 +73,11 @@ def judge(entries: list[record.Entry]) -> int:
 
 def run_locally(args: argparse.Namespace) -> int:
     args.folder.mkdir(parents=True)
-    with Rig(args.binary.resolve(), args.folder, max(args.nodes, NODES_MIN)) as rig:
+    with Rig(args.binary.resolve(), args.folder, max(args.nodes, NODES_MIN), args.guard) as rig:
         rig.start(args.latency, args.retention)
         urls = [node.url for node in rig.nodes]
-        target = Target(urls, args.folder / "record", "promise-", None, None, True, args.retention)
+        access = (rig.token, rig.ca_file)
+        target = Target(urls, args.folder / "record", "promise-", *access, True, args.retention)
         if args.extension:
             target = replace(target, extension=args.extension, replica=args.folder / "replica.db")
         journal, sinks = record.Journal(target.folder, "faults"), None
@@ -88,7 +91,10 @@ def run_locally(args: argparse.Namespace) -> int:
         with recorder.clients(target, args.seed, args.processes, args.transact) as met_retention:
             companions = Companions(rig, target)
             faults = Faults(rig, journal, args.seed, companions)
+            backups, handler = Backups(rig, target, args.seed), Handler(rig, target, args.seed)
             with (
+                backups.running(),
+                handler.running(),
                 sinks.running(args.seed) if sinks else nullcontext(),
                 migrating(rig, target, args.seed) if target.banks else nullcontext(),
             ):
@@ -101,11 +107,13 @@ def run_locally(args: argparse.Namespace) -> int:
         faults.restart(rig.nodes, "empty")
         recorder.audit(target, args.seed)
         companions.audit()
+        handler.audit()
         if sinks:
             sinks.audit()
         for node in rig.nodes:
             node.kill()
             shutil.rmtree(node.cache)
+        backups.audit()
         rig.spawn("verify", "verify", "--json", "--store", STORE).wait()
         journal.add("verify", report=rig.result("verify"))
     return judge(record.load(target.folder))
@@ -141,7 +149,8 @@ def main() -> int:
     check.add_argument("--verified", type=Path, help="the output of `fencepost verify --json`")
     binary = os.environ.get("FENCEPOST_BIN", "target/debug/fencepost")
     local.add_argument("--binary", type=Path, default=Path(binary))
-    local.add_argument("--nodes", type=int, default=NODES_MIN, help="relays form with over 10")
+    local.add_argument("--nodes", type=int, default=4, help="relays form with over 10")
+    local.add_argument("--guard", action="store_true", help="nodes demand tokens and TLS")
     local.add_argument("--latency", default="5-30", help="of the store, in milliseconds")
     local.add_argument("--retention", type=int, metavar="SECONDS", help="drop older history")
     local.add_argument("--bench", type=float, metavar="SCALE", help="run the benchmark beside it")

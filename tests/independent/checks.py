@@ -5,7 +5,7 @@ from collections.abc import Callable
 from datetime import datetime
 from itertools import pairwise, zip_longest
 
-from . import cursor_checks
+from . import backup_checks, cursor_checks, handler_checks
 from .consumers import TRIMS_MIN
 from .cursor_checks import expiries, is_of_many
 from .model import Findings, Model, State, Volume, acknowledged, key_of, written
@@ -109,6 +109,17 @@ def transactions_are_serial(model: Model) -> Findings:
             states = [volume.states[lsn] for lsn in volume.possible_heads(entry)]
             if not any(all(state.page(n) == data for n, data in saw) for state in states):
                 yield "a transaction that only read saw no current state", entry
+
+
+def plain_turns_show_only_saved_commits(model: Model) -> Findings:
+    for turn in model.of("turn", status=200):
+        volume, shown = model.volumes[turn["volume"]], turn["answer"]
+        if not turn["unsaved"] and not any(
+            (len(state.pages), [state.page(number) for number in turn["pages"]])
+            == (shown["page_count"], shown["pages"])
+            for state in reversed(volume.states[: volume.ceiling(turn["t1"]) + 1])
+        ):
+            yield "a state that the history never had", turn
 
 
 def describes(told: Entry, state: State) -> bool:
@@ -340,6 +351,7 @@ def tally(model: Model) -> Counter[str]:
     counts["trims seen"] = len({(volume, oldest) for _, volume, _, oldest in expiries(model)})
     counts.update(cursor_checks.retention_under_load(model))
     counts["events of workers"] = sum(len(es) for e in model.of("workers") for es in e["lives"])
+    counts["batches handled"] = sum(len(entry["batches"]) for entry in model.of("handled"))
     counts["faults"] = len(model.of("fault"))
     counts["faults of relays"] = sum(fault["is_relay"] for fault in model.of("fault"))
     counts["most lanes"] = max((int(fault["lanes"]) for fault in model.of("fault")), default=0)
@@ -373,6 +385,7 @@ CHECKS: tuple[Callable[[Model], Findings], ...] = (
     conflicts_follow_the_rules,
     an_id_names_one_commit,
     transactions_are_serial,
+    plain_turns_show_only_saved_commits,
     snapshots_are_exact_and_fresh,
     listings_are_exact_and_fresh,
     reads_by_time_are_exact,
@@ -382,6 +395,7 @@ CHECKS: tuple[Callable[[Model], Findings], ...] = (
     cursor_checks.cursors_are_kept_and_only_rise,
     cursor_checks.consumers_resume_from_their_cursors,
     cursor_checks.workers_miss_nothing,
+    handler_checks.a_failing_command_misses_nothing,
     cursor_checks.retention_passes_no_cursor,
     cursor_checks.only_old_history_expires,
     no_acknowledgement_without_the_store,
@@ -389,6 +403,8 @@ CHECKS: tuple[Callable[[Model], Findings], ...] = (
     errors_are_the_documented_ones,
     every_node_recovers,
     the_bucket_is_whole,
+    backup_checks.a_recovery_is_a_prefix_of_each_history,
+    backup_checks.the_backup_keeps_up,
     background_load_is_right,
     the_record_has_substance,
 )

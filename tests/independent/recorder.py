@@ -65,7 +65,7 @@ def watch_shops(target: Target, seed: int, stop: Event) -> None:
             shops.read_replica(wire, target.replica)
 
     jobs: list[Callable[[], None]] = [read_replica]
-    for action in (shops.read_the_past, shops.do_chore, shops.restore):
+    for action in (shops.read_the_past, shops.do_chore, shops.restore, shops.restore_in_the_rush):
         jobs.append(partial(repeat, User(wire, action.__name__, seed), action, stop))
     for shop, detail in product(target.shops, ("rows", "stock")):
         user = User(wire, f"{shop} {detail}", seed)

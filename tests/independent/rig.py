@@ -4,23 +4,26 @@ import json
 import os
 import re
 import socket
+import ssl
 import subprocess
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
-from urllib.request import ProxyHandler, Request, build_opener
+from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
 from .proxy import Proxy
 
 STORE = "s3://promises/run"
-NODES_MIN = 4
+NODES_MIN = 3
 
 
-def fetch(url: str, put: object = None) -> Any:
+def fetch(url: str, put: object = None, token: str | None = None, ca: str | None = None) -> Any:
     body = None if put is None else json.dumps(put).encode()
-    request = Request(url, body, method="PUT" if body else "GET")
-    with build_opener(ProxyHandler({})).open(request, timeout=10) as response:
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    request = Request(url, body, headers, method="PUT" if body else "GET")
+    tls = [HTTPSHandler(context=ssl.create_default_context(cafile=ca))] if ca else []
+    with build_opener(ProxyHandler({}), *tls).open(request, timeout=10) as response:
         return response.read()
 
 
@@ -42,7 +45,7 @@ class Server:
         deadline = time.monotonic() + 60
         while time.monotonic() < deadline and self.process.poll() is None:
             with suppress(OSError):
-                fetch(self.url + self._probe)
+                fetch(f"http://127.0.0.1:{self.port}{self._probe}")
                 return
             time.sleep(0.05)
         raise RuntimeError(f"{self.name} does not serve: see its log in {self.rig.folder}")
@@ -53,22 +56,27 @@ class Server:
 
 
 class Node(Server):
-    def __init__(self, rig: "Rig", name: str, *options: str) -> None:
+    def __init__(self, rig: "Rig", name: str, *options: str, store: str = STORE) -> None:
         super().__init__(rig, name)
+        self._store = store
+        if rig.is_guarded:
+            self.url, options = self.url.replace("http:", "https:"), (*options, "--guard")
         self.proxy = Proxy(self.port)
         self.cache = rig.folder / f"{name}-cache"
         self._options = ("--advertise", self.proxy.address, "--threads", "2", *options)
 
     def start(self) -> None:
-        place = ("--store", STORE, "--cache-dir", str(self.cache))
+        place = ("--store", self._store, "--cache-dir", str(self.cache))
         # With so low a rate for each lane, this load makes lanes split and shards move.
         self.launch("/healthz", "node", *place, "--lane-rate", "150", *self._options)
 
 
 class Rig(ExitStack):
-    def __init__(self, binary: Path, folder: Path, nodes: int) -> None:
+    def __init__(self, binary: Path, folder: Path, nodes: int, is_guarded: bool) -> None:
         super().__init__()
-        self.binary, self.folder = binary, folder
+        self.binary, self.folder, self.is_guarded = binary, folder, is_guarded
+        self.token: str | None = None
+        self.ca_file: str | None = None
         self.store = Server(self, "store")
         # Small caches and windows send reads and feeds to the disk and to the bucket.
         large, small = (
@@ -89,6 +97,12 @@ class Rig(ExitStack):
             if self.spawn("retention", *setting).wait():
                 raise RuntimeError(f"the retention was not set: see its log in {self.folder}")
         self.start_nodes(self.nodes)
+        if self.is_guarded:
+            for name, *options in ("ca", "--ca"), ("token", "--all", "--write"):
+                if self.spawn(name, "token", "--store", STORE, *options).wait():
+                    raise RuntimeError(f"there is no {name}: see its log in {self.folder}")
+            self.token = (self.folder / "token.out").read_text().strip()
+            self.ca_file = str(self.folder / "ca.out")
 
     def start_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
@@ -106,6 +120,8 @@ class Rig(ExitStack):
             "AWS_SECRET_ACCESS_KEY": "any",
             "FENCEPOST_LOG": "fencepost_engine::replicas::relay=debug",
         }
+        if self.token and self.ca_file:
+            env |= {"FENCEPOST_TOKEN": self.token, "FENCEPOST_CA_FILE": self.ca_file}
         with (
             (self.folder / f"{name}.out").open("ab") as out,
             (self.folder / f"{name}.log").open("ab") as log,
@@ -130,9 +146,10 @@ class Rig(ExitStack):
         return [node for at in taken for node in self.nodes if at.endswith(node.proxy.address)]
 
     def sequencers(self) -> list[Node]:
-        """One for each lane, as the thin node sees them."""
+        """One for each lane, as the last node sees them."""
         with suppress(OSError):
-            lanes = json.loads(fetch(f"{self.nodes[-1].url}/v1/status"))["lanes"]
+            status = fetch(f"{self.nodes[-1].url}/v1/status", None, self.token, self.ca_file)
+            lanes = json.loads(status)["lanes"]
             addresses = [str(lane["sequencer"]) for lane in lanes]
             return [n for address in addresses for n in self.nodes if n.proxy.address in address]
         return []

@@ -146,6 +146,10 @@ def a_duplicate_receipt_was_saved(model: Model) -> Findings:
             yield "a constraint error for a receipt that is not in the history", sale
 
 
+def may_restore_at(plan: Entry, lsn: int) -> bool:
+    return bool(plan["base"] < lsn if "undo_later" in plan else plan["base"] == lsn - 1)
+
+
 def sales_are_serial(model: Model) -> Findings:
     for shop in shops_of(model).values():
         for lsn in range(2, shop.head + 1):
@@ -154,7 +158,7 @@ def sales_are_serial(model: Model) -> Findings:
                 yield "nobody sent this commit, or it is there twice", event
             elif shop.floor(sale["t0"]) >= lsn:
                 yield f"at {lsn}, before a commit that was acknowledged earlier", sale
-            elif sale["mode"] == "restore" and sale["plan"]["base"] != lsn - 1:
+            elif sale["mode"] == "restore" and not may_restore_at(sale["plan"], lsn):
                 yield f"a restore at {lsn} whose base was not the head", sale
             elif sale["outcome"] == "saved" and sale["saw"]:
                 before = shop.seen(sale["plan"]["looks"], lsn - 1)
@@ -169,6 +173,18 @@ def queries_are_exact_and_fresh(model: Model) -> Findings:
             lsns = [lsn for lsn in lsns if lsn == sale["lsn"]]
         if not any(shop.seen(sale["plan"]["looks"], lsn) == sale["saw"] for lsn in lsns):
             yield f"wrong or stale, with the head in {shop.possible_heads(sale)}", sale
+
+
+def saw_a_lost_commit(shop: Shop, sale: Entry) -> bool:
+    saw, lsns = sale["saw"], range(shop.ceiling(sale["t1"]), 0, -1)
+    return bool(saw) and all(shop.seen(sale["plan"]["looks"], n)[: len(saw)] != saw for n in lsns)
+
+
+def plain_cashiers_see_only_saved_commits(model: Model) -> Findings:
+    """The rows of a transaction that ended well are judged more strictly above."""
+    for shop, sale in sales(model, "refused", "unknown"):
+        if not sale.get("unsaved") and saw_a_lost_commit(shop, sale):
+            yield "rows that the history never had", sale
 
 
 def exports_are_whole_databases(model: Model) -> Findings:
@@ -259,6 +275,14 @@ def tally(model: Model) -> Counter[str]:
     )
     for shop, sale in sales(model, "unknown"):
         counts["unknown, and in the history"] += sale["plan"]["key"] in shop.lsn_of
+    for shop, sale in sales(model, "refused", "unknown"):
+        who = "opted in" if sale.get("unsaved") else "plain"
+        counts[f"{who}, and failed after rows"] += bool(sale["saw"])
+        counts[f"{who}, and saw a lost commit"] += saw_a_lost_commit(shop, sale)
+    undoing = (s for _, s in sales(model, "saved") if "undo_later" in s["plan"])
+    counts["restores past their base"] = len(
+        {sale["lsn"] for sale in undoing if sale["lsn"] > sale["plan"]["base"] + 1}
+    )
     counts.update(f"saved: {s['mode']}" for _, s in sales(model, "saved"))
     counts["row events"] = sum(len(feed["events"]) for feed in model.of("rows"))
     counts["shop exports"] = len(model.of("copy", status=200))
@@ -280,6 +304,7 @@ CHECKS: tuple[Callable[[Model], Findings], ...] = (
     a_duplicate_receipt_was_saved,
     sales_are_serial,
     queries_are_exact_and_fresh,
+    plain_cashiers_see_only_saved_commits,
     exports_are_whole_databases,
     the_replica_has_only_true_states,
     row_events_are_ordered_and_exact,

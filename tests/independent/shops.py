@@ -49,6 +49,7 @@ SAVING = ("batch", "interactive", "deferred", "one statement")
 MODES = (*SAVING, "rolled back", "nothing written", "read", "long read")
 # These change no row, but move pages and change the schema. Their key is in their note.
 CHORES = ("vacuum", "new index")
+MAY_APPEAR = (504, NO_ANSWER)
 
 
 def rounds(mode: str, plan: Entry) -> list[list[str]]:
@@ -121,9 +122,12 @@ class Cashier:
             outcome = "saved" if commits else "read"
         except Failure as failure:
             seen |= {"code": failure.code, "message": str(failure), "lsn": None}
+            pairs = zip(statements, failure.results, strict=False)
+            seen["saw"] += [rows for sql, rows in pairs if sql.startswith("SELECT")]
             may_commit = commits and is_last and failure.code in UNKNOWN
             outcome = "unknown" if may_commit else "refused"
         about = {"volume": self.shop, "way": self.link.way, "mode": mode, "plan": plan, **fields}
+        about["unsaved"] = self.link.sees_unsaved
         return self.user.wire.journal.add(
             "sale", t1=time.monotonic(), outcome=outcome, **about, **seen
         )
@@ -158,22 +162,25 @@ def far_away(node: str) -> str:
 
 
 def cashiers(wire: Wire, way: str, index: int, seed: int, stop: Event) -> list[Callable[[], None]]:
-    """In the shop `rush` nobody dawdles in a turn, so many commits are in flight at once."""
+    """In the shop `rush` nobody dawdles in a turn, so many commits are in flight at once.
+    Only the cashier who peeks there waits for them."""
     busy, rush, calm = wire.target.shops
     staff = [(busy, "", 0.01), (busy, "small cache", 0.01), (rush, "", 0.002), (rush, "", 0.002)]
     staff += [(calm, "", 0.4)]
     if way == "extension":
         staff += [(busy, "far", 0.1), (busy, "", 3), (calm, "far", 0.8)]
+    staff += [(rush, "peeks", 0.3)] + [(busy, "unsaved", 0.1)] * (way == "http")
     jobs: list[Callable[[], None]] = []
     for shop, trait, pause_s in staff:
         user = User(wire, f"{way[0]}{index}s{len(jobs)}", seed)
         nodes = user.rng.sample(wire.target.nodes, len(wire.target.nodes))
         nodes = list(map(far_away, nodes)) if trait == "far" else nodes
         size = "256KiB" if trait == "small cache" else None
-        unsaved = 1 if shop == rush or (shop == busy and not trait) else None
+        unsaved = 1 if shop != calm and not trait else None
         extension = Extension(wire, shop, nodes, page_cache=size, unsaved=unsaved)
-        link = Http(wire, shop, user.rng) if way == "http" else extension
+        link = Http(wire, shop, user.rng, trait == "unsaved") if way == "http" else extension
         shares = (8, 0, 0, 8, 0, 0, 2, 0) if shop == rush else (8, 2, 1, 3, 1, 1, 3, 1)
+        shares = (0, 1, 0, 0, 2, 2, 0, 0) if trait == "peeks" else shares
         jobs.append(partial(Cashier(user, shop, link).work, stop, pause_s, shares))
     return jobs
 
@@ -203,11 +210,34 @@ def restore(user: User) -> None:
     head = head_of(user, shop)
     plan = {"key": key, "id": key, "base": head, "lsn": max(1, head - user.rng.randint(1, 8))}
     sent = user.wire.commit(user.node(), shop, plan, "shop restore")
-    outcome = {200: "saved", 504: "unknown", NO_ANSWER: "unknown"}.get(sent["status"], "refused")
+    time.sleep(1.5 if note_restore(user, sent) == "saved" else 0.1)
+
+
+def restore_in_the_rush(user: User) -> None:
+    """It also undoes the sales that come meanwhile. Sent again, it must apply once."""
+    shop, key, node = user.wire.target.shops[1], user.key(), user.node()
+    head = head_of(user, shop)
+    back = user.rng.choice((1, 8, 150))
+    plan = {"key": key, "id": key, "base": head, "lsn": max(1, head - back), "undo_later": True}
+    first = sent = user.wire.commit(node, shop, plan, "shop restore")
+    for _ in range(3):
+        if sent["status"] in (200, 409) or (sent is first and sent["status"] not in MAY_APPEAR):
+            break
+        sent = user.wire.commit(user.rng.choice((node, user.node())), shop, plan, "shop restore")
+    is_settled = sent is first or sent["status"] in (200, 409)
+    if note_restore(user, (sent if is_settled else first) | {"t0": first["t0"]}) == "saved":
+        again = user.wire.commit(user.node(), shop, plan, "shop restore")
+        if again["status"] in (200, 409):
+            note_restore(user, again | {"t0": first["t0"]})
+    time.sleep(3)
+
+
+def note_restore(user: User, sent: Entry) -> str:
+    outcome = {200: "saved", **dict.fromkeys(MAY_APPEAR, "unknown")}.get(sent["status"], "refused")
     seen = {"t0": sent["t0"], "t1": sent["t1"], "lsn": sent["answer"].get("lsn"), "saw": []}
-    about = {"volume": shop, "way": "restore", "mode": "restore", "plan": plan, "code": None}
-    user.wire.journal.add("sale", outcome=outcome, **about, **seen)
-    time.sleep(1.5 if outcome == "saved" else 0.1)
+    about = {"volume": sent["volume"], "way": "restore", "mode": "restore", "plan": sent["plan"]}
+    user.wire.journal.add("sale", outcome=outcome, code=None, **about, **seen)
+    return outcome
 
 
 def fingerprint(db: sqlite3.Connection) -> Entry:

@@ -5,6 +5,7 @@ import random
 import sqlite3
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from itertools import takewhile
 from typing import Any
 from urllib.parse import urlencode
 
@@ -22,6 +23,8 @@ class Failure(Exception):
     def __init__(self, code: str, message: str, body: Entry | None = None) -> None:
         super().__init__(message)
         self.code, self.body = code, body or {}
+        # The rows that the statements before the failure gave.
+        self.results: list[Rows] = []
 
 
 def bound(statement: Statement) -> tuple[str, list[Any]]:
@@ -45,17 +48,21 @@ class Extension:
         query = urlencode({"node": ",".join(nodes), "timeout": 8, **given}, safe=":/,")
         self._uri = f"file:{volume}?vfs=fencepost&{query}"
         self._db: sqlite3.Connection | None = None
-        self._sees_unsaved = "unsaved" in given
+        self.sees_unsaved = "unsaved" in given
 
     def run(self, statements: Sequence[Statement], is_last: bool) -> tuple[list[Rows], int | None]:
         """The rows of each statement and, at a transaction's end, its LSN."""
+        results: list[Rows] = []
         try:
             self._db = self._db or sqlite3.connect(self._uri, uri=True, isolation_level=None)
-            results = [[list(row) for row in self._db.execute(*bound(s))] for s in statements]
+            for statement in statements:
+                results.append([list(row) for row in self._db.execute(*bound(statement))])
             if statements[-1] == "ROLLBACK":
                 self._confirm(self._db)
         except sqlite3.Error as error:
-            raise self._roll_back(error) from error
+            failure = self._roll_back(error)
+            failure.results = results
+            raise failure from error
         if not is_last:
             return results, None
         return results, self._db.execute("SELECT fencepost_lsn()").fetchone()[0]
@@ -63,7 +70,7 @@ class Extension:
     def _confirm(self, db: sqlite3.Connection) -> None:
         """No rollback can fail, so one that has opted in to unsaved commits must ask. The next
         statement tells whether what was read has been lost. By default nothing read is lost."""
-        if self._sees_unsaved:
+        if self.sees_unsaved:
             db.execute("SELECT max(number) FROM sales").fetchall()
 
     def _roll_back(self, error: sqlite3.Error) -> Failure:
@@ -90,8 +97,8 @@ class Http:
 
     way = "http"
 
-    def __init__(self, wire: Wire, volume: str, rng: random.Random) -> None:
-        self.wire, self.volume, self.rng = wire, volume, rng
+    def __init__(self, wire: Wire, volume: str, rng: random.Random, unsaved: bool = False) -> None:
+        self.wire, self.volume, self.rng, self.sees_unsaved = wire, volume, rng, unsaved
         self._node = rng.choice(wire.target.nodes)
         self._baton: str | None = None
 
@@ -109,17 +116,20 @@ class Http:
         answer = self._post([batch, {"type": "close"}] if is_last else [batch])
         [outcome, *_] = answer["results"]
         result = outcome.get("response", {}).get("result", {})
+        done = takewhile(bool, result.get("step_results", [])[:-1])
+        results = [[list(map(value_of, row)) for row in step["rows"]] for step in done]
         for error in reversed([outcome.get("error"), *result.get("step_errors", [])]):
             if error:
                 self._baton = None
-                raise Failure(error["code"], error["message"])
-        results = [step["rows"] for step in result["step_results"][:-1]]
-        return [[list(map(value_of, row)) for row in rows] for rows in results], answer["lsn"]
+                failure = Failure(error["code"], error["message"])
+                failure.results = results
+                raise failure
+        return results, answer["lsn"]
 
     def _post(self, requests: list[Entry]) -> Entry:
         if self.rng.random() < 0.2:
             self._node = self.rng.choice(self.wire.target.nodes)
-        path = f"/v1/volumes/{self.volume}/sql/v3/pipeline"
+        path = f"/v1/volumes/{self.volume}/sql/{'unsaved/' * self.sees_unsaved}v3/pipeline"
         body = {"baton": self._baton, "requests": requests}
         sent = self.wire.call("sql", self._node, path, "POST", body, volume=self.volume)
         answer: Entry = sent["answer"]

@@ -90,6 +90,27 @@ def a_rollback_saw_a_commit_that_was_lost(model):
     last(model, "read", mode="rolled back")["saw"][1][0][2] = "lost"
 
 
+@caught_by(shop_checks.plain_cashiers_see_only_saved_commits)
+def a_refused_sale_saw_a_commit_that_was_lost(model):
+    sale = last(model, "read", unsaved=False)
+    sale.update(outcome="refused", code="SQLITE_BUSY")
+    sale["saw"][1][0][2] = "lost"
+
+
+@caught_by(shop_checks.saved_sales_survive)
+def a_restore_that_is_sent_again_applies_twice(model):
+    sale = last(model, "saved", volume=model.run["shops"][1], mode="restore")
+    return sale | {"lsn": sale["lsn"] + 1}
+
+
+@caught_by(shop_checks.sales_are_serial)
+def a_restore_undoes_later_sales_unasked(model):
+    sale = last(model, "saved", volume=model.run["shops"][1], mode="restore")
+    sale = shops_of(model)[sale["volume"]].sales[sale["lsn"]]
+    del sale["plan"]["undo_later"]
+    sale["plan"]["base"] -= 1
+
+
 @caught_by(shop_checks.exports_are_whole_databases)
 def an_export_has_another_row(model):
     model.of("copy", status=200)[-1]["sum"] += 1

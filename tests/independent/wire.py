@@ -119,7 +119,8 @@ class Wire:
     def turn(self, node: str, volume: str, pages: list[int], hold_ms: int, unsaved: bool) -> Entry:
         path = f"/v1/volumes/{volume}/turns?page={','.join(map(str, pages))}&hold_ms={hold_ms}"
         path += "&unsaved=1" * unsaved
-        return self.call("turn", node, path, "POST", None, volume=volume, pages=pages)
+        asked = {"volume": volume, "pages": pages, "unsaved": unsaved}
+        return self.call("turn", node, path, "POST", None, **asked)
 
     def consumer(
         self, kind: str, node: str, name: str, cursors: dict[str, int] | None = None
