@@ -1,11 +1,12 @@
 """Each check must notice a true record that has been falsified in one place."""
 
 import json
+from datetime import UTC, datetime
 from typing import Any
 
 import pytest
 
-from . import checks, cursor_checks, record
+from . import backup_checks, checks, cursor_checks, handler_checks, record
 from .model import Model, acknowledged, key_of
 from .test_promises import step
 
@@ -57,6 +58,69 @@ def a_handover_skips_a_commit(model):
 def a_worker_gets_a_commit_that_was_lost(model):
     commits = every_commit(model)
     return {"kind": "workers", "lives": [commits, [commits[0] | {"checksum": "0"}]]}
+
+
+def handled(*batches):
+    return {"kind": "handled", "batches": list(batches)}
+
+
+@caught_by(handler_checks.a_failing_command_misses_nothing)
+def a_failed_batch_does_not_come_again(model):
+    return handled(every_commit(model)[:5], every_commit(model)[6:])
+
+
+@caught_by(handler_checks.a_failing_command_misses_nothing)
+def a_batch_is_out_of_order(model):
+    return handled(every_commit(model)[::-1])
+
+
+def recovery(model, **fields):
+    """A true one, of a backup that was made after the last commit."""
+    end = max(entry["t1"] for entry in model.of("commit")) + model.run["clock"] + 1
+    told = {"as_of": datetime.fromtimestamp(end, UTC).strftime(record.RFC_3339)}
+    report = json.loads(json.dumps(model.of("verify")[0]["report"]))
+    return {"kind": "recovery", "asked": None, "told": told, "report": report, **fields}
+
+
+@caught_by(backup_checks.a_recovery_is_a_prefix_of_each_history)
+def a_recovery_lacks_an_acknowledged_commit(model):
+    made = recovery(model)
+    told = next(v for v in made["report"]["volumes"] if v["name"].endswith("strict"))
+    before = model.volumes[told["name"]].log[-2]
+    told.update(head=before["lsn"], checksum=before["checksum"])
+    return made
+
+
+@caught_by(backup_checks.a_recovery_is_a_prefix_of_each_history)
+def a_recovery_has_a_commit_that_was_lost(model):
+    made = recovery(model)
+    made["report"]["volumes"][0]["checksum"] = "0"
+    return made
+
+
+@caught_by(backup_checks.a_recovery_is_a_prefix_of_each_history)
+def a_recovery_passes_its_time(model):
+    return recovery(model, asked=every_commit(model)[0]["time"])
+
+
+@caught_by(backup_checks.a_recovery_is_a_prefix_of_each_history)
+def a_recovery_fails(model):
+    return recovery(model, told={}, report={})
+
+
+@caught_by(backup_checks.the_backup_keeps_up)
+def a_backup_gives_up(model):
+    return {"kind": "backup", "exit": 1, "said": "Generation 1 is 6.6 s behind. Copied 2 MiB"}
+
+
+@caught_by(backup_checks.the_backup_keeps_up)
+def a_backup_stalls(model):
+    return recovery(model, asked="2999-01-01T00:00:00Z")
+
+
+@caught_by(checks.plain_turns_show_only_saved_commits)
+def a_plain_turn_shows_a_commit_that_was_lost(model):
+    one(model, "turn", 200, lambda turn: not turn["unsaved"])["answer"]["pages"][0] = "lost"
 
 
 @caught_by(checks.acknowledged_commits_survive)
@@ -493,7 +557,8 @@ def test_doctored_records_are_caught(own_cluster, tmp_path):
         node.kill()
     verified = {"kind": "verify", "report": json.loads(own_cluster.run("verify", "--json"))}
     text = json.dumps([*record.load(folder), verified])
-    true = Model(json.loads(text))
+    bare = Model(json.loads(text))
+    true = Model([*json.loads(text), recovery(bare), handled(every_commit(bare))])
     before = {check: list(check(true)) for check in checks.CHECKS}
     for check, doctor in DOCTORS:
         entries = json.loads(text)
