@@ -3,7 +3,7 @@
 Each entry has one decision: the problem, the options with their numbers, and what failed. Entries
 describe the code when they were written. The [manual](../README.md#manual) describes it now.
 
-Each file named `bugs/NAME.md` has one bug: who found it, how it showed, its cause, its fix and its test.
+Each bug has a note of its own, and [their index](bugs/README.md) sorts them by cause.
 See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-checks.md), [where the manual disagreed with itself](disagreements.md), [what became of its warnings](warnings.md), and [the leads that are left](open-leads.md).
 
 ## The log and its commits
@@ -40,7 +40,9 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The shape of the tiers](tiers.md)
 - [How catch-up reads are shared](catch-up-reads.md)
 - [A damaged shard must not hold its lane](quarantine.md)
-- [A backup beside running nodes](backup.md), and a faster `verify`
+- [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.
+- [A restore uploads before its turn](bugs/stuck-restore-stops-a-shop.md)
+- [A restore's turn of 120 s](bugs/restore-outlasts-its-turn.md). **Replaced** by the entry above.
 - [Bounded memory for commits of tiny writes](tiny-writes.md)
 - [Freezing the format, and what a first day's use changed](format-freeze.md)
 
@@ -65,16 +67,17 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 
 ## SQL
 
-- [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md)
+- [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md). **Replaced in part** by the next entry: a plain driver no longer sees that tip.
 - [Unsaved commits: shown only to those who can be told](unsaved-commits.md)
 - [SQLite: what a VFS is not told](sqlite-edges.md)
 - [Two SQLites on one volume: a list of what they agree on](two-sqlites.md)
+- [Refusing indexes on rounded values](bugs/rounded-index-differs-between-sqlites.md). **Replaced** by the entry above.
 - [Read-ahead that follows the b-tree](read-ahead.md)
 - [A `connect` that cannot lose an update](python-connect.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md)
 - [Deferred transactions, silent clients, and queues that starve other volumes](deferred-transactions.md)
-- [SQL: which results are final, and which settings last](sql-final-results.md)
-- [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin
+- [SQL: which results are final, and which settings last](sql-final-results.md). **Replaced in part:** only clients that [opt in](unsaved-commits.md#sql-over-http) get provisional results.
+- [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin. **Replaced in part** by the next entry: ids no longer last for a fixed time.
 - [An id carries its base](ids-with-a-base.md)
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
@@ -82,7 +85,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 ## Feeds
 
 - [Named consumers in the bucket](consumers.md)
-- [Cursors that name their state](cursors-with-checksums.md)
+- [Cursors that name their state](cursors-with-checksums.md). **Replaced in part:** a copy now comes from [a backup](backup.md), and needs no node to stop.
 - [Telling consumers that the bucket is a copy](put-back-consumers.md)
 - [`follow --exec`: a pipe cannot acknowledge](follow-handlers.md)
 - [Rows from pages](rows.md)
@@ -105,5 +108,6 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The chain in SQL, on separate machines](chain-in-sql.md)
 - [The runs on 400 nodes](fleet-figures.md)
 - [Measuring release 0.2 against 0.1](round-figures.md), and [the figures of 0.1](figures-0.1.md)
+- [6,000 consumers that start at once](many-consumers.md)
 - [The baseline](baseline.md)
 - [Bottlenecks at the peak](bottlenecks.md)
