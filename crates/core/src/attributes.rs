@@ -72,6 +72,11 @@ impl Attributes {
         self.get(ORIGIN).is_some_and(|origin| origin != UNSTATED)
     }
 
+    /// See [`Attributes::and_unstated_origin`].
+    pub(crate) fn has_unstated_origin(&self) -> bool {
+        self.get(ORIGIN) == Some(UNSTATED)
+    }
+
     /// The id of its SQL transaction, if the client gave one.
     pub fn transaction(&self) -> Option<&str> {
         self.get(TRANSACTION)
