@@ -98,7 +98,8 @@ def test_a_commit_that_is_only_slow_fails_no_writer(start_cluster, connect):
     cluster = start_cluster(nodes=1, latency="0")
     first, second = connect(on=cluster), connect(on=cluster)
     first.executescript("CREATE TABLE t(x); BEGIN IMMEDIATE; INSERT INTO t VALUES (1)")
-    cluster.set_store_faults({"kind": "conflict"})
+    # This put lands in the end. A node gives a refused one up, and its commit is then lost.
+    cluster.set_store_faults({"kind": "hang"})
     with ThreadPoolExecutor(2) as pool:
         waiting = [pool.submit(second.execute, "BEGIN IMMEDIATE"), pool.submit(first.commit)]
         time.sleep(1.3)
