@@ -19,7 +19,9 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
 - With a node killed every 2 s, short turns and a cache of 2 MiB, throughput once fell from 120 to 3 operations a second. Page sales alone did not repeat it.
 - A node counts no memory for an idle connection. Only its limit on open files bounds their number.
+- A commit was lost with its lane, and the next writer then kept its turn open. The first writer's resend got no answer within its timeout, so the outcome stayed unknown.
 
 ## Tests
 
+- `test_commits_that_a_takeover_loses_stay_out_of_the_cache[cold]` got `database is locked` once on a busy machine, and not in 32 more runs. Its node had probably left the lane by then.
 - `every_scenario_on_400_nodes` takes hours, and was [not finished](final-checks.md#the-slow-tests) for this release.
