@@ -30,14 +30,37 @@ The test has a till build an index on each listed expression over about 1,300 aw
 - Of 100,000 random decimals for each length, 3.38 read none differently up to 5 places, and 20 to 32 from 6 places on. Constants may have 4.
 - `TEXT DEFAULT 1.50` is the same in 3.38 to 3.54, and differs in 3.55. A test without the node's own SQLite would have missed it.
 
-**What stays open.** Three rare values differ under listed functions: a JSON text with `\u0000`, a long JSON number on 3.38, and an empty blob in a `TEXT` column. No schema shows them, and closing them would take JSON and `substr` off the list.
-Versions 3.34 to 3.37 and 3.41 to 3.53 were not tried.
+- A `STORED` column [counts as its expression](bugs/stored-column-moves-behind-its-index.md).
+- Django wraps every decimal in `CAST(... AS NUMERIC)`, and SQLAlchemy reads a JSON text with `CAST(... AS VARCHAR)`. Both were refused until their own statements were tried.
+
+## Values that no schema shows
+
+A second probe had a node work out the JSON and text functions on 32,000 numbers and some 30 odd values, and ten other builds compare. All are conda-forge's but Debian's 3.40.
+
+| value | who differs from 3.55 |
+|---|---|
+| A latitude with 6 places | 3.38, 3.39 and 3.42, on 1 of 8,000. Not Debian's 3.40. |
+| `\u0000` in a JSON text, or `\u0061` for the key `a` | Up to 3.44. |
+| An exponent of up to 300 either way | Up to 3.50, on 2 to 1,188 of 8,000. Not Debian's 3.40. |
+| A JSON number of 17 digits as text, as in `lower(doc ->> 'a')` | Up to 3.50, on nearly all. |
+| `substr` of an empty blob | All. |
+
+The latitude is an everyday value, and the version does not predict it. So the extension asks its SQLite once to read 8766.206142. If that fails, indexes on JSON members are the nodes' for this till, and `fencepost import` rebuilds them in every file.
+The others stay open. These were weighed, and not built:
+
+| option | why not |
+|---|---|
+| The same probe for each | Every build before 3.53 would lose its JSON indexes, and all would lose `substr`, for values that few shops ever hold. |
+| Refuse the commit that writes one | The extension sees pages. It would have to decode and compare each changed row of such tables, and parse its JSON. Nodes would have to refuse these values too, even in shops without tills, or a till could not delete the row. |
+| Give each connection the nodes' functions | It would change every query of the program, also on its local files, and put a second SQLite into the extension. |
+
+Versions 3.34 to 3.37 and builds for ARM were not tried.
 
 ## How a VFS keeps SQLite off an index
 
 A VFS sees only pages. An authorizer would see names, but a program may install its own.
 
-- **Searching.** Every use of an index reads its root, so that page is refused. A backup, `VACUUM`, `ANALYZE`, `DROP` and `quick_check` work out no entry, and may read it. SQLite's cache is dropped after them.
+- **Searching.** Every use of an index reads its root, so that page is refused, until the lock ends even if the index is dropped: `ROLLBACK TO` brings it back unheard. A backup, `VACUUM`, `ANALYZE`, `DROP` and `quick_check` work out no entry, and may read it. SQLite's cache is dropped after them, but an open cursor keeps the lock and the cache. So SQLite is always made to announce its cached pages. At first it was only in transactions.
 - **Writing.** That is not enough for a partial index, which a till leaves alone just when it disagrees with the condition. Walking the table at each commit would read 1% of it, and miss a value that is overwritten in place.
   Instead the extension notes the children and overflow pages of each page of that table that SQLite reads. A commit that changes one is refused.
 - **The code is an I/O error.** After a plain error SQLite keeps the transaction, and a one-row statement has no journal of its own, so entries in other indexes could stay without their row.

@@ -18,6 +18,8 @@ unless every row at the table's start is newer than the cut. The choice depends 
 **Fix.** Refuse the result and not the pragma. A commit of the extension walks each table that is new or has lost columns, and fails at the first record with more fields than its statement (`dbfile::records`).
 After `DROP COLUMN` or `CREATE TABLE` those pages are in the draft anyway. An import walks every table. The feed's look at 8 pages stays, for the history that earlier releases stored, and `verify --records` finds their cuts.
 
-**Not caught.** One transaction that adds a column, fills it and cuts it again leaves the statement as it was, so nothing is walked. Nor is a commit of plain pages looked into.
+One transaction that adds a column, fills it and cuts it again leaves the statement as it was. A changed leaf does not tell its table, so once a connection has set `writable_schema`, each commit that changes both schema and rows walks every table.
+
+**Not caught.** SQLite tells only the main database of that pragma, so this misses an attached volume unless the pragma names it. Nor is a commit of plain pages looked into.
 
 **Tests.** `tests/sqlites/test_records.py`, and for old history `a_column_that_was_cut_from_a_statement_comes_back_with_its_values` in `crates/rows/tests/rows/writers.rs`.

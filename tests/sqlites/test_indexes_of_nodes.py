@@ -5,6 +5,8 @@ from contextlib import closing
 
 import pytest
 
+import fencepost
+
 SHOP = """CREATE TABLE sales(id INTEGER PRIMARY KEY, kg REAL, price REAL, memo);
     CREATE INDEX by_kg ON sales(kg); CREATE TABLE stock(count); INSERT INTO stock VALUES (10);
     WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 999)
@@ -45,6 +47,7 @@ def test_a_node_uses_it_freely(shop):
         f"BEGIN; PRAGMA quick_check; {FIND}",
         f"VACUUM; {FIND}",
         f"BEGIN; DROP INDEX by_total; ROLLBACK; {FIND}",
+        f"BEGIN; SAVEPOINT a; DROP INDEX by_total; ROLLBACK TO a; {FIND}",
     ],
 )
 def test_a_till_neither_searches_it_nor_writes_to_its_table(shop, refusal, sql):
@@ -69,6 +72,28 @@ def test_nor_when_it_would_leave_a_partial_index_alone(commands, till, refusal, 
     assert "may not write to its table" in refusal(write)
 
 
+@pytest.mark.parametrize("walk", ["ANALYZE", "PRAGMA quick_check"])
+def test_nor_while_a_cursor_keeps_the_lock_of_a_statement_that_walked_it(shop, till, refusal, walk):
+    with closing(till.execute("SELECT id FROM sales NOT INDEXED")):
+        till.execute(walk).fetchall()
+        assert "by_total" in refusal(lambda: till.execute(FIND))
+
+
+def test_nor_while_a_check_waits_at_its_row(shop, till, refusal):
+    def search():
+        with closing(till.execute("SELECT * FROM pragma_quick_check UNION ALL VALUES (1), (2)")):
+            till.execute(FIND)
+
+    assert "by_total" in refusal(search)
+
+
+def test_the_package_raises_the_remedy(shop, cluster, extension):
+    with closing(fencepost.connect(shop.volume, cluster.urls)) as db:
+        for sql in FIND, "DELETE FROM sales", "CREATE INDEX i ON stock(round(count))":
+            with pytest.raises(sqlite3.OperationalError, match="SQL over HTTP"), db:
+                db.execute(sql)
+
+
 def test_a_refused_statement_leaves_no_entry_in_another_index(shop, till):
     shop.values("CREATE INDEX by_price ON sales(price)")
     till.execute("BEGIN")
@@ -86,7 +111,7 @@ def test_a_till_does_all_else_and_is_free_once_it_has_dropped_the_index(shop, ti
     assert "by_total" in refusal(FIND)
     assert till.serialize() and "by_total" in refusal(FIND)
     assert shop.values(CHECK) == ["ok"]
-    till.executescript("""BEGIN; DROP INDEX by_total; CREATE INDEX cents ON sales(kg * price);
+    till.executescript("""DROP INDEX by_total; BEGIN; CREATE INDEX cents ON sales(kg * price);
         DELETE FROM sales WHERE id > 900; COMMIT; DELETE FROM sales WHERE id > 800""")
     assert (shop.values(COUNT), shop.values(CHECK)) == ([800], ["ok"])
 

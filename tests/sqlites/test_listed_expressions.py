@@ -12,6 +12,8 @@ from random import Random
 
 import pytest
 
+import fencepost
+
 ROOT = Path(__file__).parents[2]
 OLDEST = {"LD_PRELOAD": str(ROOT / ".tools/sqlite-3.38/lib/libsqlite3.so.0")}
 PYTHONS = [
@@ -24,7 +26,7 @@ db = sqlite3.connect(sys.argv[1])
 print(ascii([sqlite3.sqlite_version, db.execute(sys.argv[2]).fetchall()]))"""
 TABLE = """CREATE TABLE t(id INTEGER PRIMARY KEY, name VARCHAR(9), n INTEGER, x REAL, doc JSON, any,
     later AS (upper(low)), low TEXT AS (lower(name)), rounded AS (round(x, 2)), shown TEXT AS (x),
-    kept AS (round(x, 2)) STORED)"""
+    kept AS (x * 2) STORED, fixed AS (round(x, 2)) STORED)"""
 LISTED = """lower(name); upper(name) COLLATE NOCASE DESC; trim(name), ltrim(name, 'é '), rtrim(name)
     substr(name, 2), substring(name, -3, 2), substr(name, instr(name, '@') + 1); hex(name)
     replace(name, 'a', ''), replace(name, '', 'b'); length(name), unicode(name), typeof(any)
@@ -32,6 +34,8 @@ LISTED = """lower(name); upper(name) COLLATE NOCASE DESC; trim(name), ltrim(name
     coalesce(any, 0.1), ifnull(name, ''), nullif(n, 0), iif(n > 0, x, name), min(x, n), max(any, 1)
     CASE WHEN n < 0 THEN 'refund' ELSE name END, CASE name WHEN 'tea' THEN 1 END
     CAST(x * 100 + 0.5 AS INTEGER), CAST(name AS INTEGER), CAST(n AS REAL), CAST(id AS TEXT)
+    CAST(x * n AS NUMERIC), CAST(coalesce(n, CAST('0.50' AS NUMERIC)) AS DECIMAL(9, 2))
+    CAST(json_extract(doc, '$."a"') AS VARCHAR), CAST(id AS varchar(5)), CAST(name AS CHAR)
     CAST(name AS BLOB); n BETWEEN 1 AND x, name NOT IN ('a', 1.5), x >= '2.25', any IS NOT NULL
     NOT n, name != x'61'; any ISNULL OR any NOT NULL AND n IS TRUE; later, ('low'), kept
     json_extract(doc, '$.a.b'), doc ->> 'a', doc -> '$.a', lower(doc ->> '$.a'), (doc ->> 'a') * 2
@@ -43,7 +47,7 @@ UNLISTED = """round(x, 2); round(x); x || ''; n || ''; lower(any); lower(x); nam
     x * 0.1234567; x > 1e-3; name = x; x = '0.1234567'; quote(x); substr(name, n); doc ->> '0'
     doc ->> '$.größe'; doc ->> '$'; json(doc); json_extract(doc, '$.a', '$.b')
     lower(coalesce(name, x)); rounded; 'rounded' DESC; shown; (rounded) + 1; "ROUND" (x, 1)
-    x = 'a' COLLATE NOCASE || x; substr(CAST(name AS BLOB), 2)"""
+    x = 'a' COLLATE NOCASE || x; substr(CAST(name AS BLOB), 2); fixed"""
 TYPES = "TEXT", "", "INTEGER", "DECIMAL(9, 2)", "REAL"
 DEFAULTS = """NULL; 0; -1; 007; 9999999999; 0x10; 0x1FFFFFFFF; 0.0; -0.0; 1.0; 1.5; 1.50; (-1.50)
     .5; 5.; 0.0001; 8766.206142; 1e2; TRUE; 'a'; '1.50'; '8766.206142'; -'1.0'; x'31'; bare
@@ -144,11 +148,30 @@ def test_every_sqlite_agrees_on_the_defaults_that_can_be_added(commands, till):
     assert_all_agree(commands, " UNION ALL ".join(map(show.format, added.values())))
 
 
+def test_a_build_that_misreads_decimals_keeps_off_json_members(commands, cluster, extension, till):
+    def on_oldest(path, sql):
+        run = "import fencepost, sqlite3, sys; fencepost.sqlite_uri('any'); "
+        run += "sqlite3.connect(sys.argv[1], uri=True).executescript(sys.argv[2])"
+        command = [sys.executable, "-c", run, path, sql]
+        return subprocess.run(command, env=os.environ | OLDEST, capture_output=True, text=True)
+
+    table = "CREATE TABLE t(doc TEXT); CREATE INDEX i ON t(doc ->> 'lat');"
+    insert = """INSERT INTO t VALUES ('{"lat": 8766.206142}')"""
+    assert on_oldest(commands.folder / "old.db", table + insert).returncode == 0
+    assert commands.run("import", commands.volume, commands.folder / "old.db")[0] == 0
+    assert commands.values("PRAGMA integrity_check") == ["ok"]
+    uri = fencepost.sqlite_uri(commands.volume, cluster.urls)
+    assert "decimals in JSON" in on_oldest(uri, insert).stderr
+    till.execute(insert)
+    assert commands.values("SELECT count(*) FROM t WHERE doc ->> 'lat' = 8766.206142") == [2]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no schema shows these values")
 @pytest.mark.parametrize(
     ("term", "value"),
     [
-        ("doc ->> 'a'", '{"a": 8766.206142}'),
+        ("doc ->> 'a'", r'{"\u0061": 1}'),
+        ("lower(doc ->> 'a')", '{"a": 0.30000000000000004}'),
         ("doc ->> 'a'", r'{"a": "x\u0000y"}'),
         ("substr(doc, 1, 9)", b""),
     ],

@@ -23,6 +23,12 @@ def test_a_till_cannot_cut_a_column_from_its_statement(till, refusal, kind):
     assert till.execute("SELECT * FROM t").fetchall() == [(9000, 1, None)]
 
 
+def test_nor_one_that_it_has_added_in_the_same_transaction(till, refusal):
+    till.executescript(f"CREATE TABLE t(x INTEGER PRIMARY KEY, w); {NEWER}")
+    fill = "ALTER TABLE t ADD y; UPDATE t SET y = 3 WHERE x = 3000;"
+    assert "DROP COLUMN" in refusal(f"BEGIN; {fill} {CUT} COMMIT")
+
+
 def test_sound_changes_of_a_statement_pass(till):
     till.executescript(f"""{ROWS.format("")} {NEWER} ALTER TABLE t DROP y;
         CREATE TABLE u(a, v AS (a), b DEFAULT 1.0 REFERENCES t ON DELETE SET DEFAULT,

@@ -11,7 +11,8 @@ use fencepost_core::PageNo;
 
 use crate::Schema;
 use crate::records::{self, Outline};
-use crate::table::{Column, Declaration, Owner};
+use crate::stored::{Rewrite, Stored};
+use crate::table::{Column, Decimals, Declaration, Owner};
 use crate::words::{is, lexemes};
 
 /// The default is that of an empty volume.
@@ -45,11 +46,17 @@ pub(crate) struct Table {
     pub fields: usize,
     pub disputed: Vec<(usize, String)>,
     pub indexes: usize,
+    stored: Option<Stored>,
 }
 
 impl Catalog {
     /// What cannot be read is left out, as SQLite opens no such database.
     pub fn of(schema: &Schema) -> Self {
+        Self::for_sqlite(schema, Decimals::Exact)
+    }
+
+    /// The same for an SQLite that may share fewer indexes than the list has.
+    pub fn for_sqlite(schema: &Schema, decimals: Decimals) -> Self {
         let (entries, mut this) = (schema.entries(), Self::default());
         let mut indexes = HashMap::<_, Vec<_>>::new();
         for index in entries.iter().filter(|entry| entry.kind == "index") {
@@ -57,7 +64,7 @@ impl Catalog {
         }
         for table in entries.iter().filter(|entry| entry.kind == "table") {
             let Some(table_root) = table.root else { continue };
-            let declaration = Declaration::new(&lexemes(&table.sql));
+            let declaration = Declaration::new(&lexemes(&table.sql), decimals);
             let indexes = indexes.remove(&table.name.to_ascii_lowercase()).unwrap_or_default();
             this.owned.extend(indexes.iter().filter_map(|index| {
                 let owner = match &*index.sql {
@@ -67,9 +74,10 @@ impl Catalog {
                 let [name, table, sql] = [&index.name, &table.name, &index.sql].map(String::clone);
                 Some(Index { name, table, sql, root: index.root?, table_root, owner })
             }));
-            let (Declaration { fields, disputed, .. }, name) = (declaration, table.name.clone());
+            let Declaration { fields, disputed, stored, .. } = declaration;
             this.tables.push(Table {
-                name,
+                name: table.name.clone(),
+                stored,
                 root: table_root,
                 fields,
                 disputed,
@@ -88,6 +96,17 @@ impl Catalog {
     /// them: libSQL leaves a vector index empty, and SQLite would take that for a table without rows.
     pub fn of_programs(&self) -> impl Iterator<Item = &Index> {
         self.owned.iter().filter(|index| matches!(index.owner, Owner::Program(_)))
+    }
+
+    /// Whether an index on some table may need a [`Rewrite`].
+    pub fn has_unlisted_stored(&self) -> bool {
+        self.tables.iter().any(|table| table.stored.is_some())
+    }
+
+    /// What the rows of its table need before the index can be trusted, if anything.
+    pub fn rewrite_for(&self, index: &Index) -> Option<Rewrite> {
+        let table = self.tables.iter().find(|table| table.name == index.table)?;
+        table.stored.as_ref()?.rewrite_for(&table.name, &index.sql)
     }
 
     /// Why a node or a feed would misread this database even with the nodes' indexes rebuilt.
@@ -120,7 +139,18 @@ impl std::fmt::Display for Index {
 
 /// That of the index which a `CREATE INDEX` makes on a `CREATE TABLE`, unless it is shared.
 pub fn owner_of(table: &str, index: &str) -> Option<Owner> {
-    Declaration::new(&lexemes(table)).owner_of(&lexemes(index))
+    Declaration::new(&lexemes(table), Decimals::Exact).owner_of(&lexemes(index))
+}
+
+/// A query for the `CREATE TABLE` of that name.
+pub fn query_of_table(name: &str) -> String {
+    let name = name.replace('\'', "''");
+    format!("SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = '{name}' COLLATE NOCASE")
+}
+
+/// What the rows of a `CREATE TABLE` need before a `CREATE INDEX` on it, if anything.
+pub fn rewrite_for(name: &str, table: &str, index: &str) -> Option<Rewrite> {
+    Declaration::new(&lexemes(table), Decimals::Exact).stored?.rewrite_for(name, index)
 }
 
 /// What to tell the writer of an `ALTER TABLE` that adds a column whose default versions read differently.

@@ -256,13 +256,20 @@ impl<'a> Parser<'a, '_> {
     fn cast(&mut self) -> Result<Kind> {
         let value = self.expression(0)?;
         self.expect("AS")?;
+        let is_short = value.literal.is_some_and(|it| is_short_number(&unquoted(it)));
         let (takes, gives) = match &*self.next()?.to_ascii_uppercase() {
             "INT" | "INTEGER" | "BIGINT" => (Any, Integer),
-            "REAL" | "FLOAT" | "DOUBLE" => (Number, Number),
-            "TEXT" => (Text, Text),
+            "REAL" | "FLOAT" | "DOUBLE" | "NUMERIC" | "DECIMAL" => {
+                (if is_short { Any } else { Number }, Number)
+            }
+            "TEXT" | "VARCHAR" | "CHAR" => (Text, Text),
             "BLOB" => (Text, Any),
             other => return Err(format!("CAST to {other}")),
         };
+        // SQLite ignores a length or a precision.
+        if self.eat("(") {
+            self.list()?;
+        }
         self.expect(")")?;
         convert("CAST", &[value], &[takes]).map(|()| gives)
     }

@@ -15,13 +15,15 @@ mod literal;
 pub mod records;
 mod schema;
 pub mod sketch;
+mod stored;
 mod table;
 pub mod words;
 
 pub use catalog::Catalog;
 pub use draft::Draft;
 pub use schema::{Schema, is_other_dialect, root_page};
-pub use table::Owner;
+pub use stored::Rewrite;
+pub use table::{Decimals, Owner};
 
 /// The nodes' SQLite, as `sqlite3_libversion_number` gives it. A release that changes it must have
 /// [their indexes](catalog) rebuilt.

@@ -5,12 +5,13 @@ use std::collections::HashMap;
 use crate::expression::{Kind, Unlisted, judge};
 use crate::functions::first_unknown;
 use crate::literal::is_disputed;
+use crate::stored::Stored;
 use crate::words::{folded, is, list};
 
 /// The words that start a table's constraint, and those that end a column's type.
 const OF_TABLE: [&str; 5] = ["CHECK", "CONSTRAINT", "FOREIGN", "PRIMARY", "UNIQUE"];
 const OF_COLUMN: [&str; 7] = ["AS", "COLLATE", "DEFAULT", "GENERATED", "NOT", "NULL", "REFERENCES"];
-/// A virtual column that rests on a longer chain of later ones is not listed.
+/// A generated column that rests on a longer chain of later ones is not listed.
 const PASSES_MAX: usize = 8;
 
 /// Whose SQLite alone can keep an index up.
@@ -22,8 +23,20 @@ pub enum Owner {
     Program(String),
 }
 
+/// How an SQLite reads the decimals in a JSON document. That depends on its build, not only on its version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Decimals {
+    /// As the nodes do.
+    Exact,
+    /// Some, such as 8766.206142, are off in their last bit.
+    Inexact,
+}
+
 pub(crate) struct Declaration {
     columns: HashMap<String, Result<Kind, Owner>>,
+    decimals: Decimals,
+    /// Its `STORED` columns whose expressions are not listed.
+    pub stored: Option<Stored>,
     /// The most fields that a record has.
     pub fields: usize,
     /// The field and the name of each column whose default versions read differently.
@@ -72,12 +85,15 @@ impl<'a> Column<'a> {
         self.after("DEFAULT").any(|default| is_disputed(default, self.affinity))
     }
 
-    /// That of a virtual column.
+    /// That of a generated column.
     fn expression(&self) -> Option<&'a [&'a str]> {
-        let after = self.after("AS").next()?.get(1..)?;
-        let expression = list(after)[0];
-        let is_stored = after.get(expression.len() + 1).is_some_and(|word| is(word, "STORED"));
-        (!is_stored).then_some(expression)
+        Some(list(self.after("AS").next()?.get(1..)?)[0])
+    }
+
+    fn is_virtual(&self) -> bool {
+        self.after("AS").zip(self.expression()).any(|(words, expression)| {
+            !words.get(expression.len() + 2).is_some_and(|word| is(word, "STORED"))
+        })
     }
 
     /// Only integers pass `INTEGER PRIMARY KEY`, as it stands for the rowid.
@@ -89,7 +105,7 @@ impl<'a> Column<'a> {
 }
 
 impl Declaration {
-    pub fn new(words: &[&str]) -> Self {
+    pub fn new(words: &[&str], decimals: Decimals) -> Self {
         let start = words.iter().position(|word| *word == "(").map_or(words.len(), |at| at + 1);
         let options = Vec::from_iter(words.iter().rev().take_while(|word| **word != ")"));
         let [is_strict, lacks_rowid] =
@@ -100,7 +116,8 @@ impl Declaration {
         let (constraints, columns): (Vec<_>, Vec<_>) =
             list(&words[start..]).into_iter().partition(is_constraint);
         let columns = Vec::from_iter(columns.into_iter().flat_map(|it| Column::new(it, is_strict)));
-        let (stored, computed): (Vec<_>, Vec<_>) =
+        let stored = Vec::from_iter(columns.iter().filter(|column| !column.is_virtual()));
+        let (plain, computed): (Vec<_>, Vec<_>) =
             columns.iter().partition(|column| column.expression().is_none());
         let keys = |keyword: &'static str| {
             let all = constraints.iter().flat_map(|own| (0..own.len()).map(|at| &own[at..]));
@@ -117,12 +134,19 @@ impl Declaration {
         let kind =
             |it: &Column| if it.is_rowid() && !lacks_rowid { Kind::Integer } else { it.affinity };
         let mut this = Self {
-            columns: stored.iter().map(|it| (it.name.clone(), Ok(kind(it)))).collect(),
+            columns: plain.iter().map(|it| (it.name.clone(), Ok(kind(it)))).collect(),
+            decimals,
+            stored: None,
             fields: stored.len() + terms - key.len(),
             disputed: disputed.map(|(field, column)| (field, column.name.clone())).collect(),
             owner_of_constraints: None,
         };
-        this.add_virtual(&computed);
+        this.add_generated(&computed);
+        let unlisted = computed.iter().filter(|column| this.columns[&column.name].is_err());
+        let names = unlisted.clone().map(|column| column.name.clone());
+        let values = unlisted.filter(|column| !column.is_virtual());
+        let values = values.filter_map(|column| Some((&*column.name, column.expression()?)));
+        this.stored = plain.last().and_then(|plain| Stored::new(&plain.name, values, names));
         let unique = computed.iter().filter(|column| column.after("UNIQUE").next().is_some());
         let unique = unique.map(|it| it.name.clone()).chain(keys("UNIQUE").filter_map(lone_name));
         this.owner_of_constraints = owner(unique.filter_map(|it| this.columns.get(&it).cloned()));
@@ -130,8 +154,8 @@ impl Declaration {
     }
 
     /// One may use another that is declared after it, so this goes on until nothing changes.
-    fn add_virtual(&mut self, columns: &[&Column<'_>]) {
-        let unknown = Err(Owner::Nodes("a long chain of virtual columns".into()));
+    fn add_generated(&mut self, columns: &[&Column<'_>]) {
+        let unknown = Err(Owner::Nodes("a long chain of generated columns".into()));
         self.columns.extend(columns.iter().map(|it| (it.name.clone(), unknown.clone())));
         for _ in 0..PASSES_MAX {
             let mut has_changed = false;
@@ -147,6 +171,11 @@ impl Declaration {
                             _ => Err(Owner::Nodes(format!("the conversion to the type of {name}"))),
                         }
                     });
+                let verdict = match verdict {
+                    // Only that program can update a row, and anybody can read what it has stored.
+                    Err(Owner::Program(_)) if !column.is_virtual() => Ok(column.affinity),
+                    verdict => verdict,
+                };
                 has_changed |=
                     self.columns.insert(column.name.clone(), verdict.clone()) != Some(verdict);
             }
@@ -165,6 +194,10 @@ impl Declaration {
         });
         if let Some(function) = first_unknown(words).into_iter().chain(of_columns).next() {
             return Err(Owner::Program(function));
+        }
+        let is_member = |word: &&str| *word == "->>" || folded(word) == "json_extract";
+        if self.decimals == Decimals::Inexact && words.iter().any(is_member) {
+            return Err(Owner::Nodes("the decimals in JSON, which some builds misread".into()));
         }
         let unlisted = |(Owner::Nodes(part) | Owner::Program(part))| part;
         judge(words, &|name| Some(self.columns.get(name)?.clone().map_err(unlisted)))

@@ -51,6 +51,11 @@ pub fn unquoted(token: &str) -> String {
     }
 }
 
+/// A name as a word. Unlike one in double quotes, SQLite never takes it for a text.
+pub(crate) fn quoted(name: &str) -> String {
+    format!("`{}`", name.replace('`', "``"))
+}
+
 /// Whether two words are the same in any letter case.
 pub(crate) fn is(word: &str, other: &str) -> bool {
     word.eq_ignore_ascii_case(other)

@@ -44,7 +44,7 @@ pub struct Disk {
     /// What SQLite has parsed its schema from, if that is known.
     schema: Option<(Schema, Charge)>,
     /// That of the shown state.
-    catalog: Catalog,
+    pub catalog: Catalog,
     /// Whether the running statement drops a table or an index.
     pub is_dropping: bool,
     /// `None` until it has shown a state.

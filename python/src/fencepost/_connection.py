@@ -16,6 +16,7 @@ from ._statements import kind, makes_copy, only_asks, quoted, rolls_back, split
 
 _ABORT_ROLLBACK = 516
 _BUSY_SNAPSHOT = 517
+_BARE_MESSAGES = ("disk I/O error", "SQL logic error")
 # `sqlite3` commits when it is given one of these, and does not call `commit` for that.
 _COMMITTING_SETTINGS: list[tuple[str, object]] = [("isolation_level", None)]
 if sys.version_info >= (3, 12):
@@ -321,7 +322,8 @@ class Connection(Guard):
             self._end_reads(goes_on=False)
             self._confirm()
             raise _refusal() from None
-        except sqlite3.DatabaseError:
+        except sqlite3.DatabaseError as error:
+            self._explain(error)
             # An error gets out only if the commits that it rests on are saved.
             self._confirm()
             raise
@@ -331,6 +333,15 @@ class Connection(Guard):
                     self._hold()
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=bool(self._blocks))
+
+    def _explain(self, error: sqlite3.DatabaseError) -> None:
+        """SQLite passes on only the code of the extension's failure, and not its reason."""
+        if str(error) in _BARE_MESSAGES:
+            with suppress(sqlite3.Error):
+                # The answer is fixed as the pragma is parsed, so each needs a text of its own.
+                for (reason,) in self._ask(f"PRAGMA fencepost_error({next(_SERIALS)})"):
+                    if reason:
+                        error.args = (f"{error} (the volume's last failure: {reason.decode()})",)
 
     def _confirm_rows(self) -> None:
         """Waits for what the transaction sees, unless the end of the caller's block will."""

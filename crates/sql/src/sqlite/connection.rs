@@ -4,6 +4,7 @@ use std::ffi::{CStr, CString, c_int};
 use std::ptr::{null, null_mut};
 use std::rc::Rc;
 
+use fencepost_dbfile::catalog;
 use fencepost_dbfile::file::file;
 use libsqlite3_sys as sys;
 use rustc_hash::FxHashMap;
@@ -324,6 +325,7 @@ impl Connection {
             let sql = unsafe { CStr::from_ptr(sys::sqlite3_sql(statement.raw)) };
             return self.exec(sql).map(|()| false);
         }
+        self.check_stored_values(statement)?;
         self.guard.is_stepping.set(true);
         self.disk().is_dropping = statement.traits.drops;
         self.limit_values(statement.value_bytes_max);
@@ -347,6 +349,36 @@ impl Connection {
             change.apply(&self.guard.naming);
         }
         ended.map(|()| false)
+    }
+
+    /// Refuses an index on values of another SQLite, which a node's next update would change behind it.
+    fn check_stored_values(&mut self, statement: &Statement) -> Result<(), Stop> {
+        let Some(name) = &statement.traits.indexed else { return Ok(()) };
+        if statement.is_explain() || !self.disk().catalog.has_unlisted_stored() {
+            return Ok(());
+        }
+        // This transaction may have renamed the table, or copied the rows into a new one.
+        let Some(Value::Text { value: table }) =
+            self.first_value(&catalog::query_of_table(name))?
+        else {
+            return Ok(());
+        };
+        let sql = unsafe { text(sys::sqlite3_sql(statement.raw)) }.unwrap_or_default();
+        let Some(rewrite) = catalog::rewrite_for(name, &table, &sql) else { return Ok(()) };
+        if self.first_value(&rewrite.query)?.is_none() {
+            return Ok(());
+        }
+        let message = format!(
+            "another SQLite has given a STORED column other values than a node does, so this index \
+             would miss rows; first run: {}",
+            rewrite.update
+        );
+        Err(Stop::statement("SQLITE_ERROR", message))
+    }
+
+    fn first_value(&mut self, query: &str) -> Result<Option<Value>, Stop> {
+        let Some(mut query) = self.prepare(query)?.0 else { return Ok(None) };
+        Ok(self.step(&mut query)?.then(|| query.value(0).ok()).flatten())
     }
 
     fn limit_values(&mut self, bytes: usize) {

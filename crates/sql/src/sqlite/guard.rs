@@ -52,6 +52,8 @@ pub struct Traits {
     pub checks_integrity: bool,
     /// Whether it drops a table or an index.
     pub(super) drops: bool,
+    /// The table on which it makes an index.
+    pub(super) indexed: Option<String>,
     /// Whether it would change a setting of its stream. It was compiled to do nothing.
     pub(super) sets: bool,
     pub(super) savepoint: Option<savepoints::Change>,
@@ -106,6 +108,9 @@ impl Guard {
         self.drops.note(action, first);
         if matches!(action, sys::SQLITE_DROP_INDEX | sys::SQLITE_DROP_TABLE) {
             self.traits.borrow_mut().drops = true;
+        }
+        if action == sys::SQLITE_CREATE_INDEX {
+            self.traits.borrow_mut().indexed = second.map(Into::into);
         }
         if matches!(action, sys::SQLITE_PRAGMA | sys::SQLITE_READ) && is_among(&CHECKS, first) {
             self.traits.borrow_mut().checks_integrity = true;

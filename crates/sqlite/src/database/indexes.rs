@@ -14,17 +14,19 @@ use libsqlite3_sys as sys;
 
 use super::Database;
 use crate::fault::{Fault, Result};
+use crate::ffi::decimals;
 use crate::statement::Kind;
 
-const REMEDY: &str = "use SQL over HTTP, or drop the index and index a STORED column";
+const REMEDY: &str = "use SQL over HTTP, or drop the index in a transaction of its own, and index a \
+                      plain column that holds the value";
 
 #[derive(Default)]
 pub struct Indexes {
     catalog: Catalog,
     /// The pages of their tables that SQLite may have come to in the state that it was last shown.
     pages: HashMap<PageNo, Owned>,
-    /// The roots that this lock has dropped, and may use for something else.
-    dropped: Vec<PageNo>,
+    /// Whether the program has set `writable_schema`.
+    may_edit_schema: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -37,7 +39,7 @@ impl Indexes {
     /// SQLite is about to see another's commit, and to drop its cache. `schema` is given if it is new.
     pub fn observe(&mut self, schema: Option<&Schema>) {
         self.pages.clear();
-        let catalog = schema.map_or_else(|| std::mem::take(&mut self.catalog), Catalog::of);
+        let catalog = schema.map_or_else(|| std::mem::take(&mut self.catalog), catalog_of);
         self.accept(catalog);
     }
 
@@ -68,25 +70,20 @@ impl Indexes {
 }
 
 impl Database {
-    /// SQLite has taken a new lock. In a transaction, a search may follow a copy that has cached a root.
+    /// SQLite has taken a new lock. Under it, a search may follow a statement that has cached a root.
     pub(super) fn start_guarding(&mut self) {
-        self.indexes.dropped.clear();
-        if !self.indexes.are_shared() && self.connection.is_in_transaction() {
+        if !self.indexes.are_shared() {
             self.connection.announce_pages();
         }
     }
 
     /// SQLite is about to use a page, perhaps from its own cache.
     pub(super) fn check_search(&mut self, page: PageNo) -> Result<()> {
-        let Indexes { catalog, dropped, .. } = &self.indexes;
-        let Some(index) = catalog.of_nodes().find(|index| index.root == page) else {
+        let Some(index) = self.indexes.catalog.of_nodes().find(|index| index.root == page) else {
             return Ok(());
         };
-        if dropped.contains(&page) {
-            return Ok(());
-        } else if self.connection.runs(|sql| starts_with(sql, &["DROP"])) {
-            self.indexes.dropped.push(page);
-        } else if !is_copying(self) && !self.connection.runs(only_walks) {
+        // Also after a `DROP`, which a `ROLLBACK TO` may have undone unheard.
+        if !is_copying(self) && !self.connection.runs(only_walks) {
             return Err(refusal(index, "this SQLite may neither search it nor write to its table"));
         }
         // The next lock must not find the page in SQLite's cache.
@@ -109,9 +106,14 @@ impl Database {
         self.check_search(page)
     }
 
+    /// From now on a transaction may add a column, fill it and cut it, which no statement then shows.
+    pub fn expect_schema_edits(&mut self) {
+        self.indexes.may_edit_schema = true;
+    }
+
     /// Refuses a draft that another SQLite would misread. Gives the catalog of its schema, if that is new.
     pub(super) fn check_draft(&mut self, schema: &Schema) -> Result<Option<Catalog>> {
-        let next = (!self.lens.keeps(schema)).then(|| Catalog::of(schema));
+        let next = (!self.lens.keeps(schema)).then(|| catalog_of(schema));
         // The target of `VACUUM INTO` holds nothing before, so all that it gets is new.
         let (is_backup, is_vacuum) =
             (self.connection.is_idle(), self.connection.is_running(Kind::Vacuum));
@@ -134,8 +136,12 @@ impl Database {
                 return Err(refusal(index, "this SQLite may not write to its table"));
             }
         }
+        let cookie = self.draft.get(0).map(|first| header::number(first, header::SCHEMA_COOKIE));
+        let may_hide_a_cut = self.indexes.may_edit_schema
+            && cookie != Some(self.lens.cookie(&self.shown))
+            && self.draft.pages().any(|page| !schema.pages().any(|own| own == page));
         let before = std::mem::take(&mut self.indexes.catalog);
-        let flaw = match is_backup {
+        let flaw = match is_backup || may_hide_a_cut {
             true => self.first_flaw(&Catalog::default(), next.as_ref().unwrap_or(&before)),
             false => next.as_ref().map_or(Ok(None), |next| self.first_flaw(&before, next)),
         };
@@ -161,6 +167,10 @@ impl Database {
     }
 }
 
+fn catalog_of(schema: &Schema) -> Catalog {
+    Catalog::for_sqlite(schema, decimals())
+}
+
 /// A backup runs no statement.
 fn is_copying(database: &Database) -> bool {
     let connection = &database.connection;
@@ -171,7 +181,7 @@ fn is_copying(database: &Database) -> bool {
 /// Whether the statement reads indexes without working out any entry.
 fn only_walks(sql: &str) -> bool {
     let is_quick = || tokens(sql).any(|word| word.eq_ignore_ascii_case("quick_check"));
-    ["ANALYZE", "ALTER"].iter().any(|verb| starts_with(sql, &[verb]))
+    ["ALTER", "ANALYZE", "DROP"].iter().any(|verb| starts_with(sql, &[verb]))
         || (starts_with(sql, &["PRAGMA"]) && is_quick())
 }
 

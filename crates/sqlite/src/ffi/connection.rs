@@ -59,9 +59,10 @@ impl Connection {
         self.running().any(|statement| kind(statement) == wanted)
     }
 
-    /// Whether the text of a running statement passes the test.
+    /// Whether the text of a running statement passes the test. Not of one that waits at a row.
     pub fn runs(&self, test: impl Fn(&str) -> bool) -> bool {
-        self.running().flat_map(|it| unsafe { text((api().sqlite3_sql)(it)) }).any(|sql| test(&sql))
+        let working = self.running().filter(|it| unsafe { (api().sqlite3_data_count)(*it) } == 0);
+        working.flat_map(|it| unsafe { text((api().sqlite3_sql)(it)) }).any(|sql| test(&sql))
     }
 
     pub fn is_idle(&self) -> bool {

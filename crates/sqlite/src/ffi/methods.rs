@@ -166,6 +166,9 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
                 if name == "busy_timeout" {
                     file::<Database>(handle).connection.chose_timeout = true;
                 }
+                if name == "writable_schema" {
+                    file::<Database>(handle).expect_schema_edits();
+                }
                 pragma::intercept(&name, &value)
             }
         };

@@ -7,6 +7,7 @@ mod authorizer;
 pub mod callers;
 mod connection;
 mod databases;
+mod decimals;
 mod functions;
 pub mod javascript;
 mod methods;
@@ -22,6 +23,7 @@ use std::{
 };
 
 pub use connection::{Connection, Progress};
+pub use decimals::decimals;
 use libsqlite3_sys as sys;
 use routines::api;
 

@@ -71,13 +71,16 @@ macro_rules! routines {
 routines! {
     13 sqlite3_busy_handler(*mut sqlite3, BusyHandler, *mut c_void) -> c_int;
     14 sqlite3_busy_timeout(*mut sqlite3, c_int) -> c_int;
+    16 sqlite3_close(*mut sqlite3) -> c_int;
     22 sqlite3_column_count(*mut sqlite3_stmt) -> c_int;
     36 sqlite3_column_text(*mut sqlite3_stmt, c_int) -> *const u8;
+    48 sqlite3_data_count(*mut sqlite3_stmt) -> c_int;
     52 sqlite3_errcode(*mut sqlite3) -> c_int;
     57 sqlite3_finalize(*mut sqlite3_stmt) -> c_int;
     60 sqlite3_get_autocommit(*mut sqlite3) -> c_int;
     64 sqlite3_interrupt(*mut sqlite3);
     65 sqlite3_last_insert_rowid(*mut sqlite3) -> i64;
+    70 sqlite3_open(*const c_char, *mut *mut sqlite3) -> c_int;
     77 sqlite3_reset(*mut sqlite3_stmt) -> c_int;
     80 sqlite3_result_error(*mut sqlite3_context, *const c_char, c_int);
     83 sqlite3_result_int64(*mut sqlite3_context, i64);

@@ -5,23 +5,29 @@ use std::{fs::File, io, os::unix::ffi::OsStrExt, os::unix::fs::FileExt, path::Pa
 use anyhow::{Context, Result, bail, ensure};
 use fencepost::{PAGE_BYTES, Page, PageNo};
 use fencepost_dbfile::records::Outline;
-use fencepost_dbfile::{Catalog, Schema, header};
+use fencepost_dbfile::{Catalog, Decimals, Rewrite, Schema, header};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::commands::output::{printable, remark};
 
-/// Refuses a file that a node or a feed would misread, and otherwise gives its catalog.
-pub fn check(file: &File, page_count: u32) -> Result<Catalog> {
+/// Refuses a file that a node or a feed would misread, and otherwise gives its schema.
+pub fn check(file: &File, page_count: u32) -> Result<Schema> {
     let read = |page| read(file, page_count, page);
-    let Some(first) = read(0)? else { return Ok(Catalog::default()) };
+    let Some(first) = read(0)? else { return Ok(Schema::default()) };
     ensure!(!header::is_encrypted(&first), "{}", header::ENCRYPTED);
     let Some(usable) = header::usable_bytes(&first).filter(|_| header::is_sqlite(&first)) else {
-        return Ok(Catalog::default());
+        return Ok(Schema::default());
     };
-    let catalog = Catalog::of(&schema(file, page_count)?);
+    let schema = schema(file, page_count)?;
     let outline = |page| read(page).map(|data| Outline::of(page, data?, usable));
-    catalog.refusal_of_import(outline)?.map_or(Ok(catalog), |flaw| bail!(flaw))
+    Catalog::of(&schema).refusal_of_import(outline)?.map_or(Ok(schema), |flaw| bail!(flaw))
+}
+
+/// Its indexes of the nodes are those to rebuild. No file tells which builds have written to it.
+pub fn distrusted(schema: &Schema) -> Catalog {
+    Catalog::for_sqlite(schema, Decimals::Inexact)
 }
 
 pub fn schema(file: &File, page_count: u32) -> io::Result<Schema> {
@@ -64,10 +70,30 @@ pub fn check_schema(database: &Connection, start: &[u8]) -> Result<bool> {
 
 /// Has this SQLite work out every entry of the nodes' indexes in a private copy.
 pub fn rebuild(copy: &Connection, catalog: &Catalog) -> Result<()> {
-    copy.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
+    copy.execute_batch(
+        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF",
+    )?;
+    copy.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    let reindex =
+        |name: &str| copy.execute_batch(&format!("REINDEX main.\"{}\"", name.replace('"', "\"\"")));
+    let rewrite = |table: &str, Rewrite { query, update }| {
+        if copy.prepare(&query)?.exists([])? {
+            // The update must find the old entries, and does not always change them.
+            reindex(table)?;
+            let rows = copy.execute(&update, [])?;
+            reindex(table)?;
+            remark(format_args!(
+                "Warning: the nodes' SQLite gives an indexed STORED column other values in {rows} \
+                 rows of table {table:?}, and the volume gets those"
+            ));
+        }
+        Ok(())
+    };
     catalog.of_nodes().try_for_each(|index| {
-        let sql = format!("REINDEX main.\"{}\"", index.name.replace('"', "\"\""));
-        copy.execute_batch(&sql)
+        catalog
+            .rewrite_for(index)
+            .map_or(Ok(()), |rows| rewrite(&index.table, rows))
+            .and_then(|()| reindex(&index.name))
             .with_context(|| format!("{index}, and cannot be rebuilt; drop it, or mend its rows"))
     })
 }

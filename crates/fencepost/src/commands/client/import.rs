@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use fencepost::{Bytes, Client, ErrorKind, Head, Lsn, PAGE_BYTES, VolumeName, limits::PAGES_MAX};
-use fencepost_dbfile::SQLITE_VERSION;
+use fencepost_dbfile::{Catalog, SQLITE_VERSION};
 use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
 use tokio_util::io::StreamReader;
@@ -102,7 +102,7 @@ impl Source {
         Ok(Self { as_opened: file.metadata()?, start: start_of(&file)?, file, place })
     }
 
-    /// Gives a copy if indexes had to be rebuilt, and their names. The file itself is never changed.
+    /// Gives a copy if indexes had to be rebuilt, and names the nodes' own. The file is never changed.
     fn fit_for_nodes(self, piped: Option<Connection>) -> Result<(Self, Vec<String>)> {
         if self.start.starts_with(sqlite_file::MAGIC) {
             let named = self.place.as_deref().map(foreign::open).transpose()?;
@@ -111,10 +111,10 @@ impl Source {
                 return Ok((self, Vec::new()));
             }
         }
-        let catalog =
-            foreign::check(&self.file, (self.as_opened.len() / PAGE_BYTES as u64) as u32)?;
-        let names = Vec::from_iter(catalog.of_nodes().map(|index| index.name.clone()));
-        if names.is_empty() {
+        let schema = foreign::check(&self.file, (self.as_opened.len() / PAGE_BYTES as u64) as u32)?;
+        let names = Vec::from_iter(Catalog::of(&schema).of_nodes().map(|it| it.name.clone()));
+        let catalog = foreign::distrusted(&schema);
+        if catalog.of_nodes().next().is_none() {
             return Ok((self, names));
         }
         let (file, copy) = match piped {

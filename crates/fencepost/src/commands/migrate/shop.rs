@@ -201,8 +201,19 @@ impl Shop<'_> {
             (Some(error), Some(later)) if is_large && results.len() > 1 => {
                 Err(failure(&error, Some(later)))
             }
-            (error, _) => Ok(is_large && error.is_none()),
+            (error, _) => Ok(is_large && error.is_none() && !self.needs_nodes_values(sql).await?),
         }
+    }
+
+    /// A node checks those values as it builds the index, while no till can write others.
+    async fn needs_nodes_values(&mut self, sql: &str) -> Result<bool> {
+        let name = index::table(sql).unwrap_or_default();
+        let (results, error) = self.read([Stmt::new(catalog::query_of_table(&name), true)]).await?;
+        error.map_or(Ok(()), |error| Err(failure(&error, None)))?;
+        let mut tables = results.iter().flat_map(|it| &it.rows).flat_map(|row| &row.values);
+        Ok(tables.any(|table| {
+            matches!(table, Value::Text { value } if catalog::rewrite_for(&name, value, sql).is_some())
+        }))
     }
 
     async fn build_aside(&mut self, due: &Due, sql: &str) -> Result<()> {
