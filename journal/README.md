@@ -104,6 +104,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The stand-in store](stand-in-store.md)
 - [Checking every answer at the peak, with a lean generator](checking-under-load.md)
 - [Measuring the real job: SQL sales on store-sized databases](stores-benchmark.md)
+- [A fair benchmark for SQL sales, before making them faster](fair-benchmark.md)
 - [One command for a benchmark on hundreds of machines](fleet.md)
 - [The chain in SQL, on separate machines](chain-in-sql.md)
 - [The runs on 400 nodes](fleet-figures.md)
