@@ -1,6 +1,6 @@
 # Leads without a test
 
-Each was seen once, or only by reading, by a model. None is shown to be fixed. Bugs that have a test are in the [README](../README.md#known-issues).
+Each was seen once, or only by reading, by a model. None is shown to be fixed. Bugs that can be reproduced are in the [known issues](../docs/known-issues.md).
 
 ## Possible losses and wrong answers
 

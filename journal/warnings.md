@@ -1,6 +1,6 @@
 # The warnings of release 0.3
 
-Its manual took back part of a promise in 28 places. This is what became of each. *Open* ones are in the [README](../README.md#known-issues), with their tests.
+Its manual took back part of a promise in 28 places. This is what became of each. *Open* means open in 0.4. The [known issues](../docs/known-issues.md) list what is open today.
 
 | the warning | now |
 |---|---|

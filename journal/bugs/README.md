@@ -1,7 +1,7 @@
 # Bugs, by cause
 
 Each note has one bug: how it showed, its cause, its fix and its test. A note describes the code when it was written.
-The manual lists the bugs that are [still open](../../README.md#known-issues).
+The manual lists the bugs that are [still open](../../docs/known-issues.md).
 
 ## Acting on a commit that was not saved
 
