@@ -1,6 +1,6 @@
 # The path of a commit
 
-A commit cost the nodes 270 µs in 0.1 and in 0.4. A plain epoll loop that carries the same traffic costs 38. Tuning gave a factor of 1.5, twice. The rest is the path's shape: in 0.4 a commit took 12 locks 26 times, crossed seven tasks, allocated 107 times and was decoded and encoded again in every layer. The aim is 80 µs. This entry fixes what the steps share, and ends with [their order](#the-steps).
+A commit cost the nodes 270 µs in 0.1 and in 0.4. A plain epoll loop that carries the same traffic costs 38. Tuning gave a factor of 1.5, twice. The rest is the path's shape: in 0.4 a commit took 12 locks 26 times, crossed seven tasks, allocated 107 times and was decoded and encoded again in every layer. The aim is 80 µs. This entry fixes what the steps share, and ends with [their order](#the-steps) and [what each has gained](#measurements).
 
 ## Who owns what
 
@@ -108,7 +108,7 @@ Each lands alone, deletes what it replaces, and passes the simulator, the plante
 | | step | files | deletes | after |
 |---|---|---|---|---|
 | E1 | Attempts, turns and doubts as a machine. **Done.** | `crates/edge`, `engine/src/edge/` | four locks of a replica, a task for each turn, requests sent by `Drop` | |
-| B1 | `Writes` | `core/src/writes.rs`, and all who read writes | `Vec<Write>` in commits, repeated checks and hashes | |
+| B1 | `Writes`. **Done.** | `core/src/writes.rs`, and all who read writes | `Vec<Write>` in commits, repeated checks and hashes | |
 | B2 | The stamp for the proposer | `sequencer/src/loans.rs`, `links/serve.rs`, `wire` | the echo | B1 |
 | B3 | The handshake, points 1 to 4 | `wire`, `transport/{pipe,bounds,mailbox}.rs`, `node/src/peer/` | the single version | |
 | E2 | `Admitting`, `Opening`, `Fetching`; begin and read without an await | `crates/edge`, `engine/src/edge/`, `links/admission.rs` | `in_time` and the oneshot on a cached call; `foresight.rs`, if a run without it agrees | |
@@ -123,3 +123,22 @@ Each lands alone, deletes what it replaces, and passes the simulator, the plante
 | P1 | The gap between puts follows the put's time, under a budget | `sequencer/src/pipeline.rs`, `plan/` | the hot gap, the fixed bounds | |
 
 The letters are tracks that share no files, and run side by side once B1 is in. B2 and B3 belong to the owner of L. Loading by shard (`pages/`, `history/src/{fetch,read}/`) and SQL (`crates/sql`, `homes.rs`) run beside them all. L3 is where E and L meet, so one person does it. Look again after E3: if calls and attempts still take over 15 µs, the loop will not mend that.
+
+## Measurements
+
+Builds ran side by side, each pinned to four cores of one 32-core machine, as release builds without link-time optimisation. *Dense* is `fencepost bench --scale 0.06 --nodes 2` on two lanes, and *thin* is `--scale 0.03 --nodes 12 --threads 2`, for 7 s after 8 s of warming. The figure is the nodes' CPU time for a commit, from `schedstat`. The cores were rotated between the dense runs.
+
+**Other work kept the machine's load at 130 to 220.** Nodes waited for a core seven to twelve times as long as they ran, so latencies mean nothing, and in two dense runs every build had sales fail. No answer was wrong. The machine has no instruction counters. Differences under about 5% are noise, so measure these again on a quiet machine.
+
+| µs a commit | dense, three runs | thin, one run |
+|---|---|---|
+| Before E1 | 154, 164, 160 | 508 |
+| E1, the machine | 164, 168, 169 | 540 |
+| B1, the buffer | 166, 174, 160 | 515 |
+
+- **E1 cost 2 to 7%**, in every run. A profile gives the edge's own functions 2.6% of the time against 1.7%. Until E2 and L3 it has added a oneshot for each begin, a second table of questions, look-ups of the replica by name and a timer task for each shard, and taken none of the outer layers away.
+- **B1 gained nothing that could be measured.** The estimate had been 25 µs for the whole buffer. But on this load, with few small writes in a commit, Postcard and Serde had only 1.7% of the profile and hashing 0.4%. It should count for more in SQL, whose commits have dozens of writes; that is not measured. F1 and C1 build on it.
+- **B1 has a cost:** a client or a node that makes a large commit holds its bytes twice while it is sent. C1 should let a draft be packed in place.
+- **Where the time is**, after B1, with two threads a node: the kernel 27%, the allocator 10%, Tokio's own functions 8%, copies 5%. No function of ours has 0.6%. So the gain must come from fewer wake-ups, tasks and allocations, which is E2, E3 and L1 to L3.
+
+The move to a machine shifted the simulator's random draws, as any change to the engine does. Four old weaknesses showed that way, each with a note in `bugs/`. Expect more, and budget for them. Seed 2022 still passes only narrowly, so a planted fault can seem caught by it.
