@@ -49,7 +49,7 @@ Numbers are little-endian. Entries ascend by page and offset, so a page's writes
 
 Rejected: protobuf as the buffer, which the gRPC face could pass on unread, since it has no canonical form to hash and no index. And postcard's own encoding of the writes, which would keep slots as they are, but can only be walked from the start.
 
-**The proposer gets back only the stamp.** `Answer::Saved` is sent after the commit itself, on the same link. So when the proposer follows directly and has not been lent the commit, the sequencer sends `Reply::Stamped(question, stamp)` in its place. The link keeps each proposal under its question's number until that is answered, even if its asker has gone, and puts the commit together as `Borrowed` does for loans. A link whose window is full holds it back like any commit, and later sends it whole.
+**The proposer gets back only the stamp.** `Answer::Saved` is sent after the commit itself, on the same link. So when the proposer follows directly and has not been lent the commit, the sequencer sends `Reply::Stamped` in its place, on links between nodes. The link keeps each proposal under its question's number until that is answered, even if its asker has gone, and puts the commit together as `Borrowed` does for loans. A stamp is small, so the link's window does not hold it back.
 
 ## The peers' handshake
 
@@ -142,3 +142,9 @@ Builds ran side by side, each pinned to four cores of one 32-core machine, as re
 - **Where the time is**, after B1, with two threads a node: the kernel 27%, the allocator 10%, Tokio's own functions 8%, copies 5%. No function of ours has 0.6%. So the gain must come from fewer wake-ups, tasks and allocations, which is E2, E3 and L1 to L3.
 
 The move to a machine shifted the simulator's random draws, as any change to the engine does. Four old weaknesses showed that way, each with a note in `bugs/`. Expect more, and budget for them. Seed 2022 still passes only narrowly, so a planted fault can seem caught by it.
+
+### B2 was tried and is not in
+
+It took about 60 lines. `Reply::Stamped { question, head, page_count_before }` goes in `wire/src/requests.rs`. `Loans` notes a queued commit's proposer and question (`sequencer/commits.rs`), and `flow.rs` sends the stamp where it would send that commit. `lanes/running.rs` turns this on for links that are not the node's own. `Link` keeps each proposal by its question's number, and `serve.rs` makes the commit from the two.
+
+It passed the simulator's tests, 3,000 fresh seeds and the fault tests. But `peak::power_loss` in `cargo test -p fencepost-sim --test load` failed, beyond its known miss of store reads: on seed 1, the p99 after the fault just missed the bound, both printed as 119 ms. Over seeds 1 to 6 that figure was 92 to 119 ms with the stamp and 98 to 115 without, which suggests chance and does not prove it. Find what that tail waits for before trying again. The gain in bytes and CPU is not measured: the two builds that were compared counted differently.
