@@ -145,6 +145,6 @@ The move to a machine shifted the simulator's random draws, as any change to the
 
 ### B2 was tried and is not in
 
-It took about 60 lines. `Reply::Stamped { question, head, page_count_before }` goes in `wire/src/requests.rs`. `Loans` notes a queued commit's proposer and question (`sequencer/commits.rs`), and `flow.rs` sends the stamp where it would send that commit. `lanes/running.rs` turns this on for links that are not the node's own. `Link` keeps each proposal by its question's number, and `serve.rs` makes the commit from the two.
+It took about 60 lines, and is commit 6dc0b518, which the next one undoes. `Reply::Stamped { question, head, page_count_before }` goes in `wire/src/requests.rs`. `Loans` notes a queued commit's proposer and question (`sequencer/commits.rs`), and `flow.rs` sends the stamp where it would send that commit. `lanes/running.rs` turns this on for links that are not the node's own. `Link` keeps each proposal by its question's number, and `serve.rs` makes the commit from the two.
 
 It passed the simulator's tests, 3,000 fresh seeds and the fault tests. But `peak::power_loss` in `cargo test -p fencepost-sim --test load` failed, beyond its known miss of store reads: on seed 1, the p99 after the fault just missed the bound, both printed as 119 ms. Over seeds 1 to 6 that figure was 92 to 119 ms with the stamp and 98 to 115 without, which suggests chance and does not prove it. Find what that tail waits for before trying again. The gain in bytes and CPU is not measured: the two builds that were compared counted differently.

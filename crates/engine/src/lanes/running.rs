@@ -105,9 +105,6 @@ impl Running {
             });
             let is_near = matches!(hello.path, Path::Local | Path::Direct);
             core.sequencer.link_opened(link, is_near.then(|| hello.from.clone()));
-            if hello.path != Path::Local {
-                core.sequencer.send_stamps(link);
-            }
             core.roster.add(link, hello, outbox, reader, core.now, self.env.host.random());
             core.roster.send(link, FromLane::Report(self.report(core)));
         });

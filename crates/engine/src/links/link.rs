@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use fencepost_core::{Lane, Proposal, Result, VolumeName};
+use fencepost_core::{Lane, Result, VolumeName};
 use fencepost_sequencer::{Answer, Question, Request, flow::Inflow};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -25,8 +25,6 @@ struct Open {
     /// `next_number` when [`Link::is_kept_waiting`] last looked.
     seen_number: u64,
     askers: FxHashMap<u64, Asker>,
-    /// Proposals that have no answer yet, wanted or not. The sequencer does not send them back.
-    proposals: FxHashMap<u64, Arc<Proposal>>,
     inflow: Inflow,
     /// Starts that the sequencer has not been told of.
     offered: FxHashMap<VolumeName, u32>,
@@ -88,7 +86,6 @@ impl Link {
             next_number: 0,
             seen_number: 0,
             askers,
-            proposals: FxHashMap::default(),
             inflow,
             offered,
             opened_at,
@@ -209,26 +206,14 @@ impl Link {
         let open = open.as_mut()?;
         open.next_number += 1;
         open.askers.insert(open.next_number, asker);
-        if let Question::Commit { proposal, .. } = &question {
-            open.proposals.insert(open.next_number, proposal.clone());
-        }
         open.send(ToLane::Request(Request::Ask(open.next_number, question)));
         Some(Outstanding { link: self.clone(), number: Some(open.next_number) })
     }
 
     pub(super) fn deliver(&self, number: u64, answer: Result<Answer>) {
-        let asker = self.open.lock().as_mut().and_then(|open| {
-            open.proposals.remove(&number);
-            open.askers.remove(&number)
-        });
-        if let Some(asker) = asker {
+        if let Some(asker) = self.take_asker(number) {
             asker.tell(Some(answer));
         }
-    }
-
-    /// The proposal of a question that has no answer yet.
-    pub(super) fn take_proposal(&self, number: u64) -> Option<Arc<Proposal>> {
-        self.open.lock().as_mut()?.proposals.remove(&number)
     }
 
     pub(super) fn close(&self) {

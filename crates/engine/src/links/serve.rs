@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use fencepost_core::{Lane, Proposal};
+use fencepost_core::Lane;
 use fencepost_sequencer::{Borrowed, Reply};
 use futures::future::{Fuse, pending};
 use futures::{FutureExt, StreamExt};
@@ -156,14 +156,6 @@ impl Linker {
                 FromLane::Reply(Reply::Answer(number, answer)) => link.deliver(number, answer),
                 FromLane::Reply(Reply::Commit(volume, commit)) => {
                     self.followers.push(&volume, commit)
-                }
-                FromLane::Reply(Reply::Stamped { question, head, page_count_before }) => {
-                    // Without it the two ends disagree.
-                    let Some(proposal) = link.take_proposal(question) else {
-                        return Some(Ending::Closed);
-                    };
-                    let commit = Proposal::clone(&proposal).stamped(head, page_count_before);
-                    self.followers.push(&proposal.volume, Arc::new(commit));
                 }
                 // The shard has moved on, and the replica may be past what this link knew.
                 FromLane::Reply(
