@@ -152,8 +152,10 @@ def main() -> int:
     local.add_argument("--nodes", type=int, default=4, help="relays form with over 10")
     local.add_argument("--guard", action="store_true", help="nodes demand tokens and TLS")
     local.add_argument("--latency", default="5-30", help="of the store, in milliseconds")
-    local.add_argument("--retention", type=int, metavar="SECONDS", help="drop older history")
-    local.add_argument("--bench", type=float, metavar="SCALE", help="run the benchmark beside it")
+    # The benchmark's audit reads whole histories, which a retention would have cut.
+    either = local.add_mutually_exclusive_group()
+    either.add_argument("--retention", type=int, metavar="SECONDS", help="drop older history")
+    either.add_argument("--bench", type=float, metavar="SCALE", help="run the benchmark beside it")
     args = parser.parse_args()
     return int(args.run(args))
 
