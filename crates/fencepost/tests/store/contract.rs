@@ -19,6 +19,7 @@ async fn conditions(bucket: &Arc<dyn Bucket>) {
     assert_eq!(read(bucket, "a/key").await, None);
     let first = create(bucket, "a/key", b"one").await.unwrap();
     assert!(matches!(create(bucket, "a/key", b"two").await, Err(BucketError::Condition)));
+    assert_eq!(read(bucket, "a/key").await.unwrap(), b"one");
     assert_eq!(bucket.get("a/key", None).await.unwrap().unwrap().version, first);
     bucket.put("a/key", "two".into(), Condition::Is(first.clone())).await.unwrap();
     let stale = bucket.put("a/key", "three".into(), Condition::Is(first)).await;
