@@ -229,6 +229,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 
 - [Open transactions committed one by one after a change of sequencer](bans-are-read-in-the-turn.md)
 - [`BEGIN IMMEDIATE` can end in `SQLITE_BUSY` over HTTP (no fix)](begin-immediate-can-be-busy.md)
+- [A bulk delete was repeated whole for one failed key](bulk-delete-repeats-every-key.md)
 - [A cold node under load multiplied its own work](cold-node-multiplies-its-work.md)
 - [Cold nodes filled the sequencer's link with the same commits](cold-nodes-fill-the-sequencers-link.md)
 - [A crowd that reaches only the bucket waits long for it, and reads it much (open)](crowd-waits-at-the-inbox.md)

@@ -57,6 +57,14 @@ pub enum BucketError {
     /// The store itself asks for fewer requests, so the path to it works.
     #[error("{0}")]
     Throttled(String),
+    /// A bulk delete was answered, and these of its keys are left.
+    #[error("{cause}")]
+    Partly {
+        /// The keys that it did not delete.
+        left: Vec<String>,
+        /// Why the first of them was refused.
+        cause: Box<Self>,
+    },
     /// Anything else. A put may have landed, or may yet.
     #[error("{0}")]
     Failed(String),

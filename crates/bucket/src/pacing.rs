@@ -21,7 +21,7 @@ use reqwest::{Body, Certificate, Client, Method, NoProxy, Proxy};
 use tokio::time::{Instant, sleep_until};
 
 use crate::dns::CachingConnector;
-use crate::s3_error::bulk_error;
+use crate::s3_error::BulkError;
 use crate::s3_options::{IDLE_CONNECTION_MAX, REQUEST_MAX};
 
 /// What leaves at once. A link of 100 Mbit/s takes 1.4 ms over it.
@@ -103,8 +103,8 @@ impl Pacing {
 async fn without_bulk_errors(response: HttpResponse) -> Result<HttpResponse, HttpError> {
     let (head, body) = response.into_parts();
     let body = body.bytes().await?;
-    match bulk_error(&String::from_utf8_lossy(&body)).filter(|_| head.status.is_success()) {
-        Some(why) => Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why))),
+    match BulkError::of(&String::from_utf8_lossy(&body)).filter(|_| head.status.is_success()) {
+        Some(error) => Err(HttpError::new(HttpErrorKind::Unknown, error)),
         None => Ok(HttpResponse::from_parts(head, body.into())),
     }
 }

@@ -13,7 +13,10 @@ use tokio::time::sleep;
 use url::Url;
 
 use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, S3Options, Version};
-use crate::{pacing::Damage, s3_error::Failure};
+use crate::{
+    pacing::Damage,
+    s3_error::{BulkError, Failure},
+};
 
 /// A later page of a listing is asked for again this often, each time after a longer pause.
 const PAGE_REPEATS_MAX: u32 = 8;
@@ -175,6 +178,11 @@ impl Bucket for S3Bucket {
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
         let deleted = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-        deleted.try_for_each(|_| async { Ok(()) }).await.map_err(|e| self.classify(e))
+        let Err(error) = deleted.try_for_each(|_| async { Ok(()) }).await else { return Ok(()) };
+        let Some(reply) = BulkError::behind(&error) else { return Err(self.classify(error)) };
+        let is_left = |key: &&String| !reply.deleted.contains(&format!("{}{key}", self.prefix));
+        let (left, cause) =
+            (Vec::from_iter(keys.iter().filter(is_left).cloned()), reply.classify());
+        Err(if left.is_empty() { cause } else { BucketError::Partly { left, cause: cause.into() } })
     }
 }

@@ -4,9 +4,10 @@
 //! such as a missing key and a missing bucket. Its messages quote whole replies, and S3's reply to
 //! a bad signature repeats the request's session token.
 
-use std::error::Error;
+use std::{collections::BTreeSet, error::Error};
 
 use object_store::RetryError;
+use serde::Deserialize;
 
 use crate::BucketError;
 
@@ -24,10 +25,10 @@ pub(crate) enum Failure {
 
 impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
-        let causes = || std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
-        let request = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
+        let request = causes(&error).find_map(|cause| cause.downcast_ref::<RetryError>());
         let Some((request, status)) = request.and_then(|r| Some((r, r.status()?))) else {
-            let (outer, inner) = (error.to_string(), causes().last().map(ToString::to_string));
+            let (outer, inner) =
+                (error.to_string(), causes(&error).last().map(ToString::to_string));
             // S3's answer to a wrong region. The library keeps neither its status nor its body.
             if outer.contains("redirect without LOCATION") {
                 return Self::Reply { status: 301, code: String::new(), message: String::new() };
@@ -42,16 +43,61 @@ impl From<object_store::Error> for Failure {
     }
 }
 
-/// The first error in the reply to a bulk delete, in the form that [`Failure::classify`] reads.
-pub(crate) fn bulk_error(xml: &str) -> Option<String> {
-    let is_error = |tag: &&str| {
-        let name = tag.split(|c: char| matches!(c, '>' | '/') || c.is_whitespace()).next();
-        name.is_some_and(|name| name.rsplit(':').next() == Some("Error"))
-    };
-    xml.split('<').skip(1).find(is_error)?;
-    let [key, code, message] = ["Key", "Code", "Message"]
-        .map(|name| element(xml.split_once("<Error").map_or("", |(_, error)| error), name));
-    Some(format!("the delete of {key} failed: {message} (code: {code})"))
+fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
+    std::iter::successors(Some(error as &dyn Error), |&error| error.source())
+}
+
+/// The reply to a bulk delete, which is a 200 even if it has errors for single keys.
+#[derive(Debug, thiserror::Error)]
+#[error("the delete of {key} failed: {message} (code: {code})")]
+pub(crate) struct BulkError {
+    /// These three are of its first error.
+    key: String,
+    code: String,
+    message: String,
+    /// The whole keys that it confirms. One that it leaves out may still be there.
+    pub deleted: BTreeSet<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct DeleteResult {
+    deleted: Vec<Deleted>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Deleted {
+    key: String,
+}
+
+impl BulkError {
+    /// `None` if the reply has no error.
+    pub fn of(xml: &str) -> Option<Self> {
+        let is_error = |tag: &&str| {
+            let name = tag.split(|c: char| matches!(c, '>' | '/') || c.is_whitespace()).next();
+            name.is_some_and(|name| name.rsplit(':').next() == Some("Error"))
+        };
+        xml.split('<').skip(1).find(is_error)?;
+        let [key, code, message] = ["Key", "Code", "Message"]
+            .map(|name| element(xml.split_once("<Error").map_or("", |(_, error)| error), name));
+        let result: DeleteResult = quick_xml::de::from_str(xml).unwrap_or_default();
+        let deleted = result.deleted.into_iter().map(|deleted| deleted.key).collect();
+        Some(Self { key, code, message, deleted })
+    }
+
+    /// Finds it among the causes of the library's error.
+    pub fn behind(error: &object_store::Error) -> Option<&Self> {
+        causes(error).find_map(|cause| cause.downcast_ref())
+    }
+
+    pub fn classify(&self) -> BucketError {
+        match self.code.as_str() {
+            "AccessDenied" => BucketError::Denied(format!("{self}; allow s3:DeleteObject")),
+            "SlowDown" => BucketError::Throttled(self.to_string()),
+            _ => BucketError::Failed(self.to_string()),
+        }
+    }
 }
 
 fn element(xml: &str, name: &str) -> String {
@@ -86,10 +132,6 @@ impl Failure {
     pub fn classify(self, has_role: bool) -> BucketError {
         let (status, code, message) = match self {
             Self::Reply { status, code, message } => (status, code, message),
-            // A bulk delete answers 200, with an error for each key.
-            Self::Other(cause) if cause.contains("(code: AccessDenied)") => {
-                return BucketError::Denied(format!("{cause}; allow s3:DeleteObject"));
-            }
             Self::Other(cause) if cause.contains("UnknownIssuer") => {
                 let advice = "name the store's certificate authority in AWS_CA_BUNDLE";
                 return BucketError::Denied(format!("{cause}; {advice}"));

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::Result;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, S3Bucket, S3Options, Version};
@@ -71,6 +71,16 @@ impl Bucket for Spread {
             let own = keys.iter().filter(|key| self.place(key) == place);
             server.delete(&Vec::from_iter(own.cloned())).await
         });
-        try_join_all(deletes).await.map(drop)
+        let (mut left, mut first_cause) = (Vec::new(), None);
+        for answer in join_all(deletes).await {
+            match answer {
+                Err(BucketError::Partly { left: own, cause }) => {
+                    left.extend(own);
+                    first_cause.get_or_insert(cause);
+                }
+                whole => whole?,
+            }
+        }
+        first_cause.map_or(Ok(()), |cause| Err(BucketError::Partly { left, cause }))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::{ops::Range, pin::pin, time::Duration};
+use std::{collections::BTreeSet, ops::Range, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use fencepost_core::{Error, Result, Timestamp};
@@ -371,8 +371,9 @@ impl Store {
     /// If the call fails, that is logged, and the store goes on trying in the background.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for (number, batch) in keys.chunks(DELETE_KEYS_MAX).enumerate() {
-            if let Err(error) = self.delete_batch(batch).await {
-                if self.shared.undeleted.lock().add(&keys[number * DELETE_KEYS_MAX..]) {
+            if let Err((error, mut left)) = self.delete_batch(batch).await {
+                left.extend_from_slice(&keys[number * DELETE_KEYS_MAX + batch.len()..]);
+                if self.shared.undeleted.lock().add(&left) {
                     let store = Self { is_wanted: None, ..self.clone() };
                     self.host.detach(store.retry_deletes(error.clone()));
                 }
@@ -382,11 +383,26 @@ impl Store {
         Ok(())
     }
 
-    async fn delete_batch(&self, batch: &[String]) -> Result<()> {
+    /// A repeat has only the keys that are left, as S3 counts each key as a write. A failure gives them.
+    async fn delete_batch(&self, batch: &[String]) -> Result<(), (Error, Vec<String>)> {
         let call = self.call(RequestKind::Other, Urgency::Background, batch.len() << 16);
-        let deleted = self.insist(call, || self.bucket.delete(batch)).await;
+        let to_send = Mutex::new(batch.to_vec());
+        let send = || async {
+            let keys = to_send.lock().clone();
+            let answer = self.bucket.delete(&keys).await;
+            if let Err(BucketError::Partly { left, .. }) = &answer {
+                let left = BTreeSet::from_iter(left);
+                let gone = Vec::from_iter(keys.into_iter().filter(|key| !left.contains(key)));
+                self.shared.undeleted.lock().remove(&gone);
+                *to_send.lock() = left.into_iter().cloned().collect();
+            }
+            answer
+        };
+        let deleted = self.insist(call, send).await;
         self.shared.deletes_failed.fetch_add(deleted.is_err().into(), Relaxed);
-        deleted.map(|()| self.shared.undeleted.lock().remove(batch))
+        deleted.map_err(|error| (error, to_send.into_inner()))?;
+        self.shared.undeleted.lock().remove(batch);
+        Ok(())
     }
 
     /// Works the backlog off. Only one runs at a time, so the log gets one line for each pause.
@@ -400,7 +416,7 @@ impl Store {
             error = loop {
                 let batch = self.shared.undeleted.lock().next_batch(DELETE_KEYS_MAX);
                 let Some(batch) = batch else { return };
-                if let Err(error) = self.delete_batch(&batch).await {
+                if let Err((error, _)) = self.delete_batch(&batch).await {
                     break error;
                 }
             };
@@ -458,10 +474,17 @@ impl Store {
                     }
                     return Ok(value);
                 }
-                Some((Err(BucketError::Denied(why)), _)) => return Err(unavailable(&why)),
                 Some((Err(error), _)) => {
+                    let (error, is_partial) = match error {
+                        BucketError::Partly { cause, .. } => (*cause, true),
+                        error => (error, false),
+                    };
+                    if let BucketError::Denied(why) = error {
+                        return Err(unavailable(&why));
+                    }
                     let is_throttled = matches!(error, BucketError::Throttled(_));
-                    schedule.back_off(pay(&mut spent, 0).is_some(), &*self.host);
+                    // The rest of a delete is no work in vain, and leaves the budget to commits.
+                    schedule.back_off(is_partial || pay(&mut spent, 0).is_some(), &*self.host);
                     (cause, was_throttled) = (error.to_string(), was_throttled || is_throttled);
                     repeat = if is_throttled { Repeat::Throttled } else { Repeat::Failed };
                     continue;
@@ -526,6 +549,12 @@ impl Store {
             Err(BucketError::Throttled(_)) => {
                 self.shared.throttled.fetch_add(1, Relaxed);
                 *self.shared.throttled_at.lock() = Some(Instant::now());
+            }
+            // This must not excuse a lane whose puts hang, so it is only counted.
+            Err(BucketError::Partly { cause, .. })
+                if matches!(**cause, BucketError::Throttled(_)) =>
+            {
+                self.shared.throttled.fetch_add(1, Relaxed);
             }
             Err(_) => {}
         }

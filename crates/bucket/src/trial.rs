@@ -151,7 +151,7 @@ async fn race(store: &Store, key: &str, condition: Condition, first_filler: u8) 
                 Err(BucketError::Condition) => tally.refused += 1,
                 // These stored nothing, and say nothing of the condition.
                 Err(BucketError::Contended | BucketError::Throttled(_)) => racers.push(filler),
-                Err(BucketError::Failed(_)) => {}
+                Err(BucketError::Failed(_) | BucketError::Partly { .. }) => {}
                 Err(BucketError::Denied(why)) => return Err(denied(why)),
             }
             tally.last_failure = answer.err().or(tally.last_failure);
