@@ -234,6 +234,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [Cold nodes filled the sequencer's link with the same commits](cold-nodes-fill-the-sequencers-link.md)
 - [A crowd that reaches only the bucket waits long for it, and reads it much (open)](crowd-waits-at-the-inbox.md)
 - [A shop's first sale with an id read old commits' pages, and stopped its other sales](first-id-reads-old-pages.md)
+- [An import gave up at the first refusal](import-gives-up-at-once.md)
 - [Lanes stayed on starved hubs when most lanes were on those](lanes-stay-on-starved-hubs.md)
 - [A lone node that started skimmed each quiet lane twice](lone-node-skims-each-lane-twice.md)
 - [A plain commit never got through a long queue for turns](plain-commit-starves-in-a-queue.md)

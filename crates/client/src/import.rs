@@ -3,19 +3,26 @@
 use bytes::{BufMut, BytesMut};
 use fencepost_proto as proto;
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::Instant;
 
+use crate::rewind::Rewind;
 use crate::settle::{PART_BYTES, Unsaved, send_streamed};
 use crate::{
     Client, Commit, ErrorKind, Head, Lsn, Origin, PAGE_BYTES, PageNo, Result, route::Tries,
 };
+
+/// The time of this many failed sendings does not count against the timeout, so that an import which
+/// takes longer than that outlives a node.
+const FREE_SENDS_MAX: u32 = 2;
 
 impl Client {
     /// Makes the first `page_count` pages of `from` the volume's whole content, in one commit and
     /// in bounded memory.
     ///
     /// If another commit gets in first, that is [`ErrorKind::Conflict`]. A reader cannot be read
-    /// twice, so an import whose node fails is not sent again. Nodes refuse an SQLite database that
-    /// they would misread as [`ErrorKind::Invalid`], also one whose indexes `fencepost import` must rebuild.
+    /// twice, so an import that is refused is sent again only while at most 32 MiB were read.
+    /// Nodes refuse an SQLite database that they would misread as [`ErrorKind::Invalid`], also one
+    /// whose indexes `fencepost import` must rebuild.
     pub async fn import(
         &self,
         volume: &str,
@@ -34,18 +41,36 @@ impl Client {
         page_count: u32,
         from: impl AsyncRead + Unpin + Send,
     ) -> Result<Lsn> {
-        self.import_checked(volume, before, page_count, from, 0).await
+        self.send_import(volume, before, page_count, Rewind::new(from), Rewind::rewind, 0).await
     }
 
     /// For `fencepost import`, which has checked the database and rebuilt its indexes with this
-    /// version of SQLite. A node that has the same one takes the pages as they are.
+    /// version of SQLite. A node that has the same one takes the pages as they are. `open`
+    /// gives them from their start, for each sending.
     #[doc(hidden)]
-    pub async fn import_checked(
+    pub async fn import_checked<R: AsyncRead + Unpin + Send>(
         &self,
         volume: &str,
         before: Head,
         page_count: u32,
-        from: impl AsyncRead + Unpin + Send,
+        open: impl Fn() -> R,
+        checked_with: u32,
+    ) -> Result<Lsn> {
+        let reopen = |from: &mut R| {
+            *from = open();
+            true
+        };
+        self.send_import(volume, before, page_count, open(), reopen, checked_with).await
+    }
+
+    /// `rewind` takes the reader back to its start, and says whether it could.
+    async fn send_import<R: AsyncRead + Unpin + Send>(
+        &self,
+        volume: &str,
+        before: Head,
+        page_count: u32,
+        mut from: R,
+        rewind: impl Fn(&mut R) -> bool,
         checked_with: u32,
     ) -> Result<Lsn> {
         let mut commit = Commit::new(volume, before.lsn)?
@@ -55,19 +80,24 @@ impl Client {
         if before.lsn != Lsn::EMPTY {
             commit = commit.base_checksum(before.checksum);
         }
-        let parts = futures::stream::try_unfold((from, 0), async |(mut from, first)| {
-            let end = page_count.min(first + (PART_BYTES / PAGE_BYTES) as u32);
-            if first == end {
-                return Ok(None);
-            }
-            Ok(Some((read_part(&mut from, first..end, &before).await?, (from, end))))
-        });
         let volume = volume.parse()?;
-        let this = self.nodes.tries_on(&volume).next(&self.nodes);
         let request = proto::CommitRequest { checked_with, ..commit.request()? };
-        let fault = match send_streamed(this, request, parts).await {
-            Ok(lsn) => return Ok(lsn),
-            Err(fault) => fault,
+        let (mut tries, mut sends) = (self.nodes.tries_on(&volume), 0);
+        let (this, fault) = loop {
+            let (this, began) = (tries.next(&self.nodes), Instant::now());
+            let parts = parts(&mut from, page_count, before);
+            let fault = match send_streamed(this, request.clone(), parts).await {
+                Ok(lsn) => return Ok(lsn),
+                Err(fault) => fault,
+            };
+            if fault.leaves_doubt() || !rewind(&mut from) {
+                break (this, fault);
+            }
+            sends += 1;
+            if sends <= FREE_SENDS_MAX {
+                tries.backoff.extend(began.elapsed());
+            }
+            tries.failed(&self.nodes, this.index, fault).await?;
         };
         self.nodes.blame(this.index, volume.shard().index(), &fault);
         let unsaved = Unsaved { in_doubt: fault.leaves_doubt(), last_failure: fault.into_kind() };
@@ -96,6 +126,20 @@ impl Client {
             }
         }
     }
+}
+
+fn parts(
+    from: impl AsyncRead + Unpin,
+    page_count: u32,
+    before: Head,
+) -> impl futures::Stream<Item = Result<Vec<proto::Write>, ErrorKind>> {
+    futures::stream::try_unfold((from, 0), move |(mut from, first)| async move {
+        let end = page_count.min(first + (PART_BYTES / PAGE_BYTES) as u32);
+        if first == end {
+            return Ok(None);
+        }
+        Ok(Some((read_part(&mut from, first..end, &before).await?, (from, end))))
+    })
 }
 
 /// The writes for these pages. Zeros past the old end need none.

@@ -20,6 +20,7 @@ mod node;
 mod prefetch;
 mod preview;
 mod retries;
+mod rewind;
 mod route;
 mod session;
 mod settle;

@@ -80,6 +80,24 @@ impl Client {
             }
         }
     }
+
+    /// For commands, which wait out an overload. A till's transaction gives up early, to end it.
+    #[doc(hidden)]
+    pub async fn transact_patiently<T>(
+        &self,
+        volume: &str,
+        run: impl AsyncFnOnce(&mut Transaction) -> Result<T> + Clone,
+    ) -> Result<Committed<T>> {
+        let mut tries = Tries::new(self.nodes.timeout);
+        loop {
+            match self.transact(volume, run.clone()).await {
+                Err(error) if error.is_overloaded() => {
+                    tries.pause(&self.nodes, error.into_kind()).await?;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
 }
 
 impl Transaction {

@@ -77,7 +77,7 @@ async fn an_import_with_an_index_of_the_nodes_needs_a_rebuild_by_their_sqlite() 
     let (content, before) =
         (std::fs::read(file.path()).unwrap(), client.latest("v").await.unwrap());
     let plain = client.import("v", 3, &content[..]).await;
-    let by_another = client.import_checked("v", before, 3, &content[..], 3_040_001).await;
+    let by_another = client.import_checked("v", before, 3, || &content[..], 3_040_001).await;
     for error in [plain, by_another].map(Result::unwrap_err) {
         assert!(
             matches!(error.kind(), ErrorKind::Invalid(why) if why.contains("fencepost import"))

@@ -3,6 +3,7 @@
 mod failover;
 mod feeds;
 mod history;
+mod overloads;
 mod put_back;
 mod restores;
 mod rows;

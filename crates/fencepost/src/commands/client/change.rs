@@ -71,7 +71,7 @@ impl Run for Write {
                 transaction.note(&note);
                 transaction.patch(page, offset.into(), &data)
             };
-            client.transact(&volume, write).await?.lsn
+            client.transact_patiently(&volume, write).await?.lsn
         };
         let text = format_args!("Wrote page {page} of {volume} at LSN {lsn}.");
         out.receipt(json!({"volume": volume, "lsn": lsn}), text);

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use fencepost::{Bytes, Client, ErrorKind, Head, Lsn, PAGE_BYTES, VolumeName, limits::PAGES_MAX};
+use fencepost::{Bytes, Client, Head, Lsn, PAGE_BYTES, VolumeName, limits::PAGES_MAX};
 use fencepost_dbfile::{Catalog, SQLITE_VERSION};
 use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
@@ -19,8 +19,6 @@ use crate::commands::output::Output;
 
 const VOLUME_BYTES_MAX: u64 = PAGES_MAX as u64 * PAGE_BYTES as u64;
 const CHUNK_BYTES: u64 = 1 << 20;
-/// How often the file is sent, if nodes fail under it.
-const SENDS_MAX: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,19 +39,8 @@ impl Run for Args {
         let fit = source.fit_for_nodes(piped);
         let (source, rebuilt) = fit.with_context(|| format!("cannot import {}", path.display()))?;
         let page_count = source.page_count(&path)?;
-        let mut sends = 1;
-        let lsn = loop {
-            match source.send(client, volume.as_str(), before, page_count).await? {
-                Err(error)
-                    if matches!(error.kind(), ErrorKind::Unavailable(_)) && sends < SENDS_MAX =>
-                {
-                    sends += 1;
-                }
-                outcome => {
-                    break outcome.with_context(|| format!("cannot import into {volume}"))?;
-                }
-            }
-        };
+        let sent = source.send(client, volume.as_str(), before, page_count).await;
+        let lsn = sent.with_context(|| format!("cannot import into {volume}"))?;
         let size = ByteSize(source.as_opened.len());
         let mut text =
             format!("Imported {} ({size}) into {volume} at LSN {lsn}.", pages(page_count));
@@ -153,14 +140,14 @@ impl Source {
         volume: &str,
         before: Head,
         page_count: u32,
-    ) -> Result<fencepost::Result<Lsn>> {
+    ) -> Result<Lsn> {
         let bar = progress_bar(self.as_opened.len())?;
-        let chunks = self.offsets().map(|offset| {
+        let chunk = |offset| {
             bar.set_position(offset);
             self.chunk(offset)
-        });
-        let reader = StreamReader::new(futures::stream::iter(chunks));
-        Ok(client.import_checked(volume, before, page_count, reader, SQLITE_VERSION).await)
+        };
+        let open = || StreamReader::new(futures::stream::iter(self.offsets().map(chunk)));
+        Ok(client.import_checked(volume, before, page_count, open, SQLITE_VERSION).await?)
     }
 
     fn chunk(&self, offset: u64) -> io::Result<Bytes> {

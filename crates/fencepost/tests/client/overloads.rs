@@ -1,0 +1,97 @@
+//! Imports and commands wait out a node's refusals, for as long as their timeout.
+
+use std::process::{Output, Stdio};
+
+use fencepost::{ErrorKind, Head};
+use fencepost_dbfile::SQLITE_VERSION;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use tokio::{io::AsyncWriteExt, net::TcpListener, process::Command, time::Instant};
+use tokio_util::io::StreamReader;
+
+use super::*;
+
+/// More uploads than a node ever has room for.
+const CROWD: u8 = 72;
+const PAGES: u32 = 300;
+
+/// Runs the command with `input` in a pipe.
+async fn command(node: &str, args: &[&str], input: &[u8]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_fencepost"));
+    command.args(args).args(["--node", node]).stdin(Stdio::piped());
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    child.stdin.take().unwrap().write_all(input).await.unwrap();
+    child.wait_with_output().await.unwrap()
+}
+
+fn content(shop: u8) -> Vec<u8> {
+    (0..PAGES).flat_map(|page| filled(shop.wrapping_add(page as u8))).collect()
+}
+
+#[tokio::test]
+async fn imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let (client, url) = (client(&cluster, 0), cluster.node(0).url());
+    let (release, released) = tokio::sync::watch::channel(false);
+    // Each that is let in stops before its last page, and so keeps its room.
+    let crowd = join_all((0..CROWD).map(async |shop| {
+        let open = || {
+            let (mut start, mut released) = (Bytes::from(content(shop)), released.clone());
+            let last = start.split_off(start.len() - PAGE_BYTES);
+            let last = async move { released.wait_for(|it| *it).await.map(|_| last) };
+            let pieces = stream::iter([Ok(start)]).chain(stream::once(last));
+            StreamReader::new(Box::pin(pieces.map_err(std::io::Error::other)))
+        };
+        // A checked import needs less room, as the command's does, so those take up what is left.
+        let name = format!("shop-{shop}");
+        match shop % 2 {
+            0 => client.import(&name, PAGES, open()).await,
+            _ => client.import_checked(&name, Head::default(), PAGES, open, SQLITE_VERSION).await,
+        }
+    }));
+    let latecomers = async {
+        let (hasty, page) = (impatient(&url), filled(1));
+        let is_full = async || {
+            let before = hasty.latest("hasty").await.unwrap_or_default();
+            let import = hasty.import_checked("hasty", before, 1, || &page[..], SQLITE_VERSION);
+            import.await.is_err_and(|error| error.code() == "overloaded")
+        };
+        until(is_full).await;
+        let (name, content) = (format!("shop-{CROWD}"), content(CROWD));
+        let args = ["import", &name, "-"];
+        let release = async {
+            until(is_full).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            release.send_replace(true)
+        };
+        tokio::join!(command(&url, &args, &content), release).0
+    };
+    let (imports, piped) = tokio::join!(crowd, latecomers);
+    let failures = Vec::from_iter(imports.into_iter().filter_map(Result::err));
+    assert!(piped.status.success() && failures.is_empty(), "{piped:?} {failures:?}");
+    for shop in 0..=CROWD {
+        let snapshot = client.snapshot(&format!("shop-{shop}"), At::Head).await.unwrap();
+        assert_eq!(snapshot.lsn(), Lsn(1));
+        assert!(snapshot.export().try_concat().await.unwrap().concat() == content(shop));
+    }
+}
+
+#[tokio::test]
+async fn a_command_that_is_always_refused_fails_only_near_its_timeout() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let refuse = async || {
+        let status = fencepost_proto::status_of(ErrorKind::Overloaded("no room here".into()));
+        status.into_http::<axum::body::Body>()
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse)).into_future());
+    let run = async |line: &str| {
+        let (began, line) = (Instant::now(), format!("{line} --timeout 5"));
+        let input = if line.starts_with("write") { filled(1) } else { Bytes::new() };
+        let output = command(&url, &Vec::from_iter(line.split(' ')), &input).await;
+        assert!(String::from_utf8_lossy(&output.stderr).contains("no room here"), "{output:?}");
+        // The longest pause is a second.
+        assert!(began.elapsed() >= Duration::from_secs(4), "{line} gave up early");
+    };
+    let lines = ["write v 0 -", "import v -", "export v -", "restore v --lsn 1", "delete v"];
+    patiently(join_all(lines.map(run))).await;
+}
