@@ -302,21 +302,18 @@ impl Writers {
             let rest = try_join_all(rest).await?.into_iter().map(|(_, page)| page);
             (base.into(), None, [first].into_iter().chain(rest).collect())
         };
+        let writes = sale.writes(&seen, self.content);
         let proposal = Proposal {
             volume: ledger.name.clone(),
             id: CommitId::from_random(rand::random()),
             base,
             reads: Some(sale.reads().iter().copied().collect()),
-            changes: Changes::of(sale.writes(&seen, self.content))
-                .expect("a sale writes each byte once"),
+            changes: Changes::of(writes.clone()).expect("a sale writes each byte once"),
             resize: Resize::Fit,
             attributes: Default::default(),
         };
         let attempt = match turn {
-            Some(_) => Attempt::leaving(
-                proposal.id.as_str(),
-                left(&seen, &Vec::from_iter(proposal.changes.inline_shared())),
-            ),
+            Some(_) => Attempt::leaving(proposal.id.as_str(), left(&seen, &writes)),
             None => Attempt::of(&proposal),
         };
         Ok((proposal, turn, attempt.having_read(read(sale, &seen))))
