@@ -12,20 +12,21 @@
 //! use fencepost_check::{Answer, Attempt, Event, Record};
 //! use fencepost_core::*;
 //!
+//! let writes = [Write::whole(0, zero_page())];
 //! let proposal = Proposal {
 //!     volume: "store-7".parse()?,
 //!     id: "sale-1".parse()?,
 //!     base: Lsn::EMPTY.into(),
 //!     reads: None,
-//!     changes: Changes::of(vec![Write::whole(0, zero_page())]).unwrap(),
+//!     changes: Changes::of(writes.to_vec())?,
 //!     resize: Resize::Fit,
 //!     attributes: Default::default(),
 //! };
 //! let mut record = Record::default();
 //! record.commit(10..25, Attempt::of(&proposal), Answer::of(&Ok(Lsn(1))));
 //!
-//! let history = [proposal.into_commit(&Head::default(), Timestamp(1))];
-//! assert!(record.check(history.iter().map(Event::of)).is_clean());
+//! let commit = proposal.into_commit(&Head::default(), Timestamp(1));
+//! assert!(record.check([Event::of(&commit, &writes)]).is_clean());
 //! assert!(!record.check([]).is_clean(), "an acknowledged commit was lost");
 //! # Ok::<(), Error>(())
 //! ```
