@@ -10,8 +10,6 @@ import sys
 from pathlib import Path
 from random import Random
 
-import pytest
-
 import fencepost
 
 ROOT = Path(__file__).parents[2]
@@ -164,20 +162,3 @@ def test_a_build_that_misreads_decimals_keeps_off_json_members(commands, cluster
     assert "decimals in JSON" in on_oldest(uri, insert).stderr
     till.execute(insert)
     assert commands.values("SELECT count(*) FROM t WHERE doc ->> 'lat' = 8766.206142") == [2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no schema shows these values")
-@pytest.mark.parametrize(
-    ("term", "value"),
-    [
-        ("doc ->> 'a'", r'{"\u0061": 1}'),
-        ("lower(doc ->> 'a')", '{"a": 0.30000000000000004}'),
-        ("doc ->> 'a'", r'{"a": "x\u0000y"}'),
-        ("substr(doc, 1, 9)", b""),
-    ],
-)
-def test_they_agree_on_rare_values_too(commands, till, term, value):
-    till.executescript(f"CREATE TABLE t(doc TEXT); CREATE INDEX i ON t({term})")
-    till.execute("INSERT INTO t VALUES (?)", [value])
-    assert commands.values("PRAGMA integrity_check") == ["ok"]
-    assert_all_agree(commands, "PRAGMA integrity_check")

@@ -22,7 +22,7 @@ pub struct Node {
 }
 
 /// A row, or in an interior page with rowids, the highest rowid that a child may have.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cell<'a> {
     /// 0 in a tree without rowids.
     pub rowid: i64,

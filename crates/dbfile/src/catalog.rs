@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use fencepost_core::PageNo;
 
 use crate::Schema;
+use crate::rare::Risk;
 use crate::records::{self, Outline};
 use crate::stored::{Rewrite, Stored};
 use crate::table::{Column, Decimals, Declaration, Owner};
@@ -20,7 +21,26 @@ use crate::words::{is, lexemes};
 pub struct Catalog {
     /// The indexes that are not shared. If one `UNIQUE` constraint of a table is not, none counts as such.
     pub owned: Vec<Index>,
+    /// The shared ones that have [rare values](crate::rare).
+    pub watched: Vec<Watched>,
     pub(crate) tables: Vec<Table>,
+}
+
+/// A shared index that has rare values. The other fields are as in [`Index`].
+#[allow(missing_docs)]
+pub struct Watched {
+    pub name: String,
+    pub table: String,
+    pub root: PageNo,
+    pub table_root: PageNo,
+    pub risk: Risk,
+}
+
+impl Watched {
+    /// Whether it is the same but for names.
+    pub fn is(&self, other: &Self) -> bool {
+        (self.root, self.table_root, &self.risk) == (other.root, other.table_root, &other.risk)
+    }
 }
 
 /// An index that is not shared.
@@ -64,16 +84,18 @@ impl Catalog {
         }
         for table in entries.iter().filter(|entry| entry.kind == "table") {
             let Some(table_root) = table.root else { continue };
-            let declaration = Declaration::new(&lexemes(&table.sql), decimals);
+            let words = lexemes(&table.sql);
+            let declaration = Declaration::new(&words, decimals);
             let indexes = indexes.remove(&table.name.to_ascii_lowercase()).unwrap_or_default();
-            this.owned.extend(indexes.iter().filter_map(|index| {
-                let owner = match &*index.sql {
-                    "" => declaration.owner_of_constraints.clone(),
-                    sql => declaration.owner_of(&lexemes(sql)),
-                }?;
+            for index in &indexes {
+                let (Some(root), own) = (index.root, lexemes(&index.sql)) else { continue };
                 let [name, table, sql] = [&index.name, &table.name, &index.sql].map(String::clone);
-                Some(Index { name, table, sql, root: index.root?, table_root, owner })
-            }));
+                if let Some(owner) = declaration.owner_of(&own) {
+                    this.owned.push(Index { name, table, sql, root, table_root, owner });
+                } else if let Some(risk) = declaration.risk_of(&words, &own) {
+                    this.watched.push(Watched { name, table, root, table_root, risk });
+                }
+            }
             let Declaration { fields, disputed, stored, .. } = declaration;
             this.tables.push(Table {
                 name: table.name.clone(),

@@ -96,15 +96,20 @@ impl From<Kind> for Value<'_> {
     }
 }
 
-/// `column` gives `None` for a name that is no column's.
-pub fn judge(words: &[&str], column: &dyn Fn(&str) -> Option<Result<Kind>>) -> Result<Kind> {
-    let mut parser = Parser { rest: words, column, depth: 0 };
+/// `column` gives `None` for a name that is no column's. `member` is what a JSON member counts as.
+pub fn judge(
+    words: &[&str],
+    member: Kind,
+    column: &dyn Fn(&str) -> Option<Result<Kind>>,
+) -> Result<Kind> {
+    let mut parser = Parser { rest: words, member, column, depth: 0 };
     let value = parser.expression(0)?;
     parser.rest.first().map_or(Ok(value.kind), |word| Err(word.to_ascii_uppercase()))
 }
 
 struct Parser<'a, 'b> {
     rest: &'b [&'a str],
+    member: Kind,
     column: &'b dyn Fn(&str) -> Option<Result<Kind>>,
     depth: usize,
 }
@@ -164,7 +169,7 @@ impl<'a> Parser<'a, '_> {
             "AND" | "OR" => Ok(Count),
             "||" => both(Text).map(|()| Text),
             "->" => check_path(&[right]).map(|()| Text),
-            "->>" => check_path(&[right]).map(|()| Member),
+            "->>" => check_path(&[right]).map(|()| self.member),
             "+" | "-" if both(Count).is_ok() => Ok(Count),
             "+" | "-" | "*" | "/" | "%" => both(Number).map(|()| Number),
             "&" | "|" | "<<" | ">>" => both(Number).map(|()| Integer),
@@ -229,7 +234,8 @@ impl<'a> Parser<'a, '_> {
         let kind = if let Some((_, takes, gives)) = FUNCTIONS.iter().find(|it| it.0 == name) {
             convert(&shown, &values, takes).map(|()| *gives)?
         } else if let Some((_, gives)) = OF_JSON.iter().find(|it| it.0 == name) {
-            check_path(values.get(1..).unwrap_or_default()).map(|()| *gives)?
+            check_path(values.get(1..).unwrap_or_default())?;
+            if *gives == Member { self.member } else { *gives }
         } else if CHOICES.contains(&name) {
             values.iter().fold(Null, |kind, value| kind.or(value.kind))
         } else {
@@ -308,7 +314,7 @@ fn check_path(paths: &[Value<'_>]) -> Result<()> {
 }
 
 /// Versions differ on keys that a document may have escaped, and on a short path that is a number.
-fn is_plain_path(path: &str) -> bool {
+pub fn is_plain_path(path: &str) -> bool {
     let is_key = |sign: char| sign.is_ascii_alphanumeric() || sign == '_';
     match path.strip_prefix('$') {
         Some(steps) => {

@@ -4,6 +4,7 @@
 
 pub mod btree;
 pub mod catalog;
+pub mod changed;
 mod draft;
 mod expression;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
@@ -12,6 +13,7 @@ pub mod functions;
 pub mod header;
 pub mod index;
 mod literal;
+pub mod rare;
 pub mod records;
 mod schema;
 pub mod sketch;

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use crate::expression::{Kind, Unlisted, judge};
 use crate::functions::first_unknown;
 use crate::literal::is_disputed;
+use crate::rare::{Risk, is_risky, takes_member};
 use crate::stored::Stored;
 use crate::words::{folded, is, list};
 
@@ -30,11 +31,20 @@ pub enum Decimals {
     Exact,
     /// Some, such as 8766.206142, are off in their last bit.
     Inexact,
+    /// Any build may have written the database, and with any [rare values](crate::rare).
+    Unknown,
 }
 
 pub(crate) struct Declaration {
     columns: HashMap<String, Result<Kind, Owner>>,
     decimals: Decimals,
+    member: Kind,
+    /// The words of each generated column's expression.
+    generated: HashMap<String, Vec<String>>,
+    /// The columns in a record's order, unless a key changes that.
+    order: Option<Vec<String>>,
+    /// The columns in its `UNIQUE` constraints that may be generated.
+    unique: Vec<String>,
     /// Its `STORED` columns whose expressions are not listed.
     pub stored: Option<Stored>,
     /// The most fields that a record has.
@@ -42,7 +52,7 @@ pub(crate) struct Declaration {
     /// The field and the name of each column whose default versions read differently.
     pub disputed: Vec<(usize, String)>,
     /// That of the indexes for its `UNIQUE` constraints, unless all SQLites can keep each up.
-    pub owner_of_constraints: Option<Owner>,
+    owner_of_constraints: Option<Owner>,
 }
 
 pub(crate) struct Column<'a> {
@@ -106,6 +116,10 @@ impl<'a> Column<'a> {
 
 impl Declaration {
     pub fn new(words: &[&str], decimals: Decimals) -> Self {
+        Self::with_members_as(Kind::Member, words, decimals)
+    }
+
+    fn with_members_as(member: Kind, words: &[&str], decimals: Decimals) -> Self {
         let start = words.iter().position(|word| *word == "(").map_or(words.len(), |at| at + 1);
         let options = Vec::from_iter(words.iter().rev().take_while(|word| **word != ")"));
         let [is_strict, lacks_rowid] =
@@ -133,9 +147,21 @@ impl Declaration {
         let disputed = stored.iter().enumerate().filter(|(_, it)| it.has_disputed_default());
         let kind =
             |it: &Column| if it.is_rowid() && !lacks_rowid { Kind::Integer } else { it.affinity };
+        let spelled = |it: &&Column| {
+            (
+                it.name.clone(),
+                it.expression().unwrap_or_default().iter().map(|word| word.to_string()).collect(),
+            )
+        };
+        let unique = computed.iter().filter(|column| column.after("UNIQUE").next().is_some());
+        let unique = unique.map(|it| it.name.clone()).chain(keys("UNIQUE").filter_map(lone_name));
         let mut this = Self {
             columns: plain.iter().map(|it| (it.name.clone(), Ok(kind(it)))).collect(),
             decimals,
+            member,
+            generated: computed.iter().map(spelled).collect(),
+            order: (!lacks_rowid).then(|| stored.iter().map(|it| it.name.clone()).collect()),
+            unique: unique.collect(),
             stored: None,
             fields: stored.len() + terms - key.len(),
             disputed: disputed.map(|(field, column)| (field, column.name.clone())).collect(),
@@ -147,9 +173,8 @@ impl Declaration {
         let values = unlisted.filter(|column| !column.is_virtual());
         let values = values.filter_map(|column| Some((&*column.name, column.expression()?)));
         this.stored = plain.last().and_then(|plain| Stored::new(&plain.name, values, names));
-        let unique = computed.iter().filter(|column| column.after("UNIQUE").next().is_some());
-        let unique = unique.map(|it| it.name.clone()).chain(keys("UNIQUE").filter_map(lone_name));
-        this.owner_of_constraints = owner(unique.filter_map(|it| this.columns.get(&it).cloned()));
+        this.owner_of_constraints =
+            owner(this.unique.iter().filter_map(|it| this.columns.get(it).cloned()));
         this
     }
 
@@ -195,17 +220,43 @@ impl Declaration {
         if let Some(function) = first_unknown(words).into_iter().chain(of_columns).next() {
             return Err(Owner::Program(function));
         }
-        let is_member = |word: &&str| *word == "->>" || folded(word) == "json_extract";
-        if self.decimals == Decimals::Inexact && words.iter().any(is_member) {
+        if self.decimals == Decimals::Unknown && words.iter().any(|word| is_risky(word)) {
+            return Err(Owner::Nodes("rare values".into()));
+        }
+        if self.decimals == Decimals::Inexact && words.iter().any(|word| takes_member(word)) {
             return Err(Owner::Nodes("the decimals in JSON, which some builds misread".into()));
         }
         let unlisted = |(Owner::Nodes(part) | Owner::Program(part))| part;
-        judge(words, &|name| Some(self.columns.get(name)?.clone().map_err(unlisted)))
+        judge(words, self.member, &|name| Some(self.columns.get(name)?.clone().map_err(unlisted)))
             .map_err(Owner::Nodes)
     }
 
-    /// `None` if every SQLite can keep this `CREATE INDEX` up.
+    /// `None` if a shared index has no rare values. `table` has the words that this was made of.
+    pub fn risk_of(&self, table: &[&str], index: &[&str]) -> Option<Risk> {
+        let terms = index.iter().skip_while(|word| **word != "(").copied();
+        let unique = self.unique.iter().filter(|_| index.is_empty()).map(String::as_str);
+        let (mut words, mut names) = (Vec::from_iter(terms.chain(unique)), Vec::new());
+        while let Some(word) = words.get(names.len()) {
+            let name = folded(word);
+            let expression = self.generated.get(&name).filter(|_| !names.contains(&name));
+            words.extend(expression.into_iter().flatten().map(String::as_str));
+            names.push(name);
+        }
+        words.iter().any(|word| is_risky(word)).then(|| {
+            let fields = self.order.as_ref().map(|order| {
+                (0..order.len()).filter(|field| names.contains(&order[*field])).collect()
+            });
+            // If members could not be numbers, it uses one as a text.
+            let as_numbers = Self::with_members_as(Kind::Number, table, self.decimals);
+            Risk::new(&words, fields, as_numbers.owner_of(index).is_some())
+        })
+    }
+
+    /// `None` if every SQLite can keep this `CREATE INDEX` up. The index of a constraint has no words.
     pub fn owner_of(&self, index: &[&str]) -> Option<Owner> {
+        if index.is_empty() {
+            return self.owner_of_constraints.clone();
+        }
         let rest = &index[index.iter().position(|word| *word == "(")? + 1..];
         let terms = list(rest);
         let condition = rest.get(terms.iter().map(|term| term.len() + 1).sum::<usize>() + 1..);

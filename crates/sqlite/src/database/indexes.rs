@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use fencepost_client::{Page, PageNo};
 use fencepost_dbfile::btree::{Node, pointer};
+use fencepost_dbfile::changed::Parents;
 use fencepost_dbfile::records::{self, Outline};
 use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_dbfile::{Catalog, Schema, catalog::Index, header};
@@ -25,6 +26,8 @@ pub struct Indexes {
     catalog: Catalog,
     /// The pages of their tables that SQLite may have come to in the state that it was last shown.
     pages: HashMap<PageNo, Owned>,
+    /// Of the pages that SQLite may have cached, while some index has [rare values](super::rare).
+    parents: Parents,
     /// Whether the program has set `writable_schema`.
     may_edit_schema: bool,
 }
@@ -39,6 +42,7 @@ impl Indexes {
     /// SQLite is about to see another's commit, and to drop its cache. `schema` is given if it is new.
     pub fn observe(&mut self, schema: Option<&Schema>) {
         self.pages.clear();
+        self.parents = Parents::default();
         let catalog = schema.map_or_else(|| std::mem::take(&mut self.catalog), catalog_of);
         self.accept(catalog);
     }
@@ -93,12 +97,16 @@ impl Database {
 
     /// SQLite is reading a page into its cache.
     pub(super) fn check_read(&mut self, page: PageNo, data: &Page) -> Result<()> {
+        let usable = self.shown.first.as_deref().and_then(header::usable_bytes);
+        if let Some(usable) = usable.filter(|_| !self.indexes.catalog.watched.is_empty()) {
+            self.indexes.parents.note(page, data, usable);
+        }
         if self.indexes.are_shared() {
             return Ok(());
         }
         // A copy reads pages in the order of their numbers.
         self.sqlite_is_stale |= is_copying(self);
-        if let Some(usable) = self.shown.first.as_deref().and_then(header::usable_bytes)
+        if let Some(usable) = usable
             && self.draft.get(page).is_none()
         {
             self.indexes.note_read(page, data.clone(), usable);
@@ -145,7 +153,10 @@ impl Database {
             true => self.first_flaw(&Catalog::default(), next.as_ref().unwrap_or(&before)),
             false => next.as_ref().map_or(Ok(None), |next| self.first_flaw(&before, next)),
         };
-        self.indexes.catalog = before;
+        let mut parents = std::mem::take(&mut self.indexes.parents);
+        let values = self.check_values(&before, next.as_ref().unwrap_or(&before), &mut parents);
+        (self.indexes.catalog, self.indexes.parents) = (before, parents);
+        values?;
         flaw?.map_or(Ok(next), |flaw| Err(Fault::refused(format!("{flaw}; nothing was saved"))))
     }
 

@@ -4,6 +4,7 @@ mod autocommit;
 mod indexes;
 mod others;
 mod pages;
+mod rare;
 mod reruns;
 mod serialize;
 mod uncached;

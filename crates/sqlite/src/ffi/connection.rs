@@ -278,7 +278,7 @@ impl Connection {
         }
     }
 
-    fn prepare(&self, sql: &CStr) -> Result<*mut sys::sqlite3_stmt, c_int> {
+    pub(super) fn prepare(&self, sql: &CStr) -> Result<*mut sys::sqlite3_stmt, c_int> {
         let (prepare, mut statement) = (api().sqlite3_prepare_v2, null_mut());
         match unsafe { prepare(self.db(), sql.as_ptr(), -1, &mut statement, &mut null()) } {
             sys::SQLITE_OK => Ok(statement),

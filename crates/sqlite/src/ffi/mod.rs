@@ -23,7 +23,7 @@ use std::{
 };
 
 pub use connection::{Connection, Progress};
-pub use decimals::decimals;
+pub use decimals::{Probe, decimals};
 use libsqlite3_sys as sys;
 use routines::api;
 

@@ -73,6 +73,7 @@ routines! {
     14 sqlite3_busy_timeout(*mut sqlite3, c_int) -> c_int;
     16 sqlite3_close(*mut sqlite3) -> c_int;
     22 sqlite3_column_count(*mut sqlite3_stmt) -> c_int;
+    27 sqlite3_column_double(*mut sqlite3_stmt, c_int) -> f64;
     36 sqlite3_column_text(*mut sqlite3_stmt, c_int) -> *const u8;
     48 sqlite3_data_count(*mut sqlite3_stmt) -> c_int;
     52 sqlite3_errcode(*mut sqlite3) -> c_int;

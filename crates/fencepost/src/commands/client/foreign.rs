@@ -27,7 +27,7 @@ pub fn check(file: &File, page_count: u32) -> Result<Schema> {
 
 /// Its indexes of the nodes are those to rebuild. No file tells which builds have written to it.
 pub fn distrusted(schema: &Schema) -> Catalog {
-    Catalog::for_sqlite(schema, Decimals::Inexact)
+    Catalog::for_sqlite(schema, Decimals::Unknown)
 }
 
 pub fn schema(file: &File, page_count: u32) -> io::Result<Schema> {

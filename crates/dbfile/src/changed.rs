@@ -1,0 +1,113 @@
+//! Finds the records of a b-tree that a draft has written or removed, without walking the rest.
+
+use std::collections::{BTreeSet, HashSet};
+
+use fencepost_core::{Page, PageNo};
+
+use crate::btree::{Cell, Node, pointer};
+
+/// Pairs of a page and one that has pointed to it. A pair that no longer holds only costs time.
+#[derive(Default)]
+pub struct Parents(BTreeSet<(PageNo, PageNo)>);
+
+impl Parents {
+    /// Takes any page. One that is of no b-tree may be an overflow page.
+    pub fn note(&mut self, page: PageNo, data: &Page, usable: usize) {
+        let pair = |child| (child, page);
+        let Some(node) = Node::parse(page, data.clone(), usable) else {
+            return self.0.extend(pointer(data, 0).map(pair));
+        };
+        self.0.extend(children(&node).map(pair));
+        self.0.extend(cells(&node).filter_map(|cell| cell.overflow).map(pair));
+    }
+
+    /// These pages, and all that lead to them.
+    pub fn leading_to(&self, pages: impl Iterator<Item = PageNo>) -> HashSet<PageNo> {
+        let (mut found, mut unseen) = (HashSet::new(), Vec::from_iter(pages));
+        while let Some(page) = unseen.pop() {
+            if found.insert(page) {
+                unseen.extend(self.0.range((page, 0)..=(page, PageNo::MAX)).map(|pair| pair.1));
+            }
+        }
+        found
+    }
+}
+
+fn children(node: &Node) -> impl Iterator<Item = PageNo> {
+    (0..=node.cells).filter(|_| !node.is_leaf).filter_map(|at| node.child(at))
+}
+
+/// The state before a draft, or with it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Side {
+    Old,
+    New,
+}
+
+/// The first thing that `test` finds in a record that only one side has. `touched` has the draft's
+/// pages and all that lead to them. Without it, each record of the new side is tested.
+pub fn find<T, E>(
+    root: PageNo,
+    usable: usize,
+    touched: Option<&HashSet<PageNo>>,
+    mut read: impl FnMut(Side, PageNo) -> Result<Option<Page>, E>,
+    test: impl Fn(&[u8]) -> Option<T>,
+) -> Result<Option<T>, E> {
+    let is_touched = |page| touched.is_none_or(|pages| pages.contains(&page));
+    let (mut kept, mut sides) = (HashSet::new(), [Vec::new(), Vec::new()]);
+    for side in [Side::New].into_iter().chain(touched.map(|_| Side::Old)) {
+        let (mut unread, mut seen) = (vec![root], HashSet::new());
+        while let Some(page) = unread.pop() {
+            if side == Side::New && !is_touched(page) {
+                kept.insert(page);
+            } else if !kept.contains(&page) && seen.insert(page) {
+                let node = read(side, page)?.and_then(|data| Node::parse(page, data, usable));
+                unread.extend(node.iter().flat_map(children));
+                let Some(node) = node.filter(|node| node.is_leaf || !node.has_rowids) else {
+                    continue;
+                };
+                if touched.is_some() {
+                    sides[side as usize].push(node);
+                    continue;
+                }
+                for cell in cells(&node) {
+                    if let Some(found) = test(&record(cell, usable, |page| read(side, page))?) {
+                        return Ok(Some(found));
+                    }
+                }
+            }
+        }
+    }
+    let sorted = sides.each_ref().map(|nodes| BTreeSet::from_iter(nodes.iter().flat_map(cells)));
+    for (side, other) in [(Side::New, Side::Old), (Side::Old, Side::New)] {
+        // SQLite may overwrite the rest of a record and leave its start alone.
+        let differs = |cell: &Cell| {
+            cell.overflow.is_some_and(is_touched) || !sorted[other as usize].contains(cell)
+        };
+        for cell in sorted[side as usize].iter().copied().filter(differs) {
+            if let Some(found) = test(&record(cell, usable, |page| read(side, page))?) {
+                return Ok(Some(found));
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn cells(node: &Node) -> impl Iterator<Item = Cell<'_>> {
+    (0..node.cells).filter_map(|at| node.cell(at))
+}
+
+fn record<E>(
+    cell: Cell<'_>,
+    usable: usize,
+    mut read: impl FnMut(PageNo) -> Result<Option<Page>, E>,
+) -> Result<Vec<u8>, E> {
+    let (mut record, mut next, mut seen) = (cell.local.to_vec(), cell.overflow, HashSet::new());
+    while let Some(page) = next.filter(|page| record.len() < cell.size && seen.insert(*page)) {
+        let Some(data) = read(page)? else { break };
+        record.extend_from_slice(&data[4..usable]);
+        next = pointer(&data, 0);
+    }
+    Ok(record)
+}

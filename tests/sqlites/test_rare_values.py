@@ -1,0 +1,115 @@
+"""A till works out no entry of a shared index for a value on which versions differ."""
+
+import json
+import sqlite3
+from contextlib import closing, suppress
+from random import Random
+
+import pytest
+
+import fencepost
+
+TABLE = """CREATE TABLE t(id INTEGER PRIMARY KEY,
+    shown TEXT AS (iif(length(doc), doc ->> 'a', NULL)),
+    other TEXT, doc TEXT);"""
+RARE = [
+    ("doc ->> 'a'", r'{"\u0061": 1}'),
+    ("json_type(doc, '$.a')", r'{"\u0061": 1}'),
+    ("doc ->> 'a'", r'{"a": "x\u0000y"}'),
+    ("json_extract(doc, '$.b.\"a\"')", '{"b": {"a" :\n 1.5e-320}}'),
+    ("doc ->> '$.a[1]'", '{"a": [0, 718312804077961669.97E-5]}'),
+    ("lower(doc ->> 'a')", '{"a": 0.30000000000000004}'),
+    ("shown", '{"a": 95271014252.289}'),
+    ("substr(doc, 1, 9)", b""),
+]
+NUL = r"\u0000"
+
+
+def literal(value):
+    return f"x'{value.hex()}'" if isinstance(value, bytes) else f"'{value}'"
+
+
+@pytest.mark.parametrize(("term", "value"), RARE)
+def test_a_row_with_a_rare_value_is_left_to_the_nodes(commands, till, refusal, term, value):
+    till.executescript(f"{TABLE} CREATE INDEX i ON t({term})")
+    insert = f"INSERT INTO t(id, doc) VALUES (1, {literal(value)})"
+    assert "SQL over HTTP" in refusal(insert)
+    commands.values(insert)
+    till.executescript(
+        "INSERT INTO t(id, doc) VALUES (2, '{}'); VACUUM; UPDATE t SET id = 3 WHERE id = 2"
+    )
+    for sql in ("DELETE FROM t", "REINDEX", f"CREATE INDEX j ON t(id, {term})"):
+        assert "SQL over HTTP" in refusal(sql), sql
+    assert commands.values("SELECT id FROM t ORDER BY id") == [1, 3]
+    assert commands.values("PRAGMA integrity_check") == ["ok"]
+
+
+def test_a_till_leaves_no_entry_behind_in_a_partial_index(commands, till, refusal):
+    till.executescript(f"{TABLE} CREATE INDEX i ON t(other) WHERE doc ->> 'a' = 1")
+    commands.values(r"""INSERT INTO t(id, doc) VALUES (1, '{"\u0061": 1}')""")
+    for sql in ("DELETE FROM t WHERE id = 1", "UPDATE t SET other = 2"):
+        assert "SQL over HTTP" in refusal(sql), sql
+
+
+def test_everyday_values_pass(commands, till):
+    till.executescript(
+        f"{TABLE} CREATE INDEX i ON t(lower(doc ->> 'email'), substr(doc, 2));"
+        "CREATE INDEX j ON t(doc ->> 'a')"
+    )
+    rng = Random(1)
+    for _ in range(200):
+        real = rng.random() * 10 ** rng.randint(-9, 18)
+        doc = {"email": "É\n\x1f@1e999", "a": real, "b": 1e300, "card": 2**62}
+        row = [rng.choice([b"", NUL]), json.dumps(doc).replace("@", r"\u003c\u002B")]
+        till.execute("INSERT INTO t(other, doc) VALUES (?, ?)", row)
+    assert commands.values("PRAGMA integrity_check") == ["ok"]
+
+
+@pytest.mark.parametrize("pragma", ["auto_vacuum = FULL", "cache_size = 5"])
+@pytest.mark.parametrize("kind", ["", "WITHOUT ROWID"])
+def test_just_the_commits_with_a_rare_row_are_refused(commands, cluster, till, pragma, kind):
+    """Long rows are overwritten in place, pages split and are freed, and two tills take turns."""
+    till.executescript(
+        f"""PRAGMA {pragma}; CREATE TABLE plain(id INTEGER PRIMARY KEY, doc TEXT);
+        CREATE TABLE t(doc TEXT, id INTEGER PRIMARY KEY) {kind}; CREATE INDEX i ON t(doc ->> 'a')"""
+    )
+    uri, rng, rows = fencepost.sqlite_uri(commands.volume, cluster.urls), Random(1), {}
+    with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as second:
+        for step in range(400):
+            db, key = second if step % 50 == 49 else till, rng.randrange(60)
+            table, end = rng.choice(["t", "t", "plain"]), rng.choice([NUL, "abcdef", f"{step:06}"])
+            doc = f'{{"b": "{"x" * [9, 900, 9000][key % 3]}{end}"}}'
+            put = f"INSERT INTO {table}(id, doc) VALUES (?1, ?2) ON CONFLICT DO UPDATE SET doc = ?2"
+            if rng.random() < 0.1:
+                db.execute(f"DELETE FROM {table} WHERE id = ?", [key])
+                rows.pop((table, key), None)
+            elif (table, end) == ("t", NUL):
+                with pytest.raises(sqlite3.Error):
+                    db.execute(put, [key, doc])
+                assert NUL in db.execute("SELECT fencepost_error()").fetchone()[0]
+            else:
+                db.execute(put, [key, doc])
+                rows[table, key] = doc
+    kept = [doc for (table, _), doc in sorted(rows.items()) if table == "t"]
+    assert [doc for (doc,) in till.execute("SELECT doc FROM t ORDER BY id")] == kept
+
+
+def test_a_file_with_a_rare_value_comes_through_the_command(commands, till, file):
+    path = file(
+        rf"""{TABLE} CREATE INDEX i ON t(json_type(doc, '$.a'));
+        CREATE INDEX j ON t(substr(other, 1));
+        INSERT INTO t(other, doc) VALUES (x'', '{{"\u0061": 1}}')"""
+    )
+    with closing(sqlite3.connect(path)) as source, pytest.raises(sqlite3.Error):
+        source.backup(till)
+    assert commands.run("import", commands.volume, path)[0] == 0
+    assert commands.values("PRAGMA integrity_check") == ["ok"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no page shows the REINDEX")
+def test_a_till_never_refills_an_index_over_a_rare_value(commands, till):
+    till.executescript(f"{TABLE} CREATE INDEX i ON t(doc ->> 'a')")
+    commands.values(r"""INSERT INTO t(doc) VALUES ('{"\u0061": 1}')""")
+    with suppress(sqlite3.Error):
+        till.executescript("BEGIN; INSERT INTO t(doc) VALUES ('{}'); REINDEX; COMMIT")
+    assert commands.values("PRAGMA integrity_check") == ["ok"]
