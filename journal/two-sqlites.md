@@ -46,13 +46,43 @@ A second probe had a node work out the JSON and text functions on 32,000 numbers
 | `substr` of an empty blob | All. |
 
 The latitude is an everyday value, and the version does not predict it. So the extension asks its SQLite once to read 8766.206142. If that fails, indexes on JSON members are the nodes' for this till, and `fencepost import` rebuilds them in every file.
-The others stay open. These were weighed, and not built:
+For the others, a row that holds one belongs to the nodes, and the extension refuses a commit that writes or removes it.
 
-| option | why not |
+| option | verdict |
 |---|---|
 | The same probe for each | Every build before 3.53 would lose its JSON indexes, and all would lose `substr`, for values that few shops ever hold. |
-| Refuse the commit that writes one | The extension sees pages. It would have to decode and compare each changed row of such tables, and parse its JSON. Nodes would have to refuse these values too, even in shops without tills, or a till could not delete the row. |
 | Give each connection the nodes' functions | It would change every query of the program, also on its local files, and put a second SQLite into the extension. |
+| Scan the written pages | It cannot tell whose page it is, so a real of 17 digits in any table would be refused. It also misses a deleted row, whose entry stays in a partial index. |
+| Nodes refuse such rows too | It would stop shops without tills. It is needless once a till may not remove the row either. |
+| Compare the table's old and new rows at commit | Chosen. |
+
+SQLite overwrites a long row in place, and then writes neither its leaf nor any page above. So the extension notes who points to each page that it reads or writes, and walks both states only along the paths to written pages.
+It looks at the bytes of the columns that the index rests on, and at numbers only after the path's last key. A new index, a backup and a lone `REINDEX` have the whole table looked at. No page shows a `REINDEX` beside a write to its table, so that stays open.
+
+My first limits for numbers were 15 digits as text, and 22 for digits and exponent. A probe with 160,000 random numbers showed both wrong:
+
+- The nodes print 95271014252.289 as 95271014252.289002. They differed from 3.40 on 484 of 1,312 reals with 14 digits, and on none of 17,430 shorter ones.
+- They read each number of up to 19 digits as the nearest real, and 13 of 23,000 longer ones otherwise.
+- 3.44 and 3.46 pass the probe with 8766.206142, and still misread some everyday decimals. No limit on digits can tell which. So each number with over 4 places is put to the till's own SQLite, and compared with the nearest real.
+
+Tills then wrote random rows under an index on the member. Before, a node's `integrity_check` failed after 3.44, 3.46 and 3.50. Now it passes after all five, and these rows were refused:
+
+| rows | 3.40 (Debian), 3.54 | 3.44, 3.46 | 3.50 |
+|---|---|---|---|
+| 20,000 latitudes with 6 places | 0 | 6 | 0 |
+| 20,000 reals as Python prints them | 0 | 0 | 0 |
+| 500 with exponents up to 300 | 0 | 1 | 82 |
+| 20,000 prices, indexed as text | 0 | 0 | 0 |
+
+The cost in the till's thread, on 100,000 documents of 200 bytes with an index on `lower(doc ->> 'email')` (medians of three runs, debug build, a load of about 35):
+
+| CPU time | before | after |
+|---|---|---|
+| Inserting all in one commit | 347 ms | 564 ms |
+| Updating one row | 807 µs | 965 µs |
+| A search after another's commit | 237 µs | 334 µs |
+
+A volume without such an index notes nothing.
 
 Versions 3.34 to 3.37 and builds for ARM were not tried.
 
