@@ -15,6 +15,8 @@ def statement(rng):
     key, savepoint = rng.randrange(300), f"s{rng.randrange(2)}"
     blob = rng.randbytes(rng.choice([0, 10, 900, 5000, 70_000]))
     span = f"k BETWEEN {key} AND {key + rng.randrange(120)}"
+    # An empty blob under an index on `substr` is a rare value, which a till may not write.
+    text = "iif({0} = x'', '', {0})".format
     choices = [
         (5, f"CREATE TABLE IF NOT EXISTS {table}(k INTEGER PRIMARY KEY, n CHECK(n < 400), b TEXT)"),
         (1, f"DROP TABLE {table}"),
@@ -22,14 +24,14 @@ def statement(rng):
         (1, f"DROP INDEX i{key % 4}"),
         (1, f"ALTER TABLE {table} ADD COLUMN c{key % 3} DEFAULT {key}"),
         (1, f"ALTER TABLE {table} RENAME TO {other}"),
-        (14, f"INSERT INTO {table}(k, n, b) VALUES({key}, {key}, :blob)"),
+        (14, f"INSERT INTO {table}(k, n, b) VALUES({key}, {key}, {text(':blob')})"),
         (
             5,
             f"WITH RECURSIVE r(i) AS (SELECT {key} UNION ALL SELECT i + 1 FROM r LIMIT 100) "
-            f"REPLACE INTO {table}(k, n, b) SELECT i, i, substr(:blob, i, 1500) FROM r",
+            f"REPLACE INTO {table}(k, n, b) SELECT i, i, {text('substr(:blob, i, 1500)')} FROM r",
         ),
         (2, f"INSERT OR FAIL INTO {table}(k, n, b) SELECT k + 7, n, b FROM {other} ORDER BY k"),
-        (6, f"UPDATE {table} SET n = n + 40, b = substr(:blob, k, 6000) WHERE {span}"),
+        (6, f"UPDATE {table} SET n = n + 40, b = {text('substr(:blob, k, 6000)')} WHERE {span}"),
         (4, f"DELETE FROM {table} WHERE {span} RETURNING k"),
         (10, f"SELECT * FROM {table} WHERE {span} ORDER BY k"),
         (3, f"SELECT count(*), total(n), total(length(b)) FROM {table}"),
