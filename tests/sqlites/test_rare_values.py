@@ -51,6 +51,13 @@ def test_a_till_leaves_no_entry_behind_in_a_partial_index(commands, till, refusa
         assert "SQL over HTTP" in refusal(sql), sql
 
 
+def test_a_write_to_the_end_of_a_long_row_is_seen(commands, till, refusal):
+    till.executescript(f"{TABLE} CREATE INDEX i ON t(other) WHERE doc ->> 'a' = 1")
+    start = '{"b": "' + "x" * 20000
+    commands.values(f"""INSERT INTO t(doc) VALUES ('{start}", "abcdef": 1}}')""")
+    assert "escapes" in refusal(rf"""UPDATE t SET doc = '{start}", "\u0061": 1}}'""")
+
+
 def test_everyday_values_pass(commands, till):
     till.executescript(
         f"{TABLE} CREATE INDEX i ON t(lower(doc ->> 'email'), substr(doc, 2));"
