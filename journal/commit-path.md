@@ -53,12 +53,17 @@ Rejected: protobuf as the buffer, which the gRPC face could pass on unread, sinc
 
 ## The peers' handshake
 
-Today each request names one version in `fencepost-peer-version`, and any other is refused. Postcard has no field tags, so any change breaks every message. From protocol 5 on:
+Up to 0.4 each request named one version, and any other was refused. Postcard has no field tags, so any change broke every message. From protocol 5 on (points 1 to 4 are built, in `wire/src/{versions,encoding}.rs`):
 
-1. **Versions are a range.** The header becomes `5-6`, the oldest and the newest that the node speaks. The answer's header has the highest that both speak, and a connection keeps it for life. With none, the refusal names both ranges. A call is encoded in the oldest version of the caller. A ring in the inbox has the same range, and a tunnel passes the `Hello` on unread, so `Hello` itself names the range and the first `Report` the choice. A release speaks its own version and the one before.
-2. **Each message has its length**, as a varint before it, where a frame now has bare messages one after another. The decoder ignores bytes that are left in a message.
-3. **A message gains a field at its end**, as `Added<T>`, which reads as its default where the message ends early. `Report`, `Presence`, `TurnTerms` and `Question::Commit` are each last in their messages, so all can grow. An old node ignores such a field, so it must be advice, as rows and zones are. It needs no new version.
-4. **A new variant needs a new version**, and is sent only on links that have agreed on it. An unknown one ends the link, as now. Variants are only appended. A test holds the bytes of one message of each kind, for each version that is spoken.
+1. **Versions are a range.** The header `fencepost-peer-version` is `5-6`, the oldest and the newest that the node speaks, or `5` for one. The answer's header has the highest that both speak, and a connection keeps it for life. With none, the refusal names both ranges. A call and a `Hello` are encoded in the oldest version of the caller; the other node can read that even if its own range starts later, since versions only append. A release speaks its own version and the one before.
+   - A tunnel's ends never see each other's headers, so `Hello` and `Report` name the ranges, and each end works out the choice. A report that named the choice would have to differ by link, and one is shared by all. `Opening::Tunnel` holds the inner opening as bytes, so the node between drops no field.
+   - A sequencer that shares no version closes the link without a `Goodbye`, which would say that the lane is free.
+   - A ring in the inbox keeps the layout that 0.4 reads, with the oldest version first, and has the newest as an added field.
+2. **Each message on a link has its length**, as a varint before it: one byte more up to 127 bytes, and two up to 16 KiB. The decoder ignores bytes that are left in a message. The encoder moves the message up to make room, where asking Postcard for the size would walk it twice. Neither way was timed.
+3. **A message gains a field at its end**, as `Added<T>`, which reads as its default where the message ends early. A byte before the value tells that from a value that is cut short, as Serde gives the same error for both. `Report`, `Presence`, `TurnTerms` and `Question::Commit` are each last in their messages, so all can grow. An old node ignores such a field, so it must be advice, as rows and zones are. It needs no new version.
+4. **A new variant needs a new version**, and is sent only on links that have agreed on it. An unknown one ends the link. Variants are only appended. `wire/tests/protocol.rs` holds the bytes of one message of each kind, for each version that is spoken, and fails for a variant that has none.
+   - With one version, nothing keeps the choice yet. Version 6 must keep what `Versions::agree` returns, in `Running::attach` and `greet`, and for relays and calls pass it on from the headers.
+   - The test has only the types of `wire`. It lacks a relay's frames, copies of pages, and the questions of history, SQL and consumers. Those ignore bytes at their ends too.
 5. **Formats wait for the operator.** The bucket names the format that nodes may write, and `fencepost upgrade --finish` raises it once every member's `Presence` says that it reads the new one. A new kind of commit, such as a shift or a fork, is refused until then, so no follower gets one that it cannot read.
 
 ## The edge machine
@@ -110,7 +115,7 @@ Each lands alone, deletes what it replaces, and passes the simulator, the plante
 | E1 | Attempts, turns and doubts as a machine. **Done.** | `crates/edge`, `engine/src/edge/` | four locks of a replica, a task for each turn, requests sent by `Drop` | |
 | B1 | `Writes`. **Done.** | `core/src/writes.rs`, and all who read writes | `Vec<Write>` in commits, repeated checks and hashes | |
 | B2 | The stamp for the proposer | `sequencer/src/loans.rs`, `links/serve.rs`, `wire` | the echo | B1 |
-| B3 | The handshake, points 1 to 4 | `wire`, `transport/{pipe,bounds,mailbox}.rs`, `node/src/peer/` | the single version | |
+| B3 | The handshake, points 1 to 4. **Done.** | `wire`, `transport/{pipe,bounds,mailbox}.rs`, `node/src/peer/` | the single version | |
 | E2 | `Admitting`, `Opening`, `Fetching`; begin and read without an await | `crates/edge`, `engine/src/edge/`, `links/admission.rs` | `in_time` and the oneshot on a cached call; `foresight.rs`, if a run without it agrees | |
 | E3 | Sessions pass batches: `Service::calls(batch, sink)` | `node/src/grpc/{session,attempts}.rs`, `node/src/api/attempt.rs`, `service` | a boxed future, a lock and two timers for each call | E2 |
 | L1 | A link's state as a machine: questions, pings, receipts, loans | `links/{link,pings,serve,upkeep}.rs` | five locks of `Link`, `Recipient`; a tick for each link becomes one for each node | |

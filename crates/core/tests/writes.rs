@@ -1,6 +1,6 @@
 //! The buffer of a commit's writes, against plain lists of writes.
 
-use fencepost_core::{Changes, ContentHasher, PAGE_BYTES, Write, Writes, check_writes};
+use fencepost_core::{Changes, ContentHasher, Error, PAGE_BYTES, Write, Writes, check_writes};
 use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 
 /// Sound ones, on the first pages and the last.
@@ -38,6 +38,7 @@ fn a_write_past_its_page_or_the_volume_or_over_another_is_refused() {
         Writes::from_bytes(&Vec::from_iter(numbers.chain(data.iter().copied()))).is_ok()
     };
     assert!(parse(&[(4094, 2)], b"ab") && parse(&[(0, 1), (1, 2)], b"ab"));
+    assert!(parse(&[(0, 2), (2, 3)], b"abc") && !parse(&[(0, 2), (1, 3)], b"abc"));
     for wrong in [
         &[(4095, 2)][..],
         &[(1 << 31, 2)],
@@ -51,6 +52,21 @@ fn a_write_past_its_page_or_the_volume_or_over_another_is_refused() {
     ] {
         assert!(!parse(wrong, b"ab"), "{wrong:?}");
     }
+}
+
+#[test]
+fn a_list_with_a_malformed_write_is_invalid_and_one_past_the_last_page_is_too_large() {
+    let write = |page, offset, size| Write { page, offset, data: vec![1; size].into() };
+    let pack = |writes: &[Write]| Writes::pack(writes.iter().map(Write::borrowed));
+    for wrong in [
+        &[write(0, 4095, 2)][..],
+        &[write(0, 0, 0)],
+        &[write(0, 0, 2), write(0, 1, 1)],
+        &[write(1, 0, 1), write(0, 0, 1)],
+    ] {
+        assert!(matches!(pack(wrong), Err(Error::Invalid(_))), "{wrong:?}");
+    }
+    assert!(matches!(pack(&[write(u32::MAX, 0, 1)]), Err(Error::TooLarge(_))));
 }
 
 proptest! {

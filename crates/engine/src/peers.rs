@@ -23,21 +23,17 @@ impl Peer for Engine {
             let Ok(Some(frame)) = timeout(HELLO_PATIENCE, connection.stream.next()).await else {
                 return;
             };
-            let mut hello = match take(&frame).map(|(opening, _)| opening) {
-                Some(Opening::Link(hello)) => hello,
-                Some(Opening::Commits(volume, after)) => {
-                    return replicas.relay(&volume, after, connection).await;
+            match take(&frame) {
+                None => {}
+                Some(Opening::Link(hello)) => {
+                    lanes.attach(hello, Pipe::over(&env.host, connection)).await;
                 }
-                None => return,
-            };
-            match hello.onward.take() {
-                None => lanes.attach(hello, Pipe::over(&env.host, connection)).await,
-                Some(onward) => {
-                    if let Ok(Some(far)) = timeout(
-                        HELLO_PATIENCE,
-                        connect(&*env.network, &onward, Opening::Link(hello)),
-                    )
-                    .await
+                Some(Opening::Commits(volume, after)) => {
+                    replicas.relay(&volume, after, connection).await;
+                }
+                Some(Opening::Tunnel(onward, opening)) => {
+                    if let Ok(Some(far)) =
+                        timeout(HELLO_PATIENCE, connect(&*env.network, &onward, opening)).await
                     {
                         let up = connection.stream.map(Ok).forward(far.sink);
                         select(up, far.stream.map(Ok).forward(connection.sink)).await;
@@ -48,7 +44,7 @@ impl Peer for Engine {
     }
 
     async fn answer(&self, question: Bytes) -> Bytes {
-        match take(&question).map(|(call, _)| call) {
+        match take(&question) {
             None => Bytes::new(),
             Some(Call::Ping) => self.env.detector.pong(),
             Some(Call::Testify(lane)) => {

@@ -6,10 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Sink, stream::BoxStream};
 
-/// Rises with any change to the engine's messages that an earlier release cannot read.
-pub const PEER_PROTOCOL: u32 = 5;
-
-/// The kind of error with which a [`Network`] reports a node of another [`PEER_PROTOCOL`].
+/// The kind of error with which a [`Network`] reports a node that shares none of its
+/// [`Versions`](fencepost_wire::Versions).
 pub const OTHER_PROTOCOL: io::ErrorKind = io::ErrorKind::Unsupported;
 
 /// The most that a [`Connection`] takes at once.

@@ -56,7 +56,8 @@ pub struct Cluster {
     setup: Setup,
 }
 
-fn address(node: usize) -> String {
+/// The address that a node advertises.
+pub fn address(node: usize) -> String {
     format!("n{node}")
 }
 

@@ -16,7 +16,7 @@ mod sweep;
 pub mod world;
 
 pub use clients::{Clients, Follower, Receipt, Receipts, Shop, Trade, sale};
-pub use cluster::{Cluster, Setup};
+pub use cluster::{Cluster, Setup, address};
 pub use meters::{Meters, Span, seconds};
 pub use node::Node;
 pub use plan::compact_briskly;

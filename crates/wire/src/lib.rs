@@ -7,12 +7,14 @@
 //! |---|---|
 //! | [`requests`] | What a node asks a sequencer about volumes, and the replies. |
 //! | [`peers`] | The links that carry those, and the calls between nodes. |
+//! | [`encoding`] | Messages as bytes, and how one gains a field. |
 //! | [`segments`] | The list of a shard's segments, and the names of their objects. |
 //! | [`overlap`] | The rule that says which slots make a batch durable. |
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod batch;
+pub mod encoding;
 mod epoch;
 mod load;
 pub mod overlap;
@@ -20,8 +22,10 @@ pub mod peers;
 pub mod requests;
 pub mod segments;
 mod terms;
+mod versions;
 
 pub use batch::Batch;
 pub use epoch::{Epoch, Position};
 pub use load::{Demand, Load};
 pub use terms::{Gate, Terms};
+pub use versions::Versions;

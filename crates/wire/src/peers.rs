@@ -9,7 +9,7 @@ use fencepost_core::{Lane, Lsn, PageNo, Shard, VolumeName};
 use serde::{Deserialize, Serialize};
 
 use crate::requests::{Reply, Request};
-use crate::{Epoch, Load, segments::ShardHistory};
+use crate::{Epoch, Load, Versions, segments::ShardHistory};
 
 /// The first frame of a connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,17 +17,20 @@ pub enum Opening {
     Link(Hello),
     /// Send me this volume's durable commits after this LSN, as you get them, some in each frame.
     Commits(VolumeName, Lsn),
+    /// Pass the connection on to this address, with this opening. It goes unread, as the two ends
+    /// may know more than the node between them.
+    Tunnel(String, Bytes),
 }
 
 /// Asks for a link to a lane.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
+    /// What the node speaks. With [`Report::versions`] it settles the link's version for life.
+    pub versions: Versions,
     pub lane: Lane,
     /// The address of the node that wants the link.
     pub from: String,
     pub path: Path,
-    /// Asks the receiver to pass the connection on to this address.
-    pub onward: Option<String>,
 }
 
 /// How a link reaches its sequencer.
@@ -101,6 +104,8 @@ pub enum FromLane {
 /// The state of a lane. Its size does not grow with the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
+    /// What the sequencer speaks.
+    pub versions: Versions,
     pub epoch: Epoch,
     /// That of a manifest which the sequencer has stored.
     pub counter: u64,

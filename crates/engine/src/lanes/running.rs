@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Departure, roster::Roster};
 use crate::env::Env;
-use crate::transport::{FromLane, Hello, Order, Path, Pipe, Placement, Report, ToLane};
+use crate::transport::{FromLane, Hello, Order, Path, Pipe, Placement, Report, ToLane, Versions};
 use crate::waiting::wait_for;
 
 /// All of a lane that changes. It is reached through [`Running::with`].
@@ -87,6 +87,11 @@ impl Running {
     }
 
     pub fn attach(self: &Arc<Self>, hello: Hello, pipe: Pipe<FromLane, ToLane>) {
+        // A tunnel's node may share a version with each end, while the ends share none. A goodbye
+        // would tell the other end that the lane is free.
+        if let Err(why) = Versions::SPOKEN.agree(hello.versions) {
+            return tracing::warn!(node = hello.from, "a link is refused, as this node {why}");
+        }
         let Pipe { outbox, mut inbox } = pipe;
         self.env.check_for_twin(hello.path, &hello.from);
         self.with(|core| {
@@ -180,6 +185,7 @@ impl Running {
     pub(super) fn report(&self, core: &Core) -> Arc<Report> {
         let (deputies, witnesses) = core.roster.watchers(core.now);
         Arc::new(Report {
+            versions: Versions::SPOKEN,
             epoch: self.epoch,
             counter: core.counter,
             sequencer: self.env.config.address.clone(),

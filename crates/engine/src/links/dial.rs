@@ -7,7 +7,8 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::Linker;
-use crate::transport::{FromLane, Hello, Opening, Path, Pipe, Report, ToLane, connect};
+use crate::transport::{FromLane, Hello, Opening, Path, Pipe, Report, ToLane};
+use crate::transport::{Versions, connect, encode};
 
 /// A dial to a quick peer is given up after this long. TCP has then sent its first packet twice.
 pub const DIAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -34,20 +35,24 @@ impl Linker {
         patience: Duration,
     ) -> Result<Opened, DialError> {
         let open = async {
-            let (path, onward) = match via {
-                None if sequencer == self.env.config.address => (Path::Local, None),
-                None => (Path::Direct, None),
-                Some(_) => (Path::Tunnel, Some(sequencer.into())),
+            let path = match via {
+                None if sequencer == self.env.config.address => Path::Local,
+                None => Path::Direct,
+                Some(_) => Path::Tunnel,
             };
-            let hello = Hello { lane, from: self.env.config.address.clone(), path, onward };
+            let from = self.env.config.address.clone();
+            let hello = Hello { versions: Versions::SPOKEN, lane, from, path };
             let pipe = if path == Path::Local {
                 let (near, far) = Pipe::pair();
                 self.lanes.attach(hello, far).await;
                 near
             } else {
+                let mut opening = encode(&Opening::Link(hello));
+                if path == Path::Tunnel {
+                    opening = encode(&Opening::Tunnel(sequencer.into(), opening));
+                }
                 let connection =
-                    connect(&*self.env.network, via.unwrap_or(sequencer), Opening::Link(hello))
-                        .await;
+                    connect(&*self.env.network, via.unwrap_or(sequencer), opening).await;
                 Pipe::over(&self.env.host, connection.ok_or(DialError::Unreachable)?)
             };
             greet(path, pipe).await
@@ -60,7 +65,7 @@ impl Linker {
 pub async fn greet(path: Path, mut pipe: Pipe<ToLane, FromLane>) -> Result<Opened, DialError> {
     let mut batch = pipe.inbox.next().await.unwrap_or_default().into_iter();
     match batch.next() {
-        Some(FromLane::Report(report)) => {
+        Some(FromLane::Report(report)) if Versions::SPOKEN.agree(report.versions).is_ok() => {
             pipe.inbox = stream::iter([batch.collect()]).chain(pipe.inbox).boxed();
             Ok(Opened { path, pipe, report })
         }

@@ -18,7 +18,7 @@ use super::search::{ANSWER_TIME, DIAL_GAP, Search};
 use super::{Linker, inquiry::Inquiry};
 use crate::lanes::identity_damage;
 use crate::transport::mailbox::{self, Rung};
-use crate::transport::{Call, Hello, Path, Pipe, Testimony, decode, encode};
+use crate::transport::{Call, Hello, Path, Pipe, Testimony, Versions, decode, encode};
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
 /// How long an heir waits for each one before it, which may only be late in answering.
@@ -241,7 +241,7 @@ impl Search<'_> {
     async fn try_inbox(&self, manifest: &Manifest) -> Result<Ringing> {
         self.peers_fail().await;
         let (from, path) = (self.env.config.address.clone(), Path::Inbox);
-        let hello = Hello { lane: self.lane, from, path, onward: None };
+        let hello = Hello { versions: Versions::SPOKEN, lane: self.lane, from, path };
         let pause = CROWDED_PAUSE * if self.env.may_sequence() { 1 } else { THIN_PAUSES };
         let Rung { connection, put_time, read_after } =
             mailbox::ring(&self.env.store, &self.env.mailboxes, manifest, hello, pause).await?;

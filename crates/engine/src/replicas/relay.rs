@@ -141,7 +141,7 @@ impl Replicas {
     /// Returns when the relay hangs up, is late or is silent. It does not keep an idle replica alive.
     async fn receive(&self, replica: &Weak<Replica>, relay: &str) -> Option<()> {
         let opening = |replica: Arc<Replica>| {
-            Some(Opening::Commits(replica.volume.clone(), replica.head()?.lsn))
+            Some(encode(&Opening::Commits(replica.volume.clone(), replica.head()?.lsn)))
         };
         let connection =
             stream::once(connect(&*self.env.network, relay, opening(replica.upgrade()?)?));
@@ -204,7 +204,7 @@ fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
         loop {
             let (asked_at, patience) = (Instant::now(), if is_behind { SILENCE_MAX } else { IDLE_MAX });
             let frame = timeout(patience, relay.stream.next()).await.ok().flatten();
-            let Some((frame, _)) = frame.as_deref().and_then(take::<Frame>) else { return };
+            let Some(frame) = frame.as_deref().and_then(take::<Frame>) else { return };
             let (took, was_behind) = (asked_at.elapsed(), is_behind);
             (is_behind, quickest) = (frame.has_more, quickest.min(took));
             yield frame;

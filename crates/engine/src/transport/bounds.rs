@@ -11,7 +11,7 @@ use fencepost_sequencer::{LISTED_MAX, Question, Request};
 use fencepost_service::FRAME_BYTES_MAX;
 use serde::de::DeserializeOwned;
 
-use super::{Call, FromLane, Hello, Opening, ToLane};
+use super::{Call, FromLane, Hello, Opening, ToLane, decode};
 
 /// No node asks for a turn that outlasts its silence by nearly this much.
 const LAPSE_MAX: Duration = Duration::from_secs(600);
@@ -26,15 +26,13 @@ pub trait Bounded: DeserializeOwned {
     }
 }
 
-/// The first message of `bytes` and what follows it, if it is well formed and within its limits.
-pub fn take<T: Bounded>(bytes: &[u8]) -> Option<(T, &[u8])> {
-    let allowed = &bytes[..bytes.len().min(T::BYTES_MAX)];
-    let (message, unused) = postcard::take_from_bytes::<T>(allowed).ok()?;
-    message.is_within_limits().then(|| (message, &bytes[allowed.len() - unused.len()..]))
+/// One message from bytes, if it is well formed and within its limits.
+pub fn take<T: Bounded>(bytes: &[u8]) -> Option<T> {
+    (bytes.len() <= T::BYTES_MAX).then(|| decode(bytes))?.filter(T::is_within_limits)
 }
 
 impl Bounded for Hello {
-    /// Two addresses.
+    /// An address, and in a tunnel's opening another.
     const BYTES_MAX: usize = 4 << 10;
 }
 

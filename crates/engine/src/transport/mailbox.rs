@@ -10,13 +10,14 @@ use bytes::Bytes;
 use fencepost_bucket::{Race, Store, envelope::Stored};
 use fencepost_core::{Error, Lane, Result};
 use fencepost_log::{Epoch, Manifest};
-use fencepost_service::{Connection, PEER_PROTOCOL};
+use fencepost_service::Connection;
+use fencepost_wire::encoding::Added;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, SinkExt, StreamExt, channel::mpsc, future::BoxFuture};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use super::{Hello, decode, encode};
+use super::{Hello, Versions, encode, take};
 
 /// Letters leave at most this often, as each costs a put.
 const LETTER_GAP: Duration = Duration::from_millis(60);
@@ -65,24 +66,28 @@ pub struct Rung {
 /// An entry of a lane's inbox.
 #[derive(Serialize, Deserialize)]
 struct Ring {
-    /// A node that its peers refuse for its protocol comes here next.
-    protocol: u32,
+    /// The oldest version that the node speaks. One that its peers refuse for that comes here next.
+    oldest: u32,
     mailbox: u64,
-    /// A [`Hello`] of that protocol.
+    /// A [`Hello`] of that version.
     hello: Bytes,
+    /// Releases up to 0.4 spoke one version, and their rings end before this.
+    newest: Added<u32>,
 }
 
 impl Ring {
+    fn new(mailbox: u64, hello: &Hello) -> Self {
+        let Versions { oldest, newest } = hello.versions;
+        Self { oldest, mailbox, hello: encode(hello), newest: Added(newest) }
+    }
+
     fn hello(&self, key: &str) -> Result<Hello> {
-        if self.protocol != PEER_PROTOCOL {
-            let reason = format!(
-                "a node speaks peer protocol {}, and this one {PEER_PROTOCOL}; upgrade the older node",
-                self.protocol
-            );
-            tracing::warn!("{reason}");
-            return Err(Error::damaged(key, reason));
+        let versions = Versions { oldest: self.oldest, newest: self.newest.0.max(self.oldest) };
+        if let Err(why) = Versions::SPOKEN.agree(versions) {
+            tracing::warn!("a node that rang through the bucket is refused, as this one {why}");
+            return Err(Error::damaged(key, why));
         }
-        decode(&self.hello).ok_or_else(|| Error::damaged(key, "its greeting does not decode"))
+        take(&self.hello).ok_or_else(|| Error::damaged(key, "its greeting does not decode"))
     }
 }
 
@@ -109,7 +114,7 @@ pub async fn ring(
     crowded_pause: Duration,
 ) -> Result<Rung> {
     let (lane, epoch, mailbox) = (manifest.lane, manifest.epoch, store.host().random());
-    let ring = Ring { protocol: PEER_PROTOCOL, mailbox, hello: encode(&hello) }.seal();
+    let ring = Ring::new(mailbox, &hello).seal();
     // An error ends the attempt: in two entries, the mailbox would be read twice.
     let (mut entry, mut began) = (manifest.inbox, Instant::now());
     while let Race::Lost(_) = store.create(&inbox_key(lane, epoch, entry), ring.clone()).await? {
@@ -275,7 +280,7 @@ impl Reader {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::transport::Path;
+    use crate::transport::{Path, decode};
 
     #[test]
     fn many_mailboxes_share_the_polls_of_a_few() {
@@ -285,12 +290,27 @@ mod tests {
     }
 
     #[test]
-    fn a_greeting_is_read_only_in_this_protocol() {
-        let hello = Hello { lane: Lane::FIRST, from: "a".into(), path: Path::Inbox, onward: None };
-        let ring = |protocol| Ring { protocol, mailbox: 7, hello: encode(&hello) };
-        assert_eq!(ring(PEER_PROTOCOL).hello("key").unwrap().from, "a");
-        assert_eq!(ring(PEER_PROTOCOL).seal()[4..6], [1, 0], "release 0.1 reads its envelope");
-        let refusal = ring(PEER_PROTOCOL + 1).hello("key").unwrap_err();
+    fn a_greeting_is_read_only_if_a_version_is_shared() {
+        let ring = |oldest, newest| {
+            let (versions, from) = (Versions { oldest, newest }, "a".into());
+            Ring::new(7, &Hello { versions, lane: Lane::FIRST, from, path: Path::Inbox })
+        };
+        let Versions { oldest, newest } = Versions::SPOKEN;
+        for shared in [ring(oldest, newest), ring(oldest - 1, oldest), ring(newest, newest + 1)] {
+            assert_eq!(shared.hello("key").unwrap().from, "a");
+        }
+        assert_eq!(ring(oldest, newest).seal()[4..6], [1, 0], "release 0.1 reads its envelope");
+        let refusal = ring(newest + 1, newest + 2).hello("key").unwrap_err();
         assert!(refusal.to_string().contains("upgrade the older node"), "{refusal}");
+    }
+
+    #[test]
+    fn this_release_and_those_before_read_the_version_in_each_others_rings() {
+        type OldRing = (u32, u64, Bytes);
+        let new = Ring { oldest: 5, mailbox: 7, hello: "hi".into(), newest: Added(6) };
+        assert_eq!(decode::<OldRing>(&encode(&new)), Some((5, 7, "hi".into())));
+        let old: OldRing = (4, 7, "hi".into());
+        let refusal = decode::<Ring>(&encode(&old)).unwrap().hello("key").unwrap_err();
+        assert!(refusal.to_string().contains("not 4; upgrade the older node"), "{refusal}");
     }
 }

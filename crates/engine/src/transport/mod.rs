@@ -10,5 +10,6 @@ mod reach;
 pub use bounds::{Bounded, take};
 pub use calls::{call, connect};
 pub use detector::{Detector, Health, PATIENCE_MIN};
-pub use fencepost_wire::peers::*;
-pub use pipe::{Pipe, decode, encode};
+pub use fencepost_wire::encoding::{decode, encode};
+pub use fencepost_wire::{Versions, peers::*};
+pub use pipe::Pipe;

@@ -2,12 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use fencepost_bucket::Host;
 use fencepost_service::Connection;
+use fencepost_wire::encoding::{append, split};
 use futures::future::{pending, ready};
 use futures::{SinkExt, StreamExt, TryFutureExt, stream, stream::BoxStream};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::{sync::oneshot, time::timeout};
 
@@ -67,27 +67,13 @@ impl<Out: Send + 'static, In: Send + 'static> Pipe<Out, In> {
     }
 }
 
-/// One message as bytes.
-pub fn encode(message: &impl Serialize) -> Bytes {
-    append(Vec::new(), message).into()
-}
-
-/// One message from bytes, if they are well formed.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
-}
-
-fn append(frame: Vec<u8>, message: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(message, frame).expect("messages have no unsized sequences")
-}
-
 fn decode_all<T: Bounded>(frame: &[u8]) -> Option<Vec<T>> {
     let (mut messages, mut rest) = (Vec::new(), frame);
     // A message of two bytes takes a hundred in memory, so their number needs a bound too.
     while !rest.is_empty() && frame.len() - rest.len() < FRAME_BYTES {
         let message;
-        (message, rest) = take(rest)?;
-        messages.push(message);
+        (message, rest) = split(rest)?;
+        messages.push(take(message)?);
     }
     rest.is_empty().then_some(messages)
 }
@@ -102,14 +88,16 @@ fn batches<T: Send + 'static>(queue: UnboundedReceiver<T>) -> BoxStream<'static,
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use fencepost_core::{
         Changes, CommitId, Error, Head, Lane, Lsn, PageSet, Proposal, Resize, Timestamp, Write,
     };
     use fencepost_sequencer::{Question, Reply, Request};
+    use fencepost_wire::encoding::Added;
     use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 
     use super::*;
-    use crate::transport::{Call, FromLane, Hello, Order, Presence, ToLane};
+    use crate::transport::{Call, FromLane, Hello, Order, Presence, ToLane, decode, encode};
 
     #[tokio::test]
     async fn a_link_that_cannot_send_ends() {
@@ -165,9 +153,27 @@ mod tests {
         let (up, down) = frames();
         assert_eq!((count::<ToLane>(&up), count::<FromLane>(&down)), (Some(3), Some(3)));
         assert_eq!(count::<ToLane>(&up[..up.len() - 1]), None);
-        let pongs = |count| encode(&FromLane::Reply(Reply::Pong)).repeat(count);
-        assert_eq!(count::<FromLane>(&pongs(FRAME_BYTES / 2)), Some(FRAME_BYTES / 2));
-        assert_eq!(count::<FromLane>(&pongs(FRAME_BYTES / 2 + 1)), None);
+        let pong = append(Vec::new(), &FromLane::Reply(Reply::Pong));
+        let most = FRAME_BYTES.div_ceil(pong.len());
+        assert_eq!(count::<FromLane>(&pong.repeat(most)), Some(most));
+        assert_eq!(count::<FromLane>(&pong.repeat(most + 1)), None);
+    }
+
+    #[test]
+    fn a_message_that_has_grown_leaves_the_next_one_whole() {
+        let presence = ToLane::Presence(Presence { lanes: 3, ..Presence::default() });
+        let grown = append(Vec::new(), &(presence, Added("zone b")));
+        let read = decode_all::<ToLane>(&append(grown, &ToLane::Members)).unwrap();
+        assert!(matches!(read[..], [ToLane::Presence(Presence { lanes: 3, .. }), ToLane::Members]));
+    }
+
+    #[test]
+    fn an_unknown_variant_or_a_wrong_length_spoils_the_frame() {
+        assert_eq!(count::<ToLane>(&[1, 1, 1, 1]), Some(2));
+        // The last is a presence that would be whole if it ran on into the next message.
+        for frame in [&[1, 1, 1, 99][..], &[0], &[2, 1], &[255; 11], &[5, 2, 0, 0, 0, 0, 1, 1]] {
+            assert_eq!(count::<ToLane>(frame), None, "{frame:?}");
+        }
     }
 
     proptest! {

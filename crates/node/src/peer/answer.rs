@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
-use fencepost_service::{PEER_PROTOCOL, Peer};
+use fencepost_service::{Peer, Versions};
 
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, MESSAGE_BYTES_MAX, PROOF_HEADER, UPGRADE};
 use super::{
@@ -24,14 +24,14 @@ pub async fn answer(
     request: Request,
 ) -> Result<Response> {
     let Parts { peer, keys, address, membership, .. } = parts;
-    check(request.headers(), keys, address)?;
+    let version = check(request.headers(), keys, address)?;
     let card = Card::read(request.headers());
     let card = card.ok_or_else(|| Error::Invalid("the peer does not say who it is".into()))?;
     if !membership.admits(&card).await? {
         return Ok((INTRODUCTION, [membership.bare_card().header()]).into_response());
     }
     let response = serve(peer.clone(), node, sql, request).await?;
-    Ok(([membership.card().header()], response).into_response())
+    Ok(([membership.card().header()], [(VERSION_HEADER, version)], response).into_response())
 }
 
 async fn serve(
@@ -65,7 +65,8 @@ async fn question(request: Request) -> Result<Bytes> {
     question.map_err(|why| Error::Invalid(why.to_string()))
 }
 
-fn check(headers: &HeaderMap, keys: &Keys, address: &str) -> Result<()> {
+/// Checks the sender's proof, and returns the version that the two nodes agree on.
+fn check(headers: &HeaderMap, keys: &Keys, address: &str) -> Result<u32> {
     let text = |name| headers.get(name).and_then(|v| v.to_str().ok()).unwrap_or_default();
     if !keys.proves(text(PROOF_HEADER), text(FROM_HEADER), address) {
         return Err(Error::Forbidden(
@@ -74,11 +75,8 @@ fn check(headers: &HeaderMap, keys: &Keys, address: &str) -> Result<()> {
                 .into(),
         ));
     }
-    if text(VERSION_HEADER) != PEER_PROTOCOL.to_string() {
-        return Err(Error::Invalid(format!(
-            "{address} speaks peer protocol {PEER_PROTOCOL}, not {:?}; upgrade the older node",
-            text(VERSION_HEADER)
-        )));
-    }
-    Ok(())
+    let versions = Versions::parse(text(VERSION_HEADER)).ok_or_else(|| {
+        Error::Invalid(format!("{VERSION_HEADER} must be a version or a range, such as 5-6"))
+    })?;
+    Versions::SPOKEN.agree(versions).map_err(|why| Error::Invalid(format!("{address} {why}")))
 }

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use axum::body::Body;
 use axum::http::{Request, Response, StatusCode, header, request::Builder};
 use bytes::Bytes;
-use fencepost_service::{Connection, Network, OTHER_PROTOCOL, PEER_PROTOCOL};
+use fencepost_service::{Connection, Network, OTHER_PROTOCOL, Versions};
 use hyper::{body::Incoming, client::conn::http1::SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -154,7 +154,7 @@ impl PeerNetwork {
         Request::post(route)
             .header(header::HOST, to.trim_start_matches("https://"))
             .header(FROM_HEADER, &self.address)
-            .header(VERSION_HEADER, PEER_PROTOCOL)
+            .header(VERSION_HEADER, Versions::SPOKEN.to_string())
             .header(PROOF_HEADER, self.keys.prove(&self.address, to))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_bucket::{MemoryBucket, Store, SystemHost};
 use fencepost_node::{Budgets, PeerNetwork, Server};
-use fencepost_service::{Network, OTHER_PROTOCOL};
+use fencepost_service::{Network, OTHER_PROTOCOL, Versions};
 use futures::{SinkExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -92,7 +92,7 @@ async fn a_node_of_another_store_is_refused() {
 }
 
 #[tokio::test]
-async fn a_proof_works_at_one_address_and_in_one_version() {
+async fn a_proof_works_at_one_address_and_in_a_shared_version() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(async move { network(1).call(&address.to_string(), Bytes::new()).await });
@@ -112,10 +112,26 @@ async fn a_proof_works_at_one_address_and_in_one_version() {
     };
     assert!(answer(&Node::start(""), &head).await.starts_with("HTTP/1.1 403"));
     let meant = Node::advertising(Some(address), "");
-    assert!(answer(&meant, &head).await.starts_with("HTTP/1.1 428"));
-    let newer = head.replace("fencepost-peer-version: ", "fencepost-peer-version: 9");
-    let refusal = answer(&meant, &newer).await;
-    assert!(refusal.contains("upgrade the older node"));
+    let introduction = answer(&meant, &head).await;
+    assert!(introduction.starts_with("HTTP/1.1 428"));
+    let mark = introduction.split(r#""mark":"#).nth(1).unwrap().split(',').next().unwrap();
+    let head = head.replace(r#""found":null"#, &format!(r#""found":{mark}"#));
+    let spoken @ Versions { oldest, newest } = Versions::SPOKEN;
+    let speaking = |versions: &str| {
+        let header = "fencepost-peer-version: ";
+        head.replace(&format!("{header}{spoken}\r"), &format!("{header}{versions}\r"))
+    };
+    for (from, to, agreed) in [(oldest - 1, oldest, oldest), (oldest, newest + 1, newest)] {
+        let reply = answer(&meant, &speaking(&format!("{from}-{to}"))).await;
+        assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
+        assert!(reply.contains(&format!("Fencepost-Peer-Version: {agreed}\r")), "{reply}");
+    }
+    for malformed in ["", "5-", "6-5", "five"] {
+        assert!(answer(&meant, &speaking(malformed)).await.contains("a version or a range"));
+    }
+    assert!(answer(&meant, &speaking("4")).await.contains("not 4; upgrade the older node"));
+    let refusal = answer(&meant, &speaking("98-99")).await;
+    assert!(refusal.contains(&format!("protocol {spoken}, not 98-99; upgrade the older node")));
 
     // The dialler tells that refusal from others.
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -32,5 +32,6 @@ mod takeovers;
 mod throttling;
 mod uploads;
 mod verifying;
+mod versions;
 mod warming;
 mod writers;
