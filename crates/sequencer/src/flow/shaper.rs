@@ -22,10 +22,12 @@ const SPREAD_MAX: Duration = Duration::from_millis(600);
 /// Packets may leave this much before their time, as timers are no finer.
 const LEAD: Duration = Duration::from_millis(2);
 /// A slow start begins at this rate. That grows by this factor in each tick in which packets waited
-/// and the links had no queue, and it ends after so many ticks without one.
+/// and the links delivered half of it with no queue, and it ends after so many ticks without one.
 const SLOW_START_BYTES_PER_S: f64 = 40e3;
 const SLOW_START_GROWTH: f64 = 1.4;
 const SLOW_START_TICKS: u32 = 50;
+/// In a slow start, a large packet holds the next back for at most this, as its receipt may never come.
+const HOLD_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Shaper {
@@ -40,6 +42,9 @@ pub(crate) struct Shaper {
     free_at: Duration,
     /// The most bytes a second in a slow start, and the ticks that are left of it.
     slow_start: Option<(f64, u32)>,
+    /// The size of the last packet, if a slow start needs over a tick for it, and until when the next
+    /// waits unless as much is delivered. A commit is never split, so a few could fill a thin link.
+    hold: Option<(u64, Duration)>,
 }
 
 impl Shaper {
@@ -61,11 +66,19 @@ impl Shaper {
         };
         self.usual_rate += (bytes / TICK.as_secs_f64() - self.usual_rate) * WEIGHT;
         (self.waiting_bytes, self.spread) = (waiting, spread);
+        self.hold.take_if(|(bytes, _)| delivered >= *bytes);
         if let Some((rate, ticks)) = self.slow_start.as_mut().filter(|_| queue.is_zero()) {
-            *rate *= if waiting > 0 { SLOW_START_GROWTH } else { 1.0 };
+            // Links that have fallen silent show no queue either.
+            let gets_through = delivered as f64 / TICK.as_secs_f64() >= *rate / 2.0;
+            *rate *= if waiting > 0 && gets_through && self.hold.is_none() {
+                SLOW_START_GROWTH
+            } else {
+                1.0
+            };
             *ticks -= 1;
         }
         self.slow_start.take_if(|(_, ticks)| *ticks == 0 || is_rationing);
+        self.hold.take_if(|_| self.slow_start.is_none());
     }
 
     pub fn is_active(&self) -> bool {
@@ -86,7 +99,7 @@ impl Shaper {
 
     /// When the next packet may leave.
     pub fn free_at(&self) -> Duration {
-        self.free_at.saturating_sub(LEAD)
+        self.hold.map_or(self.free_at, |(_, until)| until.max(self.free_at)).saturating_sub(LEAD)
     }
 
     /// A packet has left, and the next waits until its bytes have had their time, or for a tick.
@@ -97,6 +110,8 @@ impl Shaper {
             let rate = least.max(self.usual_rate * HEADROOM).min(most);
             let time = Duration::from_secs_f64(bytes as f64 / rate);
             self.free_at = self.free_at.max(now) + time.min(TICK);
+            let needed = Duration::from_secs_f64(bytes as f64 / most);
+            self.hold = (needed > TICK).then(|| (bytes as u64, now + needed.min(HOLD_MAX)));
         }
         self.waiting_bytes = self.waiting_bytes.saturating_sub(bytes);
     }
@@ -157,14 +172,29 @@ mod tests {
 
     #[test]
     fn a_slow_start_gains_speed_only_while_packets_wait_and_links_are_quick() {
-        let ms_after_a_tick = |waiting, queue| {
+        let ms_after_a_tick = |delivered, waiting, queue| {
             let mut shaper = Shaper::default();
             shaper.start_slowly();
-            shaper.tick(0, waiting, queue, false);
+            shaper.tick(delivered, waiting, queue, false);
             ms_to_send(&mut shaper, 1_000_000, 0.01)
         };
-        assert_eq!([ms_after_a_tick(0, NO_QUEUE), ms_after_a_tick(1, TICK)], [250, 250]);
-        assert_eq!(ms_after_a_tick(1, NO_QUEUE), 178);
+        assert_eq!(ms_after_a_tick(4000, 0, NO_QUEUE), 250);
+        assert_eq!(ms_after_a_tick(4000, 1, TICK), 250);
+        assert_eq!(ms_after_a_tick(0, 1, NO_QUEUE), 250);
+        assert_eq!(ms_after_a_tick(4000, 1, NO_QUEUE), 178);
+    }
+
+    #[test]
+    fn in_a_slow_start_a_large_packet_holds_the_next_until_it_is_delivered_or_for_a_second() {
+        let free_at = |delivered, is_rationing| {
+            let mut shaper = Shaper::default();
+            shaper.start_slowly();
+            shaper.sent(Duration::ZERO, 64_000);
+            shaper.tick(delivered, 1, NO_QUEUE, is_rationing);
+            shaper.free_at() + LEAD
+        };
+        assert_eq!([free_at(3000, false), free_at(64_000, false)], [HOLD_MAX, TICK]);
+        assert_eq!(free_at(0, true), TICK);
     }
 
     #[test]
