@@ -46,6 +46,9 @@ CPU is in µs for a commit. The wait is how long the machine's cores waited for 
 At a quarter of the peak the ranges overlap, and at neither scale did CPU fall. At the peak, the p99 was 4-7 ms longer in both pairs. The host withheld 1.6% and 1.0% in those two runs of the fixed build,
 and two pairs cannot tell that from a cost of the fixes. Shards still moved in the first pair at 0.25. The stand-in's puts had a p99 of 129-549 ms under both builds, where 80 is set. We did not look into why.
 
+Two more pairs at the peak, on another idle 32-core machine and in both orders, did not repeat the longer tail: the p99 was 77.2 and 77.2 ms, against 76.9 and 78.5 for 0.4.
+The nodes took 249 and 247 µs a commit against 242 and 244. So the four pairs agree only on 1-3% more CPU.
+
 One hot shop over HTTP, with `hot-shop.js` for 5 s, in sales a second. The fixed build is 160c54a.
 
 | how a sale is sent | 0.4 | fixed |
