@@ -1,15 +1,26 @@
 //! Tasks, clocks and randomness. Timers are Tokio's, which the simulator can drive.
 
-use std::{sync::Arc, time::Duration, time::SystemTime};
+use std::{cell::Cell, io, sync::Arc, time::Duration, time::SystemTime};
 
 use fencepost_core::Timestamp;
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
-use tokio::{runtime::Runtime, sync::oneshot};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
 
 /// The process that a node runs in.
 pub trait Host: Send + Sync {
-    /// Runs a task to its end.
+    /// Runs a task to its end, on the pool. Any thread may call it.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs a task on the *loop*: the one thread that carries commits between clients, links and
+    /// lanes. Tasks there wake each other without a system call, and run in the order in which they
+    /// were woken, so all that one round has for a socket leaves in one write.
+    ///
+    /// Every commit waits while such a task runs, so it must leave bulk work to [`Host::spawn`]. That
+    /// includes requests to the bucket, whose connections would stay on the loop.
+    fn spawn_on_loop(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
 
     /// Runs work that needs much CPU, at a priority that leaves commits alone.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
@@ -79,18 +90,50 @@ impl Drop for Task {
     }
 }
 
-/// The real machine, on the current Tokio runtime.
+/// The real machine.
 pub struct SystemHost {
     background: Option<Runtime>,
+    /// Without them, every task runs on its caller's runtime.
+    runtimes: Option<Runtimes>,
+}
+
+struct Runtimes {
+    pool: Handle,
+    event_loop: Handle,
+}
+
+thread_local! {
+    static IS_ON_LOOP: Cell<bool> = const { Cell::new(false) };
 }
 
 impl SystemHost {
     /// Offloaded work gets at most this many threads, so that its memory is bounded.
     const BACKGROUND_THREADS_MAX: usize = 8;
 
-    /// The host of this process.
+    /// The host of a process that needs no loop of its own.
     pub fn shared() -> Arc<dyn Host> {
-        let mut builder = tokio::runtime::Builder::new_current_thread();
+        Self::on(None)
+    }
+
+    /// The host of a node. The current runtime is its pool, and its loop lasts as long as the process.
+    #[allow(clippy::disallowed_methods, reason = "this is where the real world comes in")]
+    pub fn with_loop() -> io::Result<Arc<dyn Host>> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtimes = Runtimes { pool: Handle::current(), event_loop: runtime.handle().clone() };
+        std::thread::Builder::new().name("loop".into()).spawn(move || {
+            IS_ON_LOOP.set(true);
+            runtime.block_on(std::future::pending::<()>());
+        })?;
+        Ok(Self::on(Some(runtimes)))
+    }
+
+    /// Whether the calling thread is a node's loop.
+    pub fn is_on_loop() -> bool {
+        IS_ON_LOOP.get()
+    }
+
+    fn on(runtimes: Option<Runtimes>) -> Arc<dyn Host> {
+        let mut builder = Builder::new_current_thread();
         builder
             .max_blocking_threads(Self::BACKGROUND_THREADS_MAX)
             .thread_name("background")
@@ -101,7 +144,7 @@ impl SystemHost {
             });
         let background = crate::with_lasting_threads(&mut builder)
             .expect("a runtime without drivers needs nothing of the system");
-        Arc::new(Self { background: Some(background) })
+        Arc::new(Self { background: Some(background), runtimes })
     }
 }
 
@@ -116,7 +159,17 @@ impl Drop for SystemHost {
 #[allow(clippy::disallowed_methods, reason = "this is where the real world comes in")]
 impl Host for SystemHost {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
+        match &self.runtimes {
+            Some(runtimes) => runtimes.pool.spawn(task),
+            None => tokio::spawn(task),
+        };
+    }
+
+    fn spawn_on_loop(&self, task: BoxFuture<'static, ()>) {
+        match &self.runtimes {
+            Some(runtimes) => runtimes.event_loop.spawn(task),
+            None => tokio::spawn(task),
+        };
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {

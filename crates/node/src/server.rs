@@ -16,6 +16,7 @@ use crate::api::DEADLINE;
 use crate::bounds::{Budgets, Client, Outgoing, Pools};
 use crate::connection_task::ConnectionTask;
 use crate::front::{self, Front, Parts};
+use crate::socket::Socket;
 
 /// Room for thousands of subscribers that return at once.
 const BACKLOG: u32 = 8192;
@@ -133,6 +134,7 @@ async fn greet(shared: Arc<Shared>, socket: TcpStream) -> Option<()> {
     shared.stopping.run_until_cancelled(peek).await?.ok()?.ok()?;
     let client =
         Client::new(socket.peer_addr().ok()?, first == [TLS_HANDSHAKE], shared.pools.clone());
+    let socket = Socket::new(socket);
     if client.encrypted {
         let handshake = shared.front.get()?.parts.tls.acceptor.accept(socket);
         let socket = timeout(DEADLINE, handshake).await.ok()?.ok()?;

@@ -22,8 +22,14 @@ impl StoreOptions {
 
     /// Checks the options. It sends no request.
     pub fn open(&self) -> anyhow::Result<Store> {
-        let bucket = open_bucket(&self.s3())?;
-        Ok(Store::new(bucket, SystemHost::shared()))
+        self.open_on(SystemHost::shared())
+    }
+
+    pub fn open_on(
+        &self,
+        host: std::sync::Arc<dyn fencepost_bucket::Host>,
+    ) -> anyhow::Result<Store> {
+        Ok(Store::new(open_bucket(&self.s3())?, host))
     }
 
     /// Opens the bucket of a backup. If any `FENCEPOST_BACKUP_AWS_` variable is set, only those

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
 use super::{INTRODUCTION, Membership, VERSION_HEADER, beats, frames, membership::Card};
 use crate::access::{Keys, Tls};
+use crate::socket::Socket;
 
 /// Idle connections kept to each peer.
 const IDLE_MAX: usize = 128;
@@ -144,6 +145,7 @@ impl PeerNetwork {
         let secure = address.strip_prefix("https://");
         let socket = TcpStream::connect(secure.unwrap_or(address)).await?;
         socket.set_nodelay(true)?;
+        let socket = Socket::new(socket);
         match secure {
             Some(_) => handshake(self.tls.connector.connect(Tls::peer_name(), socket).await?).await,
             None => handshake(socket).await,

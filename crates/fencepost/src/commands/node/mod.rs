@@ -62,7 +62,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let memory = args.memory.plan()?;
     memory.log();
     memory.keep()?;
-    let store = args.store.open()?;
+    let host =
+        fencepost_bucket::SystemHost::with_loop().context("cannot start the loop's thread")?;
+    let store = args.store.open_on(host)?;
     let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let membership = Membership::new(store.clone());
