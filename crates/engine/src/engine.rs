@@ -237,6 +237,14 @@ impl Service for Engine {
         self.transactions.begin(volume, turn, first_pages).await
     }
 
+    fn begin_now(
+        &self,
+        volume: &VolumeName,
+        first_pages: &[PageNo],
+    ) -> Result<Option<Box<dyn Transaction>>> {
+        self.transactions.begin_now(volume, first_pages).transpose()
+    }
+
     async fn preview(&self, volume: &VolumeName, have: Have, seen: Lsn) -> Option<CommitsSince> {
         self.transactions.preview(volume, have, seen).await
     }

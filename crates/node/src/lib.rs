@@ -16,6 +16,7 @@ mod http;
 pub mod observe;
 mod peer;
 mod server;
+mod session;
 mod socket;
 
 pub use bounds::Budgets;

@@ -129,6 +129,15 @@ pub trait Service: Send + Sync {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>>;
 
+    /// The same without a turn, in one step. `None` if it would have to wait, and then nothing was done.
+    fn begin_now(
+        &self,
+        _volume: &VolumeName,
+        _first_pages: &[PageNo],
+    ) -> Result<Option<Box<dyn Transaction>>> {
+        Ok(None)
+    }
+
     /// For a client that waits for a turn: the commits from the state that it has to a recent tip,
     /// once this node knows one well past `seen`. `None` if it cannot tell them. It may never answer.
     async fn preview(&self, volume: &VolumeName, have: Have, seen: Lsn) -> Option<CommitsSince>;
@@ -174,6 +183,11 @@ pub trait Transaction: Send + Sync {
     /// The same, or `None` if that would wait for another node or the bucket to bring a page.
     async fn read_cached(&self, pages: &[PageNo]) -> Result<Option<Vec<Page>>> {
         self.read(pages).await.map(Some)
+    }
+
+    /// The same in one step, or `None` unless memory has all that it takes.
+    fn read_now(&self, _pages: &[PageNo]) -> Option<Vec<Page>> {
+        None
     }
 
     /// Sends a proposal for the first time. After an unknown outcome, use [`Service::commit`].

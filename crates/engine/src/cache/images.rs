@@ -295,7 +295,7 @@ fn undo_bytes(writes: &WriteRun) -> usize {
 }
 
 /// Changes a page in place, or a copy of it if it is shared.
-fn edit(page: &mut Page, change: impl FnOnce(&mut [u8])) {
+pub fn edit(page: &mut Page, change: impl FnOnce(&mut [u8])) {
     let mut bytes = BytesMut::from(mem::take(page));
     change(&mut bytes);
     *page = bytes.freeze();

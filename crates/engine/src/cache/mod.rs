@@ -102,6 +102,25 @@ pub fn by_page(commit: &Commit) -> impl Iterator<Item = (PageNo, WriteRun<'_>)> 
     commit.changes.inline().by_page()
 }
 
+/// The `images` of `pages` after some more commits. `None` if one of those sweeps one of them.
+pub fn roll_forward(
+    commits: &[Arc<Commit>],
+    pages: &[PageNo],
+    mut images: Vec<Page>,
+) -> Option<Vec<Page>> {
+    for commit in commits {
+        for (&page, image) in pages.iter().zip(&mut images) {
+            let writes = commit.changes.inline().within(page..page.saturating_add(1));
+            if sweeps(commit, page) {
+                return None;
+            } else if writes.len() > 0 {
+                images::edit(image, |bytes| writes.for_each(|write| write.apply(bytes)));
+            }
+        }
+    }
+    Some(images)
+}
+
 fn is_sweeping(commit: &Commit) -> bool {
     commit.changes.uncarried().is_some() || !commit.cut().is_empty()
 }

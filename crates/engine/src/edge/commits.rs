@@ -58,7 +58,7 @@ impl Transactions {
 
     /// Checks a proposal, and uploads its writes if they are too large for a slot.
     pub(super) async fn prepare(
-        &self,
+        self: &Arc<Self>,
         proposal: Proposal,
         deadline: Instant,
     ) -> Result<Arc<Proposal>> {
@@ -66,11 +66,11 @@ impl Transactions {
         if self.must_upload(&proposal)
             && let Changes::Inline(writes) = &proposal.changes
         {
+            let writes = stream::iter([Ok(writes.shared().collect())]).boxed();
+            let (this, volume) = (self.clone(), proposal.volume.clone());
+            // The caller may be on the loop.
             let upload =
-                Box::pin(self.upload(
-                    &proposal.volume,
-                    stream::iter([Ok(writes.shared().collect())]).boxed(),
-                ));
+                self.env.host.run(Box::pin(async move { this.upload(&volume, writes).await }));
             proposal.changes = timeout_at(deadline, upload).await.map_err(|_| out_of_time())??;
         }
         Ok(Arc::new(proposal))

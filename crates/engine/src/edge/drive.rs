@@ -36,10 +36,20 @@ pub struct Driver {
 #[derive(Default)]
 struct State {
     edge: Edge,
+    /// The latest time that it has been told. Callers read the clock before they take the lock.
+    now: Duration,
+    /// The calls that wait.
     calls: FxHashMap<AttemptId, oneshot::Sender<Result<Reply>>>,
+    /// The reply to the call that is being made, if that need not wait.
+    reply: Option<Result<Reply>>,
     questions: FxHashMap<QuestionId, Outstanding>,
     /// When the driver's task will next look, if it is not woken.
     timer_at: Option<Duration>,
+}
+
+enum Called {
+    Answered(Result<Reply>),
+    Waits(oneshot::Receiver<Result<Reply>>),
 }
 
 enum Wait {
@@ -55,15 +65,26 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub async fn call(&mut self, call: Call, deadline: Instant) -> Result<Reply> {
-        let (driver, attempt, (caller, reply)) = (&self.driver, self.id, oneshot::channel());
-        let deadline = deadline.saturating_duration_since(driver.started_at);
-        {
-            let state = &mut *driver.state.lock();
-            state.calls.insert(attempt, caller);
-            driver.step(state, Input::Call { attempt, call, deadline });
+    /// Makes a call that the machine answers in the same step.
+    pub fn call_now(&mut self, call: Call, now: Instant, deadline: Instant) -> Result<Reply> {
+        let Called::Answered(reply) = self.driver.call(self.id, call, now, deadline) else {
+            unreachable!("this kind of call waits for nothing")
+        };
+        self.note(reply)
+    }
+
+    pub fn call(&mut self, call: Call, deadline: Instant) -> impl Future<Output = Result<Reply>> {
+        let called = self.driver.call(self.id, call, Instant::now(), deadline);
+        async move {
+            let reply = match called {
+                Called::Answered(reply) => reply,
+                Called::Waits(reply) => reply.await.expect("every call gets a reply"),
+            };
+            self.note(reply)
         }
-        let reply = reply.await.expect("every call gets a reply");
+    }
+
+    fn note(&mut self, reply: Result<Reply>) -> Result<Reply> {
         self.has_ended = !matches!(reply, Ok(Reply::Run(_)));
         reply
     }
@@ -134,13 +155,36 @@ impl Driver {
         }
     }
 
+    fn call(
+        self: &Arc<Self>,
+        attempt: AttemptId,
+        call: Call,
+        now: Instant,
+        deadline: Instant,
+    ) -> Called {
+        let (state, deadline) = (&mut *self.state.lock(), deadline - self.started_at);
+        self.step_at(now, state, Input::Call { attempt, call, deadline });
+        state.reply.take().map_or_else(
+            || {
+                let (caller, reply) = oneshot::channel();
+                state.calls.insert(attempt, caller);
+                Called::Waits(reply)
+            },
+            Called::Answered,
+        )
+    }
+
     fn handle(self: &Arc<Self>, input: Input) {
         self.step(&mut self.state.lock(), input);
     }
 
     fn step(self: &Arc<Self>, state: &mut State, input: Input) {
-        let (world, now) =
-            (Surroundings { driver: self, link: OnceCell::new() }, self.started_at.elapsed());
+        self.step_at(Instant::now(), state, input);
+    }
+
+    fn step_at(self: &Arc<Self>, now: Instant, state: &mut State, input: Input) {
+        state.now = state.now.max(now - self.started_at);
+        let (world, now) = (Surroundings { driver: self, link: OnceCell::new() }, state.now);
         state.edge.handle(now, &world, input);
         while let Some(output) = state.edge.poll() {
             if let Some(unsent) = self.carry_out(state, &world, output) {
@@ -163,7 +207,10 @@ impl Driver {
     ) -> Option<QuestionId> {
         let link = || world.route().expect("the machine has just seen the link");
         match output {
-            Output::Reply(attempt, reply) => drop(state.calls.remove(&attempt)?.send(reply)),
+            Output::Reply(attempt, reply) => match state.calls.remove(&attempt) {
+                Some(caller) => drop(caller.send(reply)),
+                None => assert!(state.reply.replace(reply).is_none(), "each reply has its call"),
+            },
             Output::Ask(id, question) => {
                 let recipient: Weak<Self> = Arc::downgrade(self);
                 let Some(outstanding) = link().ask_for(recipient, id.0, question) else {

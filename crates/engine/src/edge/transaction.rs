@@ -5,8 +5,8 @@ use std::{num::NonZeroU64, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
-    Base, Changes, Commit, CommitId, Error, Have, Page, PageNo, PageSet, Proposal, Resize, Result,
-    VolumeName,
+    Base, Changes, Commit, CommitId, Error, Have, Head, Page, PageNo, PageSet, Proposal, Resize,
+    Result, VolumeName,
 };
 use fencepost_edge::{Call, Reply, Start, View};
 use fencepost_history::Priority;
@@ -15,6 +15,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Transactions, drive::Entry, excerpts::state_is_gone};
+use crate::cache::roll_forward;
 use crate::deadline::{in_time, out_of_time};
 use crate::replicas::{After, Replica};
 
@@ -35,6 +36,24 @@ struct Attempt {
 }
 
 impl Transactions {
+    /// Begins on the replica's head, if that needs no wait: for admission, the replica or a peek.
+    pub fn begin_now(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        first_pages: &[PageNo],
+    ) -> Option<Result<Box<dyn Transaction>>> {
+        let replica = self.replicas.get(volume)?;
+        let head = replica.used()?;
+        if replica.foresight.lock().expects_conflict(first_pages) || !self.routes.admits(volume) {
+            return None;
+        }
+        let (mut entry, now) = (self.driver(volume).entry(), Instant::now());
+        let (begin, deadline) =
+            (Call::Begin(volume.clone(), head, Start::Durable), now + REQUEST_TIME_MAX);
+        let reply = entry.call_now(begin, now, deadline);
+        Some(reply.map(|reply| self.attempt(replica, entry, reply, now, deadline)))
+    }
+
     pub async fn begin(
         self: &Arc<Self>,
         volume: &VolumeName,
@@ -42,11 +61,11 @@ impl Transactions {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
-        let (replica, head) = in_time(async {
-            self.routes.admit(volume, &*self.env.host).await?;
-            self.reads.replica(volume).await
-        })
-        .await?;
+        let followed = self.replicas.get(volume).and_then(|it| it.used().map(|head| (it, head)));
+        let (replica, head) = match followed.filter(|_| self.routes.admits(volume)) {
+            Some(ready) => ready,
+            None => Box::pin(in_time(self.await_start(volume))).await?,
+        };
         let start = match turn {
             Some(hold) => Start::Turn(hold),
             None if replica.foresight.lock().expects_conflict(first_pages) => {
@@ -55,9 +74,25 @@ impl Transactions {
             None => Start::Durable,
         };
         let mut entry = self.driver(volume).entry();
-        let view = view_of(entry.call(Call::Begin(volume.clone(), head, start), deadline).await?);
-        let (node, whole, began) = (self.clone(), OnceCell::new(), Instant::now());
-        Ok(Box::new(Attempt { node, replica, entry, view, whole, began, deadline }))
+        let reply = entry.call(Call::Begin(volume.clone(), head, start), deadline).await?;
+        Ok(self.attempt(replica, entry, reply, Instant::now(), deadline))
+    }
+
+    async fn await_start(&self, volume: &VolumeName) -> Result<(Arc<Replica>, Head)> {
+        self.routes.admit(volume, &*self.env.host).await?;
+        self.reads.replica(volume).await
+    }
+
+    fn attempt(
+        self: &Arc<Self>,
+        replica: Arc<Replica>,
+        entry: Entry,
+        reply: Reply,
+        began: Instant,
+        deadline: Instant,
+    ) -> Box<dyn Transaction> {
+        let (node, view, whole) = (self.clone(), view_of(reply), OnceCell::new());
+        Box::new(Attempt { node, replica, entry, view, whole, began, deadline })
     }
 }
 
@@ -139,21 +174,34 @@ impl Transaction for Attempt {
         Ok(CommitsSince { from, commits, durable: self.view.durable.lsn })
     }
 
+    fn read_now(&self, pages: &[PageNo]) -> Option<Vec<Page>> {
+        let provisional =
+            if self.view.covers(pages) { &self.view.provisional } else { self.whole.get()? };
+        let images = self.replica.read_all(self.view.durable, pages)?;
+        roll_forward(provisional, pages, images)
+    }
+
     async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
-        in_time(async {
+        if let Some(pages) = self.read_now(pages) {
+            return Ok(pages);
+        }
+        Box::pin(in_time(async {
             let images = self.node.pages.pages(&self.replica, self.view.durable.lsn, pages).await?;
             self.bring_to_tip(pages, images).await
-        })
+        }))
         .await
     }
 
     async fn read_cached(&self, pages: &[PageNo]) -> Result<Option<Vec<Page>>> {
-        in_time(async {
+        if let Some(pages) = self.read_now(pages) {
+            return Ok(Some(pages));
+        }
+        Box::pin(in_time(async {
             match self.node.pages.pages_at_hand(&self.replica, self.view.durable, pages).await? {
                 Some(images) => self.bring_to_tip(pages, images).await.map(Some),
                 None => Ok(None),
             }
-        })
+        }))
         .await
     }
 
@@ -178,10 +226,14 @@ impl Transaction for Attempt {
                 "the commit must have its attempt's volume, base and tip".into(),
             ));
         }
-        let (deadline, ran_for) = (Instant::now() + REQUEST_TIME_MAX, self.began.elapsed());
-        let unuploaded =
-            (retry.is_none() && self.node.must_upload(&proposal)).then(|| proposal.clone());
-        let proposal = self.node.prepare(proposal, deadline).await?;
+        let now = Instant::now();
+        let (deadline, ran_for) = (now + REQUEST_TIME_MAX, now - self.began);
+        let must_upload = self.node.must_upload(&proposal);
+        let unuploaded = (must_upload && retry.is_none()).then(|| Box::new(proposal.clone()));
+        let proposal = match must_upload {
+            true => Box::pin(self.node.prepare(proposal, deadline)).await?,
+            false => Arc::new(proposal.checked()?),
+        };
         let commit = Call::Commit { proposal: proposal.clone(), retry, ran_for };
         match (self.entry.call(commit, deadline).await?, unuploaded) {
             (Reply::Run(view), _) => Ok(Outcome::Again(self.again(view))),
@@ -192,7 +244,7 @@ impl Transaction for Attempt {
             // The upload may have outlived its tenure. A plain commit makes as many as it takes.
             (Reply::Stale, Some(unuploaded)) => {
                 self.node.driver(&proposal.volume).discard_upload(&proposal);
-                Box::pin(self.node.commit(unuploaded, deadline)).await.map(Outcome::Done)
+                Box::pin(self.node.commit(*unuploaded, deadline)).await.map(Outcome::Done)
             }
             (Reply::Stale, None) => {
                 Box::pin(self.node.settle(&proposal, deadline)).await.map(Outcome::Done)

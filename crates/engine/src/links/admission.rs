@@ -48,6 +48,11 @@ impl Link {
         self.terms.lock().terms.as_ref().is_some_and(|(.., at)| at.elapsed() < HEARD_FOR)
     }
 
+    fn is_open(&self, volume: &VolumeName) -> bool {
+        let gate = self.gate(volume);
+        self.is_trusted() && gate.wait.is_zero() && gate.share >= 1.0
+    }
+
     /// A volume's gate as it is by now.
     fn gate(&self, volume: &VolumeName) -> Gate {
         let heard = self.terms.lock();
@@ -62,11 +67,16 @@ impl Link {
 }
 
 impl Routes {
+    /// Lets work on a volume start if it need not wait. Otherwise nothing is counted.
+    pub fn admits(&self, volume: &VolumeName) -> bool {
+        let link = self.link_now(volume.shard()).filter(|link| link.is_open(volume));
+        link.inspect(|link| link.offer(volume)).is_some()
+    }
+
     /// Waits until work on a volume may start, and gives the link that serves it.
     pub async fn admit(&self, volume: &VolumeName, host: &dyn Host) -> Result<Arc<Link>> {
-        let is_open = |gate: Gate| gate.wait.is_zero() && gate.share >= 1.0;
         match self.link_now(volume.shard()).inspect(|link| link.offer(volume)) {
-            Some(link) if link.is_trusted() && is_open(link.gate(volume)) => Ok(link),
+            Some(link) if link.is_open(volume) => Ok(link),
             _ => Box::pin(self.wait_at_gate(volume, host)).await,
         }
     }

@@ -3,7 +3,7 @@
 use std::mem;
 use std::sync::{Arc, Weak};
 
-use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, Timestamp, VolumeName};
+use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, Timestamp, VolumeName, zero_page};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -270,15 +270,25 @@ impl Replica {
     /// The pages as of `at`, for a client. `None` for those that memory lacks.
     pub fn read(&self, at: Lsn, pages: &[PageNo]) -> Vec<Option<Page>> {
         let state = &mut *self.state.lock();
-        state.is_read = true;
-        if state
-            .window
-            .as_ref()
-            .is_some_and(|window| (window.start()..window.end().lsn).contains(&at))
-        {
-            state.oldest_reads[0] = Some(state.oldest_reads[0].map_or(at, |oldest| oldest.min(at)));
-        }
+        state.note_read(at);
         state.read(at, pages, pages.len() < BULK_READ_PAGES)
+    }
+
+    /// The same if memory has them all. Those past the end are zeros. A miss counts as no use.
+    pub fn read_all(&self, at: Head, pages: &[PageNo]) -> Option<Vec<Page>> {
+        let state = &mut *self.state.lock();
+        let (window, images) = (state.window.as_ref()?, &state.cache.images);
+        let is_past_end = |page: &PageNo| *page >= at.page_count;
+        if !images.reaches(window, at.lsn)
+            || !pages.iter().all(|p| is_past_end(p) || images.has(*p))
+        {
+            return None;
+        }
+        state.note_read(at.lsn);
+        let found = state.read(at.lsn, pages, pages.len() < BULK_READ_PAGES).into_iter().zip(pages);
+        found
+            .map(|(found, page)| if is_past_end(page) { Some(zero_page()) } else { found })
+            .collect()
     }
 
     /// The same, and it does not count as a use.
@@ -378,6 +388,13 @@ fn contradicts(window: &Stretch, state: Head) -> bool {
 }
 
 impl State {
+    fn note_read(&mut self, at: Lsn) {
+        self.is_read = true;
+        if self.window.as_ref().is_some_and(|it| (it.start()..it.end().lsn).contains(&at)) {
+            self.oldest_reads[0] = Some(self.oldest_reads[0].map_or(at, |oldest| oldest.min(at)));
+        }
+    }
+
     fn read(&mut self, at: Lsn, pages: &[PageNo], is_use: bool) -> Vec<Option<Page>> {
         match self.window.as_ref().filter(|window| at <= window.end().lsn) {
             Some(window) => self.cache.images.read(window, at, pages, is_use),

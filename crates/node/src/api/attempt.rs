@@ -1,12 +1,17 @@
 //! Transactions.
 
-use std::{num::NonZeroU64, time::Duration};
+use std::task::{Context, Poll, ready};
+use std::{num::NonZeroU64, pin::Pin, time::Duration};
 
-use fencepost_core::{Base, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName};
+use fencepost_core::{
+    Base, CommitId, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName,
+};
 use fencepost_service::{At, CommitsSince, Outcome, Transaction};
+use futures::future::{BoxFuture, FutureExt};
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, read_bytes, settle};
+use crate::bounds::{SMALL_BYTES_MAX, Ticket};
 use crate::observe::Operation;
 
 /// A reader needs a turn to finish on a busy volume, but may not keep its writers waiting.
@@ -24,6 +29,30 @@ pub struct Attempt {
 pub enum Ending {
     Done(Lsn),
     Again(Attempt),
+}
+
+/// An attempt's commit, until it has its outcome. Whoever polls it keeps its deadline.
+pub struct Committing {
+    pub id: CommitId,
+    volume: VolumeName,
+    outcome: BoxFuture<'static, Result<Outcome>>,
+    caller: Caller,
+    began: Instant,
+    _tickets: (Ticket, Option<Ticket>),
+}
+
+impl Future for Committing {
+    type Output = Result<Ending>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<Ending>> {
+        let outcome = ready!(self.outcome.poll_unpin(cx))?;
+        let operation = match outcome {
+            Outcome::Done(_) => Operation::Commit,
+            Outcome::Again(_) => Operation::Retry,
+        };
+        self.caller.observer().succeeded(operation, self.began);
+        Poll::Ready(Ok(ending(self.volume.clone(), outcome)))
+    }
 }
 
 impl Attempt {
@@ -47,14 +76,30 @@ impl Caller {
         turn: Option<Duration>,
         first_pages: &[PageNo],
     ) -> Result<Attempt> {
-        self.grant().may_read(&volume)?;
+        let first_pages = self.check_begin(&volume, first_pages)?;
         if turn.is_some() {
             self.grant().may_write(&volume)?;
         }
-        read_bytes(first_pages)?;
-        let first_pages = if self.grant().may_write(&volume).is_ok() { first_pages } else { &[] };
         let transaction = self.answer(0, self.service().begin(&volume, turn, first_pages)).await?;
         Ok(Attempt { volume, transaction })
+    }
+
+    /// [`Caller::begin`] without a turn, unless that would wait.
+    pub fn begin_now(
+        &self,
+        volume: &VolumeName,
+        first_pages: &[PageNo],
+    ) -> Result<Option<Attempt>> {
+        let (first_pages, _ticket) = (self.check_begin(volume, first_pages)?, self.admit(0)?);
+        let transaction = self.service().begin_now(volume, first_pages)?;
+        Ok(transaction.map(|transaction| Attempt { volume: volume.clone(), transaction }))
+    }
+
+    /// Gives the pages on which the attempt may get a short turn. A reader gets none.
+    fn check_begin<'a>(&self, volume: &VolumeName, pages: &'a [PageNo]) -> Result<&'a [PageNo]> {
+        self.grant().may_read(volume)?;
+        read_bytes(pages)?;
+        Ok(if self.grant().may_write(volume).is_ok() { pages } else { &[] })
     }
 
     /// [`Caller::begin`] with a turn, for a client that asks again for as long as it has to wait.
@@ -87,6 +132,18 @@ impl Caller {
         self.answer(read_bytes(pages)?, read).await
     }
 
+    /// The same for a few pages, if they are in memory.
+    pub fn read_now(&self, attempt: &Attempt, pages: &[PageNo]) -> Option<Vec<Page>> {
+        if pages.is_empty() {
+            return Some(Vec::new());
+        }
+        read_bytes(pages).ok().filter(|bytes| *bytes <= SMALL_BYTES_MAX)?;
+        let began = Instant::now();
+        let pages = attempt.transaction.read_now(pages)?;
+        self.observer().succeeded(Operation::Read, began);
+        Some(pages)
+    }
+
     /// Waits until all that the attempt sees is in the bucket, and keeps its turn meanwhile. A lost
     /// commit shows only when another takes its LSN, so the caller must set a deadline.
     pub async fn await_saved(&self, attempt: &Attempt) -> Result<()> {
@@ -114,20 +171,26 @@ impl Caller {
         proposal: Proposal,
         retry: Option<Duration>,
     ) -> Result<Ending> {
+        let commit = self.send_in(attempt, proposal, retry, Instant::now())?;
+        settle(commit.id.clone(), commit).await
+    }
+
+    /// The same without a timer, for a call that `began` then.
+    pub fn send_in(
+        &self,
+        attempt: Attempt,
+        proposal: Proposal,
+        retry: Option<Duration>,
+        began: Instant,
+    ) -> Result<Committing> {
         let Attempt { volume, transaction } = attempt;
         self.grant().may_write(&volume)?;
         if proposal.volume != volume {
             return Err(Error::Invalid(format!("this attempt can commit only to {volume}")));
         }
         let _tickets = self.admit_proposal(&proposal)?;
-        let began = Instant::now();
-        let outcome = settle(proposal.id.clone(), transaction.commit(proposal, retry)).await?;
-        let operation = match outcome {
-            Outcome::Done(_) => Operation::Commit,
-            Outcome::Again(_) => Operation::Retry,
-        };
-        self.observer().succeeded(operation, began);
-        Ok(ending(volume, outcome))
+        let (id, outcome) = (proposal.id.clone(), transaction.commit(proposal, retry));
+        Ok(Committing { id, volume, outcome, caller: self.clone(), began, _tickets })
     }
 
     pub async fn confirm(

@@ -25,7 +25,7 @@ use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-pub use attempt::{Attempt, Ending};
+pub use attempt::{Attempt, Committing, Ending};
 pub use compare::Diff;
 pub use consumers::Consumer;
 pub use delivery::Delivery;
@@ -370,10 +370,12 @@ async fn in_time<T>(call: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Keeps the deadline of a request that began earlier. `call` must commit nothing.
 pub async fn since<T>(began: Instant, call: impl Future<Output = Result<T>>) -> Result<T> {
-    let late = "no answer in time from the object store or other nodes; try again";
-    timeout_at(began + DEADLINE, call)
-        .await
-        .unwrap_or_else(|_| Err(Error::Unavailable(late.into())))
+    timeout_at(began + DEADLINE, call).await.unwrap_or_else(|_| Err(too_late()))
+}
+
+/// The error of a call that has committed nothing by its deadline.
+pub fn too_late() -> Error {
+    Error::Unavailable("no answer in time from the object store or other nodes; try again".into())
 }
 
 /// A commit that runs out of time may already be on its way to the bucket.

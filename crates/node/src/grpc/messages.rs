@@ -15,6 +15,7 @@ use prost::Message;
 use tonic::Status;
 
 use crate::bounds::{Client, Hold, Intake, SMALL_BYTES_MAX, Schema};
+use crate::session::{Call, Request};
 
 /// Before each message: whether it is compressed, and its length.
 const PREFIX_BYTES: usize = 5;
@@ -35,14 +36,6 @@ pub struct Messages {
     calls: Bytes,
     /// That message's whole length.
     calls_bytes: usize,
-}
-
-/// One call of a session.
-pub struct Taken {
-    /// If it is refused, only what says which call it was.
-    pub call: proto::Call,
-    /// With a hold for a large call.
-    pub admitted: Result<Option<Hold>>,
 }
 
 impl Messages {
@@ -91,7 +84,7 @@ impl Messages {
     }
 
     /// The next few calls of a session, however many its message has. It is safe to cancel.
-    pub async fn next_calls(&mut self) -> Result<Option<Vec<Taken>>, Status> {
+    pub async fn next_calls(&mut self) -> Result<Option<Vec<Request>>, Status> {
         if self.calls.is_empty() {
             let Some(framed) = self.next_framed().await? else { return Ok(None) };
             (self.calls, self.calls_bytes) = (framed.slice(PREFIX_BYTES..), framed.len());
@@ -117,15 +110,16 @@ impl Messages {
         Ok(Some(taken))
     }
 
-    fn take(&self, call: &[u8]) -> Result<Taken> {
-        let admitted = self.admit(call, 0);
+    fn take(&self, call: &[u8]) -> Result<Request> {
+        let (admitted, bytes) = (self.admit(call, 0), call.len());
         // A call that waits must not keep a far larger message alive.
         let call = match self.calls_bytes > SMALL_BYTES_MAX.max(2 * call.len()) {
             true => Bytes::copy_from_slice(call),
             false => self.calls.slice_ref(call),
         };
-        let call = if admitted.is_ok() { decode(call)? } else { decode::<Outline>(call)?.into() };
-        Ok(Taken { call, admitted })
+        let proto::Call { number, kind } =
+            if admitted.is_ok() { decode(call)? } else { decode::<Outline>(call)?.into() };
+        Ok(Request { number, call: Call::Proto(kind), bytes, admitted })
     }
 
     /// Checks a message. If it takes much memory to decode, that and `more_bytes` are a transfer.

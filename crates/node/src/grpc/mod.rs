@@ -1,12 +1,9 @@
 //! The gRPC face.
 
-mod attempts;
-mod calls;
 mod feed;
 mod feeds;
 mod messages;
 mod session;
-mod updates;
 
 use std::{sync::Arc, time::Duration};
 
@@ -27,6 +24,7 @@ use self::messages::Messages;
 use crate::api::{Caller, Consumer, Restore, new_id};
 use crate::bounds::{Client, method_at};
 use crate::connection_task::ConnectionTask;
+use crate::session::calls;
 
 /// A streamed commit that sends nothing for this long is given up.
 const PART_WAIT_MAX: Duration = Duration::from_secs(60);

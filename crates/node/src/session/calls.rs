@@ -1,6 +1,6 @@
 //! The calls that work both alone and inside a session.
 
-use fencepost_core::{Result, Timestamp};
+use fencepost_core::{Proposal, Result, Timestamp};
 use fencepost_proto as proto;
 use fencepost_service::At;
 
@@ -28,7 +28,10 @@ pub async fn sync(caller: &Caller, request: proto::SyncRequest) -> Result<proto:
 }
 
 pub async fn commit(caller: &Caller, request: proto::CommitRequest) -> Result<proto::CommitReply> {
+    Ok(proto::CommitReply { lsn: caller.commit(proposal(request)?).await?.0 })
+}
+
+pub fn proposal(request: proto::CommitRequest) -> Result<Proposal> {
     let proposal = request.into_proposal(new_id)?;
-    crate::api::imports::check(&proposal)?;
-    Ok(proto::CommitReply { lsn: caller.commit(proposal).await?.0 })
+    api::imports::check(&proposal).map(|()| proposal)
 }

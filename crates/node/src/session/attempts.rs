@@ -18,8 +18,23 @@ pub const SWEEP_GAP: Duration = Duration::from_secs(60);
 /// all of which a client may spend in its own cache.
 const IDLE_MINUTES_MAX: u8 = 10;
 
-/// Reads share an attempt. Its finish waits for them, and takes it.
-pub type Open = Arc<RwLock<Option<Attempt>>>;
+pub enum Open {
+    Alone(Attempt),
+    /// Reads share it. Its finish waits for them.
+    Read(Shared),
+}
+
+/// `None` once the finish has taken it.
+pub type Shared = Arc<RwLock<Option<Attempt>>>;
+
+impl Open {
+    pub async fn take(self) -> Result<Attempt> {
+        match self {
+            Self::Alone(attempt) => Ok(attempt),
+            Self::Read(shared) => shared.write().await.take().ok_or_else(closed),
+        }
+    }
+}
 
 struct Entry {
     /// `None` while the call that may open the attempt runs, so that it can be abandoned early.
@@ -60,25 +75,30 @@ impl Attempts {
     pub fn record(&mut self, number: u64, attempt: Option<Attempt>) {
         if let Some(Entry { open: slot @ None, .. }) = self.entries.get_mut(&number) {
             match attempt {
-                Some(attempt) => *slot = Some(Arc::new(RwLock::new(Some(attempt)))),
+                Some(attempt) => *slot = Some(Open::Alone(attempt)),
                 None => self.abandon(number),
             }
         }
     }
 
-    pub fn get(&mut self, number: u64) -> Result<Open> {
-        let open = self.entries.get_mut(&number).and_then(|entry| {
-            entry.sweeps = 0;
-            entry.open.clone()
+    /// An attempt, for a read.
+    pub fn get(&mut self, number: u64) -> Result<Shared> {
+        let shared = self.entries.get_mut(&number).and_then(|entry| {
+            let shared = match entry.open.take()? {
+                Open::Alone(attempt) => Arc::new(RwLock::new(Some(attempt))),
+                Open::Read(shared) => shared,
+            };
+            *entry = Entry { open: Some(Open::Read(shared.clone())), sweeps: 0 };
+            Some(shared)
         });
-        open.ok_or_else(|| self.missing(number))
+        shared.ok_or_else(|| self.missing(number))
     }
 
-    pub fn remove(&mut self, number: u64) -> Result<Open> {
-        self.entries
-            .remove(&number)
-            .and_then(|entry| entry.open)
-            .ok_or_else(|| self.missing(number))
+    /// Takes an attempt out for the call that finishes it, which may open the next.
+    pub fn finish(&mut self, number: u64, call: u64) -> Result<Open> {
+        let open = self.entries.remove(&number).and_then(|entry| entry.open);
+        let open = open.ok_or_else(|| self.missing(number))?;
+        self.expect(call).map(|()| open)
     }
 
     pub fn abandon(&mut self, number: u64) {

@@ -1,0 +1,343 @@
+//! A session: many numbered calls at once, whatever carries them.
+//!
+//! Its transport gives [`Session::take`] each call that has arrived, lets [`Session::poll`] collect
+//! those that have ended since, and sends what [`Session::drain`] gives as one batch.
+//!
+//! A sale is two calls. Its *begin* is answered inside `take` if the pages are in memory. Its *finish*
+//! is on the link to its sequencer when `take` returns, and then waits in [`running`] for its LSN.
+//! Neither has a task or a timer. All that can take longer is in [`work`].
+
+mod attempts;
+pub mod calls;
+mod running;
+mod unsent;
+mod updates;
+mod work;
+
+use std::task::{Context, Poll};
+use std::{pin::Pin, sync::Arc, time::Duration};
+
+use fencepost_core::limits::READ_PAGES_MAX;
+use fencepost_core::{Error, PAGE_BYTES, PageNo, Proposal, Result};
+use fencepost_proto::{self as proto, answer, call, finish};
+use futures::future::{BoxFuture, FutureExt};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::api::{Attempt, Caller, DEADLINE, new_id};
+use crate::bounds::{Budget, Hold, Ticket};
+use attempts::{Attempts, SWEEP_GAP};
+use running::Running;
+use unsent::Unsent;
+use updates::Previews;
+use work::{Done, Waiting, Wanted, Work};
+
+/// The count of begun attempts goes with the next answers, unless it has risen by this much.
+const BEGUN_UNTOLD_MAX: u64 = 8;
+/// Starts past this many that wait for their pages do not count as reached. The client then holds
+/// further ones back, so a cold node fetches at its own pace.
+const FETCHING_MAX: usize = 256;
+/// The session looks for overdue calls at most this often.
+const OVERDUE_GAP: Duration = Duration::from_millis(50);
+
+/// One call, as its transport has read it.
+pub struct Request {
+    pub number: u64,
+    /// If it is refused, this need only say which kind it was, and which attempt it finishes.
+    pub call: Call,
+    /// Its encoded length.
+    pub bytes: usize,
+    /// With a hold for a large call.
+    pub admitted: Result<Option<Hold>>,
+}
+
+pub enum Call {
+    /// `None` for a kind that this node does not know.
+    Proto(Option<call::Kind>),
+    /// A [`proto::Finish`] whose commit has been put together already.
+    #[allow(dead_code, reason = "for a transport that carries writes as they are")]
+    Finish {
+        attempt: u64,
+        proposal: Proposal,
+        retry_ms: u32,
+        retry_pages: Vec<PageNo>,
+        retry_have: Option<proto::Have>,
+    },
+}
+
+/// What a call keeps until it is answered.
+struct Admitted {
+    number: u64,
+    began: Instant,
+    ticket: Ticket,
+    _hold: Option<Hold>,
+}
+
+pub struct Session {
+    caller: Caller,
+    /// For calls that run or whose answers are unsent.
+    budget: Budget,
+    attempts: Attempts,
+    running: Running<Waiting>,
+    unsent: Unsent,
+    previews: Previews,
+    previewed: mpsc::Receiver<(u64, proto::Update)>,
+    begun: u64,
+    begun_told: u64,
+    /// Each start holds a clone while it waits for its pages.
+    fetching: Arc<()>,
+    /// Set for the earliest time at which a call can be overdue.
+    timer: Pin<Box<Sleep>>,
+    sweep_at: Instant,
+    /// Until the session is closed: why the node wants it to end.
+    ended: Option<BoxFuture<'static, Error>>,
+    failure: Option<Error>,
+}
+
+impl Session {
+    pub fn new(caller: Caller) -> Result<Self> {
+        let ((previews, previewed), now) = (mpsc::channel(1), Instant::now());
+        Ok(Self {
+            attempts: Attempts::new(caller.admit_stream(unsent::STEP_BYTES)?),
+            budget: Budget::new(caller.client().budgets().session()),
+            running: Running::new(),
+            unsent: Unsent::new(caller.client().buffer(0)),
+            previews,
+            previewed,
+            begun: 0,
+            begun_told: 0,
+            fetching: Arc::default(),
+            timer: Box::pin(sleep_until(now + DEADLINE)),
+            sweep_at: now + SWEEP_GAP,
+            ended: Some(caller.ended().boxed()),
+            failure: None,
+            caller,
+        })
+    }
+
+    /// Whether the transport should read further calls.
+    pub fn wants_calls(&self) -> bool {
+        self.ended.is_some() && !self.unsent.is_full()
+    }
+
+    /// Starts a call, and answers it if it need not wait.
+    pub fn take(&mut self, Request { number, call, bytes, admitted }: Request) {
+        self.begun += u64::from(matches!(call, Call::Proto(Some(call::Kind::Begin(_)))));
+        if let Call::Proto(Some(call::Kind::Abandon(attempt))) = call {
+            return self.attempts.abandon(attempt);
+        }
+        let finished = call.finished_attempt();
+        let started = admitted.and_then(|_hold| {
+            let ticket = self.budget.admit(bytes + call.pages_wanted() * PAGE_BYTES)?;
+            self.start(Admitted { number, began: Instant::now(), ticket, _hold }, call)
+        });
+        if let Err(error) = started {
+            // Even a refused finish ends its attempt.
+            finished.inspect(|attempt| self.attempts.abandon(*attempt));
+            self.fail(number, error, None);
+        }
+    }
+
+    /// Answers the calls that have ended. The task is woken when another has.
+    pub fn poll(&mut self, cx: &mut Context<'_>) {
+        if self.running.take_woken(cx.waker()) {
+            self.keep_up(&mut Context::from_waker(&self.running.upkeep.clone()));
+        }
+        while let Some((waiting, done)) = self.running.next_ended() {
+            self.conclude(waiting.call, done);
+        }
+    }
+
+    /// Whether [`Session::drain`] has something to say.
+    pub fn has_news(&self) -> bool {
+        !self.unsent.is_empty() || self.reached() >= self.begun_told + BEGUN_UNTOLD_MAX
+    }
+
+    /// Gives `send` the next answers, until they pass `bytes_max`. Returns how many begins the
+    /// session has reached, which goes with them, and their encoded length.
+    pub fn drain(&mut self, bytes_max: usize, send: impl FnMut(proto::Answer)) -> (u64, usize) {
+        let bytes = self.unsent.drain(bytes_max, send);
+        if self.previews.strong_count() > 1 {
+            self.running.upkeep.wake_by_ref();
+        }
+        self.begun_told = self.reached();
+        (self.begun_told, bytes)
+    }
+
+    /// No more calls will come. Those that have started are still answered.
+    pub fn close(&mut self) {
+        self.ended = None;
+        // Nobody can finish these now, and others may be waiting for their turns.
+        self.attempts.abandon_all();
+    }
+
+    /// Whether it is closed, and has nothing left to answer.
+    pub fn is_over(&self) -> bool {
+        self.ended.is_none() && self.running.is_empty() && self.unsent.is_empty()
+    }
+
+    /// Why it has closed itself: its token has ended, or the node is stopping.
+    pub fn failure(&self) -> Option<Error> {
+        self.failure.clone()
+    }
+
+    fn start(&mut self, call: Admitted, kind: Call) -> Result<()> {
+        let work = match kind {
+            Call::Proto(Some(call::Kind::Begin(request))) => return self.begin(call, request),
+            Call::Finish { attempt, proposal, retry_ms, retry_pages, retry_have } => {
+                let open = self.attempts.finish(attempt, call.number)?;
+                let retry = Wanted::new(retry_ms, retry_pages, retry_have)?;
+                work::commit(&self.caller, open, proposal, retry, call.began)?
+            }
+            Call::Proto(Some(call::Kind::Finish(request))) => {
+                let open = self.attempts.finish(request.attempt, call.number)?;
+                let retry = Wanted::new(request.retry_ms, request.retry_pages, request.retry_have)?;
+                let invalid =
+                    || Error::Invalid("a finish needs a commit or reads to confirm".into());
+                match request.kind.ok_or_else(invalid)? {
+                    finish::Kind::Commit(commit) => {
+                        let proposal = commit.into_proposal(new_id)?;
+                        work::commit(&self.caller, open, proposal, retry, call.began)?
+                    }
+                    finish::Kind::Confirm(reads) => {
+                        work::confirm(self.caller.clone(), open, reads.into(), retry)
+                    }
+                }
+            }
+            Call::Proto(Some(call::Kind::AttemptRead(request))) => {
+                work::read(self.caller.clone(), self.attempts.get(request.attempt)?, request.pages)
+            }
+            Call::Proto(other) => work::without_attempt(self.caller.clone(), other)?,
+        };
+        self.run(call, work);
+        Ok(())
+    }
+
+    fn begin(&mut self, call: Admitted, request: proto::Begin) -> Result<()> {
+        self.attempts.expect(call.number)?;
+        let volume = request.volume.parse()?;
+        let wanted = Wanted::new(request.turn_ms, request.pages, request.have)?;
+        if wanted.turn.is_none()
+            && let Some(attempt) = self.caller.begin_now(&volume, &wanted.pages)?
+        {
+            self.offer(call, attempt, wanted);
+        } else {
+            let waiter = request.waiter.try_into().ok();
+            let waiter = waiter.map(|waiter| (waiter, (self.previews.clone(), call.number)));
+            waiter.iter().for_each(|_| self.running.upkeep.wake_by_ref());
+            self.run(call, work::begin(self.caller.clone(), volume, wanted, waiter));
+        }
+        Ok(())
+    }
+
+    /// Answers with an attempt and its first pages.
+    fn offer(&mut self, call: Admitted, attempt: Attempt, wanted: Wanted) {
+        if wanted.updates.is_none()
+            && let Some(pages) = self.caller.read_now(&attempt, &wanted.pages)
+        {
+            self.conclude(call, Ok(work::offered(attempt, pages, None)));
+        } else {
+            let work = work::offer(self.caller.clone(), attempt, wanted, self.fetching.clone());
+            self.run(call, work);
+        }
+    }
+
+    fn run(&mut self, call: Admitted, work: Work) {
+        if let Some((waiting, done)) = self.running.start(Waiting { call, work }) {
+            self.conclude(waiting.call, done);
+        }
+    }
+
+    fn conclude(&mut self, call: Admitted, done: Result<Done>) {
+        match done {
+            Ok(Done::Answer(kind, attempt)) => {
+                self.answer(call.number, kind, attempt, Some(call.ticket));
+            }
+            Ok(Done::Begun(attempt, retry)) => self.offer(call, attempt, retry),
+            Err(error) => self.fail(call.number, error, Some(call.ticket)),
+        }
+    }
+
+    fn fail(&mut self, number: u64, error: Error, ticket: Option<Ticket>) {
+        self.caller.count(&error);
+        self.answer(number, answer::Kind::Failure(error.into()), None, ticket);
+    }
+
+    fn answer(
+        &mut self,
+        number: u64,
+        kind: answer::Kind,
+        attempt: Option<Attempt>,
+        ticket: Option<Ticket>,
+    ) {
+        // The attempt's update may start where its last preview ends.
+        if let Ok((number, update)) = self.previewed.try_recv() {
+            self.unsent.push(number, answer::Kind::Preview(update), None);
+        }
+        self.attempts.record(number, attempt);
+        self.unsent.push(number, kind, ticket);
+    }
+
+    fn reached(&self) -> u64 {
+        let held_back = Arc::strong_count(&self.fetching).saturating_sub(FETCHING_MAX);
+        self.begun_told.max(self.begun.saturating_sub(held_back as u64))
+    }
+
+    /// Looks at all that is not a call: previews, the caller's token and the clock.
+    fn keep_up(&mut self, cx: &mut Context<'_>) {
+        // A client that does not read is sent no more of them.
+        if self.unsent.is_empty()
+            && let Poll::Ready(Some((number, update))) = self.previewed.poll_recv(cx)
+        {
+            self.unsent.push(number, answer::Kind::Preview(update), None);
+        }
+        if let Some(Poll::Ready(error)) = self.ended.as_mut().map(|ended| ended.poll_unpin(cx)) {
+            self.failure = Some(error);
+            self.close();
+        }
+        while self.timer.poll_unpin(cx).is_ready() {
+            let now = Instant::now();
+            self.end_overdue_calls(now);
+            if now >= self.sweep_at {
+                self.sweep_at = now + SWEEP_GAP;
+                self.attempts.sweep();
+                self.running.shrink();
+            }
+            let oldest = self.running.iter().map(|(_, waiting)| waiting.call.began).min();
+            let look_at = (oldest.unwrap_or(now) + DEADLINE).max(now + OVERDUE_GAP);
+            self.timer.set(sleep_until(look_at.min(self.sweep_at)));
+        }
+    }
+
+    fn end_overdue_calls(&mut self, now: Instant) {
+        let overdue = self.running.iter().filter(|(_, it)| now >= it.call.began + DEADLINE);
+        for key in Vec::from_iter(overdue.map(|(key, _)| key)) {
+            let Waiting { call, work } = self.running.remove(key);
+            self.conclude(call, Err(work.overdue()));
+        }
+    }
+}
+
+impl Call {
+    fn finished_attempt(&self) -> Option<u64> {
+        match self {
+            Self::Finish { attempt, .. } => Some(*attempt),
+            Self::Proto(Some(call::Kind::Finish(finish))) => Some(finish.attempt),
+            Self::Proto(_) => None,
+        }
+    }
+
+    /// The pages in its answer. A call that asks for too many gets none.
+    fn pages_wanted(&self) -> usize {
+        let pages = match self {
+            Self::Finish { retry_pages, .. } => retry_pages,
+            Self::Proto(Some(call::Kind::Read(read))) => &read.pages,
+            Self::Proto(Some(call::Kind::Sync(sync))) => &sync.pages,
+            Self::Proto(Some(call::Kind::Begin(begin))) => &begin.pages,
+            Self::Proto(Some(call::Kind::AttemptRead(read))) => &read.pages,
+            Self::Proto(Some(call::Kind::Finish(finish))) => &finish.retry_pages,
+            Self::Proto(_) => return 0,
+        };
+        pages.len().min(READ_PAGES_MAX)
+    }
+}
