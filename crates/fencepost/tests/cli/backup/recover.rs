@@ -151,6 +151,9 @@ async fn a_generation_that_expires_under_a_recovery_is_not_called_damaged() {
         assert!(late.log().contains("generation 1 has expired"), "{}", late.log());
         assert_eq!(spare.0.objects().await, Objects::new());
     }
+    shell.sell(1);
+    shell.succeeds(&spare.backup());
+    assert_eq!(spare.recovered("").await, shell.volumes());
 }
 
 #[tokio::test]
