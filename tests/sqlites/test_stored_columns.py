@@ -2,6 +2,7 @@
 
 import re
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -43,6 +44,31 @@ def test_a_node_indexes_only_its_own_values(commands, other, index, by_migration
     commands.values(remedy[1])
     assert make()[0] == 0
     assert commands.values(PAY_AND_CHECK) == ["ok"]
+
+
+@pytest.mark.parametrize("price", [1.234, 9])
+def test_sales_during_a_migration_bring_no_other_values_into_its_index(commands, other, price):
+    """The rows are the node's own when it starts. Only on a price of 9 does the till agree."""
+    commands.values(TABLE + ROWS)
+    other.execute("CREATE TABLE big AS SELECT zeroblob(9000000)")
+    sale, sold = f"INSERT INTO sales(price) VALUES ({price})", 0
+    other.executescript(f"BEGIN IMMEDIATE; {sale}")
+    with ThreadPoolExecutor() as pool:
+        migration = pool.submit(commands.migrate, {"1.sql": INDEX})
+        # Meanwhile it can read the shop, and cannot see the first sale.
+        with pytest.raises(TimeoutError):
+            migration.result(1)
+        other.commit()
+        while not migration.done():
+            try:
+                other.execute(sale)
+                sold += 1
+            except sqlite3.Error:
+                assert '"by_total"' in other.execute("SELECT fencepost_error()").fetchone()[0]
+    code, printed = migration.result()
+    assert (code, "first run: UPDATE" in printed) == (price != 9, price != 9), printed
+    assert commands.values(PAY_AND_CHECK) == ["ok"]
+    assert commands.values("SELECT count(*) FROM sales WHERE total IN (1.23, 9)") == [3 + sold]
 
 
 def test_also_in_a_table_that_is_new_in_its_transaction(commands, other):
