@@ -56,4 +56,4 @@ After 600,000 such sales, the node was restarted on an empty disk and a bucket o
 - Unsaved ids with many old bases cost a pass for each 49,000 ids between them, or each 16,000 in falling order. A till avoids that by making an id just before it first sends it.
 - If a volume has over 65,536 ids with one base, a new one may need a pass of its own.
 - An id whose base has expired cannot be looked for, even if its own commit is still there.
-- Nothing can tell a padded counter from a random nonce.
+- Nothing can prove a nonce random. Two tills that pad a counter would share ids, and one would hear `ALREADY_SAVED` of a sale that is lost. So 16 zeros in a row are refused, which is how counters are padded. A hashed counter still passes.

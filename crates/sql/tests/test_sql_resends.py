@@ -16,6 +16,8 @@ from hrana import SELL, SHOP, TEA, SqlError, naming, sequencer
 
 # Two tills could both use the first three, and a node could not tell how old any of them is.
 BARE_IDS = ["1", "'1'", "'1-1'", "'till-4/17'", "'00000001-9abc-4def-8123-456789abcdef'"]
+PADDED = [f"'0-{17:032}'", "'0-00000000-0000-0000-0000-000000000011'"]
+TOO_LONG = "'0-' || hex(randomblob(32))"
 
 
 def sale(id, begin="BEGIN"):
@@ -106,7 +108,7 @@ def test_only_a_commit_uses_an_id_up_but_any_commit_does(till):
         (["BEGIN", f"SELECT ({naming('a')}), ({naming('b')})", SELL, "COMMIT"], "one id"),
         *(
             (["BEGIN", f"SELECT fencepost_id({id})", SELL, "COMMIT"], "SELECT fencepost_new_id")
-            for id in [*BARE_IDS, "", "''", "NULL", "1.5", "'0-' || hex(zeroblob(32))", "1, 2"]
+            for id in [*BARE_IDS, *PADDED, TOO_LONG, "", "''", "NULL", "1.5", "1, 2"]
         ),
         (["BEGIN", "SELECT fencepost_id(fencepost_new_id())", SELL, "COMMIT"], "at each sending"),
     ],

@@ -29,6 +29,12 @@ impl Id {
         Some(Self { key: Key::of(text)?, text: text.parse().ok()? })
     }
 
+    /// Whether it looks like a padded counter, which two tills would share. A random nonce does so
+    /// once in 10¹⁸ times.
+    pub fn is_padded(text: &str) -> bool {
+        String::from_iter(text.split('-').skip(1)).contains("0000000000000000")
+    }
+
     pub fn spell(base: Lsn, nonce: u128) -> String {
         format!("{base}-{nonce:032x}")
     }

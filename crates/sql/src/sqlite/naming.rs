@@ -113,8 +113,8 @@ fn malformed() -> Failure {
     Failure::misnamed(&format!(
         "takes the result of an earlier `SELECT fencepost_new_id()`, or text of up to {ID_CHARS_MAX} \
          characters in the form LSN-NONCE: an LSN that the volume has reached, and at least \
-         {NONCE_CHARS_LEAST} random characters such as a UUID. Make it once for each transaction, and \
-         keep it for every sending"
+         {NONCE_CHARS_LEAST} random characters such as a UUID, and no padded counter. Make it once \
+         for each transaction, and keep it for every sending"
     ))
 }
 
@@ -124,7 +124,8 @@ unsafe fn id_of(value: *mut sys::sqlite3_value) -> Option<Id> {
         let text =
             Some(sys::sqlite3_value_text(value)).filter(|text| is_text && !text.is_null())?;
         let length = sys::sqlite3_value_bytes(value) as usize;
-        Id::parse(str::from_utf8(std::slice::from_raw_parts(text, length)).ok()?)
+        let text = str::from_utf8(std::slice::from_raw_parts(text, length)).ok()?;
+        Id::parse(text).filter(|_| !Id::is_padded(text))
     }
 }
 
