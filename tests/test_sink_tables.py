@@ -36,9 +36,8 @@ def forget_tables(sink):
     path.write_text(json.dumps({k: v for k, v in checkpoint.items() if k != "tables"}))
 
 
-@pytest.mark.parametrize(
-    ("later", "is_old"), [("stock,SALES", False), ("", False), ("stock,sales", True)]
-)
+@pytest.mark.parametrize("is_old", [False, True])
+@pytest.mark.parametrize("later", ["stock,SALES", ""])
 def test_a_table_that_is_added_starts_with_its_rows(sink, volume, later, is_old):
     quiet, busy, closed, new = shops = [f"{volume}-{number}" for number in range(4)]
     for shop in shops[:3]:
@@ -55,6 +54,15 @@ def test_a_table_that_is_added_starts_with_its_rows(sink, volume, later, is_old)
         assert sorted(sink.run(TOTALS)) == [(quiet, 100), (busy, 91), (new, 100)]
     assert sink.query("stock", "count(*)", "WHERE op = 'insert'") == [(4,)]
     assert sink.query("sales", "count(*)", "WHERE origin = 'snapshot'") == [(2,)]
+
+
+def test_an_old_target_that_took_all_tables_gets_no_row_twice(sink, volume):
+    sink.cluster.run("sql", volume, SHOP)
+    take(sink)
+    forget_tables(sink)
+    sell(sink, volume, 1)
+    take(sink)
+    assert sink.run(TOTALS) == [(volume, 101)]
 
 
 def test_a_snapshot_that_fails_holds_up_no_other_table_and_is_taken_later(sink, volume, tmp_path):

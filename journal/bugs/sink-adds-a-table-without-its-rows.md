@@ -12,4 +12,6 @@
 - **Wrong guess:** That an incomplete volume never waits. It does at a commit that changes an unreadable row of the added table, as it would have if the table had always been taken.
 - **Test:** `tests/test_sink_tables.py`, and `a_volume_gets_one_snapshot_of_an_added_table_and_then_all_its_rows`.
 - **Cost:** The snapshots come before any new commit of that sink. Without `--table` they carry every table, and the sink drops those that it has.
-- **Left:** A checkpoint of 0.4 names no tables. With `--table`, those without files get a snapshot. Without, the sink assumes that it took all of them, so widening to all tables in the same start as the upgrade is missed.
+- **A checkpoint of 0.4** names no tables, so those without files get a snapshot. At first a sink without `--table` assumed that it had taken all, which gave a sum of -9 for 91 after widening.
+  If it did take all, the snapshot adds nothing, and costs one read of each shop. A refusal would have stopped every such sink, and needed a new option.
+- **Left:** In a target from before 0.4 whose files were moved away, nothing shows the tables, so they count as unchanged. The sink warns of those files at each start.

@@ -174,14 +174,14 @@ impl Checkpoint {
 
     /// Records which tables are taken from now on, and which volumes then lack some.
     pub fn select(&mut self, Wish { tables, backfills }: &Wish, role: Role) -> Result<()> {
-        let before = match (self.tables.replace(tables.clone()), tables) {
-            (Some(before), _) => before,
+        let before = match self.tables.replace(tables.clone()) {
+            Some(before) => before,
             // Of an earlier release, only the files show what it took, and only if all were seen.
-            (None, Selection::Only(_)) if self.unaudited().is_none() => {
+            None if self.unaudited().is_none() => {
                 let written = self.columns.keys().map(|name| name.to_ascii_lowercase());
                 Selection::Only(written.collect()).shared_with(tables)
             }
-            (None, _) => tables.clone(),
+            None => tables.clone(),
         };
         // Or one that a supervisor restarts with its old options would leave a gap in a table.
         ensure!(
