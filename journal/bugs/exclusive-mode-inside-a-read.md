@@ -33,6 +33,10 @@ The pragma loads the schema, which locks the volume again. So it runs before the
 **Still open.** SQLite reads no page of an empty volume. And an authorizer that is set inside the read comes after the lock. Both are expected to fail.
 By reading, two more cases keep only the first fix: a SQLite whose connections share one page cache, as with `SQLITE_ENABLE_MEMORY_MANAGEMENT`, and an `ATTACH` whose lock outlives it because two cursors are open.
 
+**Fourth attempt, undone.** Every attached volume went without SQLite's cache, and an empty one refused all but a lone write. Neither case then gave a stale read, and the other 63 tests on attaching passed.
+But every program that attaches pays for one that sets two rare options inside a read. A join of 100,000 rows took 420 ms of CPU for 22 (best of three, debug build), and no transaction could make an attached volume.
+Really mapping pages in `xFetch` might make the cache needless, and was not tried.
+
 **Cost.** A call for each page used, and a pragma for each table opened, on attached volumes only. Not measured.
 
 **Test.** Those on exclusive mode in `crates/sqlite/tests/test_sqlite_other_databases.py`.
