@@ -57,7 +57,7 @@ For the others, a row that holds one belongs to the nodes, and the extension ref
 | Compare the table's old and new rows at commit | Chosen. |
 
 SQLite overwrites a long row in place, and then writes neither its leaf nor any page above. So the extension notes who points to each page that it reads or writes, and walks both states only along the paths to written pages.
-It looks at the bytes of the columns that the index rests on, and at numbers only after the path's last key. A new index, a backup and a lone `REINDEX` have the whole table looked at. No page shows a `REINDEX` beside a write to its table, so that stays open.
+It looks at the bytes of the columns that the index rests on, and at numbers only after the path's last key. A new index, a backup and a lone `REINDEX` have the whole table looked at. A second test [found more ways past](bugs/rare-values-pass-the-guard.md).
 
 My first limits for numbers were 15 digits as text, and 22 for digits and exponent. A probe with 160,000 random numbers showed both wrong:
 

@@ -118,6 +118,7 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [An index on a rounded value is wrong for another SQLite](rounded-index-differs-between-sqlites.md)
 - [A second copy of SQLite crashed the process](second-sqlite-crashes.md)
 - [A STORED column moves behind its index](stored-column-moves-behind-its-index.md)
+- [Rare values pass the guard](rare-values-pass-the-guard.md)
 - [Nodes of two peer protocols took lanes from each other](two-protocols-take-lanes.md)
 
 ## A history that was copied, put back or removed

@@ -21,6 +21,7 @@ WIDE = f"""CREATE TABLE gone AS SELECT zeroblob(9000);
 UNFIT = {
     "`fencepost import`": lambda file: file(TABLE + ROUNDED),
     '"rounded"': lambda file: file(TABLE + WIDE + ROUNDED),
+    "rare values": lambda file: file(TABLE + "CREATE INDEX i ON t(substr(b, 2))"),
     "was cut": lambda file: file(ROWS.format("") + CUT + NEWER),
     "in quotes": lambda file: file(ROWS.format("") + ADD + NEWER),
     "cannot check": FOREIGN["decrypted"],

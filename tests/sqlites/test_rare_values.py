@@ -2,12 +2,15 @@
 
 import json
 import sqlite3
-from contextlib import closing, suppress
+import subprocess
+from contextlib import closing
 from random import Random
 
 import pytest
 
 import fencepost
+
+from .test_listed_expressions import PYTHONS
 
 TABLE = """CREATE TABLE t(id INTEGER PRIMARY KEY,
     shown TEXT AS (iif(length(doc), doc ->> 'a', NULL)),
@@ -49,6 +52,16 @@ def test_a_till_leaves_no_entry_behind_in_a_partial_index(commands, till, refusa
     commands.values(r"""INSERT INTO t(id, doc) VALUES (1, '{"\u0061": 1}')""")
     for sql in ("DELETE FROM t WHERE id = 1", "UPDATE t SET other = 2"):
         assert "SQL over HTTP" in refusal(sql), sql
+
+
+@pytest.mark.parametrize("kind", ["", "WITHOUT ROWID"])
+@pytest.mark.parametrize("key", [1, -300])
+def test_a_row_that_is_deleted_and_put_back_is_seen(commands, till, refusal, kind, key):
+    insert = rf"""INSERT INTO t VALUES ('{{"\u0061": 7}}', {key})"""
+    commands.values(f"""CREATE TABLE t(doc TEXT, id INTEGER PRIMARY KEY) {kind};
+        CREATE INDEX i ON t(doc ->> 'a'); {insert}""")
+    assert "escapes" in refusal(f"BEGIN; DELETE FROM t; {insert}; COMMIT")
+    till.execute("INSERT INTO t VALUES ('{}', 2)")
 
 
 def test_a_write_to_the_end_of_a_long_row_is_seen(commands, till, refusal):
@@ -113,10 +126,83 @@ def test_a_file_with_a_rare_value_comes_through_the_command(commands, till, file
     assert commands.values("PRAGMA integrity_check") == ["ok"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no page shows the REINDEX")
-def test_a_till_never_refills_an_index_over_a_rare_value(commands, till):
+@pytest.mark.parametrize("reindex", ["REINDEX", "; /* again */ reindex main.I"])
+def test_a_till_never_refills_an_index_over_a_rare_value(commands, till, refusal, reindex):
     till.executescript(f"{TABLE} CREATE INDEX i ON t(doc ->> 'a')")
+    sale = "INSERT INTO t(doc) VALUES ('{}')"
+    till.executescript(f"BEGIN; {sale}; {reindex}; COMMIT")
     commands.values(r"""INSERT INTO t(doc) VALUES ('{"\u0061": 1}')""")
-    with suppress(sqlite3.Error):
-        till.executescript("BEGIN; INSERT INTO t(doc) VALUES ('{}'); REINDEX; COMMIT")
+    assert "escapes" in refusal(f"BEGIN; {sale}; {reindex}; COMMIT")
+    till.execute(sale)
     assert commands.values("PRAGMA integrity_check") == ["ok"]
+
+
+@pytest.mark.parametrize("kind", ["", "WITHOUT ROWID"])
+@pytest.mark.parametrize(("term", "value"), [RARE[0], RARE[5], RARE[-1]])
+def test_an_older_row_holds_its_column_s_default(commands, till, refusal, kind, term, value):
+    till.executescript(
+        f"""CREATE TABLE t(other, id INTEGER PRIMARY KEY) {kind}; INSERT INTO t VALUES (0, 1);
+        ALTER TABLE t ADD doc TEXT DEFAULT {literal(value)}"""
+    )
+    assert "SQL over HTTP" in refusal(f"CREATE INDEX i ON t({term})")
+    commands.values(f"CREATE INDEX i ON t({term})")
+    assert "SQL over HTTP" in refusal("DELETE FROM t")
+    till.execute("INSERT INTO t VALUES (0, 2, '{}')")
+    assert commands.values("PRAGMA integrity_check") == ["ok"]
+
+
+@pytest.mark.parametrize(
+    ("doc", "is_rare"),
+    [
+        (r'{"\x61": 1}', True),
+        (r'{"a": "x\0y"}', True),
+        ('{"a\\\n": 1}', True),
+        (r'{"a": "\v"}', True),
+        ('{"a": 0xFFFFFFFFFFFFFFFF}', True),
+        ('{"a": -Infinity}', True),
+        ("{a: /* tiny */ 1.5e-320}", True),
+        ('{"a": "to: Infinity pool"}', False),
+        ("{'a': 1.5e-320}", True),
+        (r'{"a": "C:\\x64\\0"}', False),
+    ],
+)
+def test_json5_hides_no_rare_value(commands, cluster, extension, doc, is_rare):
+    commands.values("CREATE TABLE t(doc TEXT); CREATE INDEX i ON t(doc ->> 'a')")
+    insert = """import sqlite3, sys
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+with sqlite3.connect(sys.argv[2], uri=True) as db:
+    db.execute("INSERT INTO t VALUES (?)", sys.argv[3:])"""
+    uri = fencepost.sqlite_uri(commands.volume, cluster.urls)
+    command = [PYTHONS[-1][0], "-c", insert, extension, uri, doc]
+    done = subprocess.run(command, text=True, capture_output=True)
+    assert (done.returncode, "SQL over HTTP" in done.stderr) == (is_rare, is_rare), done.stderr
+
+
+def test_a_node_indexes_no_stored_value_that_a_till_made_of_a_rare_one(commands, till):
+    till.executescript(
+        r"""CREATE TABLE t(doc TEXT, paid, a AS (doc ->> 'a') STORED);
+        INSERT INTO t(doc) VALUES ('{"\u0061": 1}')"""
+    )
+    code, printed = commands.run("sql", commands.volume, "CREATE INDEX i ON t(a)")
+    assert code == 1 and "first run: UPDATE" in printed, printed
+    commands.values("UPDATE t SET paid = 0; CREATE INDEX i ON t(a); UPDATE t SET paid = 1")
+    assert commands.values("PRAGMA integrity_check") == ["ok"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file does the same")
+def test_a_till_finds_a_rare_value_with_and_without_the_index(commands, till):
+    commands.values(rf"""{TABLE} CREATE INDEX i ON t(doc ->> 'a');
+        INSERT INTO t(doc) VALUES ('{{"\u0061": 1}}')""")
+    query = "SELECT id FROM t {} WHERE doc ->> 'a' = 1"
+    for plan in "INDEXED BY i", "NOT INDEXED":
+        assert till.execute(query.format(plan)).fetchall() == [(1,)], plan
+
+
+@pytest.mark.parametrize("term", ["replace(a, '!', '') ->> 'a'", "json_type(later, '$.a')"])
+def test_json_that_an_index_puts_together_is_left_to_the_nodes(commands, refusal, term):
+    commands.values(f"""CREATE TABLE t(a TEXT, later AS (b),
+        b AS (substr(a, 1, 6) || substr(a, 8)));
+        CREATE INDEX i ON t({term})""")
+    assert "belongs to the nodes" in refusal(r"""INSERT INTO t VALUES ('{"\u00!61": 1}')""")

@@ -34,3 +34,22 @@ def test_it_finds_records_that_are_read_differently(cluster, volume, file, plant
     assert cause in cluster.run("verify", "--records")
     cluster.run("sql", volume, "UPDATE t SET w = w")
     assert volume not in cluster.run("verify", "--records")
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        "t(a, doc TEXT); CREATE INDEX i ON t(round(a, 2))",
+        "t(a, doc TEXT); CREATE INDEX i ON t(a) WHERE round(a, 2) = 9",
+        "t(a PRIMARY KEY, doc TEXT) WITHOUT ROWID; CREATE INDEX i ON t(doc ->> 'a')",
+        "t(a, doc TEXT, b AS (round(a, 2)) STORED UNIQUE)",
+        "t(a, doc TEXT, b AS (doc ->> 'a') STORED); CREATE INDEX i ON t(b)",
+    ],
+)
+def test_it_finds_an_index_that_another_sqlite_has_spoiled(cluster, volume, file, plant, schema):
+    plant(file(rf"""CREATE TABLE {schema}; INSERT INTO t VALUES (1.5, '{{"\u0061": 1}}')"""))
+    [*_, finding] = json.loads(cluster.run("verify", "--records", "--json"))["findings"][volume]
+    cluster.run("sql", volume, finding.split("can miss rows; run through a node: ")[1])
+    printed = cluster.run("verify", "--records")
+    assert "can miss" not in printed and "could not" not in printed
+    assert "ok" in cluster.run("sql", volume, "UPDATE t SET a = a; PRAGMA integrity_check").split()

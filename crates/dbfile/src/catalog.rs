@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use fencepost_core::PageNo;
 
 use crate::Schema;
-use crate::rare::Risk;
+use crate::rare::{Risk, is_risky};
 use crate::records::{self, Outline};
 use crate::stored::{Rewrite, Stored};
 use crate::table::{Column, Decimals, Declaration, Owner};
@@ -97,6 +97,8 @@ impl Catalog {
                 }
             }
             let Declaration { fields, disputed, stored, .. } = declaration;
+            let stored =
+                if words.iter().any(|it| is_risky(it)) { stored_of(&words) } else { stored };
             this.tables.push(Table {
                 name: table.name.clone(),
                 stored,
@@ -172,7 +174,12 @@ pub fn query_of_table(name: &str) -> String {
 
 /// What the rows of a `CREATE TABLE` need before a `CREATE INDEX` on it, if anything.
 pub fn rewrite_for(name: &str, table: &str, index: &str) -> Option<Rewrite> {
-    Declaration::new(&lexemes(table), Decimals::Exact).stored?.rewrite_for(name, index)
+    stored_of(&lexemes(table))?.rewrite_for(name, index)
+}
+
+/// Until a column has an index, any till may store in it what it makes of a rare value.
+fn stored_of(table: &[&str]) -> Option<Stored> {
+    Declaration::new(table, Decimals::Unknown).stored
 }
 
 /// What to tell the writer of an `ALTER TABLE` that adds a column whose default versions read differently.

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use fencepost_core::{Page, PageNo};
 
-use crate::btree::{Cell, Node, pointer};
+use crate::btree::{Cell, Node, pointer, varint};
 
 /// Pairs of a page and one that has pointed to it. A pair that no longer holds only costs time.
 #[derive(Default)]
@@ -37,6 +37,48 @@ fn children(node: &Node) -> impl Iterator<Item = PageNo> {
     (0..=node.cells).filter(|_| !node.is_leaf).filter_map(|at| node.child(at))
 }
 
+/// The type and the bytes of each field, by <https://sqlite.org/fileformat.html#record_format>.
+pub(crate) fn fields(record: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    let mut rest = record;
+    let length = varint(&mut rest).and_then(|it| usize::try_from(it).ok()).unwrap_or_default();
+    let mut types = record.get(record.len() - rest.len()..length).unwrap_or_default();
+    let mut values = record.get(length..).unwrap_or_default();
+    std::iter::from_fn(move || {
+        let kind = usize::try_from(varint(&mut types)?).ok()?;
+        let size = [0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0].get(kind).copied();
+        Some((kind, values.split_off(..size.unwrap_or_else(|| (kind - 12) / 2))?))
+    })
+}
+
+/// The rows that some entries of an index may stand for.
+#[derive(Default)]
+pub struct Entries {
+    rowids: HashSet<i64>,
+    /// Without rowids a row's first field is somewhere in its entry.
+    values: HashSet<(usize, Vec<u8>)>,
+}
+
+impl Entries {
+    /// Takes an entry's record.
+    pub fn note(&mut self, entry: &[u8]) {
+        self.values.extend(fields(entry).map(|(kind, bytes)| (kind, bytes.to_vec())));
+        self.rowids.extend(fields(entry).last().and_then(|field| match field {
+            (1..=6, [first, rest @ ..]) => {
+                Some(rest.iter().fold(i64::from(*first as i8), |sum, it| sum << 8 | i64::from(*it)))
+            }
+            (kind @ (8 | 9), _) => Some(i64::from(kind == 9)),
+            _ => None,
+        }));
+    }
+
+    fn may_name(&self, node: &Node, row: &Cell) -> bool {
+        if node.has_rowids {
+            return self.rowids.contains(&row.rowid);
+        }
+        fields(row.local).next().is_none_or(|(kind, it)| self.values.contains(&(kind, it.to_vec())))
+    }
+}
+
 /// The state before a draft, or with it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -45,14 +87,16 @@ pub enum Side {
     New,
 }
 
-/// The first thing that `test` finds in a record that only one side has. `touched` has the draft's
+/// The first thing that `test` finds in a record that only one side has, or that is on a touched
+/// page and among `entries`. `touched` has the draft's
 /// pages and all that lead to them. Without it, each record of the new side is tested.
 pub fn find<T, E>(
     root: PageNo,
     usable: usize,
     touched: Option<&HashSet<PageNo>>,
+    entries: &Entries,
     mut read: impl FnMut(Side, PageNo) -> Result<Option<Page>, E>,
-    test: impl Fn(&[u8]) -> Option<T>,
+    mut test: impl FnMut(&[u8]) -> Option<T>,
 ) -> Result<Option<T>, E> {
     let is_touched = |page| touched.is_none_or(|pages| pages.contains(&page));
     let (mut kept, mut sides) = (HashSet::new(), [Vec::new(), Vec::new()]);
@@ -82,10 +126,13 @@ pub fn find<T, E>(
     let sorted = sides.each_ref().map(|nodes| BTreeSet::from_iter(nodes.iter().flat_map(cells)));
     for (side, other) in [(Side::New, Side::Old), (Side::Old, Side::New)] {
         // SQLite may overwrite the rest of a record and leave its start alone.
-        let differs = |cell: &Cell| {
-            cell.overflow.is_some_and(is_touched) || !sorted[other as usize].contains(cell)
+        let differs = |node: &Node, cell: &Cell| {
+            (side == Side::New && entries.may_name(node, cell))
+                || cell.overflow.is_some_and(is_touched)
+                || !sorted[other as usize].contains(cell)
         };
-        for cell in sorted[side as usize].iter().copied().filter(differs) {
+        let changed = |node| cells(node).filter(move |cell| differs(node, cell));
+        for cell in sides[side as usize].iter().flat_map(changed) {
             if let Some(found) = test(&record(cell, usable, |page| read(side, page))?) {
                 return Ok(Some(found));
             }

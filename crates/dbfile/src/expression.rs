@@ -97,12 +97,14 @@ impl From<Kind> for Value<'_> {
 }
 
 /// `column` gives `None` for a name that is no column's. `member` is what a JSON member counts as.
+/// `joins` tells whether a word makes a text of pieces.
 pub fn judge(
     words: &[&str],
     member: Kind,
     column: &dyn Fn(&str) -> Option<Result<Kind>>,
+    joins: &dyn Fn(&str) -> bool,
 ) -> Result<Kind> {
-    let mut parser = Parser { rest: words, member, column, depth: 0 };
+    let mut parser = Parser { rest: words, member, column, joins, depth: 0 };
     let value = parser.expression(0)?;
     parser.rest.first().map_or(Ok(value.kind), |word| Err(word.to_ascii_uppercase()))
 }
@@ -111,6 +113,7 @@ struct Parser<'a, 'b> {
     rest: &'b [&'a str],
     member: Kind,
     column: &'b dyn Fn(&str) -> Option<Result<Kind>>,
+    joins: &'b dyn Fn(&str) -> bool,
     depth: usize,
 }
 
@@ -128,12 +131,21 @@ impl<'a> Parser<'a, '_> {
         if is(next, word) { Ok(()) } else { Err(next.to_ascii_uppercase()) }
     }
 
+    /// No row would show a rare value in a document that the words since `start` put together.
+    fn check_document(&self, start: &[&str]) -> Result<()> {
+        match start[..start.len() - self.rest.len()].iter().any(|word| (self.joins)(word)) {
+            true => Err("JSON that is made with || or replace()".into()),
+            false => Ok(()),
+        }
+    }
+
     /// Takes operators of this `level` and of those that bind more.
     fn expression(&mut self, level: usize) -> Result<Value<'a>> {
         self.depth += 1;
         if self.depth > DEPTH_MAX {
             return Err("an expression that is nested so deeply".into());
         }
+        let start = self.rest;
         let mut left = self.operand()?;
         while let Some(word) = self.rest.first() {
             if self.eat("COLLATE") {
@@ -142,6 +154,9 @@ impl<'a> Parser<'a, '_> {
             }
             let own = OPERATORS.iter().position(|among| among.iter().any(|it| is(it, word)));
             let Some(own) = own.filter(|own| *own >= level) else { break };
+            if word.starts_with("->") {
+                self.check_document(start)?;
+            }
             left = self.operation(left, own)?.into();
         }
         self.depth -= 1;
@@ -230,10 +245,12 @@ impl<'a> Parser<'a, '_> {
     }
 
     fn call(&mut self, name: &str) -> Result {
+        let start = self.rest;
         let (values, shown) = (self.list()?, format!("{name}()"));
         let kind = if let Some((_, takes, gives)) = FUNCTIONS.iter().find(|it| it.0 == name) {
             convert(&shown, &values, takes).map(|()| *gives)?
         } else if let Some((_, gives)) = OF_JSON.iter().find(|it| it.0 == name) {
+            self.check_document(start)?;
             check_path(values.get(1..).unwrap_or_default())?;
             if *gives == Member { self.member } else { *gives }
         } else if CHOICES.contains(&name) {

@@ -121,7 +121,11 @@ impl Sketch {
             |page| Ok::<_, Infallible>(self.outlines.get(page as usize).cloned().flatten());
         let Ok(flaw) = catalog.refusal_of_import(outline);
         flaw.or_else(|| {
-            Some(format!("{}; {command}, which rebuilds it", catalog.of_nodes().next()?))
+            let why = catalog.of_nodes().next().map(ToString::to_string).or_else(|| {
+                let name = &catalog.watched.first()?.name;
+                Some(format!("versions of SQLite differ on rare values in the index {name:?}"))
+            })?;
+            Some(format!("{why}; {command}, which rebuilds it"))
         })
     }
 }

@@ -1,11 +1,11 @@
 //! What a `CREATE TABLE` says of its columns.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::expression::{Kind, Unlisted, judge};
 use crate::functions::first_unknown;
 use crate::literal::is_disputed;
-use crate::rare::{Risk, is_risky, takes_member};
+use crate::rare::{Bytes, Risk, is_risky, takes_member};
 use crate::stored::Stored;
 use crate::words::{folded, is, list};
 
@@ -41,8 +41,12 @@ pub(crate) struct Declaration {
     member: Kind,
     /// The words of each generated column's expression.
     generated: HashMap<String, Vec<String>>,
+    /// Those of them that make a text of pieces.
+    joined: HashSet<String>,
     /// The columns in a record's order, unless a key changes that.
     order: Option<Vec<String>>,
+    /// The name, the field and the default of each column that has one.
+    defaults: Vec<(String, usize, Bytes<'static>)>,
     /// The columns in its `UNIQUE` constraints that may be generated.
     unique: Vec<String>,
     /// Its `STORED` columns whose expressions are not listed.
@@ -155,13 +159,18 @@ impl Declaration {
         };
         let unique = computed.iter().filter(|column| column.after("UNIQUE").next().is_some());
         let unique = unique.map(|it| it.name.clone()).chain(keys("UNIQUE").filter_map(lone_name));
+        let defaults = stored.iter().zip(terms - key.len()..).filter_map(|(it, field)| {
+            Some((it.name.clone(), field, Bytes::of_default(it.after("DEFAULT").last()?)?))
+        });
         let mut this = Self {
+            defaults: defaults.collect(),
             columns: plain.iter().map(|it| (it.name.clone(), Ok(kind(it)))).collect(),
             decimals,
             member,
             generated: computed.iter().map(spelled).collect(),
             order: (!lacks_rowid).then(|| stored.iter().map(|it| it.name.clone()).collect()),
             unique: unique.collect(),
+            joined: HashSet::new(),
             stored: None,
             fields: stored.len() + terms - key.len(),
             disputed: disputed.map(|(field, column)| (field, column.name.clone())).collect(),
@@ -185,6 +194,8 @@ impl Declaration {
         for _ in 0..PASSES_MAX {
             let mut has_changed = false;
             for column in columns {
+                has_changed |= self.generated[&column.name].iter().any(|word| self.joins(word))
+                    && self.joined.insert(column.name.clone());
                 let verdict =
                     self.judge(column.expression().unwrap_or_default()).and_then(|kind| {
                         let (name, own) = (&column.name, column.affinity);
@@ -210,6 +221,12 @@ impl Declaration {
         }
     }
 
+    fn joins(&self, word: &str) -> bool {
+        let name = folded(word);
+        !word.starts_with('\'')
+            && (word == "||" || name == "replace" || self.joined.contains(&name))
+    }
+
     fn judge(&self, words: &[&str]) -> Result<Kind, Owner> {
         let of_columns = words.iter().filter_map(|word| match self.columns.get(&folded(word)) {
             Some(Err(Owner::Program(function))) if !word.starts_with('\'') => {
@@ -227,8 +244,8 @@ impl Declaration {
             return Err(Owner::Nodes("the decimals in JSON, which some builds misread".into()));
         }
         let unlisted = |(Owner::Nodes(part) | Owner::Program(part))| part;
-        judge(words, self.member, &|name| Some(self.columns.get(name)?.clone().map_err(unlisted)))
-            .map_err(Owner::Nodes)
+        let column = |name: &str| Some(self.columns.get(name)?.clone().map_err(unlisted));
+        judge(words, self.member, &column, &|word| self.joins(word)).map_err(Owner::Nodes)
     }
 
     /// `None` if a shared index has no rare values. `table` has the words that this was made of.
@@ -248,7 +265,9 @@ impl Declaration {
             });
             // If members could not be numbers, it uses one as a text.
             let as_numbers = Self::with_members_as(Kind::Number, table, self.decimals);
-            Risk::new(&words, fields, as_numbers.owner_of(index).is_some())
+            let defaults = self.defaults.iter().filter(|(name, ..)| names.contains(name));
+            let defaults = defaults.map(|(_, field, value)| (*field, value.clone())).collect();
+            Risk::new(&words, fields, defaults, as_numbers.owner_of(index).is_some())
         })
     }
 

@@ -52,7 +52,7 @@ pub fn unquoted(token: &str) -> String {
 }
 
 /// A name as a word. Unlike one in double quotes, SQLite never takes it for a text.
-pub(crate) fn quoted(name: &str) -> String {
+pub fn quoted(name: &str) -> String {
     format!("`{}`", name.replace('`', "``"))
 }
 

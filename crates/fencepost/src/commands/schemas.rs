@@ -1,7 +1,7 @@
 //! For `fencepost verify`: what in the shops' databases needs an operator's attention.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::{io::Write, sync::Arc};
 
 use fencepost_bucket::Store;
 use fencepost_core::{Commit, Head, Page, PageNo, Result, Shard, VolumeName};
@@ -10,6 +10,9 @@ use fencepost_dbfile::{Catalog, Schema, header};
 use fencepost_history::{History, Priority, ShardHistory};
 use fencepost_log::{Depth, ShardState, read_shards};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+
+use super::client::foreign;
 
 const CACHE_BYTES: usize = 256 << 20;
 /// Shards, and volumes of each.
@@ -17,12 +20,15 @@ const AT_ONCE: usize = 8;
 const BATCH_PAGES: usize = 256;
 /// Running nodes may merge the segments that a pass reads from.
 const PASSES_MAX: usize = 8;
+/// The volumes that may lie in temporary files at once, each of up to 2 GiB.
+static COPIES: Semaphore = Semaphore::const_new(4);
 
-/// For each volume that has any: its indexes that are not shared, and with `reads_records` a flaw in those.
+/// For each volume that has any: its indexes that are not shared, and with `reads_records` the flaws in
+/// its records and indexes.
 pub type Findings = BTreeMap<VolumeName, Vec<String>>;
 
 /// Looks at the latest state of every volume.
-pub async fn find(store: &Store, reads_records: bool) -> Result<Findings> {
+pub async fn find(store: &Store, reads_records: bool) -> anyhow::Result<Findings> {
     let history = &History::new(store.clone(), CACHE_BYTES, None);
     let (mut left, mut findings) = (Vec::from_iter(Shard::all()), Findings::new());
     for pass in 1..=PASSES_MAX {
@@ -47,7 +53,7 @@ async fn in_shard(
     history: &History,
     state: &Result<ShardState>,
     reads_records: bool,
-) -> Result<Findings> {
+) -> anyhow::Result<Findings> {
     let ShardState { history: segments, logged, .. } = state.as_ref().map_err(Clone::clone)?;
     let catalog = history.catalog(segments).await?.into_iter();
     let mut volumes = BTreeMap::from_iter(catalog.map(|(name, head)| (name, (head, Vec::new()))));
@@ -80,7 +86,25 @@ impl Volume<'_> {
         Ok(images)
     }
 
-    async fn findings(&self, reads_records: bool) -> Result<Vec<String>> {
+    /// Only SQLite can work out what an index should hold, and it needs a file for that.
+    async fn spoiled_indexes(
+        &self,
+        catalog: Catalog,
+        page_count: u32,
+    ) -> anyhow::Result<Vec<String>> {
+        if catalog.of_nodes().next().is_none() {
+            return Ok(Vec::new());
+        }
+        let _permit = COPIES.acquire().await?;
+        let mut copy = tempfile::NamedTempFile::new()?;
+        for pages in Vec::from_iter(0..page_count).chunks(BATCH_PAGES) {
+            copy.write_all(&self.read(pages).await?.concat())?;
+        }
+        let look = move || Ok(foreign::spoiled_indexes(&foreign::open(copy.path())?, &catalog));
+        tokio::task::spawn_blocking(look).await?
+    }
+
+    async fn findings(&self, reads_records: bool) -> anyhow::Result<Vec<String>> {
         let page_count = self.later.last().map_or(self.compacted, |last| last.head).page_count;
         let mut known = HashMap::<PageNo, Page>::new();
         // The walk starts again whenever it lacks a page, which is cheap beside the read.
@@ -107,6 +131,7 @@ impl Volume<'_> {
             }
             let outline = |page| Result::<_>::Ok(outlines.get(page as usize).cloned().flatten());
             found.extend(records::flaw(&Catalog::default(), &catalog, outline)?);
+            found.extend(self.spoiled_indexes(foreign::distrusted(&schema), page_count).await?);
         }
         Ok(found)
     }

@@ -15,8 +15,8 @@ pub struct Args {
     #[command(flatten)]
     store: StoreOptions,
 
-    /// Also read every database's rows, for a cut column or a default that versions of SQLite read
-    /// differently. Only releases before 0.5 stored those.
+    /// Also read every database's rows, for an index that misses some, a cut column, or a default that
+    /// versions of SQLite read differently. Only releases before 0.5 stored those.
     #[arg(long, env = "FENCEPOST_RECORDS", value_parser = BoolishValueParser::new())]
     records: bool,
 

@@ -28,6 +28,8 @@ pub struct Indexes {
     pages: HashMap<PageNo, Owned>,
     /// Of the pages that SQLite may have cached, while some index has [rare values](super::rare).
     parents: Parents,
+    /// Whether this transaction's `REINDEX` has read the table of such an index.
+    pub has_reindexed: bool,
     /// Whether the program has set `writable_schema`.
     may_edit_schema: bool,
 }
@@ -76,13 +78,16 @@ impl Indexes {
 impl Database {
     /// SQLite has taken a new lock. Under it, a search may follow a statement that has cached a root.
     pub(super) fn start_guarding(&mut self) {
-        if !self.indexes.are_shared() {
+        if !self.indexes.are_shared() || !self.indexes.catalog.watched.is_empty() {
             self.connection.announce_pages();
         }
     }
 
     /// SQLite is about to use a page, perhaps from its own cache.
     pub(super) fn check_search(&mut self, page: PageNo) -> Result<()> {
+        self.indexes.has_reindexed |= self.claim.is_some()
+            && self.indexes.catalog.watched.iter().any(|index| index.table_root == page)
+            && self.connection.runs(reindexes);
         let Some(index) = self.indexes.catalog.of_nodes().find(|index| index.root == page) else {
             return Ok(());
         };
@@ -187,6 +192,10 @@ fn is_copying(database: &Database) -> bool {
     let connection = &database.connection;
     connection.is_idle()
         || [Kind::Vacuum, Kind::Serialize].map(|it| connection.is_running(it)) != [false; 2]
+}
+
+fn reindexes(sql: &str) -> bool {
+    tokens(sql).find(|word| *word != ";").is_some_and(|verb| verb.eq_ignore_ascii_case("REINDEX"))
 }
 
 /// Whether the statement reads indexes without working out any entry.

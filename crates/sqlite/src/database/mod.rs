@@ -437,6 +437,7 @@ impl Database {
     pub fn unlock_writing(&mut self) {
         if self.claim.take().is_some() {
             self.note.end();
+            self.indexes.has_reindexed = false;
             if matches!(self.phase, Phase::Turn(_))
                 && let Err(fault) = self.confirm()
             {

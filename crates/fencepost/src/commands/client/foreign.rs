@@ -4,8 +4,8 @@ use std::{fs::File, io, os::unix::ffi::OsStrExt, os::unix::fs::FileExt, path::Pa
 
 use anyhow::{Context, Result, bail, ensure};
 use fencepost::{PAGE_BYTES, Page, PageNo};
-use fencepost_dbfile::records::Outline;
 use fencepost_dbfile::{Catalog, Decimals, Rewrite, Schema, header};
+use fencepost_dbfile::{catalog::Index, records::Outline, words::quoted};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
@@ -74,8 +74,7 @@ pub fn rebuild(copy: &Connection, catalog: &Catalog) -> Result<()> {
         "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF",
     )?;
     copy.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-    let reindex =
-        |name: &str| copy.execute_batch(&format!("REINDEX main.\"{}\"", name.replace('"', "\"\"")));
+    let reindex = |name: &str| copy.execute_batch(&format!("REINDEX main.{}", quoted(name)));
     let rewrite = |table: &str, Rewrite { query, update }| {
         if copy.prepare(&query)?.exists([])? {
             // The update must find the old entries, and does not always change them.
@@ -96,6 +95,33 @@ pub fn rebuild(copy: &Connection, catalog: &Catalog) -> Result<()> {
             .and_then(|()| reindex(&index.name))
             .with_context(|| format!("{index}, and cannot be rebuilt; drop it, or mend its rows"))
     })
+}
+
+/// What another SQLite has left in the nodes' indexes of a database, each with its cure.
+pub fn spoiled_indexes(database: &Connection, catalog: &Catalog) -> Vec<String> {
+    let look = |index: &Index| -> rusqlite::Result<_> {
+        let mut is_spoiled = false;
+        database.pragma(None, "integrity_check", &index.table, |row| {
+            let flaw = row.get::<_, String>(0)? + " ";
+            is_spoiled |= flaw.contains(&format!("index {} ", index.name));
+            Ok(())
+        })?;
+        let reindex = format!("REINDEX main.{}", quoted(&index.table));
+        Ok(match catalog.rewrite_for(index) {
+            Some(Rewrite { query, update }) if database.prepare(&query)?.exists([])? => {
+                Some(format!("BEGIN; {reindex}; {update}; {reindex}; COMMIT"))
+            }
+            _ => is_spoiled.then_some(reindex),
+        })
+    };
+    let finding = |index @ Index { name, table, .. }: &Index| {
+        let what = match look(index) {
+            Ok(cure) => format!("can miss rows; run through a node: {}", cure?),
+            Err(error) => format!("could not be checked: {error}"),
+        };
+        Some(format!("the index {name:?} of table {table:?} {}", printable(&what)))
+    };
+    catalog.of_nodes().filter_map(finding).collect()
 }
 
 /// Nothing can keep a reader of a plain file off an index, and an export has the very pages.

@@ -5,7 +5,7 @@ mod consumers;
 mod events;
 mod export;
 mod follow;
-mod foreign;
+pub mod foreign;
 mod import;
 mod inspect;
 mod replica;
