@@ -8,6 +8,7 @@ With puts held and all nodes killed nine times, that was 10 of 169 such answers,
 **Cause.** Only rows and errors confirmed first. A count of 0 says as much as a constraint's error, and SQL over HTTP already held it back.
 
 **Fix.** A write that leaves `total_changes` as it was confirms too. `rowcount` would not do: Python gives -1 for a write that starts with `WITH`.
+A second test found that a `BEFORE` trigger raises that total, as it had [over HTTP](trigger-hides-a-write-that-changes-nothing.md). So `changes()` is asked too.
 Holding every write would make the connection as slow as a plain driver. SQLAlchemy's recipe now gives `unsaved=False`, as its page had claimed.
 
 **Cost.** Such a write can wait for one put.

@@ -209,10 +209,15 @@ def test_outside_a_block_no_row_rests_on_a_lost_commit(tip, read):
 
 
 @pytest.mark.parametrize("call", ["execute", "executemany"])
-def test_nor_does_a_write_that_changes_nothing(tip, call):
+@pytest.mark.parametrize("has_trigger", [False, True])
+def test_nor_does_a_write_that_changes_nothing(tip, call, has_trigger):
     """Its count of 0 says that the order is there."""
     with closing(fencepost.connect("shop", tip.node, timeout=2, check_same_thread=False)) as db:
         tip.follow(db, "INSERT INTO orders VALUES (0)")
+        if has_trigger:
+            db.execute("CREATE TEMP TABLE tries(n)")
+            log = "BEGIN INSERT INTO tries VALUES (1); END"
+            db.execute(f"CREATE TEMP TRIGGER log BEFORE INSERT ON orders {log}")
         tip.lose()
         order = [7] if call == "execute" else [[7]]
         with fails("SQLITE_BUSY_SNAPSHOT"):

@@ -307,7 +307,7 @@ class Connection(Guard):
         try:
             yield
             # A count of 0 tells what is there, as a constraint's error does.
-            if self._confirms_rows and self.total_changes == changes and kind(sql) == "write":
+            if self._confirms_rows and kind(sql) == "write" and self._counts_none(changes):
                 self._confirm_rows()
             if had_transaction and not self.in_transaction and kind(sql) == "other":
                 if rolls_back(sql):
@@ -333,6 +333,12 @@ class Connection(Guard):
                     self._hold()
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=bool(self._blocks))
+
+    def _counts_none(self, total_before: int) -> bool:
+        """Whether a write outside a block changed no row of its own. The total counts triggers."""
+        if not self.in_transaction or self._owner.is_caller():
+            return False
+        return self.total_changes == total_before or self._ask("SELECT changes()") == [(0,)]
 
     def _explain(self, error: sqlite3.DatabaseError) -> None:
         """SQLite passes on only the code of the extension's failure, and not its reason."""
