@@ -176,10 +176,10 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     // Windows editors start a file with a byte order mark, which JSON lets a reader ignore.
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii_start();
     // Serde would also fill a struct from an array.
-    if !text.starts_with(b"{") {
+    let Some(text) = str::from_utf8(text).ok().filter(|text| text.starts_with('{')) else {
         return Err(Error::Invalid("the body must be one JSON object, in UTF-8".into()));
-    }
-    serde_json::from_slice(text).map_err(|why| {
+    };
+    serde_json::from_str(text).map_err(|why| {
         Error::Invalid(format!("the JSON body is wrong: {}", clip(&why.to_string())))
     })
 }

@@ -1,8 +1,8 @@
 //! Hrana's cursors: a batch whose answer comes as lines. None is sent before all are durable.
 
 use fencepost_sql::hrana::{
-    BatchStreamReq, CursorEntry, CursorReqBody, CursorRespBody, PipelineReqBody, StepBeginEntry,
-    StepErrorEntry, StmtResult, StreamRequest, StreamResponse, StreamResult,
+    CursorEntry, CursorRespBody, StepBeginEntry, StepErrorEntry, StmtResult, StreamResponse,
+    StreamResult,
 };
 use serde::Serialize;
 
@@ -14,11 +14,7 @@ struct StepEnd {
     last_insert_rowid: Option<String>,
 }
 
-pub fn as_pipeline(CursorReqBody { baton, batch }: CursorReqBody) -> PipelineReqBody {
-    PipelineReqBody { baton, requests: vec![StreamRequest::Batch(BatchStreamReq { batch })] }
-}
-
-/// The answer to such a pipeline.
+/// The answer to a pipeline of one batch.
 pub fn lines(baton: Option<String>, mut results: Vec<StreamResult>) -> serde_json::Result<Vec<u8>> {
     let mut lines = Vec::new();
     add(&mut lines, CursorRespBody { baton, base_url: None })?;

@@ -2,9 +2,9 @@
 
 mod baton;
 mod cursor;
-mod escapes;
 mod refusal;
 mod relay;
+mod requests;
 mod results;
 mod searched;
 
@@ -19,7 +19,7 @@ use axum::{Extension, Router};
 use bytes::Bytes;
 use fencepost_core::{CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
-use fencepost_sql::hrana::{CursorReqBody, PipelineReqBody};
+use fencepost_sql::hrana::PipelineReqBody;
 use fencepost_sql::{
     Baton, Failure, Reply, Request, Runner, Terms, limits::BODY_BYTES_MAX, will_write,
 };
@@ -38,10 +38,6 @@ use searched::Searched;
 
 /// Names the node that ran a request.
 const HOME_HEADER: &str = "fencepost-home";
-/// What a value, a list or an object may take while it is decoded.
-const VALUE_BYTES: usize = 128;
-/// Those in one request: a batch of some 20,000 statements.
-const VALUES_MAX: usize = 1 << 20;
 /// A large answer goes to its connection in pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -258,13 +254,9 @@ impl Sql {
         let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
         let Call { endpoint, volume, may_write, shows_unsaved, id, body } = call.clone();
         let decode = move || {
-            let _ticket =
-                sql.requests.admit(&volume, 3 * body.len() + VALUE_BYTES * count_values(&body)?)?;
-            let body = escapes::undo_needless(&body);
-            let PipelineReqBody { baton: sent_baton, requests } = match endpoint {
-                Endpoint::Pipeline => request::decode(&body)?,
-                Endpoint::Cursor => cursor::as_pipeline(request::decode::<CursorReqBody>(&body)?),
-            };
+            let _ticket = sql.requests.admit(&volume, requests::decoded_bytes(&body)?)?;
+            let PipelineReqBody { baton: sent_baton, requests } =
+                requests::decode(endpoint, &body)?;
             let is_spent = sent_baton.as_deref().is_some_and(baton::is_spent);
             let (baton, mut holder) = sent_baton
                 .as_ref()
@@ -318,30 +310,13 @@ fn in_pieces(answer: Bytes, hold: Hold) -> Body {
     Body::from_stream(futures::stream::iter(pieces))
 }
 
-/// Counts what may start a value, outside strings.
-fn count_values(body: &[u8]) -> Result<usize, Error> {
-    let (mut values, mut is_quoted, mut is_escaped) = (0, false, false);
-    for byte in body {
-        values += usize::from(!is_quoted && matches!(byte, b',' | b'[' | b'{'));
-        is_quoted ^= *byte == b'"' && !is_escaped;
-        is_escaped = *byte == b'\\' && !is_escaped;
-    }
-    let too_many = || Error::TooLarge(format!("this request has at most {VALUES_MAX} values"));
-    (values <= VALUES_MAX).then_some(values).ok_or_else(too_many)
-}
-
 fn encode(endpoint: Endpoint, baton: Option<String>, mut reply: Reply, home: String) -> Answered {
     let (results, lsn) = (std::mem::take(&mut reply.results), reply.lsn);
     let body = match endpoint {
-        Endpoint::Pipeline => results::encode(baton, results, lsn),
-        Endpoint::Cursor => cursor::lines(baton, results),
+        Endpoint::Pipeline => results::encode(baton, &results, lsn, reply.bytes()),
+        Endpoint::Cursor => cursor::lines(baton, results).expect("results are plain JSON"),
     };
-    Answered {
-        body: body.expect("results are plain JSON").into(),
-        lsn,
-        has_saved: reply.has_saved,
-        home,
-    }
+    Answered { body: body.into(), lsn, has_saved: reply.has_saved, home }
 }
 
 /// Keeps long work off the threads that serve requests.

@@ -1,83 +1,97 @@
 //! A pipeline's answer as JSON.
 //!
-//! `libsql-hrana`'s own types always have `rows_read`. SQLite does not count that, so it is left out.
+//! Most of an answer is the names of fields, which Serde would search for escapes each time. And
+//! `libsql-hrana`'s own types always have `rows_read`, which SQLite does not count.
 
 use fencepost_core::Lsn;
-use fencepost_sql::hrana::{self, Col, Row, StmtResult, StreamResponse, StreamResult};
+use fencepost_sql::hrana::{StmtResult, StreamResponse, StreamResult, Value};
 use serde::Serialize;
 
-#[derive(Serialize)]
-struct Body {
-    baton: Option<String>,
-    base_url: Option<String>,
-    results: Vec<Outcome>,
-}
+struct Json(Vec<u8>);
 
-#[derive(Serialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
-enum Outcome {
-    Ok {
-        response: Response,
-    },
-    #[serde(untagged)]
-    Other(StreamResult),
-}
-
-#[derive(Serialize)]
-#[serde(tag = "type", content = "result", rename_all = "snake_case")]
-enum Response {
-    Execute(Statement),
-    Batch {
-        step_results: Vec<Option<Statement>>,
-        step_errors: Vec<Option<hrana::Error>>,
-        replication_index: Option<String>,
-    },
-}
-
-#[derive(Serialize)]
-struct Statement {
-    cols: Vec<Col>,
-    rows: Vec<Row>,
-    affected_row_count: u64,
-    last_insert_rowid: Option<String>,
-    replication_index: Option<String>,
-    rows_written: u64,
-    query_duration_ms: f64,
-}
-
+/// The answer has roughly `bytes`.
 pub fn encode(
     baton: Option<String>,
-    results: Vec<StreamResult>,
+    results: &[StreamResult],
     lsn: Option<Lsn>,
-) -> serde_json::Result<Vec<u8>> {
-    let index = || lsn.map(|lsn| lsn.0.to_string());
-    let outcome = |result| match result {
-        StreamResult::Ok { response: StreamResponse::Execute(done) } => {
-            Outcome::Ok { response: Response::Execute(statement(done.result, index())) }
-        }
-        StreamResult::Ok { response: StreamResponse::Batch(done) } => {
-            let hrana::BatchResult { step_results, step_errors, .. } = done.result;
-            let steps = step_results.into_iter().map(|step| Some(statement(step?, None)));
-            let (step_results, replication_index) = (steps.collect(), index());
-            Outcome::Ok {
-                response: Response::Batch { step_results, step_errors, replication_index },
-            }
-        }
-        other => Outcome::Other(other),
-    };
-    let results = results.into_iter().map(outcome).collect();
-    serde_json::to_vec(&Body { baton, base_url: None, results })
+    bytes: usize,
+) -> Vec<u8> {
+    let mut json = Json(Vec::with_capacity(bytes));
+    json.raw(r#"{"baton":"#).value(baton).raw(r#","base_url":null,"results":"#);
+    json.list(results, |json, result| json.result(result, lsn.map(|lsn| lsn.0))).raw("}");
+    json.0
 }
 
-fn statement(result: StmtResult, replication_index: Option<String>) -> Statement {
-    let StmtResult { cols, rows, affected_row_count, rows_written, query_duration_ms, .. } = result;
-    Statement {
-        cols,
-        rows,
-        affected_row_count,
-        last_insert_rowid: result.last_insert_rowid.map(|rowid| rowid.to_string()),
-        replication_index,
-        rows_written,
-        query_duration_ms,
+impl Json {
+    fn result(&mut self, result: &StreamResult, lsn: Option<u64>) -> &mut Self {
+        match result {
+            StreamResult::Ok { response: StreamResponse::Execute(done) } => {
+                self.raw(r#"{"type":"ok","response":{"type":"execute","result":"#);
+                self.statement(&done.result, lsn).raw("}}")
+            }
+            StreamResult::Ok { response: StreamResponse::Batch(done) } => {
+                self.raw(r#"{"type":"ok","response":{"type":"batch","result":{"step_results":"#);
+                self.list(&done.result.step_results, |json, step| match step {
+                    Some(result) => json.statement(result, None),
+                    None => json.raw("null"),
+                });
+                self.raw(r#","step_errors":"#).value(&done.result.step_errors);
+                self.raw(r#","replication_index":"#).quoted(lsn).raw("}}}")
+            }
+            other => self.value(other),
+        }
+    }
+
+    fn statement(&mut self, result: &StmtResult, lsn: Option<u64>) -> &mut Self {
+        self.raw(r#"{"cols":"#).list(&result.cols, |json, column| {
+            json.raw(r#"{"name":"#).value(&column.name);
+            json.raw(r#","decltype":"#).value(&column.decltype).raw("}")
+        });
+        self.raw(r#","rows":"#).list(&result.rows, |json, row| json.list(&row.values, Self::cell));
+        self.raw(r#","affected_row_count":"#).value(result.affected_row_count);
+        self.raw(r#","last_insert_rowid":"#).quoted(result.last_insert_rowid);
+        self.raw(r#","replication_index":"#).quoted(lsn);
+        self.raw(r#","rows_written":"#).value(result.rows_written);
+        self.raw(r#","query_duration_ms":"#).value(result.query_duration_ms).raw("}")
+    }
+
+    fn cell(&mut self, cell: &Value) -> &mut Self {
+        match cell {
+            Value::Integer { value } => {
+                self.raw(r#"{"type":"integer","value":"#).quoted(Some(value)).raw("}")
+            }
+            Value::Text { value } => self.raw(r#"{"type":"text","value":"#).value(value).raw("}"),
+            other => self.value(other),
+        }
+    }
+
+    fn list<T>(
+        &mut self,
+        items: &[T],
+        write: impl for<'a> Fn(&'a mut Self, &T) -> &'a mut Self,
+    ) -> &mut Self {
+        self.raw("[");
+        for (place, item) in items.iter().enumerate() {
+            write(if place == 0 { self } else { self.raw(",") }, item);
+        }
+        self.raw("]")
+    }
+
+    /// An integer as a string, since JavaScript would round a number.
+    fn quoted(&mut self, integer: Option<impl Serialize>) -> &mut Self {
+        match integer {
+            Some(integer) => self.raw("\"").value(integer).raw("\""),
+            None => self.raw("null"),
+        }
+    }
+
+    fn value(&mut self, value: impl Serialize) -> &mut Self {
+        serde_json::to_writer(&mut self.0, &value).expect("results are plain JSON");
+        self
+    }
+
+    fn raw(&mut self, json: &str) -> &mut Self {
+        self.0.extend_from_slice(json.as_bytes());
+        self
     }
 }
