@@ -59,6 +59,9 @@ class Process:
     def resume(self) -> None:
         self._process.send_signal(signal.SIGCONT)
 
+    def threads(self) -> int:
+        return len(list(Path(f"/proc/{self._process.pid}/task").iterdir()))
+
     def peak_bytes(self) -> int:
         """The most memory that it has had resident."""
         status = Path(f"/proc/{self._process.pid}/status").read_text()

@@ -48,16 +48,30 @@ const EDITS: [(&str, &str); 4] = [
 const IS_STOPPED: &str =
     "#define IS_STOPPED(db) (AtomicLoad(&(db)->aLimit[SQLITE_LIMIT_LIKE_PATTERN_LENGTH])==0)\n";
 
+/// A journal's pieces get the size of block that the allocator reuses.
+const JOURNAL_PIECES: (&str, &str) =
+    ("#define MEMJOURNAL_DFLT_FILECHUNKSIZE 1024", "#define MEMJOURNAL_DFLT_FILECHUNKSIZE 4608");
+
+/// SQLite's own call frees all of a connection's pages, and its pragma must be compiled each time.
+const TRIM_CACHE: &str = "
+void fencepost_trim_cache(sqlite3 *db, int pages){
+  PCache *cache = sqlite3BtreePager(db->aDb[0].pBt)->pPCache;
+  int usual = cache->szCache;
+  sqlite3PcacheSetCachesize(cache, pages);
+  sqlite3PcacheSetCachesize(cache, usual);
+}
+";
+
 fn main() -> Result<(), Box<dyn Error>> {
     let original = PathBuf::from(env::var("DEP_SQLITE3_INCLUDE")?).join("sqlite3.c");
     println!("cargo::rerun-if-changed={}", original.display());
     let mut source = fs::read_to_string(original)?;
-    for (old, new) in EDITS {
+    for (old, new) in EDITS.into_iter().chain([JOURNAL_PIECES]) {
         assert_eq!(source.matches(old).count(), 1, "this SQLite needs another edit for `{old}`");
         source = source.replace(old, &new.replace('@', old));
     }
     let edited = PathBuf::from(env::var("OUT_DIR")?).join("sqlite3.c");
-    fs::write(&edited, [IS_STOPPED, &source].concat())?;
+    fs::write(&edited, [IS_STOPPED, &source, TRIM_CACHE].concat())?;
     let mut build = cc::Build::new();
     for option in OPTIONS {
         build.define(option, "1");

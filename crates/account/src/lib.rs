@@ -5,16 +5,19 @@
 //! Requests that grow side by side could all run out of room, and none would finish. So the first
 //! that finds no room takes the [`Overdraft`], with which only its own limits bind it.
 //!
-//! It also keeps the deadline where SQLite looks for no interruption, as in its parser.
+//! It also keeps the deadline where SQLite looks for no interruption, as in its parser, and ends
+//! [brief](Pace::Brief) work that turns out not to be.
 
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 mod allocator;
+mod slice;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 
 pub use allocator::install;
 use fencepost_core::PAGE_BYTES;
+use slice::Slice;
 use tokio::time::Instant;
 
 /// What a request may still take once the node is past its limit, until it is half as far again.
@@ -26,6 +29,13 @@ pub const STACK_BYTES: usize = 64 << 20;
 const STACK_DEPTH_MAX: usize = STACK_BYTES / 16;
 /// The clock is read at every this many allocations, and at each one that is larger than two pages.
 const ALLOCATIONS_PER_LOOK: u32 = 64;
+/// An account tells the node's count of this much growth or shrinkage at once. All threads write to
+/// that count, and a sale allocates hundreds of times.
+const UNPOSTED_BYTES_MAX: usize = 256 << 10;
+/// Brief work gets no larger block. SQLite cannot be interrupted while it works on one value.
+const BRIEF_BLOCK_BYTES_MAX: usize = 128 << 10;
+/// How deep work may allocate on a thread with the usual stack of 2 MiB.
+pub const SMALL_STACK_DEPTH_MAX: usize = 128 << 10;
 
 static NODE_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// Whether a request has the [`Overdraft`], and how much of `NODE_BYTES` it has taken with that.
@@ -71,6 +81,15 @@ impl Allowance {
     }
 }
 
+/// What kind of thread runs some [`metered`] work.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// One that others wait for. The work gets a few milliseconds, short values and little stack.
+    Brief,
+    /// One of its own, with [`STACK_BYTES`].
+    Apart,
+}
+
 /// Why SQLite was refused memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
@@ -83,12 +102,15 @@ pub enum Refusal {
 }
 
 /// The account of the work that this thread is running.
-#[derive(Clone, Copy)]
 struct Account {
     bytes: usize,
     bytes_at_start: usize,
+    /// What it has yet to add to `NODE_BYTES`.
+    unposted_bytes: isize,
     stack_start: usize,
     allowance: Allowance,
+    /// Set if the work is brief.
+    slice: Option<Slice>,
     allocations: u32,
     has_overdraft: bool,
     /// The first, if there has been any.
@@ -96,38 +118,85 @@ struct Account {
 }
 
 impl Account {
-    /// Runs `work` on an account that starts with `bytes`, and gives that account as it ends.
-    fn run<T>(bytes: usize, allowance: Allowance, work: impl FnOnce() -> T) -> (T, Self) {
-        let outer = ACCOUNT.replace(Some(Self {
+    fn new(bytes: usize, allowance: Allowance) -> Self {
+        Self {
             bytes,
             bytes_at_start: bytes,
+            unposted_bytes: 0,
             stack_start: stack(),
             allowance,
+            slice: None,
             allocations: 0,
             has_overdraft: false,
             refusal: None,
-        }));
-        (work(), ACCOUNT.replace(outer).expect("the work leaves its account in place"))
+        }
     }
 
-    fn take(&mut self, bytes: usize) -> Result<(), Refusal> {
+    /// Gives the account as the work has left it.
+    fn run<T>(self, work: impl FnOnce() -> T) -> (T, Self) {
+        let outer = ACCOUNT.replace(Some(self));
+        let result = work();
+        let mut this = ACCOUNT.replace(outer).expect("the work leaves its account in place");
+        this.post();
+        (result, this)
+    }
+
+    /// Counts `bytes` more, for a block that then has `block_bytes`.
+    fn take(&mut self, bytes: usize, block_bytes: usize) -> Result<(), Refusal> {
         self.allocations = self.allocations.wrapping_add(1);
         let looks = self.allocations.is_multiple_of(ALLOCATIONS_PER_LOOK) || bytes > 2 * PAGE_BYTES;
-        let (total, allowance) = (self.bytes + bytes, self.allowance);
-        if total > allowance.bytes || self.stack_start.abs_diff(stack()) > allowance.stack_bytes {
+        let (total, allowance) = (self.bytes + bytes, &self.allowance);
+        if total > allowance.bytes
+            || self.stack_start.abs_diff(stack()) > allowance.stack_bytes
+            || (block_bytes > BRIEF_BLOCK_BYTES_MAX && self.slice.is_some())
+        {
             return Err(Refusal::TooLarge);
         }
-        if looks && allowance.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+        if looks && self.is_late() {
             // The next allocation looks again.
             self.allocations = self.allocations.wrapping_sub(1);
             return Err(Refusal::Late);
         }
         let grown = total.saturating_sub(self.bytes_at_start);
-        if !self.draw(bytes, has_room(node_bytes() + bytes, grown)) {
+        let of_node = NODE_BYTES.load(Relaxed).saturating_add_signed(self.unposted_bytes);
+        if !self.draw(bytes, has_room(of_node + bytes, grown)) {
             return Err(Refusal::NodeFull);
         }
         self.bytes = total;
+        self.count(bytes as isize);
         Ok(())
+    }
+
+    fn give_back(&mut self, bytes: usize) {
+        if self.has_overdraft {
+            OVERDRAWN_BYTES.store(OVERDRAWN_BYTES.load(Relaxed).saturating_sub(bytes), Relaxed);
+        }
+        self.bytes = self.bytes.saturating_sub(bytes);
+        self.count(-(bytes as isize));
+    }
+
+    fn count(&mut self, bytes: isize) {
+        self.unposted_bytes += bytes;
+        if self.unposted_bytes.unsigned_abs() > UNPOSTED_BYTES_MAX {
+            self.post();
+        }
+    }
+
+    fn post(&mut self) {
+        // A negative number wraps around, and so subtracts.
+        NODE_BYTES.fetch_add(std::mem::take(&mut self.unposted_bytes) as usize, Relaxed);
+    }
+
+    fn is_late(&mut self) -> bool {
+        let now = Instant::now();
+        self.allowance.deadline.is_some_and(|deadline| now >= deadline)
+            || self.slice.as_mut().is_some_and(|slice| slice.is_over(now))
+    }
+
+    /// Says whether it was.
+    fn note_if_refused(&mut self, refusal: Option<Refusal>) -> bool {
+        self.refusal = self.refusal.or(refusal);
+        refusal.is_some()
     }
 
     fn overdraft(&self) -> Option<Overdraft> {
@@ -156,19 +225,38 @@ impl Drop for Overdraft {
 }
 
 thread_local! {
-    static ACCOUNT: Cell<Option<Account>> = const { Cell::new(None) };
+    static ACCOUNT: RefCell<Option<Account>> = const { RefCell::new(None) };
+}
+
+/// `None` if this thread runs no work on an account.
+fn with_account<T>(call: impl FnOnce(&mut Account) -> T) -> Option<T> {
+    ACCOUNT.with_borrow_mut(|account| account.as_mut().map(call))
+}
+
+/// What [`metered`] work has come to, beside its result.
+pub struct Metered {
+    /// Set if it has passed the node's limit.
+    pub overdraft: Option<Overdraft>,
+    /// Whether it was ever refused memory or time. SQLite does not always report that as such.
+    pub was_refused: bool,
 }
 
 /// Runs `work` on a connection that has `bytes`, and keeps that count current.
-pub fn metered<T>(bytes: &mut usize, work: impl FnOnce() -> T) -> (T, Option<Overdraft>) {
-    let (result, account) = Account::run(*bytes, Allowance::of_connection(), work);
+pub fn metered<T>(bytes: &mut usize, pace: Pace, work: impl FnOnce() -> T) -> (T, Metered) {
+    let mut account = Account::new(*bytes, Allowance::of_connection());
+    if pace == Pace::Brief {
+        account.slice = Some(Slice::new(Instant::now()));
+        account.allowance.stack_bytes = SMALL_STACK_DEPTH_MAX;
+        account.allowance.may_overdraw = false;
+    }
+    let (result, account) = account.run(work);
     *bytes = account.bytes;
-    (result, account.overdraft())
+    (result, Metered { overdraft: account.overdraft(), was_refused: account.refusal.is_some() })
 }
 
 /// Runs `work` that keeps none of SQLite's memory, and says why it was refused some, if it was.
 pub fn within<T>(allowance: Allowance, work: impl FnOnce() -> T) -> (T, Option<Refusal>) {
-    let (result, account) = Account::run(0, allowance, work);
+    let (result, account) = Account::new(0, allowance).run(work);
     drop(account.overdraft());
     (result, account.refusal)
 }
@@ -183,15 +271,31 @@ pub fn unmetered<T>(step: impl FnOnce() -> T) -> T {
 
 /// From then on, the [`metered`] work gets no more memory.
 pub fn set_deadline(deadline: Instant) {
-    if let Some(mut account) = ACCOUNT.get() {
-        account.allowance.deadline = Some(deadline);
-        ACCOUNT.set(Some(account));
-    }
+    with_account(|account| account.allowance.deadline = Some(deadline));
+}
+
+/// Whether the [`metered`] work has passed its deadline or, if it is brief, had its time.
+pub fn is_late() -> bool {
+    let look = |account: &mut Account| {
+        let refusal = account.is_late().then_some(Refusal::Late);
+        account.note_if_refused(refusal)
+    };
+    with_account(look) == Some(true)
+}
+
+/// Must be asked before a step that waits, or is long and cannot be interrupted. Brief work may
+/// take none, and then counts as refused.
+pub fn may_take_long() -> bool {
+    let ask = |account: &mut Account| {
+        account.note_if_refused(account.slice.is_some().then_some(Refusal::Late))
+    };
+    with_account(ask) != Some(true)
 }
 
 /// What all connections and answers take now.
 pub fn node_bytes() -> usize {
-    NODE_BYTES.load(Relaxed)
+    let unposted = with_account(|account| account.unposted_bytes).unwrap_or(0);
+    NODE_BYTES.load(Relaxed).saturating_add_signed(unposted)
 }
 
 /// Memory outside SQLite that counts towards the node's limit until this is dropped.
@@ -230,10 +334,7 @@ impl AnswerCharge {
     pub fn add(&mut self, bytes: usize) -> bool {
         let bytes = bytes * Self::MEMORY_PER_BYTE;
         let has_room = self.0.add(bytes);
-        let Some(mut account) = ACCOUNT.get() else { return has_room };
-        let may_have = account.draw(bytes, has_room);
-        ACCOUNT.set(Some(account));
-        may_have
+        with_account(|account| account.draw(bytes, has_room)).unwrap_or(has_room)
     }
 }
 
@@ -262,24 +363,19 @@ fn stack() -> usize {
     std::hint::black_box(&raw const marker).addr()
 }
 
-fn take(bytes: usize) -> bool {
-    if let Some(mut account) = ACCOUNT.get() {
-        let refusal = account.take(bytes).err();
-        ACCOUNT.set(Some(Account { refusal: account.refusal.or(refusal), ..account }));
-        if refusal.is_some() {
-            return false;
-        }
-    }
-    NODE_BYTES.fetch_add(bytes, Relaxed);
-    true
+fn take(bytes: usize, block_bytes: usize) -> bool {
+    let take = |account: &mut Account| {
+        let refusal = account.take(bytes, block_bytes).err();
+        !account.note_if_refused(refusal)
+    };
+    with_account(take).unwrap_or_else(|| {
+        NODE_BYTES.fetch_add(bytes, Relaxed);
+        true
+    })
 }
 
 fn give_back(bytes: usize) {
-    NODE_BYTES.fetch_sub(bytes, Relaxed);
-    if let Some(account) = ACCOUNT.get() {
-        if account.has_overdraft {
-            OVERDRAWN_BYTES.store(OVERDRAWN_BYTES.load(Relaxed).saturating_sub(bytes), Relaxed);
-        }
-        ACCOUNT.set(Some(Account { bytes: account.bytes.saturating_sub(bytes), ..account }));
+    if with_account(|account| account.give_back(bytes)).is_none() {
+        NODE_BYTES.fetch_sub(bytes, Relaxed);
     }
 }

@@ -4,7 +4,7 @@
 //! draft always holds whole transactions. It is written only in a turn, whose state lasts for the
 //! rest of the request.
 
-use std::ffi::c_int;
+use std::{ffi::c_int, pin::pin};
 
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Write};
@@ -12,24 +12,26 @@ use fencepost_dbfile::file::{File, Reporting};
 use fencepost_dbfile::header::{self, Format, SCHEMA_COOKIE};
 use fencepost_dbfile::records::{self, Outline};
 use fencepost_dbfile::{Catalog, Draft, Schema};
+use futures::FutureExt;
 use rustc_hash::FxHashMap;
-use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
+use tokio::{runtime::Handle, task::unconstrained};
 
 use crate::Failure;
 use crate::limits::{CHANGED_PAGES_MAX, cache_bytes_max, connection_bytes_max};
 use crate::mixing::Counts;
 use crate::source::{Remote, Source, are_same};
-use crate::sqlite::{memory::Charge, out_of_memory};
+use crate::sqlite::{memory, memory::Charge, out_of_memory};
 use crate::unsaved::Reads;
 
 const PAGE: u64 = PAGE_BYTES as u64;
 /// Pages in one read from the node. Many more would count as a scan, and wait their turn.
 const READ_PAGES: usize = 128;
+/// A volume is busy while a turn comes with this many commits that are not saved yet.
+const BUSY_COMMITS: usize = 3;
 
 pub struct Disk {
     remote: Remote,
-    pub runtime: Handle,
     /// Reads give up then.
     pub deadline: Instant,
     /// Whether a read in a turn fails as [cold](Failure::cold), rather than wait for the bucket.
@@ -52,12 +54,12 @@ pub struct Disk {
     /// Whether SQLite's own cache may hold pages of another state.
     is_stale: bool,
     draft: Draft,
-    /// Pages of the shown state that were read or written in a turn. A commit is compared with them,
-    /// as the node would have to apply every commit that is not durable yet to make them again.
+    /// Whether the state came with many unsaved commits. Such a volume is worth more memory.
+    pub is_busy: bool,
+    /// Pages that it has written since it became busy. The node would have to apply every unsaved
+    /// commit to make them again.
     known: FxHashMap<PageNo, Page>,
     known_charge: Charge,
-    /// Set once there are too many of those to keep past the next commit.
-    is_full: bool,
     /// Why a call from SQLite failed.
     pub failure: Option<Failure>,
 }
@@ -78,10 +80,9 @@ pub struct Changed {
 }
 
 impl Disk {
-    pub fn new(remote: Remote, runtime: Handle) -> Self {
+    pub fn new(remote: Remote) -> Self {
         Self {
             remote,
-            runtime,
             deadline: Instant::now(),
             gives_way: false,
             source: None,
@@ -94,22 +95,30 @@ impl Disk {
             format: None,
             is_stale: false,
             draft: Draft::default(),
+            is_busy: false,
             known: FxHashMap::default(),
             known_charge: Charge::default(),
-            is_full: false,
             failure: None,
         }
     }
 
-    /// Waits for a call to the node.
+    /// Makes a call to the node, and waits for it unless the run is brief.
     pub fn wait<T>(
         &self,
         call: impl AsyncFnOnce(&Remote) -> Result<T, Error>,
     ) -> Result<T, Failure> {
-        let in_time = async { timeout_at(self.deadline, call(&self.remote)).await };
+        // A task that has used up its share of the thread would find nothing ready.
+        let mut call = pin!(unconstrained(call(&self.remote)));
+        if let Some(outcome) = call.as_mut().now_or_never() {
+            return Ok(outcome?);
+        }
+        if !memory::may_take_long() {
+            return Err(Failure::long());
+        }
         let late = "the volume's pages or its turn did not come in time; nothing was saved, so try \
                     again";
-        Ok(self.runtime.block_on(in_time).map_err(|_| Error::Unavailable(late.into()))??)
+        let outcome = Handle::current().block_on(timeout_at(self.deadline, call));
+        Ok(outcome.map_err(|_| Error::Unavailable(late.into()))??)
     }
 
     fn is_in_turn(&self) -> bool {
@@ -123,6 +132,7 @@ impl Disk {
     /// Moves to a state. SQLite may hold a lock only if the disk [`shows`](Self::shows) it already.
     pub fn show(&mut self, source: Source) -> Result<Holds, Failure> {
         let is_same = self.shows(&source) && self.format.is_some();
+        self.is_busy = source.turn.as_ref().is_some_and(|turn| turn.unsaved.len() >= BUSY_COMMITS);
         (self.shown, self.source) = (source.head, Some(source));
         if is_same {
             return Ok(Holds::Schema);
@@ -188,17 +198,17 @@ impl Disk {
         let draft = std::mem::take(&mut self.draft);
         let is_unknown =
             |page: &PageNo| *page < self.shown.page_count && !self.known.contains_key(page);
+        let mut fetched = FxHashMap::default();
         for pages in Vec::from_iter(draft.pages().filter(is_unknown)).chunks(READ_PAGES) {
-            let contents = self.fetch_all(pages)?;
-            self.learn(pages.iter().copied().zip(contents));
+            fetched.extend(pages.iter().copied().zip(self.fetch_all(pages)?));
         }
         self.first = Some(first);
         let page_count = draft.page_count(self.shown.page_count);
-        let written =
-            Vec::from_iter(draft.pages().filter_map(|page| Some((page, draft.get(page)?.clone()))));
-        let writes = draft.into_writes(|page| self.known.get(&page).cloned());
-        self.learn(written);
-        if page_count < self.shown.page_count || self.is_full {
+        let kept = draft.pages().filter(|_| self.is_busy);
+        let kept = Vec::from_iter(kept.filter_map(|page| Some((page, draft.get(page)?.clone()))));
+        let writes =
+            draft.into_writes(|page| fetched.get(&page).or(self.known.get(&page)).cloned());
+        if !self.learn(kept) || !self.is_busy || page_count < self.shown.page_count {
             self.forget();
         }
         Ok(Some(Changed { writes, page_count }))
@@ -228,15 +238,16 @@ impl Disk {
         Err(Error::Invalid(format!("{index}; drop it, or say NOT INDEXED after the table")).into())
     }
 
-    fn learn(&mut self, pages: impl IntoIterator<Item = (PageNo, Page)>) {
+    /// Says whether there is room for them.
+    fn learn(&mut self, pages: Vec<(PageNo, Page)>) -> bool {
         let before = self.known.len();
         self.known.extend(pages);
         let has_room = self.known_charge.add((self.known.len() - before) * PAGE_BYTES);
-        self.is_full |= !has_room || self.known.len() * PAGE_BYTES > cache_bytes_max();
+        has_room && self.known.len() * PAGE_BYTES <= cache_bytes_max()
     }
 
     fn forget(&mut self) {
-        (self.known, self.known_charge, self.is_full) = Default::default();
+        (self.known, self.known_charge) = Default::default();
     }
 
     /// Names the state that SQLite has made. If its commit is lost, no turn will bring that name.
@@ -262,11 +273,7 @@ impl Disk {
         if page >= self.shown.page_count || self.known.contains_key(&page) {
             return Ok(self.known.get(&page).cloned());
         }
-        let content = self.fetch_all(&[page])?.pop();
-        if self.is_in_turn() && !self.is_full {
-            self.learn(content.clone().map(|content| (page, content)));
-        }
-        Ok(content)
+        Ok(self.fetch_all(&[page])?.pop())
     }
 
     fn fetch_all(&self, pages: &[PageNo]) -> Result<Vec<Page>, Failure> {

@@ -9,6 +9,7 @@ use crate::limits::RUN_TIME_MAX;
 /// No client sees these codes.
 const DECLINED: &str = "DECLINED";
 const COLD: &str = "COLD";
+const LONG: &str = "LONG";
 const WORN: &str = "WORN";
 
 /// The end of a whole request, and of its stream. Nothing of it is saved, unless `error` is
@@ -106,6 +107,15 @@ impl Failure {
 
     pub(crate) fn is_cold(&self) -> bool {
         self.code == COLD
+    }
+
+    /// A request that ran as brief needs a thread of its own. No client is told this.
+    pub(crate) fn long() -> Self {
+        Self::new(LONG, Error::Unavailable, "the request is not brief")
+    }
+
+    pub(crate) fn is_long(&self) -> bool {
+        self.code == LONG
     }
 
     /// What earlier requests have left on a connection is in this one's way, so it needs a new one.

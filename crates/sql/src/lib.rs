@@ -11,8 +11,9 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `runner`, `desk`, `pauses` | A request's way through its turn, its run and its commit. |
-//! | `runner::rehearsal`, `likely` | Fetching a writer's pages before its turn. |
+//! | `runner`, `pauses` | A request's way through its turn, its run and its commit. |
+//! | `runner::threads` | Which thread runs it. |
+//! | `runner::prefetch`, `likely` | Fetching a writer's pages before its turn. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
@@ -22,7 +23,6 @@
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
 
-mod desk;
 mod disk;
 mod failure;
 mod ids;

@@ -18,11 +18,12 @@ struct Seen {
 
 impl Pauses {
     /// It ticks on a thread of its own, as a runtime that is only busy is late too.
-    pub fn start() -> Self {
+    pub fn start(on_tick: fn()) -> Self {
         let seen = Arc::new(Mutex::new(Seen { tick: Instant::now(), pause_end: None }));
         let weak = Arc::downgrade(&seen);
         std::thread::spawn(move || {
             while weak.upgrade().map(|seen| seen.lock().tick()).is_some() {
+                on_tick();
                 std::thread::sleep(TICK);
             }
         });

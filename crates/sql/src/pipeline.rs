@@ -29,6 +29,9 @@ pub struct Pipeline<'a> {
     pub session: &'a mut Session,
     pub stream: &'a mut Stream,
     pub may_write: &'a Result<(), Error>,
+    /// Whether the request starts outside a transaction and closes its stream. It then needs no
+    /// transcript, as it can simply start again.
+    pub stands_alone: bool,
     /// The results so far.
     pub charge: &'a mut AnswerCharge,
 }

@@ -1,44 +1,51 @@
 //! Takes a request through its turn, its run and its commit.
 
-mod rehearsal;
+mod prefetch;
 mod settling;
+mod threads;
 
-use std::{pin::Pin, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
-use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
-use tokio::runtime::{Builder, Handle, Runtime};
+use futures::future::{BoxFuture, FutureExt};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Failure;
-use crate::desk::Late;
 use crate::hrana::{StreamRequest, StreamResult};
 use crate::ids::Ids;
-use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
+use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX, node_bytes_max};
 use crate::meters::METERS;
 use crate::pauses::Pauses;
 use crate::pipeline::Pipeline;
 use crate::recovery::Terms;
 use crate::session::{Ending, Session};
 use crate::source::{Remote, Source};
-use crate::sqlite::memory::{self, AnswerCharge, Overdraft};
-use crate::sqlite::out_of_memory;
+use crate::sqlite::memory::{self, AnswerCharge, Metered, Overdraft, Pace};
+use crate::sqlite::{out_of_memory, stop_late_statements};
 use crate::streams::{Baton, Number, Share, Stream, Streams, gone};
 use crate::volumes::{ByRights, Volume, Volumes};
-use crate::words::{leave_open, run_no_query, run_statements, will_write_with};
-use rehearsal::REHEARSALS_MAX;
-pub use rehearsal::Stage;
+use crate::words::{close, leave_open, run_no_query, run_statements, will_write_with};
+use prefetch::PREFETCH_RUNS_MAX;
+pub use prefetch::Prefetching;
 use settling::settle;
+pub use threads::Backoff;
+use threads::{Pool, lower_priority};
 
-/// Threads that run writers' SQL, and those for readers'. Many may be waiting for pages or turns.
+/// The threads of one pool. Many may be waiting for pages.
 const THREADS_MAX: usize = 512;
+/// What the allocator keeps for a thread that has run SQL.
+const THREAD_BYTES: usize = 2 << 20;
+/// A brief run that neither loops nor allocates is stopped at the watchdog's first look after this.
+const BRIEF_TIME_MAX: Duration = Duration::from_millis(100);
+/// After a run that was not brief, its volume's requests of that kind run apart for this long.
+const VOLUME_BACKOFF: Duration = Duration::from_secs(1);
+/// And all volumes' do for this many times its length, which bounds the share of such runs.
+const NODE_BACKOFF_TIMES: u32 = 10;
 /// Readers that run at once. One that has been answered no longer counts, even if its thread is
 /// still in a step that SQLite cannot interrupt.
 const READERS_MAX: usize = 64;
-/// Readers give way to the node's own threads, and to writers, for whom other writers wait.
-const NICENESS: i32 = 5;
 /// A request that runs out of memory gets a new connection, if its first came with more than this.
 const INHERITED_BYTES_MAX: usize = 1 << 20;
 
@@ -86,9 +93,11 @@ impl Reply {
 /// A node's SQL.
 pub struct Runner {
     service: Arc<dyn Service>,
-    writer_threads: Threads,
+    writer_threads: Pool,
     readers: ByRights<Readers>,
-    rehearsal_threads: Threads,
+    prefetch_threads: Pool,
+    /// For requests that read, and for those that write.
+    backoffs: [Backoff; 2],
     volumes: Volumes,
     ids: Ids,
     streams: Streams,
@@ -97,26 +106,24 @@ pub struct Runner {
 
 struct Readers {
     places: Semaphore,
-    threads: Threads,
+    threads: Pool,
 }
-
-/// A runtime of which only the pool of blocking threads is used.
-struct Threads(Option<Runtime>);
 
 /// One run of a request's SQL.
 struct Attempt {
     request: Arc<Request>,
     remote: Remote,
-    runtime: Handle,
     volume: Arc<Volume>,
     streams: Streams,
     stream: Stream,
     /// The connection with the stream's open transaction.
-    open: Option<Session>,
+    open: Option<Box<Session>>,
     deadline: Instant,
     misses: Misses,
     /// Whether it may use an idle connection.
     may_inherit: bool,
+    /// Whether it can start again, and is not known to be long.
+    may_be_brief: bool,
 }
 
 /// What a run does about a page that the node lacks.
@@ -126,38 +133,40 @@ enum Misses {
     /// If it is in a turn, it fails as [cold](Failure::cold).
     GiveWay,
     /// It waits, and its turn is only pretended.
-    Rehearse,
+    Prefetch,
 }
 
 /// A request whose SQL has run.
 struct Ran {
     stream: Stream,
-    open: Option<Session>,
+    open: Option<Box<Session>>,
     share: Share,
     results: Vec<StreamResult>,
     charge: AnswerCharge,
     overdraft: Option<Overdraft>,
     commits: bool,
     /// See [`settle`]. Nothing is sent until it is polled.
-    durable: MaybeDone<BoxFuture<'static, Result<Option<Lsn>, Failure>>>,
+    durable: BoxFuture<'static, Result<Option<Lsn>, Failure>>,
 }
 
 impl Runner {
     /// Must be called on the runtime of `service`, and before the process first uses SQLite.
     pub fn new(service: Arc<dyn Service>) -> Self {
         crate::sqlite::initialize();
+        let threads_max = THREADS_MAX.min(node_bytes_max() / THREAD_BYTES);
         Self {
             service,
-            writer_threads: Threads::new("sql-writer", || {}),
+            writer_threads: Pool::new("sql-writer", threads_max, || {}),
             readers: ByRights::new(|| Readers {
                 places: Semaphore::new(READERS_MAX),
-                threads: Threads::new("sql-reader", give_way),
+                threads: Pool::new("sql-reader", THREADS_MAX, lower_priority),
             }),
-            rehearsal_threads: Threads::new("sql-rehearsal", give_way),
+            prefetch_threads: Pool::new("sql-prefetch", threads_max, lower_priority),
+            backoffs: Default::default(),
             volumes: Volumes::start(),
             ids: Ids::start(),
             streams: Streams::default(),
-            pauses: Pauses::start(),
+            pauses: Pauses::start(stop_late_statements),
         }
     }
 
@@ -201,16 +210,15 @@ impl Runner {
     async fn run_until(&self, request: &Arc<Request>, deadline: Instant) -> Result<Reply, Failure> {
         let remote = self.remote(&request.volume);
         let (mut stream, mut open) = self.streams.resume(request, &remote, deadline).await?;
-        let is_in_turn = open.as_mut().and_then(Session::turn_ends_at).is_some();
+        let is_in_turn = open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
         let will_queue = request.will_write && request.may_write.is_ok() && !is_in_turn;
         if let Some(ticket) = stream.ticket.as_mut().filter(|_| will_queue) {
             timeout_at(deadline, ticket.renew(&remote)).await.map_err(|_| Failure::late())??;
         }
-        let (mut writes, mut rehearsals, mut may_inherit) = (request.will_write, 0, true);
+        let (mut writes, mut prefetch_runs, mut may_inherit) = (request.will_write, 0, true);
         let next = |open, misses| Attempt {
             request: request.clone(),
             remote: remote.clone(),
-            runtime: Handle::current(),
             volume: self.volumes.get(&request.volume),
             streams: self.streams.clone(),
             stream: stream.clone(),
@@ -218,20 +226,29 @@ impl Runner {
             deadline,
             misses,
             may_inherit: true,
+            may_be_brief: false,
         };
         if open.is_some() {
             // Its client has seen some results already, and must decide afresh if it is lost.
             return self.attempt(next(open, Misses::Wait), writes).await;
         }
+        // An open transaction keeps the pages that it has read, and goes on apart.
+        let mut may_be_brief = !leave_open(&request.requests);
         loop {
-            let misses = if rehearsals < REHEARSALS_MAX { Misses::GiveWay } else { Misses::Wait };
-            match self.attempt(Attempt { may_inherit, ..next(None, misses) }, writes).await {
+            let misses =
+                if prefetch_runs < PREFETCH_RUNS_MAX { Misses::GiveWay } else { Misses::Wait };
+            let attempt = Attempt { may_inherit, may_be_brief, ..next(None, misses) };
+            match self.attempt(attempt, writes).await {
+                Err(failure) if failure.is_long() => {
+                    METERS.count_rerun("long");
+                    may_be_brief = false;
+                }
                 Err(failure) if failure.is_worn() => may_inherit = false,
                 Err(failure) if failure.is_cold() => {
                     METERS.count_rerun("cold");
-                    let rehearsal = self.rehearse(next(None, Misses::Rehearse));
-                    timeout_at(deadline, rehearsal).await.map_err(|_| Failure::late())??;
-                    (writes, rehearsals) = (true, rehearsals + 1);
+                    let prefetch = Box::pin(self.prefetch(next(None, Misses::Prefetch)));
+                    timeout_at(deadline, prefetch).await.map_err(|_| Failure::late())??;
+                    (writes, prefetch_runs) = (true, prefetch_runs + 1);
                 }
                 Err(failure) if failure.is_lost() && Instant::now() < deadline => {
                     METERS.count_rerun(if writes { "conflict" } else { "unforeseen_write" });
@@ -254,20 +271,14 @@ impl Runner {
     async fn attempt(&self, mut attempt: Attempt, writes: bool) -> Result<Reply, Failure> {
         let (request, deadline) = (attempt.request.clone(), attempt.deadline);
         let volume = attempt.volume.clone();
-        let has_source =
-            attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
-        let Ran { stream, open, share, results, charge, overdraft, commits, mut durable } =
-            match attempt.wants_turn(writes) {
-                true => self.in_new_turn(attempt).await?,
-                false => timeout_at(deadline, self.apart(attempt, has_source))
-                    .await
-                    .map_err(|_| Failure::late())??,
-            };
-        drop(timeout_at(deadline, &mut durable).await);
-        let lsn = match Pin::new(&mut durable).take_output() {
-            Some(lsn) => lsn?,
-            None if commits => return Err(Failure::unknown(request.id.clone())),
-            None => return Err(Failure::late()),
+        let in_new_turn = attempt.wants_turn(writes);
+        let run = timeout_at(deadline, self.run_sql(attempt, in_new_turn));
+        let Ran { stream, open, share, results, charge, overdraft, commits, durable } =
+            run.await.map_err(|_| Failure::late())??;
+        let lsn = match timeout_at(deadline, durable).await {
+            Ok(lsn) => lsn?,
+            Err(_) if commits => return Err(Failure::unknown(request.id.clone())),
+            Err(_) => return Err(Failure::late()),
         };
         // The later it is, the fewer commits must look for a ban.
         let permit = || {
@@ -278,30 +289,42 @@ impl Runner {
         Ok(Reply { baton, results, lsn, has_saved: commits, charge, _overdraft: overdraft })
     }
 
-    /// Runs a writer at its volume's desk.
-    async fn in_new_turn(&self, attempt: Attempt) -> Result<Ran, Failure> {
-        let (volume, request) = (attempt.volume.clone(), attempt.request.clone());
-        let asked_at = Instant::now();
-        let run = volume.desk.run(self.writer_threads.handle(), attempt.deadline, async move {
+    async fn run_sql(&self, attempt: Attempt, in_new_turn: bool) -> Result<Ran, Failure> {
+        let (volume, asked_at) = (attempt.volume.clone(), Instant::now());
+        let [of_node, of_volume] =
+            [&self.backoffs, &volume.backoffs].map(|both| &both[usize::from(in_new_turn)]);
+        let is_brief =
+            |now| attempt.may_be_brief && of_node.has_ended(now) && of_volume.has_ended(now);
+        let source = if in_new_turn {
             let turn = attempt.request.terms.turn(&attempt.remote).await?;
             METERS.got_turn(asked_at);
-            turn.turn.iter().for_each(|turn| attempt.volume.note_turn(turn));
-            let mut ran = attempt.run(Some(turn))?;
-            // This sends the commit and seats the next writer. The request's own task waits.
-            let _ = futures::poll!(&mut ran.durable);
-            Ok(ran)
-        });
-        run.await.unwrap_or_else(|why| match why {
-            Late::Withdrawn => Err(Failure::late()),
-            Late::Running => Err(Failure::unknown(request.id.clone())),
-        })
+            turn.turn.iter().for_each(|turn| volume.note_turn(turn));
+            Some(turn)
+        } else if is_brief(asked_at) {
+            Some(attempt.remote.snapshot().await?)
+        } else {
+            None
+        };
+        let began = Instant::now();
+        if source.is_some() && is_brief(began) {
+            let ran = attempt.run(source, Pace::Brief);
+            if ran.as_ref().is_err_and(Failure::is_long) {
+                of_node.start(NODE_BACKOFF_TIMES * began.elapsed().min(BRIEF_TIME_MAX));
+                of_volume.start(VOLUME_BACKOFF);
+            }
+            ran
+        } else if in_new_turn {
+            Box::pin(self.writer_threads.run(|| attempt.run(source, Pace::Apart))).await?
+        } else {
+            Box::pin(self.apart(attempt)).await
+        }
     }
 
     /// Runs a reader, or the next part of an open transaction, on a thread of its own.
-    async fn apart(&self, mut attempt: Attempt, has_source: bool) -> Result<Ran, Failure> {
+    async fn apart(&self, mut attempt: Attempt) -> Result<Ran, Failure> {
         // The thread keeps its volume's permit, so that one volume cannot collect threads.
         let (mut permit, mut _until_answered) = (None, None);
-        let is_in_turn = attempt.open.as_mut().and_then(Session::turn_ends_at).is_some();
+        let is_in_turn = attempt.open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
         let Request { may_write, requests, .. } = &*attempt.request;
         let readers = self.readers.of(may_write.is_ok());
         if !is_in_turn && may_write.is_ok() && run_no_query(requests) {
@@ -311,11 +334,12 @@ impl Runner {
                 Some(attempt.volume.readers.of(may_write.is_ok()).clone().acquire_owned().await);
             _until_answered = Some(readers.places.acquire().await);
         }
+        let has_source =
+            attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
         let snapshot = if has_source { None } else { Some(attempt.remote.snapshot().await?) };
         let writes = is_in_turn || attempt.request.will_write;
         let threads = if writes { &self.writer_threads } else { &readers.threads };
-        let run = threads.handle().spawn_blocking(move || (attempt.run(snapshot), permit).0);
-        run.await.map_err(|why| Error::Unavailable(why.to_string()))?
+        threads.run(move || (attempt.run(snapshot, Pace::Apart), permit).0).await?
     }
 }
 
@@ -330,39 +354,53 @@ impl Attempt {
             && session.wants_turn(writes || by_stored(), run_statements(requests))
     }
 
-    /// It blocks. A `source` is given unless the open transaction has one.
-    fn run(self, source: Option<Source>) -> Result<Ran, Failure> {
-        let Self { request, remote, runtime, volume, streams, mut stream, open, .. } = self;
+    /// A `source` is given unless the open transaction has one.
+    fn run(self, source: Option<Source>, pace: Pace) -> Result<Ran, Failure> {
+        let Self { request, remote, volume, streams, mut stream, open, .. } = self;
         let Self { deadline, misses, may_inherit, .. } = self;
-        // A rehearsal leaves the writers' connection to them.
-        let is_real = misses != Misses::Rehearse;
+        // A prefetch run leaves the writers' connection to them.
+        let is_real = misses != Misses::Prefetch;
         let in_turn = is_real && source.as_ref().is_some_and(|source| source.turn.is_some());
         let (was_open, began) = (open.is_some(), Instant::now());
         let session = open.or_else(|| may_inherit.then(|| volume.take_session(in_turn))?);
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
         let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
-        let (outcome, overdraft) = memory::metered(&mut bytes, || {
-            let mut session = session.map_or_else(|| Session::open(remote.clone(), runtime), Ok)?;
-            session.connection.disk().gives_way = misses == Misses::GiveWay;
-            session.shows_unsaved = request.shows_unsaved;
-            if !was_open {
-                session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
-            }
-            session.is_rehearsal = !is_real;
-            session.start(source, deadline)?;
-            let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
-            let mut pipeline = Pipeline { session: &mut session, stream, may_write, charge };
-            let results = pipeline.run(&request.requests)?;
-            let ending = session.finish(&request.id)?;
-            // What earlier requests have left must not count against an idle transaction.
-            if is_burdened && !session.connection.is_autocommit() && session.expires_at().is_none()
-            {
-                session.connection.drop_caches();
-            }
-            Ok::<_, Failure>((session, results, ending))
-        });
+        let is_brief = pace == Pace::Brief;
+        let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
+        let (outcome, Metered { overdraft, was_refused }) =
+            memory::metered(&mut bytes, pace, || {
+                let mut session = session.map_or_else(|| Session::open(remote.clone()), Ok)?;
+                session.connection.disk().gives_way = misses == Misses::GiveWay;
+                session.shows_unsaved = request.shows_unsaved;
+                if !was_open {
+                    session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
+                }
+                session.is_prefetch = !is_real;
+                session.start(source, deadline)?;
+                let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
+                let stands_alone = close(&request.requests) && !was_open;
+                let mut pipeline =
+                    Pipeline { session: &mut session, stream, may_write, stands_alone, charge };
+                let results = pipeline.run(&request.requests)?;
+                let ending = session.finish(&request.id)?;
+                if session.connection.is_autocommit() {
+                    session.connection.rest();
+                }
+                // What earlier requests have left must not count against an idle transaction.
+                if is_burdened
+                    && !session.connection.is_autocommit()
+                    && session.expires_at().is_none()
+                {
+                    session.connection.drop_caches();
+                }
+                Ok::<_, Failure>((session, results, ending))
+            });
         METERS.ran(began);
+        let has_met_limit = |failure: &Failure| failure.is_too_slow() || failure.is_out_of_memory();
+        if is_brief && (was_refused || outcome.as_ref().is_err_and(has_met_limit)) {
+            return Err(Failure::long());
+        }
         let (mut session, results, ending) = match outcome {
             Err(failure) if is_burdened && failure.is_out_of_memory() => Err(Failure::worn()),
             outcome => outcome,
@@ -373,10 +411,10 @@ impl Attempt {
         if is_open && overdraft.is_some() && !memory::has_room_to_keep(grown) {
             return Err(out_of_memory());
         }
-        let share = streams.check_room(&request, &stream, is_open.then_some(&mut session))?;
+        let share = streams.check_room(&request, &stream, is_open.then_some(&mut *session))?;
         let open = if is_open {
             if session.expires_at().is_some() {
-                _ = volume.stage.fetch_likely(&remote, &session.connection.disk().runtime);
+                _ = volume.prefetching.fetch_likely(&remote);
             }
             Some(session)
         } else {
@@ -389,38 +427,7 @@ impl Attempt {
             Ending::Commit(turn, _) => request.terms.check(turn).map(|()| true)?,
             _ => false,
         };
-        let durable = maybe_done(settle(ending, remote, was_open, stream.ticket).boxed());
+        let durable = settle(ending, remote, was_open, stream.ticket).boxed();
         Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
-    }
-}
-
-impl Threads {
-    fn new(name: &str, on_start: fn()) -> Self {
-        let mut builder = Builder::new_current_thread();
-        builder
-            .max_blocking_threads(THREADS_MAX)
-            .thread_name(name)
-            .thread_stack_size(memory::STACK_BYTES)
-            .on_thread_start(on_start);
-        let threads = fencepost_bucket::with_lasting_threads(&mut builder);
-        Self(Some(threads.expect("a runtime without drivers needs nothing of the system")))
-    }
-
-    fn handle(&self) -> &Handle {
-        self.0.as_ref().expect("it is taken only when dropped").handle()
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
-    }
-}
-
-/// Only on Linux is a priority a thread's own.
-fn give_way() {
-    if cfg!(target_os = "linux") {
-        // A node that may not lower it runs its SQL all the same.
-        let _ = rustix::process::nice(NICENESS);
     }
 }

@@ -10,7 +10,6 @@
 //! A write that changes rows and returns none tells nothing, as its `COMMIT` can still fail.
 
 use fencepost_core::{Attributes, Changes, CommitId, Head, Lsn, PageSet, Proposal, Resize};
-use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use crate::disk::{Changed, Disk, Holds};
@@ -20,7 +19,7 @@ use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::mixing::Mixing;
 use crate::source::{Remote, Source, Turn};
-use crate::sqlite::{Connection, Statement};
+use crate::sqlite::{Connection, Statement, memory};
 use crate::transcript::Transcript;
 use crate::unsaved::Reads;
 
@@ -38,7 +37,7 @@ pub struct Session {
     /// Whether the open transaction began with `BEGIN READONLY`.
     pub is_read_only: bool,
     /// Whether the running request's turn is only pretended, and so keeps nobody waiting.
-    pub is_rehearsal: bool,
+    pub is_prefetch: bool,
     /// Whether the request that is running has come to a statement yet.
     has_begun: bool,
     /// Whether it has results from a turn that came before its open transaction, and so are final.
@@ -91,10 +90,10 @@ pub enum Ending {
 }
 
 impl Session {
-    pub fn open(remote: Remote, runtime: Handle) -> Result<Self, Failure> {
-        let connection = Connection::open(Disk::new(remote.clone(), runtime))?;
+    pub fn open(remote: Remote) -> Result<Box<Self>, Failure> {
+        let connection = Connection::open(Disk::new(remote.clone()))?;
         let deadline = Instant::now();
-        Ok(Self {
+        Ok(Box::new(Self {
             connection,
             remote,
             bytes: 0,
@@ -102,7 +101,7 @@ impl Session {
             deadline,
             is_inherited: false,
             is_read_only: false,
-            is_rehearsal: false,
+            is_prefetch: false,
             has_begun: false,
             has_final_results: false,
             has_told: false,
@@ -118,7 +117,7 @@ impl Session {
             owed: None,
             gave_way: None,
             offered: None,
-        })
+        }))
     }
 
     /// When the turn ends that its open transaction holds.
@@ -215,7 +214,7 @@ impl Session {
 
     /// Must come before each statement is prepared.
     pub fn refresh(&mut self) -> Result<(), Failure> {
-        if Instant::now() >= self.deadline {
+        if memory::is_late() {
             return Err(Failure::too_slow());
         }
         let is_autocommit = self.connection.is_autocommit();
@@ -365,7 +364,7 @@ impl Session {
     fn refuse_if_saved(&mut self, id: &Id) -> Result<(), Failure> {
         let disk = self.connection.disk();
         // Other writers wait for one round of reads at most, and only if it cannot start again.
-        let reads_max = match (self.is_rehearsal, disk.gives_way) {
+        let reads_max = match (self.is_prefetch, disk.gives_way) {
             (true, _) => u64::MAX,
             (_, true) => 0,
             _ => ROUND_COMMITS,

@@ -190,7 +190,7 @@ struct Held {
     volume: VolumeName,
     stream: Stream,
     /// The connection with its open transaction.
-    session: Option<Session>,
+    session: Option<Box<Session>>,
     since: Instant,
     share: Share,
     _open: Option<Open>,
@@ -222,7 +222,7 @@ impl Streams {
         request: &Request,
         remote: &Remote,
         deadline: Instant,
-    ) -> Result<(Stream, Option<Session>), Failure> {
+    ) -> Result<(Stream, Option<Box<Session>>), Failure> {
         let (number, settings, provisional) = match request.baton {
             Baton::Free(settings) => return Ok((Stream::new(settings), None)),
             Baton::Held { number, settings, provisional, .. } => (number, settings, provisional),
@@ -238,7 +238,7 @@ impl Streams {
                     self.patience.lock().learn(&request.volume, now - since, now);
                 }
                 // One that has given way need not run again only to be rolled back.
-                let has_given_way = session.as_ref().is_some_and(Session::has_given_way);
+                let has_given_way = session.as_deref().is_some_and(Session::has_given_way);
                 if !has_given_way || !only_roll_back(&request.requests) {
                     return Ok((stream, session));
                 }
@@ -335,7 +335,7 @@ impl Streams {
         &self,
         volume: &VolumeName,
         mut stream: Stream,
-        mut session: Option<Session>,
+        mut session: Option<Box<Session>>,
         share: Share,
         permit: impl FnOnce() -> Permit,
     ) -> Option<Baton> {
@@ -350,9 +350,9 @@ impl Streams {
         stream.ticket = Some(ticket);
         let since = Instant::now();
         let expires_at =
-            session.as_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
+            session.as_deref_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
         let gives_way_at = since + self.patience.lock().of(volume, since);
-        let provisional = session.as_mut().and_then(Session::provisional_state);
+        let provisional = session.as_deref_mut().and_then(Session::provisional_state);
         let (settings, is_open) = (stream.settings, session.is_some());
         let _open = is_open.then(|| METERS.open());
         let (number, this, mut locked) = (ticket.number, self.clone(), self.held.lock());

@@ -1,4 +1,4 @@
-//! What a node keeps for each volume that has had SQL lately: its desk, and idle connections.
+//! What a node keeps for each volume that has had SQL lately, such as idle connections.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -10,9 +10,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::desk::Desk;
 use crate::limits::node_bytes_max;
-use crate::runner::Stage;
+use crate::runner::{Backoff, Prefetching};
 use crate::session::Session;
 use crate::source::Turn;
 use crate::sqlite::memory;
@@ -42,16 +41,18 @@ pub struct Volume {
     /// For writers' requests that [read no rows](crate::words::run_no_query), which reports must not
     /// keep waiting.
     pub framers: Arc<Semaphore>,
-    pub desk: Desk,
-    pub stage: Stage,
+    /// For requests that read, and for those that write.
+    pub backoffs: [Backoff; 2],
+    pub prefetching: Prefetching,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     /// The connection of the last writer, whose cache is likely to be good for the next.
-    writer: Option<Session>,
-    readers: Vec<Session>,
+    writer: Option<Box<Session>>,
+    #[expect(clippy::vec_box, reason = "they are boxed in order to be moved cheaply")]
+    readers: Vec<Box<Session>>,
     is_used: bool,
     permit: Permit,
 }
@@ -67,8 +68,8 @@ impl Volumes {
         let new = || Volume {
             readers: ByRights::new(|| Semaphore::new(READERS_MAX).into()),
             framers: Semaphore::new(READERS_MAX).into(),
-            desk: Desk::default(),
-            stage: Stage::default(),
+            backoffs: Default::default(),
+            prefetching: Prefetching::default(),
             state: Mutex::default(),
         };
         let volume = self.0.lock().entry(name.clone()).or_insert_with(|| new().into()).clone();
@@ -99,13 +100,13 @@ impl Volume {
         }
     }
 
-    pub fn take_session(&self, writes: bool) -> Option<Session> {
+    pub fn take_session(&self, writes: bool) -> Option<Box<Session>> {
         let state = &mut *self.state.lock();
         writes.then(|| state.writer.take()).flatten().or_else(|| state.readers.pop())
     }
 
     /// It must have no open transaction.
-    pub fn keep_session(&self, session: Session, has_written: bool) {
+    pub fn keep_session(&self, session: Box<Session>, has_written: bool) {
         // Idle connections are kept only while half of the node's memory for SQL is free. A writer
         // is kept for longer, as every other writer waits while it warms up.
         let headroom = node_bytes_max() / if has_written { 4 } else { 2 };

@@ -8,10 +8,26 @@ use crate::hrana::{self, BatchCond, BatchStep, StreamRequest};
 pub use crate::sqlite::is_complete;
 use crate::sqlite::{Judge, judging};
 
+/// A longer text is left to SQLite, which has a bound on its work.
+const PLAIN_BYTES_MAX: usize = 4096;
+
 /// Whether SQLite says in advance that the requests write, so that they can start in a turn. Those
 /// that write all the same start on a snapshot, and ask for a turn when they get there.
 pub fn will_write(requests: &[StreamRequest]) -> bool {
-    will_write_with(requests, &FxHashMap::default())
+    plainly_write(requests) || will_write_with(requests, &FxHashMap::default())
+}
+
+/// Whether the first words say so, as those of most sales do. SQLite then need not be asked.
+fn plainly_write(requests: &[StreamRequest]) -> bool {
+    let first = match requests.first() {
+        Some(StreamRequest::Execute(execute)) => Some(&execute.stmt),
+        Some(StreamRequest::Batch(batch)) => batch.batch.steps.first().map(|step| &step.stmt),
+        _ => None,
+    };
+    let sql = first.and_then(|stmt| stmt.sql.as_deref());
+    let sql = sql.filter(|sql| sql.len() <= PLAIN_BYTES_MAX).unwrap_or_default();
+    spells(sql, &["BEGIN", "IMMEDIATE"])
+        || ["INSERT", "UPDATE", "DELETE"].iter().any(|word| starts(sql, &[word]))
 }
 
 /// The same on a stream that has stored `texts`.
@@ -63,7 +79,7 @@ pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
     let mut work =
         requests.iter().filter(|it| !matches!(it, GetAutocommit(_) | CloseSql(_) | Close(_)));
     match (work.next(), work.next()) {
-        (None, _) => requests.iter().any(|request| matches!(request, Close(_))),
+        (None, _) => close(requests),
         (Some(Execute(execute)), None) => rolls_back(&execute.stmt.sql),
         (Some(Sequence(sequence)), None) => rolls_back(&sequence.sql),
         (Some(Batch(batch)), None) => matches!(
@@ -97,8 +113,16 @@ pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
     statements(requests).is_some_and(|all| all.len() <= 1 && all.iter().all(stays_inside))
 }
 
+/// Whether the requests close their stream.
+pub fn close(requests: &[StreamRequest]) -> bool {
+    requests.iter().any(|request| matches!(request, StreamRequest::Close(_)))
+}
+
 /// Whether the requests seem to leave open a transaction that they begin.
 pub fn leave_open(requests: &[StreamRequest]) -> bool {
+    if close(requests) {
+        return false;
+    }
     let (mut has_begun, mut has_ended) = (false, false);
     let mut note = |sql: &Option<String>| {
         let is = |word| starts(sql.as_deref().unwrap_or_default(), &[word]);
@@ -107,7 +131,6 @@ pub fn leave_open(requests: &[StreamRequest]) -> bool {
     };
     for request in requests {
         match request {
-            StreamRequest::Close(_) => return false,
             StreamRequest::Execute(execute) => note(&execute.stmt.sql),
             StreamRequest::Batch(batch) => {
                 batch.batch.steps.iter().for_each(|step| note(&step.stmt.sql));

@@ -1,6 +1,7 @@
 """A small client of Hrana, which shows the tests what libSQL's own clients hide."""
 
 import json
+import re
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
@@ -73,6 +74,12 @@ def sequencer(cluster):
     with HTTP.open(f"{cluster.urls[0]}/v1/status") as answer:
         address = json.load(answer)["lanes"][0]["sequencer"]
     return next(node for node in cluster.nodes if node.url.endswith(address))
+
+
+def metrics(url):
+    with HTTP.open(f"{url}/metrics") as answer:
+        lines = re.findall(r"^fencepost_sql_(\S+) (\S+)$", answer.read().decode(), re.MULTILINE)
+    return {name: float(value) for name, value in lines}
 
 
 def plain(value):

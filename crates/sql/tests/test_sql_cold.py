@@ -78,7 +78,7 @@ def test_a_writer_that_waits_for_the_bucket_holds_up_no_other(cold, stream, star
         assert stream(on=cold).one(f"{SELL} RETURNING count") == 8
         assert not waiting.done()
         cold.set_store_faults()
-    # Its rehearsal saved nothing, and its real run came second.
+    # Its prefetch run saved nothing, and its real run came second.
     assert waiting.result()[-1] == [(1,)]
     assert stream(on=cold).one(TEA) == 7
 

@@ -1,7 +1,6 @@
 """What one volume's clients may cost another's, and what an operator sees of SQL."""
 
 import json
-import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,16 +8,10 @@ from contextlib import ExitStack, suppress
 from urllib.parse import urlsplit
 
 import pytest
-from hrana import COUNT_TO, HTTP, RICE, SELL, SHOP, TEA, SqlError, Stream
+from hrana import COUNT_TO, RICE, SELL, SHOP, TEA, SqlError, Stream, metrics
 
 # SQLite is asked in advance only about the start of a text.
 HIDDEN = f"/* {'x' * 20_000} */ {SELL}"
-
-
-def metrics(url):
-    with HTTP.open(f"{url}/metrics") as answer:
-        lines = re.findall(r"^fencepost_sql_(\S+) (\S+)$", answer.read().decode(), re.MULTILINE)
-    return {name: float(value) for name, value in lines}
 
 
 def await_metric(url, name, least):

@@ -86,8 +86,8 @@ impl History {
             }
             match &commit.changes {
                 Changes::Inline(writes) => {
-                    for write in writes.iter() {
-                        for (_, position) in among(write.page..write.page.saturating_add(1)) {
+                    for &(page, position) in &sorted {
+                        for write in writes.iter().within(page..page.saturating_add(1)) {
                             chains[position].push(Row::new(commit.lsn(), writes.share(write)));
                         }
                     }

@@ -47,7 +47,7 @@ impl Pipeline<'_> {
         let transcript = match session.transcript.take() {
             _ if session.connection.is_autocommit() || session.is_read_only => None,
             // Earlier statements would leave it things that a rollback clears, such as `changes()`.
-            _ if before.is_autocommit && is_first => {
+            _ if before.is_autocommit && is_first && !self.stands_alone => {
                 let defers_keys = self.stream.settings.defers_keys;
                 Some(Transcript::new(session.connection.last_insert_rowid(), defers_keys))
             }

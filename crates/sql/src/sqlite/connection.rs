@@ -27,6 +27,14 @@ const INSTRUCTIONS_PER_LOOK: c_int = 200;
 const KEPT_MAX: usize = 256;
 /// A longer text probably has its values written out, and will not come again.
 const KEPT_TEXT_BYTES_MAX: usize = 4096;
+/// The pages that SQLite keeps between the requests of a volume that is not busy. It is enough for
+/// those that every sale uses. The node's own cache has the rest.
+const RESTING_PAGES: c_int = 64;
+
+unsafe extern "C" {
+    /// Frees all but the last used `pages`. `account` adds this to SQLite.
+    fn fencepost_trim_cache(db: *mut sys::sqlite3, pages: c_int);
+}
 
 pub struct Connection {
     db: *mut sys::sqlite3,
@@ -42,7 +50,7 @@ unsafe impl Send for Connection {}
 
 impl Connection {
     pub fn open(disk: Disk) -> Result<Self, Failure> {
-        let watchdog = Watchdog::new(disk.runtime.clone());
+        let watchdog = Watchdog::new();
         vfs::OPENING.set(Some(disk));
         let (guard, kept) = (Rc::new(Guard::new()), FxHashMap::default());
         let mut this = Self { db: null_mut(), handle: null_mut(), guard, watchdog, kept };
@@ -84,7 +92,6 @@ impl Connection {
 
     /// Interrupts whatever is running then.
     pub fn set_deadline(&mut self, deadline: Instant) {
-        self.guard.deadline.set(deadline);
         self.disk().deadline = deadline;
         memory::set_deadline(deadline);
         unsafe { self.watchdog.watch(self.db, deadline) };
@@ -195,6 +202,13 @@ impl Connection {
     pub fn drop_caches(&mut self) {
         self.kept.clear();
         self.drop_pages();
+    }
+
+    /// Makes it small enough to keep until its volume's next request.
+    pub fn rest(&mut self) {
+        if !self.disk().is_busy {
+            unsafe { fencepost_trim_cache(self.db, RESTING_PAGES) };
+        }
     }
 
     /// Outside a transaction, SQLite must then ask the disk for every page.
@@ -398,7 +412,7 @@ impl Connection {
         let damaged = "the database is malformed; `fencepost restore` brings back an earlier state";
         let name = codes::name(unsafe { sys::sqlite3_extended_errcode(self.db) });
         let (code, message) = match (code & 0xff, refusal) {
-            _ if self.guard.is_late() => return Err(Failure::too_slow().into()),
+            _ if memory::is_late() => return Err(Failure::too_slow().into()),
             (sys::SQLITE_NOMEM, _) => return Err(out_of_memory().into()),
             (_, Some(refusal)) => ("SQLITE_AUTH", refusal.into()),
             (sys::SQLITE_CORRUPT, _) if fencepost_dbfile::is_other_dialect(&message) => (

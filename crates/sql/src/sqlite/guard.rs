@@ -7,9 +7,8 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{c_char, c_int, c_void};
 
 use libsqlite3_sys as sys;
-use tokio::time::Instant;
 
-use super::{drops::Drops, naming::Naming, savepoints, searches::Plain, text};
+use super::{drops::Drops, memory, naming::Naming, savepoints, searches::Plain, text};
 
 /// Pragmas whose argument names what to look at, or a number that is kept in the database.
 const HARMLESS: [&str; 14] = [
@@ -61,7 +60,6 @@ pub struct Traits {
 
 /// Shared with SQLite's callbacks, which run on the thread that has the connection.
 pub struct Guard {
-    pub deadline: Cell<Instant>,
     /// Set while the node runs SQL of its own.
     pub is_off: Cell<bool>,
     /// Set while a statement runs, as opposed to being prepared.
@@ -83,7 +81,6 @@ impl Guard {
     pub fn new() -> Self {
         let (is_off, is_stepping, saw_pragma, refusal, plain, drops) = Default::default();
         Self {
-            deadline: Instant::now().into(),
             is_off,
             is_stepping,
             saw_pragma,
@@ -95,10 +92,6 @@ impl Guard {
             drops,
             naming: Naming::default(),
         }
-    }
-
-    pub fn is_late(&self) -> bool {
-        Instant::now() >= self.deadline.get()
     }
 
     fn judge(&self, action: c_int, [first, second, database]: [Option<&str>; 3]) -> c_int {
@@ -176,5 +169,5 @@ pub unsafe extern "C" fn authorize(
 pub unsafe extern "C" fn is_late(guard: *mut c_void) -> c_int {
     let guard = unsafe { &*guard.cast::<Guard>() };
     guard.looks.set(guard.looks.get() + 1);
-    guard.is_late().into()
+    memory::is_late().into()
 }

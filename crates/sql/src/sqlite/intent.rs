@@ -24,7 +24,6 @@ const REQUEST_BYTES_MAX: usize = 4 * TEXT_BYTES_MAX;
 const TEXT_BYTES_LEAST: usize = 32;
 /// A few bytes can expand without end before the authorizer is asked, as in `ATTACH (WITH ...)`.
 const MEMORY_BYTES_MAX: usize = 2 << 20;
-const STACK_BYTES_MAX: usize = 128 << 10;
 const TIME_MAX: Duration = Duration::from_millis(50);
 /// It changes no other answer, but makes a syntax error of a client's own `EXPLAIN`.
 const PREFIX: &str = "EXPLAIN ";
@@ -46,7 +45,7 @@ pub fn judging<T>(work: impl FnOnce(&mut Judge) -> T) -> T {
     EMPTY.with(|empty| {
         let allowance = Allowance {
             bytes: MEMORY_BYTES_MAX,
-            stack_bytes: STACK_BYTES_MAX,
+            stack_bytes: memory::SMALL_STACK_DEPTH_MAX,
             deadline: Some(Instant::now() + TIME_MAX),
             may_overdraw: false,
         };

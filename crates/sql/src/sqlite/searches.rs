@@ -10,11 +10,13 @@ use std::ptr::{null, null_mut};
 
 use libsqlite3_sys as sys;
 
-use super::guard::Guard;
+use super::{guard::Guard, memory};
 
 /// The products that take about a second, for comparing in bulk and for doing so by character.
 const IN_BULK: u64 = 1 << 34;
 const BY_CHARACTER: u64 = 1 << 28;
+/// Brief work gets one part in this many of them.
+const BRIEF_SHARE: u64 = 1024;
 
 /// Each with its name, its arguments, its real call and its limit.
 const SEARCHES: [(&CStr, c_int, &CStr, u64); 6] = [
@@ -53,11 +55,12 @@ unsafe extern "C" fn call<const WHICH: usize>(
             _ => 0,
         };
         let (_, _, sql, product_max) = SEARCHES[WHICH];
-        if length(arguments[0]) * length(arguments[1]) > product_max {
+        let product = length(arguments[0]) * length(arguments[1]);
+        if product > product_max {
             let message = c"searching so long a value for so long a value would take too long";
             return sys::sqlite3_result_error(context, message.as_ptr(), -1);
         }
-        if guard.is_late() {
+        if memory::is_late() || (product > product_max / BRIEF_SHARE && !memory::may_take_long()) {
             return sys::sqlite3_result_error_code(context, sys::SQLITE_INTERRUPT);
         }
         let (db, calls) = &mut *guard.plain.0.borrow_mut();

@@ -10,58 +10,59 @@ use std::sync::Arc;
 
 use libsqlite3_sys as sys;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::limits::PATTERN_BYTES_MAX;
 
-pub struct Watchdog {
-    state: Arc<Mutex<State>>,
-    runtime: Handle,
-}
+/// The connections whose deadlines have yet to come.
+static WATCHED: Mutex<Vec<Arc<Mutex<State>>>> = Mutex::new(Vec::new());
+
+pub struct Watchdog(Arc<Mutex<State>>);
 
 struct State {
     /// Null unless the connection is open.
     db: *mut sys::sqlite3,
     deadline: Instant,
-    /// One task serves all requests that follow each other closely, so a request sets no timer.
-    has_task: bool,
+    is_watched: bool,
 }
 
 // SAFETY: see `State::limit_patterns`, the only use of the pointer.
 unsafe impl Send for State {}
 
 impl Watchdog {
-    pub fn new(runtime: Handle) -> Self {
-        let state = State { db: std::ptr::null_mut(), deadline: Instant::now(), has_task: false };
-        Self { state: Arc::new(Mutex::new(state)), runtime }
+    pub fn new() -> Self {
+        let state = State { db: std::ptr::null_mut(), deadline: Instant::now(), is_watched: false };
+        Self(Arc::new(Mutex::new(state)))
     }
 
     /// Allows statements until `deadline`. `db` must stay open until [`Self::stop`].
     pub unsafe fn watch(&self, db: *mut sys::sqlite3, deadline: Instant) {
-        let mut state = self.state.lock();
+        let mut state = self.0.lock();
         (state.db, state.deadline) = (db, deadline);
         state.limit_patterns(PATTERN_BYTES_MAX);
-        if !std::mem::replace(&mut state.has_task, true) {
-            self.runtime.spawn(wait(self.state.clone(), deadline));
+        let was_watched = std::mem::replace(&mut state.is_watched, true);
+        drop(state);
+        if !was_watched {
+            WATCHED.lock().push(self.0.clone());
         }
     }
 
     pub fn stop(&self) {
-        self.state.lock().db = std::ptr::null_mut();
+        self.0.lock().db = std::ptr::null_mut();
     }
 }
 
-async fn wait(state: Arc<Mutex<State>>, mut deadline: Instant) {
-    loop {
-        sleep_until(deadline).await;
+/// Must be called often, by a thread that runs no SQL.
+pub fn stop_late_statements() {
+    let now = Instant::now();
+    WATCHED.lock().retain(|state| {
         let mut state = state.lock();
-        if state.deadline <= deadline {
-            state.has_task = false;
-            return state.limit_patterns(0);
+        state.is_watched = now < state.deadline;
+        if !state.is_watched {
+            state.limit_patterns(0);
         }
-        deadline = state.deadline;
-    }
+        state.is_watched
+    });
 }
 
 impl State {
