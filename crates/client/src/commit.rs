@@ -127,12 +127,12 @@ pub(crate) fn random_id() -> CommitId {
     CommitId::from_random(rand::random())
 }
 
-/// At least what the request's lists take on the wire, and what a node counts for them.
-pub(crate) fn size_bytes(request: &CommitRequest) -> usize {
-    let reads = request.reads.as_ref().map_or(0, |reads| size_of_val(&reads.pages[..]));
-    reads + request.writes.iter().map(write_size_bytes).sum::<usize>()
-}
+/// What a write takes beside its data, on the wire or decoded, as a message of its own.
+pub(crate) const WRITE_BYTES: usize = size_of::<fencepost_proto::Write>() + 32;
 
-pub(crate) fn write_size_bytes(write: &fencepost_proto::Write) -> usize {
-    write.data.len() + size_of::<fencepost_proto::Write>() + 32
+/// At least what the proposal's lists take on the wire, and what a node counts for them.
+pub(crate) fn size_bytes(proposal: &Proposal) -> usize {
+    let reads = proposal.reads.as_ref().map_or(0, PageSet::len);
+    let writes = proposal.changes.inline();
+    reads * size_of::<PageNo>() + writes.len() * WRITE_BYTES + writes.data_bytes()
 }

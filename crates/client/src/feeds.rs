@@ -14,7 +14,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::node::{Seat, fault_of};
+use crate::connection::{Connection, FEEDS, Outbox};
+use crate::node::Address;
 use crate::{Bytes, ErrorKind, error::Fault};
 
 /// What a feed that nobody reads can hold in memory, beside one event.
@@ -37,7 +38,7 @@ type Queued = Result<Option<Share>, Fault>;
 
 /// The stream ends when its last feed is dropped.
 pub struct Feeds {
-    calls: UnboundedSender<FeedCall>,
+    outbox: Arc<Outbox>,
     queues: Arc<Mutex<Queues>>,
     /// Set once a feed has waited in vain. Pings do not show that, as a proxy may answer them.
     is_suspect: AtomicBool,
@@ -61,17 +62,12 @@ pub struct Subscription {
 }
 
 impl Feeds {
-    pub fn start(url: Arc<str>, seat: Seat) -> Arc<Self> {
-        let ((calls, queued), queues) = (unbounded_channel(), Arc::<Mutex<Queues>>::default());
-        let fault = Fault::Lost(format!("{url} ended the stream of feeds"));
-        let router = Router { queues: queues.clone(), fault };
-        let router = tokio::spawn(async move {
-            if let Err(fault) = router.run(&url, seat, queued).await {
-                router.end_with(fault);
-            }
-        });
+    pub fn start(to: Arc<Address>) -> Arc<Self> {
+        let (outbox, queues) = (Arc::<Outbox>::default(), Arc::<Mutex<Queues>>::default());
+        let fault = Fault::Lost(format!("{} ended the stream of feeds", to.url));
+        let router = tokio::spawn(Router { queues: queues.clone(), fault }.run(to, outbox.clone()));
         let (is_suspect, _router) = (AtomicBool::new(false), AbortOnDropHandle::new(router));
-        Arc::new(Self { calls, queues, is_suspect, _router })
+        Arc::new(Self { outbox, queues, is_suspect, _router })
     }
 
     /// Whether new feeds should come here.
@@ -99,7 +95,8 @@ impl Feeds {
 
     fn call(&self, number: u64, kind: Kind) {
         // If the stream has ended, the router has told each feed.
-        drop(self.calls.send(FeedCall { number, kind: Some(kind) }));
+        let call = FeedCall { number, kind: Some(kind) };
+        self.outbox.put(|output| proto::frames::put_message(output, &call));
     }
 }
 
@@ -136,27 +133,16 @@ struct Router {
 }
 
 impl Router {
-    async fn run(
-        &self,
-        url: &str,
-        seat: Seat,
-        mut calls: UnboundedReceiver<FeedCall>,
-    ) -> Result<(), Fault> {
-        let fault = |status| fault_of(url, &status);
-        let calls = futures::stream::poll_fn(move |context| calls.poll_recv(context));
-        let mut batches = seat.rpc().follow_many(calls).await.map_err(fault)?.into_inner();
-        while let Some(batch) = batches.message().await.map_err(fault)? {
-            self.route(batch)?;
-        }
-        Ok(())
+    async fn run(mut self, to: Arc<Address>, outbox: Arc<Outbox>) {
+        self.fault = match Connection::open(&to, &FEEDS, outbox).await {
+            Ok(connection) => connection.run(|message| self.route(message)).await,
+            Err(fault) => fault,
+        };
     }
 
-    fn end_with(mut self, fault: Fault) {
-        self.fault = fault;
-        drop(self);
-    }
-
-    fn route(&self, FeedBatch { mut events, shares }: FeedBatch) -> Result<(), Fault> {
+    fn route(&self, message: Bytes) -> Result<(), Fault> {
+        let FeedBatch { mut events, shares } =
+            FeedBatch::decode(message).map_err(|_| Fault::misfit())?;
         // Copies, or an event that waits would keep its whole message in memory.
         events.iter_mut().for_each(|event| *event = Bytes::copy_from_slice(event));
         let open = &mut self.queues.lock().open;

@@ -7,6 +7,7 @@ mod attempt;
 mod choice;
 mod client;
 mod commit;
+mod connection;
 mod consumers;
 mod cursors;
 mod draft;

@@ -3,28 +3,27 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fencepost_core::limits::{REQUEST_BYTES_MAX, REQUEST_TIME_MAX};
-use fencepost_proto::{error_of, fencepost_client::FencepostClient};
+use fencepost_core::limits::REQUEST_TIME_MAX;
+use fencepost_proto::{error_of, fencepost_client::FencepostClient, frames};
+use hyper::http::uri::Authority;
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::{Interceptor, interceptor::InterceptedService};
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 
+use crate::connection::Tls;
 use crate::{ErrorKind, Options, Result, error::Fault, feeds::Feeds, session::Session};
 
 /// A node answers within 10 s. One that has not by now never will.
 pub const ANSWER_TIME_MAX: Duration = Duration::from_secs(11);
 /// How long connecting may take before the next node is tried.
-const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
+pub const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
 /// A connection that has been quiet for this long is pinged.
 const PING_AFTER: Duration = Duration::from_secs(1);
-/// A node that leaves a ping unanswered for this long is frozen or cut off.
-const SESSION_PING_TIME_MAX: Duration = Duration::from_secs(2);
-/// Longer, as a ping may wait behind an upload.
-const STREAM_PING_TIME_MAX: Duration = Duration::from_secs(5);
-const SESSION_WINDOW_BYTES: u32 = 32 << 20;
+/// A node that then stays silent until this time is frozen or cut off. A ping may wait behind an upload.
+const SILENCE_MAX: Duration = Duration::from_secs(6);
 /// What an export that nobody reads can hold in memory.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// The most that HTTP/2 allows.
@@ -76,18 +75,25 @@ impl Seat {
 /// A session that is opened once, by whichever caller comes first.
 type Opening = OnceCell<Result<Arc<Session>, Fault>>;
 
-pub struct Node {
+/// Where a node is, and how the client and the node know each other.
+pub struct Address {
     pub url: Arc<str>,
+    pub tls: Option<Tls>,
     endpoint: Endpoint,
     bearer: Bearer,
+}
+
+pub struct Node {
+    pub url: Arc<str>,
+    address: Arc<Address>,
     session: Mutex<Arc<Opening>>,
     feeds: Mutex<Weak<Feeds>>,
-    /// For everything but the session, so that no transaction waits behind bulk data.
+    /// For all other calls, so that no transaction waits behind bulk data.
     connections: Mutex<Vec<Arc<Rpc>>>,
 }
 
-impl Node {
-    pub fn new(url: String, options: &Options) -> Result<Self> {
+impl Address {
+    fn new(url: String, options: &Options) -> Result<Self> {
         let invalid = |error: tonic::transport::Error| {
             ErrorKind::Invalid(format!("cannot use {url}: {}", root_cause(&error)))
         };
@@ -97,20 +103,41 @@ impl Node {
             .http2_keep_alive_interval(PING_AFTER)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES_MAX);
-        if url.starts_with("https:") {
-            endpoint = endpoint.tls_config(tls(options)?).map_err(invalid)?;
+        let tls = url.starts_with("https:").then(|| Tls::new(options)).transpose()?;
+        if let Some(tls) = &tls {
+            endpoint = endpoint.tls_config(tls.grpc.clone()).map_err(invalid)?;
         } else if options.ca_file.is_some() {
             let why = format!("a CA file is given, but {url} would not use TLS; write https://");
             return Err(ErrorKind::Invalid(why).into());
         }
-        Ok(Self {
-            url: url.into(),
-            endpoint,
-            bearer: Bearer::new(options.token.as_deref())?,
-            session: Mutex::default(),
-            feeds: Mutex::default(),
-            connections: Mutex::default(),
-        })
+        Ok(Self { url: url.into(), tls, endpoint, bearer: Bearer::new(options.token.as_deref())? })
+    }
+
+    pub fn authority(&self) -> &Authority {
+        self.endpoint.uri().authority().expect("a node's URL has a host and a port")
+    }
+
+    pub fn authorization(&self) -> Option<&[u8]> {
+        self.bearer.0.as_ref().map(AsciiMetadataValue::as_bytes)
+    }
+
+    /// A connection for gRPC, which is made on first use.
+    pub fn channel(
+        &self,
+        window_bytes: u32,
+        silence_max: Duration,
+    ) -> InterceptedService<Channel, Bearer> {
+        let endpoint = self.endpoint.clone().initial_stream_window_size(window_bytes);
+        let channel = endpoint.keep_alive_timeout(silence_max - PING_AFTER).connect_lazy();
+        InterceptedService::new(channel, self.bearer.clone())
+    }
+}
+
+impl Node {
+    pub fn new(url: String, options: &Options) -> Result<Self> {
+        let address = Arc::new(Address::new(url, options)?);
+        let (session, feeds, connections) = Default::default();
+        Ok(Self { url: address.url.clone(), address, session, feeds, connections })
     }
 
     /// The open session. The node has answered on it, so a fault here means that nothing was sent.
@@ -124,10 +151,7 @@ impl Node {
             }
             opening.clone()
         };
-        let open = || async {
-            let rpc = self.connect(SESSION_WINDOW_BYTES, SESSION_PING_TIME_MAX);
-            Session::open(self.url.clone(), rpc).await
-        };
+        let open = || Session::open(&self.address);
         // Boxed, so that the future of every call does not carry room for a handshake.
         let opened = Box::pin(async { opening.get_or_init(open).await.clone() });
         within(&self.url, by, opened).await.map_err(Fault::before_sending)
@@ -142,7 +166,7 @@ impl Node {
     pub fn feeds(&self) -> Arc<Feeds> {
         let mut current = self.feeds.lock();
         current.upgrade().filter(|feeds| feeds.is_open()).unwrap_or_else(|| {
-            let feeds = Feeds::start(self.url.clone(), self.seat());
+            let feeds = Feeds::start(self.address.clone());
             *current = Arc::downgrade(&feeds);
             feeds
         })
@@ -153,7 +177,8 @@ impl Node {
         let mut connections = self.connections.lock();
         let free = connections.iter().find(|rpc| Arc::strong_count(rpc) <= CONNECTION_STREAMS_MAX);
         Seat(free.cloned().unwrap_or_else(|| {
-            let rpc = Arc::new(self.connect(STREAM_WINDOW_BYTES, STREAM_PING_TIME_MAX));
+            let rpc = FencepostClient::new(self.address.channel(STREAM_WINDOW_BYTES, SILENCE_MAX));
+            let rpc = Arc::new(rpc.max_decoding_message_size(frames::ANSWER_BYTES_MAX));
             connections.push(rpc.clone());
             rpc
         }))
@@ -183,25 +208,6 @@ impl Node {
             fault => fault,
         })
     }
-
-    fn connect(&self, window_bytes: u32, ping_time_max: Duration) -> Rpc {
-        let endpoint = self.endpoint.clone().initial_stream_window_size(window_bytes);
-        let channel = endpoint.keep_alive_timeout(ping_time_max).connect_lazy();
-        FencepostClient::with_interceptor(channel, self.bearer.clone())
-            // An update has a row's key three times, and UTF-16 can grow by half in UTF-8.
-            .max_decoding_message_size(2 * REQUEST_BYTES_MAX)
-    }
-}
-
-fn tls(options: &Options) -> Result<ClientTlsConfig> {
-    let tls = ClientTlsConfig::new().timeout(CONNECT_TIME_MAX);
-    let Some(path) = &options.ca_file else { return Ok(tls.with_native_roots()) };
-    let bad = |why: String| ErrorKind::Invalid(format!("the CA file {}: {why}", path.display()));
-    let pem = std::fs::read(path).map_err(|error| bad(error.to_string()))?;
-    let pem = String::from_utf8_lossy(&pem);
-    let start = pem.find("-----BEGIN CERTIFICATE-----");
-    let start = start.ok_or_else(|| bad("it holds no certificate in PEM form".into()))?;
-    Ok(tls.ca_certificate(Certificate::from_pem(&pem[start..])))
 }
 
 /// Gives up on an answer that has not come in time.
@@ -219,10 +225,11 @@ pub fn silence(url: &str) -> Fault {
 
 /// Tells the node's own answer from a failure of the network.
 pub fn fault_of(url: &str, status: &Status) -> Fault {
-    error_of(status).map_or_else(
-        || Fault::Lost(format!("no answer from a Fencepost node at {url}: {}", cause(status))),
-        Fault::Answered,
-    )
+    error_of(status).map_or_else(|| no_answer(url, cause(status)), Fault::Answered)
+}
+
+pub fn no_answer(url: &str, cause: impl std::fmt::Display) -> Fault {
+    Fault::Lost(format!("no answer from a Fencepost node at {url}: {cause}"))
 }
 
 fn cause(status: &Status) -> String {

@@ -1,29 +1,24 @@
 //! Many calls at once over one stream.
 
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 
-use fencepost_proto::{self as proto, Answers, Call, Calls, answer, call};
+use fencepost_core::Proposal;
+use fencepost_proto::{self as proto, Answers, Call, CommitRequest, answer, call, frames};
 use parking_lot::Mutex;
+use prost::Message;
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Duration, Instant};
 use tokio_util::task::AbortOnDropHandle;
-use tonic::Streaming;
 
-use crate::node::{Rpc, fault_of, silence};
+use crate::connection::{Connection, Outbox, SESSION};
+use crate::node::{Address, no_answer, silence};
 use crate::starts::{Next, Starts};
-use crate::{VolumeName, error::Fault};
-
-/// A batch takes no further call once it is this large.
-const BATCH_BYTES_MAX: usize = 1 << 20;
+use crate::{Bytes, VolumeName, error::Fault};
 
 /// Shorter than a node takes to give up on a request, so one that has lost the store is not
 /// vouched for by its last commit.
 pub const COMMITTING_FOR: Duration = Duration::from_millis(500);
-
-/// A call with its rough size on the wire.
-type Queued = (Call, usize);
 
 /// Takes in the previews of one start, as they arrive.
 pub type Previewer = Arc<dyn Fn(proto::Update) + Send + Sync>;
@@ -31,7 +26,8 @@ pub type Previewer = Arc<dyn Fn(proto::Update) + Send + Sync>;
 /// The stream ends when the last handle is dropped.
 pub struct Session {
     url: Arc<str>,
-    queue: mpsc::UnboundedSender<Queued>,
+    outbox: Arc<Outbox>,
+    takes_packed_writes: bool,
     waiting: Arc<Mutex<Waiting>>,
     _router: AbortOnDropHandle<()>,
 }
@@ -47,7 +43,7 @@ struct Waiting {
     is_mute: bool,
     committed_at: Option<Instant>,
     ended: Option<Fault>,
-    starts: Starts<Queued>,
+    starts: Starts<Call>,
 }
 
 struct Caller {
@@ -68,7 +64,7 @@ pub enum Reply {
 /// arrives, so a turn is given up even if its caller has gone.
 pub struct Ticket {
     number: u64,
-    queue: Option<mpsc::WeakUnboundedSender<Queued>>,
+    outbox: Option<Arc<Outbox>>,
 }
 
 impl Ticket {
@@ -78,31 +74,39 @@ impl Ticket {
 
     /// The number, for the call that ends the attempt.
     pub fn spend(mut self) -> u64 {
-        self.queue = None;
+        self.outbox = None;
         self.number
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        if let Some(queue) = self.queue.take().and_then(|queue| queue.upgrade()) {
-            // If the stream has ended, so have its attempts.
-            let _ =
-                queue.send((Call { number: 0, kind: Some(call::Kind::Abandon(self.number)) }, 16));
+        if let Some(outbox) = &self.outbox {
+            send(outbox, &Call { number: 0, kind: Some(call::Kind::Abandon(self.number)) });
         }
     }
 }
 
 impl Session {
-    pub async fn open(url: Arc<str>, mut rpc: Rpc) -> Result<Arc<Self>, Fault> {
-        let (queue, mut queued) = mpsc::unbounded_channel();
-        let batches = futures::stream::poll_fn(move |context| poll_batch(&mut queued, context));
-        let answers = rpc.session(batches).await.map_err(|status| fault_of(&url, &status))?;
-        let waiting = Arc::<Mutex<Waiting>>::default();
-        let router =
-            Router { url: url.clone(), queue: queue.downgrade(), waiting: waiting.clone() };
-        let router = AbortOnDropHandle::new(tokio::spawn(router.run(answers.into_inner())));
-        Ok(Arc::new(Self { url, queue, waiting, _router: router }))
+    pub async fn open(to: &Address) -> Result<Arc<Self>, Fault> {
+        let (outbox, waiting) = (Arc::<Outbox>::default(), Arc::<Mutex<Waiting>>::default());
+        let connection = Connection::open(to, &SESSION, outbox.clone()).await?;
+        let takes_packed_writes = connection.takes_packed_writes();
+        let router = Router {
+            outbox: outbox.clone(),
+            waiting: waiting.clone(),
+            fault: no_answer(&to.url, "the runtime of the connection has stopped"),
+        };
+        let _router = AbortOnDropHandle::new(tokio::spawn(router.run(connection)));
+        Ok(Arc::new(Self { url: to.url.clone(), outbox, takes_packed_writes, waiting, _router }))
+    }
+
+    /// The proposal as it travels here.
+    pub fn request(&self, proposal: &Proposal) -> CommitRequest {
+        match self.takes_packed_writes {
+            true => CommitRequest::packed(proposal),
+            false => CommitRequest::listed(proposal),
+        }
     }
 
     /// Whether new calls should come here.
@@ -140,9 +144,8 @@ impl Session {
         previewer: Option<Previewer>,
         by: Instant,
     ) -> Result<Reply, Fault> {
-        let size = size_bytes(&kind);
         let (caller, reply) = oneshot::channel();
-        let number = {
+        let (number, due) = {
             let mut waiting = self.waiting.lock();
             if let Some(fault) = &waiting.ended {
                 return Err(fault.clone().before_sending());
@@ -150,15 +153,14 @@ impl Session {
             let number = waiting.last_number + 1;
             waiting.last_number = number;
             waiting.callers.insert(number, Caller { reply: caller, previewer });
-            let queued = (Call { number, kind: Some(kind) }, size);
-            let due = match starts_on {
-                Some(volume) => waiting.starts.offer(volume, queued, Instant::now()),
-                None => Some(queued),
-            };
-            // If the stream has just broken, the router fails the caller.
-            due.into_iter().for_each(|queued| drop(self.queue.send(queued)));
-            number
+            let call = Call { number, kind: Some(kind) };
+            match starts_on {
+                Some(volume) => (number, waiting.starts.offer(volume, call, Instant::now())),
+                None => (number, Some(call)),
+            }
         };
+        // If the stream has just broken, the router fails the caller.
+        due.into_iter().for_each(|call| send(&self.outbox, &call));
         if let Ok(Ok(reply)) = tokio::time::timeout_at(by, reply).await {
             return reply;
         }
@@ -169,68 +171,44 @@ impl Session {
     }
 }
 
-/// The calls that are queued now. It never waits for more.
-fn poll_batch(
-    queued: &mut mpsc::UnboundedReceiver<Queued>,
-    context: &mut Context<'_>,
-) -> Poll<Option<Calls>> {
-    let Some((first, mut bytes)) = ready!(queued.poll_recv(context)) else {
-        return Poll::Ready(None);
-    };
-    let mut calls = vec![first];
-    while bytes < BATCH_BYTES_MAX
-        && let Ok((call, size)) = queued.try_recv()
-    {
-        calls.push(call);
-        bytes += size;
-    }
-    Poll::Ready(Some(Calls { calls }))
+fn send(outbox: &Outbox, call: &Call) {
+    outbox.put(|output| frames::put_call(output, call));
 }
 
-fn size_bytes(kind: &call::Kind) -> usize {
-    use proto::finish::Kind::{Commit, Confirm};
-    let bytes = match kind {
-        call::Kind::Commit(commit)
-        | call::Kind::Finish(proto::Finish { kind: Some(Commit(commit)), .. }) => {
-            crate::commit::size_bytes(commit)
-        }
-        call::Kind::Finish(proto::Finish { kind: Some(Confirm(reads)), .. }) => {
-            size_of_val(&reads.pages[..])
-        }
-        _ => 0,
-    };
-    // The rest is a name and at most one read's page numbers.
-    bytes + 2048
-}
-
-/// Hands each answer to its caller.
+/// Hands each answer to its caller. When it is dropped, those who wait fail with `fault`.
 struct Router {
-    url: Arc<str>,
-    queue: mpsc::WeakUnboundedSender<Queued>,
+    outbox: Arc<Outbox>,
     waiting: Arc<Mutex<Waiting>>,
+    fault: Fault,
+}
+
+impl Drop for Router {
+    fn drop(&mut self) {
+        let mut waiting = self.waiting.lock();
+        for (_, caller) in waiting.callers.drain() {
+            let _ = caller.reply.send(Err(self.fault.clone()));
+        }
+        waiting.ended = Some(self.fault.clone());
+    }
 }
 
 impl Router {
-    async fn run(self, mut answers: Streaming<Answers>) {
-        let fault = loop {
-            match answers.message().await {
-                Ok(Some(Answers { answers, begun })) => {
-                    self.start_more(begun);
-                    answers.into_iter().for_each(|answer| self.route(answer));
-                }
-                Ok(None) => break Fault::Lost(format!("{} closed the connection", self.url)),
-                Err(status) => match fault_of(&self.url, &status) {
-                    // A node that ends the session itself has answered every call that it started.
-                    Fault::Answered(why) => break Fault::Unsent(why.to_string()),
-                    fault => break fault,
-                },
-            }
+    async fn run(mut self, connection: Connection) {
+        let mut decoded = Answers::default();
+        self.fault = match connection.run(|message| self.receive(message, &mut decoded)).await {
+            // A node that ends the session itself has answered every call that it started.
+            Fault::Answered(why) => Fault::Unsent(why.to_string()),
+            fault => fault,
         };
-        let mut waiting = self.waiting.lock();
-        for (_, caller) in waiting.callers.drain() {
-            let _ = caller.reply.send(Err(fault.clone()));
+    }
+
+    fn receive(&self, message: Bytes, decoded: &mut Answers) -> Result<(), Fault> {
+        decoded.merge(message).map_err(|_| Fault::misfit())?;
+        if decoded.begun > 0 {
+            self.start_more(std::mem::take(&mut decoded.begun));
         }
-        waiting.ended = Some(fault);
+        decoded.answers.drain(..).for_each(|answer| self.route(answer));
+        Ok(())
     }
 
     fn start_more(&self, begun: u64) {
@@ -238,12 +216,8 @@ impl Router {
         starts.reached(begun, now);
         while let Some(next) = starts.poll(now) {
             match next {
-                Next::Send(queued) => {
-                    if let Some(queue) = self.queue.upgrade() {
-                        drop(queue.send(queued));
-                    }
-                }
-                Next::Refuse((Call { number, .. }, _)) => {
+                Next::Send(call) => send(&self.outbox, &call),
+                Next::Refuse(Call { number, .. }) => {
                     if let Some(caller) = callers.remove(&number) {
                         let _ = caller.reply.send(Err(Fault::Shed));
                     }
@@ -260,7 +234,7 @@ impl Router {
             Some(answer::Kind::Synced(synced)) => Ok(Reply::Synced(synced)),
             Some(answer::Kind::Commit(commit)) => Ok(Reply::Commit(commit)),
             Some(answer::Kind::Attempt(attempt)) => {
-                Ok(Reply::Attempt(Ticket { number, queue: Some(self.queue.clone()) }, attempt))
+                Ok(Reply::Attempt(Ticket { number, outbox: Some(self.outbox.clone()) }, attempt))
             }
             Some(answer::Kind::Preview(update)) => {
                 let previewer = self

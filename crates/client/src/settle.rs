@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use fencepost_core::limits::REQUEST_BYTES_MAX;
+use fencepost_core::{Proposal, limits::REQUEST_BYTES_MAX};
 use fencepost_proto::{self as proto, CommitPart, CommitRequest, call};
 use futures::{Stream, StreamExt};
 use tokio::{sync::mpsc, time::Instant};
 use tokio_stream::wrappers::ReceiverStream;
 
-use crate::commit::{size_bytes, write_size_bytes};
+use crate::commit::{WRITE_BYTES, size_bytes};
 use crate::node::{fault_of, silence};
 use crate::route::Try;
 use crate::{Client, Commit, CommitId, Error, ErrorKind, Lsn, Result, VolumeName};
@@ -39,9 +39,8 @@ impl Client {
     }
 
     async fn deliver(&self, commit: Commit, in_doubt: bool) -> Result<Lsn> {
-        let request = commit.request()?;
-        let sent =
-            self.until_known(&commit.volume, in_doubt, |this| send(this, request.clone())).await;
+        let proposal = commit.proposal()?;
+        let sent = self.until_known(&commit.volume, in_doubt, |this| send(this, &proposal)).await;
         sent.map_err(|failure| failure.into_error(commit.id.clone(), Some(commit)))
     }
 
@@ -94,24 +93,26 @@ impl Unsaved {
     }
 }
 
-pub fn fits_a_message(request: &CommitRequest) -> bool {
-    size_bytes(request) <= MESSAGE_BYTES_MAX
+pub fn fits_a_message(proposal: &Proposal) -> bool {
+    size_bytes(proposal) <= MESSAGE_BYTES_MAX
 }
 
-async fn send(this: Try<'_>, mut request: CommitRequest) -> Result<Lsn, Fault> {
-    if fits_a_message(&request) {
-        return match this.session_call(call::Kind::Commit(request)).await? {
+async fn send(this: Try<'_>, proposal: &Proposal) -> Result<Lsn, Fault> {
+    if fits_a_message(proposal) {
+        let session = this.node.session(this.by).await?;
+        return match session.call(call::Kind::Commit(session.request(proposal)), this.by).await? {
             Reply::Commit(reply) => Ok(Lsn(reply.lsn)),
             _ => Err(Fault::misfit()),
         };
     }
+    let mut request = CommitRequest::listed(proposal);
     let mut writes = std::mem::take(&mut request.writes).into_iter();
     let parts = std::iter::from_fn(move || {
         let (mut part, mut bytes) = (Vec::new(), 0);
         while bytes < PART_BYTES
             && let Some(write) = writes.next()
         {
-            bytes += write_size_bytes(&write);
+            bytes += WRITE_BYTES + write.data.len();
             part.push(write);
         }
         (!part.is_empty()).then_some(Ok(part))
@@ -177,8 +178,9 @@ mod tests {
 
     #[test]
     fn a_commit_of_very_many_small_writes_is_streamed() {
-        let write = proto::Write { page: 0, offset: Some(0), data: [1].as_slice().into() };
-        let writes = vec![write; MESSAGE_BYTES_MAX / size_of::<proto::Write>()];
-        assert!(!fits_a_message(&CommitRequest { writes, ..Default::default() }));
+        let write = |page| crate::Write { page, offset: 0, data: [1].as_slice().into() };
+        let writes = (0..=(MESSAGE_BYTES_MAX / WRITE_BYTES) as u32).map(write);
+        let commit = Commit::new("shop", Lsn(0)).unwrap().writes(writes);
+        assert!(!fits_a_message(&commit.proposal().unwrap()));
     }
 }

@@ -115,6 +115,12 @@ impl Default for Writes {
     }
 }
 
+impl From<Writes> for Bytes {
+    fn from(writes: Writes) -> Self {
+        writes.bytes
+    }
+}
+
 impl fmt::Debug for Writes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_list().entries(self.shared()).finish()

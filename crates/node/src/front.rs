@@ -16,7 +16,7 @@ use tower::ServiceExt;
 use crate::access::{Gate, Keys, Tls};
 use crate::api::{Caller, Node};
 use crate::bounds::{Budgets, Client};
-use crate::{grpc, http, observe::Observer, peer};
+use crate::{frames, grpc, http, observe::Observer, peer};
 
 /// What a [`Server`](crate::Server) needs in order to serve.
 pub struct Parts {
@@ -94,6 +94,9 @@ impl Front {
             return peer::answer(&self.parts, self.node.clone(), self.sql.clone(), request).await;
         }
         let caller = Caller::new(self.node.clone(), gate.admit(keys, &head).await?, client.clone());
+        if frames::is_asked_for(&head) {
+            return frames::accept(caller, head, self.parts.store.host().clone());
+        }
         head.extensions.insert(caller);
         let request = Request::from_parts(head, std::mem::take(body));
         if is_grpc {

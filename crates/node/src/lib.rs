@@ -10,6 +10,7 @@ pub mod access;
 mod api;
 mod bounds;
 mod connection_task;
+mod frames;
 mod front;
 mod grpc;
 mod http;

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, net::SocketAddr, pin::pin, time::Duration};
 
 use axum::body::Body;
-use hyper::{Request, StatusCode, Version, body::Incoming, service::service_fn};
+use hyper::{Request, StatusCode, Version, body::Incoming, header, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -155,6 +155,9 @@ async fn serve(
     let (protocols, stopping) = (protocols(task.clone()), shared.stopping.child_token());
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(task.clone());
+        if request.headers().contains_key(header::UPGRADE) {
+            request.extensions_mut().insert(shared.connections.clone());
+        }
         match request.version() {
             Version::HTTP_2 => client.read_buffer.end(),
             _ => client.read_buffer.passed_on(),

@@ -78,9 +78,27 @@ impl From<Reads> for PageSet {
     }
 }
 
-/// Uploaded writes exist only inside a node, and are left out.
 impl From<Proposal> for CommitRequest {
     fn from(proposal: Proposal) -> Self {
+        Self::listed(&proposal)
+    }
+}
+
+impl CommitRequest {
+    /// With a message for each write. Uploaded writes exist only inside a node, and are left out.
+    pub fn listed(proposal: &Proposal) -> Self {
+        let writes = proposal.changes.inline_shared().map(Into::into).collect();
+        Self { writes, ..Self::without_writes(proposal) }
+    }
+
+    /// The same with the proposal's own buffer of writes.
+    pub fn packed(proposal: &Proposal) -> Self {
+        let Changes::Inline(writes) = &proposal.changes else { return Self::listed(proposal) };
+        Self { packed_writes: writes.clone().into(), ..Self::without_writes(proposal) }
+    }
+
+    /// The first part of a streamed commit.
+    pub fn without_writes(proposal: &Proposal) -> Self {
         Self {
             volume: proposal.volume.as_str().into(),
             id: proposal.id.as_str().into(),
@@ -88,10 +106,8 @@ impl From<Proposal> for CommitRequest {
             tip: proposal.base.tip.map(Into::into),
             base_checksum: crate::checksum_bytes(proposal.base.checksum),
             reads: proposal.reads.as_ref().map(Into::into),
-            writes: match proposal.changes {
-                Changes::Inline(writes) => writes.shared().map(Into::into).collect(),
-                Changes::Bulk(_) => Vec::new(),
-            },
+            writes: Vec::new(),
+            packed_writes: bytes::Bytes::new(),
             page_count: match proposal.resize {
                 Resize::To(page_count) => Some(page_count),
                 Resize::Fit | Resize::Delete => None,
@@ -102,9 +118,7 @@ impl From<Proposal> for CommitRequest {
             checked_with: 0,
         }
     }
-}
 
-impl CommitRequest {
     /// [`CommitRequest::into_proposal`] for a streamed commit.
     ///
     /// Clients of 0.2 know no `origin`, and begin an import with a size and no reads. With their usual
@@ -127,10 +141,15 @@ impl CommitRequest {
 
     /// The proposal, which has yet to pass [`Proposal::checked`]. `new_id` supplies a missing id.
     pub fn into_proposal(self, new_id: impl FnOnce() -> CommitId) -> Result<Proposal> {
+        let changes = match (&self.packed_writes[..], self.writes.is_empty()) {
+            ([], _) => Changes::of(writes(self.writes)?)?,
+            (packed, true) => Changes::Inline(core::Writes::from_bytes(packed)?),
+            _ => return Err(Error::Invalid("give writes or packed_writes, not both".into())),
+        };
         let resize = match (self.delete, self.page_count) {
             (false, None) => Resize::Fit,
             (false, Some(page_count)) => Resize::To(page_count),
-            (true, None) if self.writes.is_empty() => Resize::Delete,
+            (true, None) if changes.inline().len() == 0 => Resize::Delete,
             (true, _) => {
                 return Err(Error::Invalid(
                     "a commit that deletes its volume has no writes and no page_count".into(),
@@ -142,7 +161,6 @@ impl CommitRequest {
         let origin = origin.ok_or_else(|| {
             Error::Invalid(format!("there is no origin {} for a commit", self.origin))
         })?;
-        let changes = Changes::of(writes(self.writes)?)?;
         Ok(Proposal {
             volume: self.volume.parse()?,
             id: if self.id.is_empty() { new_id() } else { self.id.parse()? },
@@ -175,8 +193,9 @@ mod tests {
             resize: Resize::To(5),
             attributes: Attributes::with_note("note").and_origin(Some(core::rows::Origin::Import)),
         };
-        let request = CommitRequest::from(proposal.clone());
-        assert_eq!(request.into_proposal(|| unreachable!()), Ok(proposal));
+        for request in [CommitRequest::listed(&proposal), CommitRequest::packed(&proposal)] {
+            assert_eq!(request.into_proposal(|| unreachable!()).as_ref(), Ok(&proposal));
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@
 mod commit;
 mod event;
 mod failure;
+pub mod frames;
 mod rows;
 mod update;
 

@@ -366,8 +366,9 @@ impl Place {
         proposal: Proposal,
         retry: Option<Retry>,
     ) -> Result<Outcome> {
-        let (request, next) = (proposal.into(), self.next(retry));
-        let outcome = if fits_a_message(&request) {
+        let next = self.next(retry);
+        let outcome = if fits_a_message(&proposal) {
+            let request = self.session.request(&proposal);
             match self.finish(ticket, finish::Kind::Commit(request), &next).await {
                 Ok(reply @ (Reply::Commit(_) | Reply::Attempt(..))) => {
                     return self.outcome(reply, &next);

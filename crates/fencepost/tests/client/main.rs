@@ -2,6 +2,7 @@
 
 mod failover;
 mod feeds;
+mod frames;
 mod history;
 mod overloads;
 mod put_back;

@@ -25,11 +25,17 @@ pub struct Wire {
     state: watch::Sender<State>,
     connections: Arc<AtomicUsize>,
     answered: Arc<AtomicUsize>,
+    upgrades: Arc<AtomicUsize>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Wire {
     pub async fn to(node: &Node) -> Self {
+        Self::refusing(node, None).await
+    }
+
+    /// With a `refusal`, it answers each request to upgrade with that, as a proxy might.
+    pub async fn refusing(node: &Node, refusal: Option<&'static [u8]>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let target = node.url().replace("http://", "");
@@ -37,14 +43,31 @@ impl Wire {
         let connections = Arc::<AtomicUsize>::default();
         let answered = Arc::<AtomicUsize>::default();
         let (count, bytes) = (connections.clone(), answered.clone());
+        let upgrades = Arc::<AtomicUsize>::default();
+        let asked = upgrades.clone();
         let task = tokio::spawn(async move {
             let mut relays = JoinSet::new();
-            while let Ok((client, _)) = listener.accept().await {
+            while let Ok((mut client, _)) = listener.accept().await {
                 count.fetch_add(1, Relaxed);
-                relays.spawn(relay(client, target.clone(), states.clone(), bytes.clone()));
+                let (target, states) = (target.clone(), states.clone());
+                let (asked, bytes) = (asked.clone(), bytes.clone());
+                relays.spawn(async move {
+                    let mut method = [0; 3];
+                    client.peek(&mut method).await?;
+                    asked.fetch_add(usize::from(method == *b"GET"), Relaxed);
+                    match refusal.filter(|_| method == *b"GET") {
+                        Some([]) => {}
+                        Some(refusal) => {
+                            client.write_all(refusal).await?;
+                            client.read_to_end(&mut Vec::new()).await?;
+                        }
+                        None => relay(client, target, states, bytes).await,
+                    }
+                    std::io::Result::Ok(())
+                });
             }
         });
-        Self { url, state, connections, answered, _task: AbortOnDropHandle::new(task) }
+        Self { url, state, connections, answered, upgrades, _task: AbortOnDropHandle::new(task) }
     }
 
     pub fn set(&self, state: State) {
@@ -54,6 +77,11 @@ impl Wire {
     /// How many connections clients have made.
     pub fn connections(&self) -> usize {
         self.connections.load(Relaxed)
+    }
+
+    /// How many of those have asked for frames.
+    pub fn upgrades(&self) -> usize {
+        self.upgrades.load(Relaxed)
     }
 
     /// How many bytes the node has sent.

@@ -236,6 +236,39 @@ async fn streams_end_when_their_token_expires() {
     assert_eq!(session.answers.message().await.unwrap_err().code(), tonic::Code::Unauthenticated);
 }
 
+#[tokio::test]
+async fn frames_over_tls_end_when_their_token_expires_or_is_revoked() {
+    use fencepost::{Follow, Lsn};
+    let site = guarded(1, &[]).await;
+    let ca_file = site.cluster.dir().join("ca.pem");
+    std::fs::write(&ca_file, token(&site, "--ca")).unwrap();
+    let url = site.cluster.node(0).url().replace("http:", "https:");
+    let open = async |token: &str| {
+        let (token, ca_file) = (Some(token.into()), Some(ca_file.clone()));
+        let options = fencepost::Options { token, ca_file, ..Default::default() };
+        let client = fencepost::Client::with_options(&url, options).unwrap();
+        let feed = client.follow(Follow::new().prefix("v")).await?;
+        assert_eq!(client.head("other").await.unwrap_err().code(), "forbidden");
+        Ok::<_, fencepost::Error>((feed, client.begin("v", &[], None).await?, client))
+    };
+    assert_eq!(open("forged").await.err().unwrap().code(), "unauthenticated");
+    let leaked = token(&site, "--prefix v --write");
+    let revoked = open(&leaked).await.unwrap();
+    let expired = open(&token(&site, "--prefix v --write --expires 4s")).await.unwrap();
+    token(&site, &format!("--revoke {leaked}"));
+    for ((mut feed, attempt, client), why) in [(expired, "expired"), (revoked, "revoked")] {
+        let ended = feed.next().await.unwrap_err();
+        let commit = fencepost::Commit::new("v", Lsn(0)).unwrap().page_count(1);
+        assert!(attempt.commit(commit, None).await.is_err());
+        for error in [ended, client.head("v").await.unwrap_err()] {
+            assert!(
+                error.code() == "unauthenticated" && error.to_string().contains(why),
+                "{error}"
+            );
+        }
+    }
+}
+
 fn over_tls(site: &Site, authority: &[u8], node: usize, path: &str) -> RequestBuilder {
     let client =
         Client::builder().no_proxy().tls_certs_only([Certificate::from_pem(authority).unwrap()]);

@@ -27,6 +27,7 @@ const LIMITS: &[(&str, usize)] = &[
     ("CommitPart.writes", WRITES_MAX),
     // It is not copied until it is known to fit its page.
     ("Write.data", REQUEST_BYTES_MAX),
+    ("CommitRequest.packed_writes", REQUEST_BYTES_MAX),
     ("Reads.pages", READS_MAX),
     ("FollowRequest.cursors", FOLLOWED_MAX),
     ("SaveCursorsRequest.cursors", CURSORS_MAX),
@@ -230,8 +231,8 @@ mod tests {
             wrapped
         };
         let mut cases = Vec::new();
-        for field in message.fields().filter(|field| field.full_name() != "fencepost.v1.Write.data")
-        {
+        let of_any_size = ["fencepost.v1.Write.data", "fencepost.v1.CommitRequest.packed_writes"];
+        for field in message.fields().filter(|field| !of_any_size.contains(&field.full_name())) {
             let mut case = |bytes| cases.push((field.full_name().to_owned(), bytes));
             match field.kind() {
                 Kind::Message(_) if field.is_list() => {

@@ -13,16 +13,16 @@ use fencepost_core::{Commit, Error, Result};
 use fencepost_proto::{self as proto, FeedBatch, FeedShare, feed_call, status_of};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
-use futures::{FutureExt, Stream, stream};
+use futures::{FutureExt, stream};
 use parking_lot::Mutex;
 use prost::Message;
 use rustc_hash::FxHashMap;
-use tonic::Status;
 
 use self::calls::read_ahead;
 use super::feed::{cursors, encoded_event, parse, trouble};
 use super::{Replies, messages::Messages};
 use crate::api::{Caller, Delivery, Part, Step, detached};
+use crate::bounds::Ticket;
 
 /// With the largest event on top, a message stays under gRPC's usual 4 MiB.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -51,35 +51,22 @@ struct Credit {
     waker: Option<Waker>,
 }
 
-struct Feeds {
+pub struct Feeds {
     caller: Caller,
     outbox: Arc<Mutex<Outbox>>,
     running: FuturesUnordered<BoxFuture<'static, ()>>,
     last_number: u64,
+    _ticket: Ticket,
 }
 
 /// The feeds do work only while the stream is polled.
 pub fn start(caller: Caller, calls: Messages) -> Result<Replies<FeedBatch>> {
-    let ticket = caller.admit_stream(STREAM_BYTES)?;
+    let mut feeds = Feeds::new(caller.clone())?;
     let mut calls = read_ahead(calls, caller.client().buffer(0)).boxed();
-    let (outbox, running) = Default::default();
-    let mut feeds = Feeds { caller: caller.clone(), outbox, running, last_number: 0 };
     let batches = stream::poll_fn(move |cx| {
-        let _ticket = &ticket;
-        feeds.poll_batch(&mut calls, cx)
-    });
-    Ok(caller.while_allowed(batches, |error| Err(status_of(error))))
-}
-
-impl Feeds {
-    fn poll_batch(
-        &mut self,
-        calls: &mut (impl Stream<Item = Result<(u64, Result<feed_call::Kind>), Status>> + Unpin),
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<FeedBatch, Status>>> {
         for taken in 1.. {
             match calls.poll_next_unpin(cx)? {
-                Poll::Ready(Some((number, call))) => self.take(number, call).map_err(status_of)?,
+                Poll::Ready(Some((number, call))) => feeds.take(number, call).map_err(status_of)?,
                 Poll::Ready(None) => return Poll::Ready(None),
                 Poll::Pending => break,
             }
@@ -88,6 +75,23 @@ impl Feeds {
                 break;
             }
         }
+        feeds.poll_batch(cx).map(|batch| Some(Ok(batch)))
+    });
+    Ok(caller.while_allowed(batches, |error| Err(status_of(error))))
+}
+
+impl Feeds {
+    pub fn new(caller: Caller) -> Result<Self> {
+        let (_ticket, (outbox, running)) = (caller.admit_stream(STREAM_BYTES)?, Default::default());
+        Ok(Self { caller, outbox, running, last_number: 0, _ticket })
+    }
+
+    /// False while the next message is full. A call may add its refusal to it.
+    pub fn has_room(&self) -> bool {
+        self.outbox.lock().bytes < MESSAGE_BYTES
+    }
+
+    pub fn poll_batch(&mut self, cx: &mut Context<'_>) -> Poll<FeedBatch> {
         while let Poll::Ready(Some(())) = self.running.poll_next_unpin(cx) {}
         let outbox = &mut *self.outbox.lock();
         if outbox.batch.shares.is_empty() {
@@ -95,10 +99,11 @@ impl Feeds {
         }
         outbox.places.clear();
         outbox.bytes = 0;
-        Poll::Ready(Some(Ok(mem::take(&mut outbox.batch))))
+        Poll::Ready(mem::take(&mut outbox.batch))
     }
 
-    fn take(&mut self, number: u64, call: Result<feed_call::Kind>) -> Result<()> {
+    /// An error ends all feeds.
+    pub fn take(&mut self, number: u64, call: Result<feed_call::Kind>) -> Result<()> {
         let outbox = &mut *self.outbox.lock();
         let waker = match call {
             Ok(feed_call::Kind::Open(request)) => {

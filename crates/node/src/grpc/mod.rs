@@ -1,7 +1,8 @@
 //! The gRPC face.
 
 mod feed;
-mod feeds;
+pub mod feeds;
+pub mod inbox;
 mod messages;
 mod session;
 

@@ -102,6 +102,7 @@ pub async fn commit(
         origin: proto::Origin::from(body.origin.map(|name| name.parse()).transpose()?).into(),
         delete: body.delete.unwrap_or_default(),
         checked_with: 0,
+        packed_writes: Default::default(),
     };
     let proposal = request.into_proposal(new_id)?;
     crate::api::imports::check(&proposal)?;

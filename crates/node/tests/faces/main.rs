@@ -2,6 +2,7 @@
 
 mod engine;
 mod event_source;
+mod frames;
 mod leaks;
 mod peers;
 mod pressure;

@@ -12,7 +12,7 @@ use tonic::{Streaming, transport::Channel};
 use crate::{Node, eventually};
 
 /// The node's own buffers, and the kernel's on both sides.
-const STALLED_PAGES_MAX: usize = (64 << 20) / 4096;
+pub const STALLED_PAGES_MAX: usize = (64 << 20) / 4096;
 
 /// A session that sends these calls, in batches, and stays open.
 async fn session(
@@ -26,12 +26,12 @@ async fn session(
     rpc.session(batches.chain(stream::pending())).await.unwrap().into_inner()
 }
 
-fn slow_commit() -> Kind {
+pub fn slow_commit() -> Kind {
     Kind::Commit(proto::CommitRequest { volume: "slow".into(), ..Default::default() })
 }
 
 /// Waits until the engine has stopped being asked for pages, and tells how many it gave.
-async fn pages_at_rest(node: &Node) -> usize {
+pub async fn pages_at_rest(node: &Node) -> usize {
     let given = || node.engine.pages_given.load(SeqCst);
     eventually("the node reads on for a client that does not", async || {
         let before = given();

@@ -217,7 +217,7 @@ class Tip(_message.Message):
     def __init__(self, moves: _Optional[int] = ..., epoch: _Optional[int] = ..., turn: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("volume", "id", "base", "tip", "reads", "writes", "page_count", "note", "delete", "base_checksum", "origin", "checked_with")
+    __slots__ = ("volume", "id", "base", "tip", "reads", "writes", "page_count", "note", "delete", "base_checksum", "origin", "checked_with", "packed_writes")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     BASE_FIELD_NUMBER: _ClassVar[int]
@@ -230,6 +230,7 @@ class CommitRequest(_message.Message):
     BASE_CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     CHECKED_WITH_FIELD_NUMBER: _ClassVar[int]
+    PACKED_WRITES_FIELD_NUMBER: _ClassVar[int]
     volume: str
     id: str
     base: int
@@ -242,7 +243,8 @@ class CommitRequest(_message.Message):
     base_checksum: bytes
     origin: Origin
     checked_with: int
-    def __init__(self, volume: _Optional[str] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., reads: _Optional[_Union[Reads, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., page_count: _Optional[int] = ..., note: _Optional[str] = ..., delete: bool = ..., base_checksum: _Optional[bytes] = ..., origin: _Optional[_Union[Origin, str]] = ..., checked_with: _Optional[int] = ...) -> None: ...
+    packed_writes: bytes
+    def __init__(self, volume: _Optional[str] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., reads: _Optional[_Union[Reads, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., page_count: _Optional[int] = ..., note: _Optional[str] = ..., delete: bool = ..., base_checksum: _Optional[bytes] = ..., origin: _Optional[_Union[Origin, str]] = ..., checked_with: _Optional[int] = ..., packed_writes: _Optional[bytes] = ...) -> None: ...
 
 class CommitPart(_message.Message):
     __slots__ = ("commit", "writes", "end")

@@ -1,0 +1,31 @@
+//! Calls and feeds travel in plain frames, or over gRPC where a proxy refuses those.
+
+use fencepost::{Commit, Detail, Follow};
+
+use super::{wire::Wire, *};
+
+#[tokio::test]
+async fn sales_and_feeds_are_the_same_in_frames_and_behind_a_proxy_that_refuses_them() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    // A proxy's answer to the upgrade, if it gives its own: in HTTP/1.1, in HTTP/2, or none.
+    let refusals: [Option<&[u8]>; 4] = [
+        None,
+        Some(b"HTTP/1.1 403 Forbidden\r\ncontent-length: 2\r\n\r\nno"),
+        Some(b"\0\0\0\x04\0\0\0\0\0"),
+        Some(b""),
+    ];
+    for (number, refusal) in refusals.into_iter().enumerate() {
+        let (wire, shop) = (Wire::refusing(cluster.node(0), refusal).await, &format!("s{number}"));
+        let client = Client::new(&wire.url).unwrap();
+        let follow = Follow::new().prefix(shop).detail(Detail::Changes);
+        let mut feed = client.follow(follow).await.unwrap();
+        let pages = (0..200).map(|page| fencepost::Write::whole(page, filled(page as u8)));
+        client.commit(Commit::new(shop, Lsn(0)).unwrap().writes(pages.clone())).await.unwrap();
+        assert_eq!(bump(&client, shop, 7).await, Lsn(2));
+        assert_eq!(stock(&client, shop).await, 7);
+        assert!(next(&mut feed).await.writes.into_iter().eq(pages));
+        assert_eq!(next(&mut feed).await.writes[0].data[0], 7);
+        let upgrades = wire.upgrades();
+        assert_eq!((upgrades, wire.connections()), (2, if refusal.is_some() { 4 } else { 2 }));
+    }
+}

@@ -1,0 +1,156 @@
+//! One framed connection. Each round reads once, takes the calls, and writes once.
+
+use std::task::{Context, Poll};
+use std::{future::poll_fn, io, time::Duration};
+
+use fencepost_core::{Error, Result};
+use fencepost_proto::error_of;
+use fencepost_proto::frames::{self, Route, Socket};
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper_util::rt::TokioIo;
+use tonic::Status;
+
+use crate::api::Caller;
+use crate::bounds::{Hold, method_at};
+use crate::grpc::inbox::Inbox;
+
+const READ_BYTES_MAX: usize = 32 << 10;
+/// A client sends a heartbeat each second. After this long without one, its attempts end.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// The messages that one round takes, so that other connections get the thread.
+const MESSAGES_AT_ONCE: usize = 256;
+/// No message is added to more output than this.
+const UNSENT_BYTES_MAX: usize = 256 << 10;
+
+/// What a connection serves.
+pub trait Stream: Send {
+    const ROUTE: Route;
+
+    /// False while so many answers wait for the client that more calls would only add to them.
+    fn wants_calls(&self) -> bool;
+
+    /// Takes the calls of one message, if there is one.
+    fn take_calls(&mut self, inbox: &mut Inbox) -> Result<Option<()>, Status>;
+
+    /// Does what is due, and adds the frames that are ready until they pass `room_bytes`.
+    fn put_frames(&mut self, cx: &mut Context<'_>, output: &mut Vec<u8>, room_bytes: usize);
+
+    /// No more calls will come. Those that have started are still answered.
+    fn close(&mut self);
+
+    /// Ready once it has put its last frame, with the reason if it has closed itself.
+    fn poll_end(&self) -> Poll<Option<Error>>;
+}
+
+struct Connection<S> {
+    socket: Socket<TokioIo<Upgraded>>,
+    inbox: Inbox,
+    stream: S,
+    /// Why the input cannot be read on.
+    bad_input: Option<Error>,
+    /// It then waits for the client to close. Closing first could destroy answers that are unread.
+    has_ended: bool,
+    /// Counts the output that the client is slow to take, and with how many bytes.
+    unsent: (Hold, usize),
+}
+
+pub async fn serve<S: Stream>(stream: S, caller: Caller, upgrade: OnUpgrade) {
+    let Ok(upgraded) = upgrade.await else { return };
+    let (client, method) = (caller.client(), method_at(S::ROUTE.grpc_path));
+    let mut connection = Connection {
+        socket: Socket::new(TokioIo::new(upgraded), READ_BYTES_MAX, SILENCE_MAX),
+        inbox: Inbox::new(&method.expect("the contract has it").schema, client.clone()),
+        stream,
+        bad_input: None,
+        has_ended: false,
+        unsent: (client.buffer(0), 0),
+    };
+    let rounds = poll_fn(|cx| connection.round(cx).map_or(Poll::Ready(()), |()| Poll::Pending));
+    client.serve(rounds).await;
+}
+
+impl<S: Stream> Connection<S> {
+    /// It fails once the client has gone.
+    fn round(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        let has_unread = self.read(cx)?;
+        let is_full = self.fill_output(cx);
+        let unsent_before = self.socket.unsent_bytes();
+        let is_written = self.socket.poll_write(cx)?.is_ready();
+        self.count_unsent(unsent_before);
+        if (has_unread && (self.has_ended || self.stream.wants_calls())) || (is_full && is_written)
+        {
+            cx.waker().wake_by_ref();
+        }
+        Ok(())
+    }
+
+    /// Says whether it has stopped short of the input's end.
+    fn read(&mut self, cx: &mut Context<'_>) -> io::Result<bool> {
+        // The second read usually finds nothing without asking the kernel, and leaves the waker.
+        let mut reads_left = 2;
+        for _ in 0..MESSAGES_AT_ONCE {
+            if self.take_calls() {
+                continue;
+            }
+            if reads_left == 0 || self.socket.input.len() >= READ_BYTES_MAX {
+                break;
+            }
+            reads_left -= 1;
+            if self.socket.poll_read(cx)?.is_pending() {
+                return Ok(self.has_untaken());
+            }
+        }
+        self.socket.excuse_silence();
+        Ok(true)
+    }
+
+    fn has_untaken(&self) -> bool {
+        !self.has_ended && (self.inbox.has_unread() || !self.socket.input.is_empty())
+    }
+
+    /// Takes one message of the input, if it can.
+    fn take_calls(&mut self) -> bool {
+        while self.stream.wants_calls() {
+            match self.stream.take_calls(&mut self.inbox) {
+                Ok(Some(())) => return true,
+                Ok(None) if self.socket.input.is_empty() => return false,
+                Ok(None) => self.inbox.push(self.socket.input.split().freeze()),
+                Err(status) => {
+                    let invalid = Error::Invalid(status.message().into());
+                    self.bad_input = error_of(&status).or(Some(invalid));
+                    self.stream.close();
+                }
+            }
+        }
+        if self.has_ended {
+            self.socket.input.clear();
+        }
+        false
+    }
+
+    /// Says whether more may be ready than it had room for.
+    fn fill_output(&mut self, cx: &mut Context<'_>) -> bool {
+        if self.has_ended {
+            return false;
+        }
+        let room_bytes = UNSENT_BYTES_MAX.saturating_sub(self.socket.unsent_bytes());
+        self.stream.put_frames(cx, &mut self.socket.output, room_bytes);
+        if let Poll::Ready(why) = self.stream.poll_end() {
+            let why = why.or(self.bad_input.take()).expect("only bad input closes a stream");
+            frames::put_end(&mut self.socket.output, why);
+            self.socket.stop_listening();
+            self.has_ended = true;
+        }
+        self.socket.unsent_bytes() >= UNSENT_BYTES_MAX
+    }
+
+    fn count_unsent(&mut self, before_write: usize) {
+        let (bytes, (hold, counted)) = (self.socket.unsent_bytes(), &mut self.unsent);
+        if *counted > 0 {
+            hold.moved(before_write.saturating_sub(bytes));
+        }
+        if std::mem::replace(counted, bytes) != bytes {
+            hold.set(bytes.min(hold.frame_bytes_max()));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Frames and the commits in them, against bytes that are cut up or garbled.
+
+use bytes::BytesMut;
+use fencepost_core::{Changes, CommitId, Error, Proposal, Write, check_writes};
+use fencepost_proto::frames::{self, Frame};
+use fencepost_proto::{Call, Calls, CommitRequest, call::Kind};
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::{Config, RngSeed};
+use prost::Message;
+
+fn proposal() -> impl Strategy<Value = Proposal> {
+    btree_map(0..9000u32, (0..4060u16, vec(any::<u8>(), 1..37)), 0..4).prop_map(|writes| {
+        let write =
+            |(page, (offset, data)): (_, (_, Vec<_>))| Write { page, offset, data: data.into() };
+        Proposal {
+            volume: "shop".parse().unwrap(),
+            id: CommitId::from_random(7),
+            base: Default::default(),
+            reads: Some(writes.keys().copied().collect()),
+            changes: Changes::of(writes.into_iter().map(write).collect()).unwrap(),
+            resize: Default::default(),
+            attributes: Default::default(),
+        }
+    })
+}
+
+fn encoded(proposals: &[Proposal]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for proposal in proposals {
+        let kind = Some(Kind::Commit(CommitRequest::packed(proposal)));
+        frames::put_call(&mut bytes, &Call { number: 1, kind });
+    }
+    bytes
+}
+
+fn commit_in(frame: Frame) -> Option<CommitRequest> {
+    let Frame::Message(message) = frame else { return None };
+    let Kind::Commit(commit) = Calls::decode(message).ok()?.calls.pop()?.kind? else { return None };
+    Some(commit)
+}
+
+proptest! {
+    #![proptest_config(Config { cases: 3000, rng_seed: RngSeed::Fixed(1), ..Config::default() })]
+
+    #[test]
+    fn frames_arrive_whole_however_their_bytes_are_cut(
+        sent in vec(proposal(), 0..4),
+        piece_bytes in 1..200usize,
+    ) {
+        let (mut bytes, why) = (encoded(&sent), Error::Unavailable("stopping".into()));
+        frames::put_end(&mut bytes, why.clone());
+        let (mut input, mut arrived) = (BytesMut::new(), Vec::new());
+        for piece in bytes.chunks(piece_bytes) {
+            input.extend_from_slice(piece);
+            arrived.extend(std::iter::from_fn(|| frames::split_frame(&mut input).unwrap()));
+        }
+        prop_assert_eq!((arrived.pop(), input.len()), (Some(Frame::End(why)), 0));
+        let read = |frame| commit_in(frame).unwrap().into_proposal(|| unreachable!()).unwrap();
+        prop_assert_eq!(Vec::from_iter(arrived.into_iter().map(read)), sent);
+    }
+
+    #[test]
+    fn a_garbled_commit_is_refused_or_has_sound_writes(
+        sent in vec(proposal(), 1..3),
+        flaws in vec(any::<(Index, u8)>(), 1..3),
+    ) {
+        let mut input = BytesMut::from(&encoded(&sent)[..]);
+        flaws.into_iter().for_each(|(place, byte)| *place.get_mut(&mut input) = byte);
+        while let Ok(Some(frame)) = frames::split_frame(&mut input) {
+            let Some(commit) = commit_in(frame) else { continue };
+            let packed = commit.packed_writes.clone();
+            let Ok(proposal) = commit.into_proposal(|| CommitId::stand_in(0)) else { continue };
+            let writes = Vec::from_iter(proposal.changes.inline_shared());
+            prop_assert!(check_writes(&writes).is_ok());
+            let Ok(Changes::Inline(again)) = Changes::of(writes) else { unreachable!() };
+            prop_assert!(packed.is_empty() || packed == again.as_bytes());
+        }
+    }
+}
+
+#[test]
+fn another_protocol_is_refused_at_once() {
+    for start in [&b"HTTP/1.1 400"[..], b"\0\xff\xff\xff\xff", b"\x16\x03\x01\0\x05"] {
+        assert!(frames::split_frame(&mut start.into()).is_err());
+    }
+}
