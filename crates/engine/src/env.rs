@@ -32,6 +32,14 @@ impl Env {
         self.stopping.load(Relaxed)
     }
 
+    /// Runs one end of a link: on the loop, unless reading it makes requests to the bucket.
+    pub fn spawn_link(&self, path: Path, task: impl Future<Output = ()> + Send + 'static) {
+        match path {
+            Path::Inbox => self.host.spawn(Box::pin(task)),
+            _ => self.host.spawn_on_loop(Box::pin(task)),
+        }
+    }
+
     /// Warns if a link over `path` leads to another node that has this node's address.
     pub fn check_for_twin(&self, path: Path, address: &str) {
         if path != Path::Local && address == self.config.address {

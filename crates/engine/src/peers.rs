@@ -26,7 +26,7 @@ impl Peer for Engine {
             match take(&frame) {
                 None => {}
                 Some(Opening::Link(hello)) => {
-                    lanes.attach(hello, Pipe::over(&env.host, connection)).await;
+                    lanes.attach(hello, Pipe::over(connection)).await;
                 }
                 Some(Opening::Commits(volume, after)) => {
                     replicas.relay(&volume, after, connection).await;

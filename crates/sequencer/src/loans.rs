@@ -47,8 +47,8 @@ pub struct Borrowed(FxHashMap<VolumeName, VecDeque<Arc<Commit>>>);
 
 impl Borrowed {
     /// Puts back what the sequencer left out. Every reply must pass through here, in order.
-    pub fn complete(&mut self, mut reply: Reply) -> Reply {
-        match &mut reply {
+    pub fn complete(&mut self, reply: &mut Reply) {
+        match reply {
             Reply::Answer(_, Ok(Answer::Turn(grant))) if grant.excerpt.is_none() => {
                 let mut held = self.0.remove(&grant.volume).unwrap_or_default();
                 held.extend(grant.queued.drain(..));
@@ -61,11 +61,10 @@ impl Borrowed {
                     if held.get().is_empty() {
                         held.remove();
                     }
-                    return Reply::Commit(name.clone(), commit);
+                    *reply = Reply::Commit(name.clone(), commit);
                 }
             }
             _ => {}
         }
-        reply
     }
 }

@@ -89,11 +89,14 @@ impl Running {
         let store = self.env.store.repeating_while(is_wanted.clone());
         match (Slot { position, content }).create(&store, self.lane).await {
             Ok(true) => {
-                self.with(|core| {
-                    core.sequencer.put_took(began.elapsed());
-                    core.sequencer.slot_stored(slot);
+                let took = began.elapsed();
+                self.clone().spawn_on_loop(async move {
+                    self.with(|core| {
+                        core.sequencer.put_took(took);
+                        core.sequencer.slot_stored(slot);
+                    });
+                    self.stored.notify_waiters();
                 });
-                self.stored.notify_waiters();
             }
             Ok(false) => self.end(Departure::Fenced),
             Err(error) if is_wanted() => self.end(error.into()),
@@ -107,7 +110,9 @@ impl Running {
         let store =
             self.env.store.repeating_while(move || lane.core.lock().sequencer.proven_at() == proof);
         match store.get(&self.epoch.slot(probe.slot).key(self.lane)).await {
-            Ok(None) => self.with(|core| core.sequencer.probe_found_nothing(probe)),
+            Ok(None) => self.clone().spawn_on_loop(async move {
+                self.with(|core| core.sequencer.probe_found_nothing(probe));
+            }),
             Ok(Some(_)) if self.with(|core| probe.slot >= core.sequencer.next_slot()) => {
                 self.end(Departure::Fenced);
             }

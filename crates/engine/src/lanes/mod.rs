@@ -109,7 +109,7 @@ impl Lanes {
     pub async fn attach(&self, hello: Hello, pipe: Pipe<FromLane, ToLane>) {
         match self.settled(hello.lane).await {
             Some(running) => running.attach(hello, pipe),
-            None => drop(pipe.outbox.send(FromLane::Goodbye(None))),
+            None => pipe.close_with(FromLane::Goodbye(None)).await,
         }
     }
 

@@ -2,13 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use fencepost_bucket::Task;
 use fencepost_sequencer::{Hub, LinkId};
 use fencepost_service::Member;
-use tokio::sync::mpsc::UnboundedSender;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::transport::{FromLane, Hello, Members, PATIENCE_MIN, Path, Presence, Report};
+use crate::transport::{FromLane, Hello, Members, Outbox, PATIENCE_MIN, Path, Presence, Report};
 
 /// A link that has not sent its [`Presence`] for this long is closed.
 const SILENCE_MAX: Duration = Duration::from_secs(6);
@@ -23,7 +21,7 @@ const REDIAL_GAP: Duration = Duration::from_secs(10);
 
 struct Linked {
     hello: Hello,
-    outbox: UnboundedSender<FromLane>,
+    outbox: Outbox<FromLane>,
     presence: Presence,
     heard_at: Duration,
     /// A report that waits to share a packet with the link's next message.
@@ -33,14 +31,13 @@ struct Linked {
     /// Whether the last dial to its address failed, and when the next is due. None follows a success.
     is_unreachable: bool,
     dial_at: Option<Duration>,
-    _reader: Task,
 }
 
 impl Linked {
     fn send(&mut self, message: FromLane) {
         let rider = self.rider.take().filter(|_| !matches!(message, FromLane::Report(_)));
         let messages = rider.map(FromLane::Report).into_iter().chain([message]);
-        messages.for_each(|message| drop(self.outbox.send(message)));
+        messages.for_each(|message| self.outbox.send(message));
     }
 }
 
@@ -52,20 +49,13 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn next_link(&mut self) -> LinkId {
-        self.next_link += 1;
-        LinkId(self.next_link)
-    }
-
     pub fn add(
         &mut self,
-        link: LinkId,
         hello: Hello,
-        outbox: UnboundedSender<FromLane>,
-        reader: Task,
+        outbox: Outbox<FromLane>,
         now: Duration,
         lot: u64,
-    ) {
+    ) -> LinkId {
         let linked = Linked {
             hello,
             outbox,
@@ -75,9 +65,10 @@ impl Roster {
             lot,
             is_unreachable: false,
             dial_at: Some(now + DIAL_DELAY),
-            _reader: reader,
         };
-        self.links.insert(link, linked);
+        self.next_link += 1;
+        self.links.insert(LinkId(self.next_link), linked);
+        LinkId(self.next_link)
     }
 
     pub fn remove(&mut self, link: LinkId) {

@@ -1,11 +1,11 @@
 //! A lane that this node sequences: its state, and its links to nodes.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use fencepost_core::Lane;
 use fencepost_log::{Epoch, Manifest};
 use fencepost_sequencer::{Hub, LinkId, Load, Request, Sequencer};
-use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -13,7 +13,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Departure, roster::Roster};
 use crate::env::Env;
-use crate::transport::{FromLane, Hello, Order, Path, Pipe, Placement, Report, ToLane, Versions};
+use crate::transport::{
+    FromLane, Hello, Inbox, Order, Path, Pipe, Placement, Report, ToLane, Versions,
+};
 use crate::waiting::wait_for;
 
 /// All of a lane that changes. It is reached through [`Running::with`].
@@ -73,8 +75,8 @@ impl Running {
             stored: Notify::new(),
             ended: CancellationToken::new(),
         });
-        this.spawn(this.clone().keep_time());
-        this.spawn(this.clone().watch());
+        this.spawn_on_loop(this.clone().keep_time());
+        this.spawn_on_loop(this.clone().watch());
         this.spawn(this.clone().watch_roots());
         this.spawn(this.clone().poll_inbox());
         (this, order_queue)
@@ -86,33 +88,47 @@ impl Running {
         self.env.host.detach(async move { task.await.unwrap_or_default() });
     }
 
+    /// The same on the loop, for a task that wakes many links. Each would cost a system call from
+    /// another thread.
+    pub(super) fn spawn_on_loop(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.ended.clone().run_until_cancelled_owned(task);
+        self.env.host.spawn_on_loop(Box::pin(async move { task.await.unwrap_or_default() }));
+    }
+
     pub fn attach(self: &Arc<Self>, hello: Hello, pipe: Pipe<FromLane, ToLane>) {
         // A tunnel's node may share a version with each end, while the ends share none. A goodbye
         // would tell the other end that the lane is free.
         if let Err(why) = Versions::SPOKEN.agree(hello.versions) {
             return tracing::warn!(node = hello.from, "a link is refused, as this node {why}");
         }
-        let Pipe { outbox, mut inbox } = pipe;
+        let path = hello.path;
         self.env.check_for_twin(hello.path, &hello.from);
         self.with(|core| {
             if self.has_ended() {
-                return drop(outbox.send(FromLane::Goodbye(None)));
+                return self.env.spawn_link(path, pipe.close_with(FromLane::Goodbye(None)));
             }
-            let (this, link) = (self.clone(), core.roster.next_link());
-            let reader = self.env.host.start(async move {
-                while let Some(batch) = inbox.next().await {
-                    this.with(|core| {
-                        core.sequencer.frame_arrived();
-                        batch.into_iter().for_each(|m| this.handle(core, link, m));
-                    });
-                }
-                this.with(|core| core.close_link(link));
-            });
-            let is_near = matches!(hello.path, Path::Local | Path::Direct);
-            core.sequencer.link_opened(link, is_near.then(|| hello.from.clone()));
-            core.roster.add(link, hello, outbox, reader, core.now, self.env.host.random());
+            let address = matches!(path, Path::Local | Path::Direct).then(|| hello.from.clone());
+            let link = core.roster.add(hello, pipe.outbox, core.now, self.env.host.random());
+            core.sequencer.link_opened(link, address);
             core.roster.send(link, FromLane::Report(self.report(core)));
+            self.env.spawn_link(path, Self::serve(Arc::downgrade(self), link, pipe.inbox));
         });
+    }
+
+    /// Reads and writes one link. It may take long over its goodbye, so it does not keep the lane's
+    /// commits in memory.
+    async fn serve(lane: Weak<Self>, link: LinkId, mut inbox: Inbox<FromLane, ToLane>) {
+        let mut batch = Vec::new();
+        while let Some(frames) = inbox.next(&mut batch).await {
+            let messages = batch.drain(..);
+            if let Some(lane) = lane.upgrade() {
+                lane.with(|core| {
+                    core.sequencer.frames_arrived(frames);
+                    messages.for_each(|message| lane.handle(core, link, message));
+                });
+            }
+        }
+        lane.upgrade().inspect(|lane| lane.with(|core| core.close_link(link)));
     }
 
     /// Passes an order to the lane's compactor.

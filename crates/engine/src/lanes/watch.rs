@@ -128,7 +128,7 @@ impl Running {
             match mailbox::answer(store, mailboxes, self.lane, self.epoch, entry).await {
                 Ok(Some((hello, connection))) => {
                     tracing::warn!(lane = %self.lane, node = hello.from, "a node reaches this one only through the bucket");
-                    self.attach(hello, Pipe::over(&self.env.host, connection));
+                    self.attach(hello, Pipe::over(connection));
                 }
                 Err(Error::Damaged { .. }) => {}
                 Ok(None) | Err(_) => {

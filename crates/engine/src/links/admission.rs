@@ -45,7 +45,7 @@ impl Heard {
 impl Link {
     /// Whether its lane has lately said that it rations.
     pub fn is_rationed(&self) -> bool {
-        self.terms.lock().terms.as_ref().is_some_and(|(.., at)| at.elapsed() < HEARD_FOR)
+        self.state.lock().terms.terms.as_ref().is_some_and(|(.., at)| at.elapsed() < HEARD_FOR)
     }
 
     fn is_open(&self, volume: &VolumeName) -> bool {
@@ -55,7 +55,7 @@ impl Link {
 
     /// A volume's gate as it is by now.
     fn gate(&self, volume: &VolumeName) -> Gate {
-        let heard = self.terms.lock();
+        let heard = &self.state.lock().terms;
         if self.is_slow() && heard.behind_until.get(volume).is_some_and(|at| Instant::now() < *at) {
             return Gate { wait: Duration::MAX, speed: 0.0, share: 0.0 };
         }

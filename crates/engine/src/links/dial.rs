@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::Lane;
-use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::Linker;
@@ -18,6 +17,8 @@ pub struct Opened {
     pub path: Path,
     pub pipe: Pipe<ToLane, FromLane>,
     pub report: Arc<Report>,
+    /// What came with the report.
+    pub batch: Vec<FromLane>,
 }
 
 pub enum DialError {
@@ -53,7 +54,7 @@ impl Linker {
                 }
                 let connection =
                     connect(&*self.env.network, via.unwrap_or(sequencer), opening).await;
-                Pipe::over(&self.env.host, connection.ok_or(DialError::Unreachable)?)
+                Pipe::over(connection.ok_or(DialError::Unreachable)?)
             };
             greet(path, pipe).await
         };
@@ -63,11 +64,12 @@ impl Linker {
 
 /// Waits for the sequencer's first word.
 pub async fn greet(path: Path, mut pipe: Pipe<ToLane, FromLane>) -> Result<Opened, DialError> {
-    let mut batch = pipe.inbox.next().await.unwrap_or_default().into_iter();
+    let mut batch = Vec::new();
+    pipe.inbox.next(&mut batch).await;
+    let mut batch = batch.into_iter();
     match batch.next() {
         Some(FromLane::Report(report)) if Versions::SPOKEN.agree(report.versions).is_ok() => {
-            pipe.inbox = stream::iter([batch.collect()]).chain(pipe.inbox).boxed();
-            Ok(Opened { path, pipe, report })
+            Ok(Opened { path, pipe, report, batch: batch.collect() })
         }
         Some(FromLane::Goodbye(_)) => Err(DialError::NotThere),
         _ => Err(DialError::Unreachable),

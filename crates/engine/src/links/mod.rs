@@ -14,13 +14,16 @@ mod pings;
 mod routes;
 mod search;
 mod serve;
+mod state;
 mod upkeep;
 mod vacancy;
 
 use std::{collections::BTreeSet, sync::Arc, sync::atomic::AtomicU64};
 
 use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
+use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{env::Env, lanes::Lanes, transport::Placement};
 use hints::Hints;
@@ -59,6 +62,7 @@ pub struct Linker {
     /// The lanes that have a task.
     kept: Mutex<BTreeSet<Lane>>,
     links_made: AtomicU64,
+    started_at: Instant,
 }
 
 impl Linker {
@@ -75,6 +79,7 @@ impl Linker {
             followers,
             kept: Mutex::default(),
             links_made: 0.into(),
+            started_at: Instant::now(),
         })
         .keep_links();
     }
@@ -114,7 +119,11 @@ impl Linker {
         }
         loop {
             while let Some(opened) = found {
-                found = self.serve(lane, opened, &mut hints).await;
+                let (path, (done, ended)) = (opened.path, oneshot::channel());
+                let serve = self.clone().serve(lane, opened, hints.isolated);
+                self.env.spawn_link(path, serve.map(|next| drop(done.send(next))));
+                let Ok(next) = ended.await else { return };
+                (found, hints) = next;
             }
             if !self.keeps(lane) {
                 return;

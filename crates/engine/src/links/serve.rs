@@ -3,10 +3,10 @@
 use std::{pin::pin, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use fencepost_core::Lane;
-use fencepost_sequencer::{Borrowed, Reply};
+use fencepost_sequencer::Reply;
+use futures::FutureExt;
 use futures::future::{Fuse, pending};
-use futures::{FutureExt, StreamExt};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::hints::{Ending, Hints};
 use super::{
@@ -14,9 +14,10 @@ use super::{
     dial::{DIAL_PATIENCE, Opened},
     pings::Pings,
     search::crowd,
+    state::State,
     upkeep::Upkeep,
 };
-use crate::transport::{FromLane, PATIENCE_MIN, Path, Report};
+use crate::transport::{FromLane, PATIENCE_MIN, Path, Pipe, Report};
 
 const PING_GAP: Duration = Duration::from_millis(125);
 /// Each ping through the bucket is a put.
@@ -27,16 +28,16 @@ const INBOX_SILENCE_MIN: Duration = Duration::from_millis(1500);
 const DIRECT_RETRY_GAP: Duration = Duration::from_secs(1);
 
 impl Linker {
-    /// Serves a link until it ends, and leaves hints for finding the next. Returns a better link
-    /// if that is why it ended.
+    /// Serves a link until it ends. Gives a better link if that is why it ended, and hints for
+    /// finding the next.
     pub(super) async fn serve(
-        self: &Arc<Self>,
+        self: Arc<Self>,
         lane: Lane,
         opened: Opened,
-        hints: &mut Hints,
-    ) -> Option<Opened> {
-        let Opened { path, pipe, report } = opened;
-        let (mut inbox, sequencer) = (pipe.inbox, report.sequencer.clone());
+        isolated: bool,
+    ) -> (Option<Opened>, Hints) {
+        let Opened { path, pipe: Pipe { outbox, mut inbox }, report, mut batch } = opened;
+        let sequencer = report.sequencer.clone();
         let health = match path {
             Path::Local | Path::Direct => self.env.detector.health(&sequencer),
             Path::Tunnel => self.env.detector.of_detour(PATIENCE_MIN),
@@ -45,32 +46,35 @@ impl Linker {
         health.heard();
         self.env.detector.note_epoch(lane, report.epoch);
         let serial = self.links_made.fetch_add(1, Relaxed);
-        let link = Arc::new(Link::new(
-            serial,
-            lane,
-            path,
-            pipe.outbox,
-            report.clone(),
-            Pings::new(health),
-        ));
+        let state = State::new(outbox, report.clone(), Pings::new(health));
+        let link = Arc::new(Link::new(serial, lane, path, state));
         tracing::debug!(%lane, ?path, sequencer, "linked");
         self.env.check_for_twin(path, &sequencer);
         self.take_report(&link, report);
-        let mut direct = pin!(self.direct_way(lane, path, &sequencer));
+        let mut direct = pin!(self.clone().direct_way(lane, path, sequencer));
         let mut superseded =
             pin!(self.superseded(lane, link.report().epoch, crowd(link.report().members)));
-        let mut pings = interval(if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP });
-        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut upkeep, mut better) = (Upkeep::new(self, hints.isolated), None);
-        let mut borrowed = Borrowed::default();
+        let mut tick = pin!(sleep_until(Instant::now()));
+        let (mut upkeep, mut better) = (Upkeep::new(&self, isolated), None);
         // A search for a new link runs while this one is in doubt.
         let mut doubt = pin!(Fuse::terminated());
         let ending = loop {
+            if !batch.is_empty() {
+                if let Some(ending) = self.take_batch(&link, &mut batch) {
+                    break ending;
+                }
+                if !link.is_trusted() && !link.state.lock().pings.is_silent() {
+                    doubt.set(Fuse::terminated());
+                    link.doubted.store(false, Relaxed);
+                    self.take_report(&link, link.report());
+                }
+            }
             tokio::select! {
                 biased;
-                _ = pings.tick() => {
-                    let is_silent = path != Path::Local && link.pings.lock().is_silent();
-                    if (is_silent && path != Path::Direct) || link.pings.lock().is_hopeless() {
+                () = &mut tick => {
+                    tick.as_mut().reset(self.next_tick(path));
+                    let is_silent = path != Path::Local && link.state.lock().pings.is_silent();
+                    if (is_silent && path != Path::Direct) || link.state.lock().pings.is_hopeless() {
                         break Ending::Silent;
                     }
                     if !self.routes.uses(lane) {
@@ -79,24 +83,16 @@ impl Linker {
                     if is_silent && !link.doubted.swap(true, Relaxed) {
                         doubt.set(self.doubt(&link).fuse());
                     }
-                    upkeep.tick(self, &link);
+                    upkeep.tick(&self, &link);
                 }
-                batch = inbox.next() => {
-                    let Some(batch) = batch else { break Ending::Closed };
-                    link.pings.lock().heard(batch.iter().any(is_answer));
-                    if let Some(ending) = self.take_batch(&link, &mut borrowed, batch) {
-                        break ending;
-                    }
-                    if !link.is_trusted() && !link.pings.lock().is_silent() {
-                        doubt.set(Fuse::terminated());
-                        link.doubted.store(false, Relaxed);
-                        self.take_report(&link, link.report());
+                frames = inbox.next(&mut batch) => {
+                    if frames.is_none() {
+                        break Ending::Closed;
                     }
                 }
-                (found, learned) = &mut doubt => {
+                searched = &mut doubt => {
                     self.routes.remove(&link);
-                    *hints = learned;
-                    return found;
+                    return searched;
                 }
                 // Through the bucket, silence takes long to show.
                 () = &mut superseded, if path == Path::Inbox => break Ending::Closed,
@@ -107,16 +103,25 @@ impl Linker {
             }
         };
         self.routes.remove(&link);
-        *hints = Hints::after_link(&link.report(), path, ending);
-        better
+        (better, Hints::after_link(&link.report(), path, ending))
+    }
+
+    /// All of a node's links tick at the same moments, so that it wakes once for them.
+    fn next_tick(&self, path: Path) -> Instant {
+        let gap = if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP };
+        let now = Instant::now();
+        let past = (now - self.started_at).as_nanos() % gap.as_nanos();
+        now + gap - Duration::from_nanos(past as u64)
     }
 
     /// Searches as if the link had ended. It is kept meanwhile: if it is only full, a new one would
     /// have to carry everything again.
     async fn doubt(self: &Arc<Self>, link: &Link) -> (Option<Opened>, Hints) {
         tracing::debug!(lane = %link.lane, "the sequencer is silent");
+        let (this, lane) = (self.clone(), link.lane);
         let mut hints = Hints::after_link(&link.report(), link.path, Ending::Silent);
-        let found = self.search(link.lane, &mut hints).await;
+        let search = async move { (this.search(lane, &mut hints).await, hints) };
+        let (found, hints) = self.env.host.run(search).await;
         // A sequencer that only the bucket reaches takes its links for full, and may be deposed soon.
         if let Some(Opened { path, report, .. }) = &found
             && report.epoch == link.report().epoch
@@ -136,22 +141,9 @@ impl Linker {
     }
 
     /// Returns the goodbye, if there is one.
-    fn take_batch(
-        self: &Arc<Self>,
-        link: &Arc<Link>,
-        borrowed: &mut Borrowed,
-        batch: Vec<FromLane>,
-    ) -> Option<Ending> {
-        let size_bytes = |message: &FromLane| match message {
-            FromLane::Reply(reply) => reply.size_bytes(),
-            _ => 0,
-        };
-        link.received(batch.iter().map(size_bytes).sum());
-        for message in batch {
-            let message = match message {
-                FromLane::Reply(reply) => FromLane::Reply(borrowed.complete(reply)),
-                other => other,
-            };
+    fn take_batch(self: &Arc<Self>, link: &Arc<Link>, batch: &mut Vec<FromLane>) -> Option<Ending> {
+        link.state.lock().receive(batch, link.age());
+        for message in batch.drain(..) {
             match message {
                 FromLane::Reply(Reply::Answer(number, answer)) => link.deliver(number, answer),
                 FromLane::Reply(Reply::Commit(volume, commit)) => {
@@ -176,11 +168,15 @@ impl Linker {
                 }
                 FromLane::Reply(Reply::Fresh(heads)) => {
                     heads.iter().for_each(|(volume, head)| self.followers.expect(volume, *head));
-                    link.proved();
+                    link.state.lock().proved();
                 }
-                FromLane::Reply(Reply::Terms(terms, age)) => link.terms.lock().set(terms, age),
-                FromLane::Reply(Reply::Behind(volume)) => link.terms.lock().fall_behind(volume),
-                FromLane::Reply(Reply::Pong) => link.pings.lock().answered(),
+                FromLane::Reply(Reply::Terms(terms, age)) => {
+                    link.state.lock().terms.set(terms, age)
+                }
+                FromLane::Reply(Reply::Behind(volume)) => {
+                    link.state.lock().terms.fall_behind(volume)
+                }
+                FromLane::Reply(Reply::Pong) => link.state.lock().pings.answered(),
                 FromLane::Report(report) => self.take_report(link, report),
                 FromLane::Members(members) => *self.routes.members.lock() = members,
                 FromLane::Opened(lanes) => self.link_ahead(lanes),
@@ -192,7 +188,7 @@ impl Linker {
     }
 
     fn take_report(self: &Arc<Self>, link: &Arc<Link>, report: Arc<Report>) {
-        *link.report.lock() = report.clone();
+        link.state.lock().report = report.clone();
         self.learn(link.lane, &report.claims);
         for shard in self.routes.update(link, &report.serving) {
             self.followers.follow_again(shard, link);
@@ -201,21 +197,21 @@ impl Linker {
         self.routes.urge_adoption(link);
     }
 
-    async fn direct_way(&self, lane: Lane, path: Path, sequencer: &str) -> Opened {
+    async fn direct_way(self: Arc<Self>, lane: Lane, path: Path, sequencer: String) -> Opened {
         if matches!(path, Path::Local | Path::Direct) {
             return pending().await;
         }
         tracing::warn!(%lane, sequencer, ?path, "the sequencer cannot be reached directly; check the network");
-        loop {
-            let patience = DIAL_PATIENCE + self.env.detector.health(sequencer).slack();
-            if let Ok(opened) = self.dial(lane, sequencer, None, patience).await {
-                return opened;
+        let this = self.clone();
+        let dials = async move {
+            loop {
+                let patience = DIAL_PATIENCE + this.env.detector.health(&sequencer).slack();
+                if let Ok(opened) = this.dial(lane, &sequencer, None, patience).await {
+                    return opened;
+                }
+                sleep(DIRECT_RETRY_GAP).await;
             }
-            sleep(DIRECT_RETRY_GAP).await;
-        }
+        };
+        self.env.host.run(dials).await
     }
-}
-
-fn is_answer(message: &FromLane) -> bool {
-    matches!(message, FromLane::Reply(Reply::Answer(..) | Reply::Fresh(_)))
 }

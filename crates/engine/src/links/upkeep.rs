@@ -47,27 +47,30 @@ impl Upkeep {
     pub fn tick(&mut self, linker: &Linker, link: &Link) {
         let (now, gaps) = (Instant::now(), ping_gaps(linker, link));
         let (is_ping_due, wait) = {
-            let mut pings = link.pings.lock();
+            let pings = &mut link.state.lock().pings;
             (pings.is_due(gaps), pings.wait())
         };
         // Through the bucket, a ping's time says nothing about load.
         link.is_slow.store(wait > SLOW_WAIT && link.path != Path::Inbox, Relaxed);
-        if is_ping_due || now >= self.prove_at {
-            link.send_later(ToLane::Presence(self.presence(linker, link.lane)));
-        }
-        if now >= self.prove_at {
-            (self.prove_at, self.flush_at) = (now + PROVE_GAP, Some(now + RIDE_WAIT));
-            link.ask_for_proof();
-        }
+        let presence =
+            (is_ping_due || now >= self.prove_at).then(|| self.presence(linker, link.lane));
         if link.lane == Lane::FIRST {
             self.track_members(linker, link);
         }
+        let (state, age) = (&mut *link.state.lock(), link.age());
+        if let Some(presence) = presence {
+            state.send_later(ToLane::Presence(presence));
+        }
+        if now >= self.prove_at {
+            (self.prove_at, self.flush_at) = (now + PROVE_GAP, Some(now + RIDE_WAIT));
+            state.ask_for_proof(age);
+        }
         if is_ping_due {
-            link.pings.lock().sent();
-            link.send(ToLane::Ping);
+            state.pings.sent();
+            state.send(ToLane::Ping, age);
         }
         if self.flush_at.take_if(|at| now >= *at).is_some() {
-            link.flush();
+            state.flush(age);
         }
     }
 
@@ -89,7 +92,7 @@ impl Upkeep {
         if report.members_digest == linker.routes.members.lock().digest {
             self.members_at = None;
         } else if self.members_at.take_if(|at| now >= *at).is_some() {
-            link.send_later(ToLane::Members);
+            link.state.lock().send_later(ToLane::Members);
         } else if self.members_at.is_none() {
             let spread = MEMBERS_SPREAD_PER_NODE * report.members as u32;
             self.members_at = Some(now + linker.env.host.jitter(spread));
@@ -99,7 +102,7 @@ impl Upkeep {
 
 /// It looks at what has waited since the last call.
 fn ping_gaps(linker: &Linker, link: &Link) -> Gaps {
-    let (report, is_kept_waiting) = (link.report(), link.is_kept_waiting());
+    let (report, is_kept_waiting) = (link.report(), link.state.lock().is_kept_waiting());
     let nodes = report.members as u32;
     if report.watchers().any(|node| linker.env.is_me(Some(node))) {
         Gaps::default()

@@ -249,7 +249,7 @@ impl Search<'_> {
         let mut verdict = pin!(self.look_for_life(manifest, read_after + patience));
         tokio::select! {
             biased;
-            greeted = greet(path, Pipe::over(&self.env.host, connection)) => match greeted {
+            greeted = greet(path, Pipe::over(connection)) => match greeted {
                 Ok(opened) => Ok(Ringing::Answered(opened)),
                 Err(DialError::NotThere) => Ok(Ringing::Gone),
                 Err(DialError::Unreachable) => {

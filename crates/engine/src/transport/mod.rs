@@ -12,4 +12,4 @@ pub use calls::{call, connect};
 pub use detector::{Detector, Health, PATIENCE_MIN};
 pub use fencepost_wire::encoding::{decode, encode};
 pub use fencepost_wire::{Versions, peers::*};
-pub use pipe::Pipe;
+pub use pipe::{Inbox, Outbox, Pipe};

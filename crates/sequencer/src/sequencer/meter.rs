@@ -24,9 +24,9 @@ impl Sequencer {
         self.counts.queued_ticks += usize::from(lead > 0 || starts_wait);
     }
 
-    /// Counts a frame from a node, whatever is in it.
-    pub fn frame_arrived(&mut self) {
-        self.counts.frames += 1;
+    /// Counts frames from a node, whatever is in them.
+    pub fn frames_arrived(&mut self, frames: usize) {
+        self.counts.frames += frames;
     }
 
     /// Handles a request, and counts it and its replies for the shard that it is about.

@@ -34,7 +34,10 @@ fn each_commit_crosses_a_link_once_and_is_there_whenever_it_is_needed() {
 
     let replies: Vec<_> = rig.sequencer.poll_replies().map(|(_, reply)| reply).collect();
     assert_eq!(replies.iter().flat_map(lsns).collect::<Vec<_>>(), [2, 3, 4, 5]);
-    let completed = replies.into_iter().map(|reply| lsns(&borrowed.complete(reply)));
+    let completed = replies.into_iter().map(|mut reply| {
+        borrowed.complete(&mut reply);
+        lsns(&reply)
+    });
     let completed: Vec<_> = completed.filter(|lsns| !lsns.is_empty()).collect();
     assert_eq!(completed, [&[2, 3][..], &[2], &[3, 4], &[3], &[4], &[5]]);
 }
