@@ -4,6 +4,8 @@ import socket
 import threading
 from contextlib import ExitStack, suppress
 
+BEAT, ANSWER = b"\0", b"\1"
+
 
 class Sidecar(ExitStack):
     """Passes bytes on to the cluster's last node. While it has a `status`, it gives that in the
@@ -23,15 +25,16 @@ class Sidecar(ExitStack):
                 near = self.enter_context(self.listener.accept()[0])
                 far, has_sql = self.enter_context(socket.socket()), threading.Event()
                 far.connect_ex(("127.0.0.1", self.cluster.nodes[-1].port))
-                for way in (near, far, has_sql), (far, near, has_sql):
+                for way in (near, far, has_sql, False), (far, near, has_sql, True):
                     threading.Thread(target=self.pump, args=way, daemon=True).start()
 
-    def pump(self, source, target, has_sql):
+    def pump(self, source, target, has_sql, is_from_node):
         with suppress(OSError):
             while data := source.recv(1 << 16):
                 if data.startswith(b"POST /peer/sql"):
                     has_sql.set()
-                if data.startswith(b"HTTP/1.1 200") and has_sql.is_set() and self.status:
+                is_answer = is_from_node and data.lstrip(BEAT).startswith(ANSWER)
+                if is_answer and has_sql.is_set() and self.status:
                     self.replaced += 1
                     target.sendall(b"HTTP/1.1 %d No\r\nContent-Length: 0\r\n\r\n" % self.status)
                     break

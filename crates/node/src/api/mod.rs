@@ -68,7 +68,7 @@ pub struct Node {
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
     decoders: rows::Decoders,
-    stopping: CancellationToken,
+    pub stopping: CancellationToken,
 }
 
 impl Node {

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use axum::body::to_bytes;
 use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
 use fencepost_service::{Peer, Versions};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, MESSAGE_BYTES_MAX, PROOF_HEADER, UPGRADE};
+use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
 use super::{
-    INTRODUCTION, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, beats, frames, membership::Card,
+    INTRODUCTION, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, calls::Line, frames, membership::Card,
 };
 use crate::{Parts, access::Keys, api::Node, http::Sql};
 
@@ -30,16 +30,17 @@ pub async fn answer(
     if !membership.admits(&card).await? {
         return Ok((INTRODUCTION, [membership.bare_card().header()]).into_response());
     }
-    let response = serve(peer.clone(), node, sql, request).await?;
+    let response = serve(peer.clone(), node, sql, request)?;
     Ok(([membership.card().header()], [(VERSION_HEADER, version)], response).into_response())
 }
 
-async fn serve(
+fn serve(
     peer: Arc<dyn Peer>,
     node: Arc<Node>,
     sql: Arc<Sql>,
     request: Request,
 ) -> Result<Response> {
+    let stopping = node.stopping.child_token();
     match request.uri().path() {
         CONNECT_ROUTE => {
             tokio::spawn(async move {
@@ -47,22 +48,31 @@ async fn serve(
                     peer.accept(frames::connection(socket));
                 }
             });
-            let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
-            Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
         }
-        CALL_ROUTE => {
-            let question = question(request).await?;
-            Ok(beats::respond(async move { peer.answer(question).await }).await)
-        }
-        SQL_ROUTE => Ok(beats::respond(sql.answer_peer(question(request).await?)).await),
-        SAVES_ROUTE => Ok(beats::respond(node.save_for_peer(question(request).await?)).await),
-        _ => Err(Error::Invalid("there is no such route for peers".into())),
+        CALL_ROUTE => serve_calls(request, stopping, move |question| {
+            let peer = peer.clone();
+            async move { peer.answer(question).await }
+        }),
+        SQL_ROUTE => serve_calls(request, stopping, move |it| sql.clone().answer_peer(it)),
+        SAVES_ROUTE => serve_calls(request, stopping, move |it| node.clone().save_for_peer(it)),
+        _ => return Err(Error::Invalid("there is no such route for peers".into())),
     }
+    let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
+    Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
 }
 
-async fn question(request: Request) -> Result<Bytes> {
-    let question = to_bytes(request.into_body(), MESSAGE_BYTES_MAX).await;
-    question.map_err(|why| Error::Invalid(why.to_string()))
+/// A node that stops waits for the answers that it is working on.
+fn serve_calls<F: Future<Output = Bytes> + Send>(
+    mut request: Request,
+    stopping: CancellationToken,
+    answer: impl Fn(Bytes) -> F + Send + 'static,
+) {
+    let connections: TaskTracker = request.extensions_mut().remove().unwrap_or_default();
+    connections.spawn(async move {
+        if let Ok(socket) = hyper::upgrade::on(request).await {
+            drop(Line::new(socket).serve(stopping, answer).await);
+        }
+    });
 }
 
 /// Checks the sender's proof, and returns the version that the two nodes agree on.

@@ -1,33 +1,33 @@
 //! The side of the transport that dials.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use axum::body::Body;
-use axum::http::{Request, Response, StatusCode, header, request::Builder};
+use axum::body::{Body, to_bytes};
+use axum::http::{Request, Response, StatusCode, header};
 use bytes::Bytes;
 use fencepost_service::{Connection, Network, OTHER_PROTOCOL, Versions};
-use hyper::{body::Incoming, client::conn::http1::SendRequest};
+use hyper::{body::Incoming, client::conn::http1::SendRequest, upgrade::Upgraded};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
+use super::calls::{self, Line};
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
-use super::{INTRODUCTION, Membership, VERSION_HEADER, beats, frames, membership::Card};
+use super::{
+    INTRODUCTION, Membership, VERSION_HEADER, frames,
+    idle::IdleLines,
+    membership::{Card, Mark},
+};
 use crate::access::{Keys, Tls};
 use crate::socket::Socket;
 
-/// Idle connections kept to each peer.
-const IDLE_MAX: usize = 128;
-/// Shorter than the time after which the other side closes an idle connection.
-const IDLE_TIME_MAX: Duration = Duration::from_secs(20);
+/// A longer refusal is not from a node.
+const REFUSAL_BYTES_MAX: usize = 16 << 10;
 /// The engine dials again and again, and one line in this time says enough.
 const WARNING_GAP: Duration = Duration::from_secs(30);
-
-/// A connection, and when its last call ended.
-type Idle = (Instant, SendRequest<Body>);
 
 /// Why a question has no answer.
 pub enum Unanswered {
@@ -49,96 +49,82 @@ pub struct PeerNetwork {
     keys: Keys,
     tls: Tls,
     membership: Arc<Membership>,
-    idle: Mutex<HashMap<String, Vec<Idle>>>,
+    idle: IdleLines,
     warned: Mutex<Option<Instant>>,
-}
-
-/// What has killed the connection of a call that ends unanswered has probably killed the idle ones
-/// too. So those go that have not worked since it began.
-struct Doubt<'a> {
-    network: &'a PeerNetwork,
-    address: &'a str,
-    since: Option<Instant>,
-}
-
-impl Drop for Doubt<'_> {
-    fn drop(&mut self) {
-        if let Some(since) = self.since
-            && let Some(senders) = self.network.idle.lock().get_mut(self.address)
-        {
-            senders.retain(|(worked_at, _)| *worked_at > since);
-        }
-    }
 }
 
 impl PeerNetwork {
     /// The network of the node that advertises `address`.
     pub fn new(address: String, keys: Keys, tls: Tls, membership: Arc<Membership>) -> Self {
-        Self { address, keys, tls, membership, idle: Mutex::default(), warned: Mutex::default() }
+        Self {
+            address,
+            keys,
+            tls,
+            membership,
+            idle: IdleLines::default(),
+            warned: Mutex::default(),
+        }
     }
 
     /// Asks one question on a route of peers. It fails once its connection is silent for `patience`.
     pub(crate) async fn post(
         &self,
-        route: &str,
+        route: &'static str,
         address: &str,
         question: Bytes,
         patience: Duration,
     ) -> Result<Bytes, Unanswered> {
-        let request = || (self.request(route, address), question.clone().into());
-        let mut doubt = Doubt { network: self, address, since: Some(Instant::now()) };
-        let exchange = timeout(patience, self.exchange(address, self.reuse(address), request));
-        let (sender, response) = exchange.await.map_err(|late| Unanswered::Sent(late.into()))??;
-        let status = response.status();
-        if ![StatusCode::OK, StatusCode::ACCEPTED].contains(&status) {
-            // A proxy may answer in the place of a node that has acted. It gives 408 and 499 too
-            // when a connection times out or ends.
-            let is_unread = status.is_client_error() && ![408, 499].contains(&status.as_u16());
-            let why = self.refusal(address, response).await;
-            return Err(if is_unread { Unanswered::NotSent(why) } else { Unanswered::Sent(why) });
-        }
-        let answer = beats::read(response, patience).await.map_err(Unanswered::Sent)?;
-        doubt.since = None;
-        self.keep(address, sender);
+        let (loan, idle) = self.idle.lend(route, address);
+        let mut line = match idle {
+            Some(line) => line,
+            None => {
+                let opened = async { timeout(patience, self.open(route, address)).await? };
+                Line::new(Box::pin(opened).await.map_err(Unanswered::NotSent)?)
+            }
+        };
+        let answer = line.ask(question, patience).await.map_err(Unanswered::Sent)?;
+        loan.answered(line);
         Ok(answer)
     }
 
-    /// Sends a request, on a new connection unless there is an `idle` one. If the other node does
-    /// not know this one yet, looks for its mark and sends the request again.
-    async fn exchange(
-        &self,
-        address: &str,
-        idle: Option<SendRequest<Body>>,
-        request: impl Fn() -> (Builder, Body),
-    ) -> Result<(SendRequest<Body>, Response<Incoming>), Unanswered> {
-        let attempt = |idle, found| {
-            let ((request, body), card) = (request(), Card { found, ..self.membership.card() });
-            async move {
-                let mut sender = match idle {
-                    Some(sender) => sender,
-                    None => self.dial(address).await.map_err(Unanswered::NotSent)?,
-                };
-                let (name, card) = card.header();
-                let response = send(&mut sender, request.header(name, card), body).await;
-                Ok((sender, response.map_err(Unanswered::Sent)?))
-            }
-        };
-        let (mut sender, mut response) = attempt(idle, None).await?;
+    /// Makes a connection. If the other node does not know this one yet, looks for its mark and
+    /// dials again.
+    async fn open(&self, route: &str, address: &str) -> io::Result<Upgraded> {
+        let mut response = self.ask_to_upgrade(route, address, None).await?;
         if response.status() == INTRODUCTION
             && let Some(Card { mark, .. }) = Card::read(response.headers())
         {
             if let Err(error) = self.membership.confirm(mark).await {
                 let why = format!("{address} is not taken for a peer: {error}");
-                return Err(Unanswered::NotSent(self.failure(why, !error.is_transient())));
+                return Err(self.failure(why, !error.is_transient()));
             }
-            (sender, response) = attempt(None, Some(mark)).await?;
+            response = self.ask_to_upgrade(route, address, Some(mark)).await?;
         }
-        if response.status() != INTRODUCTION
-            && let Some(card) = Card::read(response.headers())
-        {
-            self.membership.join(&card);
+        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+            return Err(self.refusal(address, response).await);
         }
-        Ok((sender, response))
+        Card::read(response.headers()).inspect(|card| self.membership.join(card));
+        hyper::upgrade::on(response).await.map_err(io::Error::other)
+    }
+
+    async fn ask_to_upgrade(
+        &self,
+        route: &str,
+        to: &str,
+        found: Option<Mark>,
+    ) -> io::Result<Response<Incoming>> {
+        let (name, card) = Card { found, ..self.membership.card() }.header();
+        let request = Request::post(route)
+            .header(header::HOST, to.trim_start_matches("https://"))
+            .header(header::CONNECTION, "upgrade")
+            .header(header::UPGRADE, UPGRADE)
+            .header(FROM_HEADER, &self.address)
+            .header(VERSION_HEADER, Versions::SPOKEN.to_string())
+            .header(PROOF_HEADER, self.keys.prove(&self.address, to))
+            .header(name, card)
+            .body(Body::empty())
+            .map_err(io::Error::other)?;
+        self.dial(to).await?.send_request(request).await.map_err(io::Error::other)
     }
 
     async fn dial(&self, address: &str) -> io::Result<SendRequest<Body>> {
@@ -152,32 +138,11 @@ impl PeerNetwork {
         }
     }
 
-    fn request(&self, route: &str, to: &str) -> Builder {
-        Request::post(route)
-            .header(header::HOST, to.trim_start_matches("https://"))
-            .header(FROM_HEADER, &self.address)
-            .header(VERSION_HEADER, Versions::SPOKEN.to_string())
-            .header(PROOF_HEADER, self.keys.prove(&self.address, to))
-    }
-
-    fn reuse(&self, address: &str) -> Option<SendRequest<Body>> {
-        let mut idle = self.idle.lock();
-        let senders = idle.get_mut(address)?;
-        senders.retain(|(since, sender)| since.elapsed() < IDLE_TIME_MAX && !sender.is_closed());
-        senders.pop().map(|(_, sender)| sender)
-    }
-
-    fn keep(&self, address: &str, sender: SendRequest<Body>) {
-        let mut idle = self.idle.lock();
-        let senders = idle.entry(address.into()).or_default();
-        if senders.len() < IDLE_MAX {
-            senders.push((Instant::now(), sender));
-        }
-    }
-
     async fn refusal(&self, address: &str, response: Response<Incoming>) -> io::Error {
         let status = response.status();
-        let body = beats::read(response, beats::patience(&[])).await.unwrap_or_default();
+        let body = to_bytes(Body::new(response.into_body()), REFUSAL_BYTES_MAX);
+        let body =
+            timeout(calls::patience(&[]), body).await.ok().and_then(Result::ok).unwrap_or_default();
         let body: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
         let why = format!("{address} refused this node ({status}): {}", body["message"]);
         let failure = self.failure(why, status.is_client_error());
@@ -201,19 +166,11 @@ impl PeerNetwork {
 #[async_trait]
 impl Network for PeerNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let request = || {
-            let request = self.request(CONNECT_ROUTE, address).header(header::UPGRADE, UPGRADE);
-            (request.header(header::CONNECTION, "upgrade"), Body::empty())
-        };
-        let (_, response) = self.exchange(address, None, request).await?;
-        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
-            return Err(self.refusal(address, response).await);
-        }
-        hyper::upgrade::on(response).await.map(frames::connection).map_err(io::Error::other)
+        self.open(CONNECT_ROUTE, address).await.map(frames::connection)
     }
 
     async fn call(&self, address: &str, question: Bytes) -> io::Result<Bytes> {
-        let patience = beats::patience(&question);
+        let patience = calls::patience(&question);
         Ok(self.post(CALL_ROUTE, address, question, patience).await?)
     }
 }
@@ -225,14 +182,4 @@ async fn handshake(
     let (sender, connection) = shaken.map_err(io::Error::other)?;
     tokio::spawn(connection.with_upgrades());
     Ok(sender)
-}
-
-async fn send(
-    sender: &mut SendRequest<Body>,
-    request: Builder,
-    body: Body,
-) -> io::Result<Response<Incoming>> {
-    let request = request.body(body).map_err(io::Error::other)?;
-    sender.ready().await.map_err(io::Error::other)?;
-    sender.send_request(request).await.map_err(io::Error::other)
 }

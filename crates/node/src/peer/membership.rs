@@ -27,12 +27,12 @@ const LOOKS_MAX: usize = 4096;
 /// A mark that stays behind does no harm, so a stop waits no longer for its delete.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(1);
 
-type Mark = u128;
+pub(super) type Mark = u128;
 /// When it was founded, and a random number.
 type Group = (u64, u64);
 type Look = Shared<BoxFuture<'static, Result<bool>>>;
 
-/// What a process says of itself in each request to another, and in each reply.
+/// What a process says of itself when it dials another, or is dialled.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Card {
     pub mark: Mark,

@@ -1,16 +1,17 @@
 //! The transport between nodes, on the port that clients use.
 //!
-//! A connection is an HTTP/1.1 upgrade to frames with a 4-byte length. A call is a POST.
+//! Each connection is an HTTP/1.1 upgrade: to a link's [frames], or to [calls] on one route.
 
 mod answer;
-mod beats;
+mod calls;
 mod dial;
 mod frames;
+mod idle;
 mod membership;
 mod saves;
 
 pub use answer::answer;
-pub use beats::patience;
+pub use calls::patience;
 pub use dial::{PeerNetwork, Unanswered};
 pub use membership::Membership;
 pub use saves::Savers;
@@ -30,6 +31,3 @@ const VERSION_HEADER: &str = "fencepost-peer-version";
 
 /// The reply to a request that was not read, because its sender has yet to find the node's mark.
 const INTRODUCTION: axum::http::StatusCode = axum::http::StatusCode::PRECONDITION_REQUIRED;
-
-/// The largest frame, question or answer.
-const MESSAGE_BYTES_MAX: usize = 64 << 20;

@@ -105,10 +105,13 @@ async fn a_proof_works_at_one_address_and_in_a_shared_version() {
 
     let answer = async |node: &Node, head: &str| {
         let (mut socket, mut answer) =
-            (TcpStream::connect(node.server.address()).await.unwrap(), String::new());
+            (TcpStream::connect(node.server.address()).await.unwrap(), Vec::with_capacity(4096));
         socket.write_all(head.as_bytes()).await.unwrap();
-        socket.read_to_string(&mut answer).await.unwrap();
-        answer
+        // An upgraded connection stays open.
+        while socket.read_buf(&mut answer).await.unwrap() > 0
+            && !answer.starts_with(b"HTTP/1.1 101")
+        {}
+        String::from_utf8(answer).unwrap()
     };
     assert!(answer(&Node::start(""), &head).await.starts_with("HTTP/1.1 403"));
     let meant = Node::advertising(Some(address), "");
@@ -123,7 +126,7 @@ async fn a_proof_works_at_one_address_and_in_a_shared_version() {
     };
     for (from, to, agreed) in [(oldest - 1, oldest, oldest), (oldest, newest + 1, newest)] {
         let reply = answer(&meant, &speaking(&format!("{from}-{to}"))).await;
-        assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
+        assert!(reply.starts_with("HTTP/1.1 101"), "{reply}");
         assert!(reply.contains(&format!("Fencepost-Peer-Version: {agreed}\r")), "{reply}");
     }
     for malformed in ["", "5-", "6-5", "five"] {

@@ -1,0 +1,122 @@
+//! Questions and their answers, one at a time on an upgraded connection.
+//!
+//! The task that asks has the socket to itself. So a call costs one write and one read on each side,
+//! a large answer delays no other, and to close the connection is to withdraw the question.
+//!
+//! A message is the byte 1, its length in 4 bytes, and its content. A firewall may forget one
+//! connection while pings pass on others. So the byte 0 goes before an answer for each beat that it
+//! takes, which tells a slow answer from a dead connection.
+
+use std::{io, time::Duration};
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::FutureExt;
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::unconstrained;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+/// The largest question or answer.
+const MESSAGE_BYTES_MAX: usize = 64 << 20;
+/// A sale, or its answer, takes one read of this size.
+const FIRST_READ_BYTES: usize = 8 << 10;
+const BEAT: Duration = Duration::from_millis(500);
+const WAITING: u8 = 0;
+const MESSAGE: u8 = 1;
+/// A connection is dead after this much silence. It leaves a request the time to run elsewhere.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// A question gets this long for each of its bytes on top, which is 1 MB/s.
+const BYTE_TIME: Duration = Duration::from_micros(1);
+/// The side that answers closes a connection that has had no question for this long.
+pub const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// For how long a connection may be silent after this question.
+pub fn patience(question: &[u8]) -> Duration {
+    SILENCE_MAX + BYTE_TIME * question.len() as u32
+}
+
+/// One end of such a connection.
+pub struct Line(TokioIo<Upgraded>);
+
+impl Line {
+    pub fn new(socket: Upgraded) -> Self {
+        Self(TokioIo::new(socket))
+    }
+
+    /// Whether the other side is not known to have closed it since the last answer.
+    pub fn is_open(&mut self) -> bool {
+        unconstrained(self.0.read_u8()).now_or_never().is_none()
+    }
+
+    /// Fails once nothing has arrived for `patience`. The line is then of no more use.
+    pub async fn ask(&mut self, question: Bytes, patience: Duration) -> io::Result<Bytes> {
+        timeout(patience, self.send(question)).await??;
+        self.receive(patience).await
+    }
+
+    /// Answers until the connection ends, which also ends the work on its question. Once the node is
+    /// `stopping`, it takes no more questions.
+    pub async fn serve<F: Future<Output = Bytes>>(
+        mut self,
+        stopping: CancellationToken,
+        answer: impl Fn(Bytes) -> F,
+    ) -> io::Result<()> {
+        while let Some(question) = stopping.run_until_cancelled(self.receive(IDLE_TIME_MAX)).await {
+            let mut answer = std::pin::pin!(answer(question?));
+            let answer = loop {
+                tokio::select! {
+                    biased;
+                    answer = &mut answer => break answer,
+                    _ = self.0.read_u8() => return Ok(()),
+                    () = sleep(BEAT) => self.write(&[WAITING][..]).await?,
+                }
+            };
+            self.send(answer).await?;
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, message: Bytes) -> io::Result<()> {
+        check_length(message.len())?;
+        let [a, b, c, d] = (message.len() as u32).to_be_bytes();
+        self.write(Buf::chain(&[MESSAGE, a, b, c, d][..], message)).await
+    }
+
+    async fn write(&mut self, mut bytes: impl Buf) -> io::Result<()> {
+        self.0.write_all_buf(&mut bytes).await?;
+        self.0.flush().await
+    }
+
+    /// The other side sends nothing after a message until it has had one, so no byte is left over.
+    async fn receive(&mut self, patience: Duration) -> io::Result<Bytes> {
+        let mut bytes = BytesMut::with_capacity(FIRST_READ_BYTES);
+        loop {
+            if timeout(patience, self.0.read_buf(&mut bytes)).await?? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            bytes.advance(bytes.iter().take_while(|byte| **byte == WAITING).count());
+            let (length, arrived) = match bytes[..] {
+                [MESSAGE, a, b, c, d, ref content @ ..] => {
+                    (u32::from_be_bytes([a, b, c, d]) as usize, content.len())
+                }
+                [] | [MESSAGE, ..] => continue,
+                _ => return Err(io::ErrorKind::InvalidData.into()),
+            };
+            check_length(length)?;
+            match length.checked_sub(arrived).ok_or(io::ErrorKind::InvalidData)? {
+                0 => {
+                    bytes.advance(bytes.len() - length);
+                    return Ok(bytes.freeze());
+                }
+                rest => bytes.reserve(rest),
+            }
+        }
+    }
+}
+
+fn check_length(bytes: usize) -> io::Result<()> {
+    let too_large = || io::Error::other(format!("a call has at most {MESSAGE_BYTES_MAX} bytes"));
+    (bytes <= MESSAGE_BYTES_MAX).then_some(()).ok_or_else(too_large)
+}

@@ -1,0 +1,87 @@
+//! Connections that wait for their next call.
+
+use std::{sync::Arc, sync::Weak, time::Duration};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, sleep};
+
+use super::calls::{self, Line};
+
+/// One is not used after this, and is closed after twice this.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(20);
+const _: () = assert!(2 * IDLE_TIME_MAX.as_secs() < calls::IDLE_TIME_MAX.as_secs());
+/// Those kept to each peer.
+const IDLE_MAX: usize = 256;
+
+/// By the peer's address, the last used last. It has a sweeper unless it is empty.
+type ByAddress = Mutex<FxHashMap<String, Vec<Idle>>>;
+
+struct Idle {
+    route: &'static str,
+    since: Instant,
+    line: Line,
+}
+
+#[derive(Default)]
+pub struct IdleLines(Arc<ByAddress>);
+
+/// A call that is under way. What kills its connection has probably killed the idle ones too. So if
+/// it ends unanswered, those go that have not worked since it began.
+pub struct Loan<'a> {
+    lines: &'a Arc<ByAddress>,
+    route: &'static str,
+    address: &'a str,
+    unanswered_since: Option<Instant>,
+}
+
+impl IdleLines {
+    /// Starts a call, with an idle connection if there is one.
+    pub fn lend<'a>(&'a self, route: &'static str, address: &'a str) -> (Loan<'a>, Option<Line>) {
+        let (now, mut all) = (Instant::now(), self.0.lock());
+        let take_last = || {
+            let lines = all.get_mut(address)?;
+            let fits = |idle: &Idle| idle.route == route && now - idle.since < IDLE_TIME_MAX;
+            Some(lines.remove(lines.iter().rposition(fits)?).line)
+        };
+        let line = std::iter::from_fn(take_last).find_map(|mut it| it.is_open().then_some(it));
+        (Loan { lines: &self.0, route, address, unanswered_since: Some(now) }, line)
+    }
+}
+
+impl Loan<'_> {
+    pub fn answered(mut self, line: Line) {
+        self.unanswered_since = None;
+        let mut all = self.lines.lock();
+        if all.is_empty() {
+            tokio::spawn(sweep(Arc::downgrade(self.lines)));
+        }
+        let lines = all.entry(self.address.into()).or_default();
+        if lines.len() < IDLE_MAX {
+            lines.push(Idle { route: self.route, since: Instant::now(), line });
+        }
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        if let Some(began) = self.unanswered_since
+            && let Some(lines) = self.lines.lock().get_mut(self.address)
+        {
+            lines.retain(|idle| idle.since > began);
+        }
+    }
+}
+
+async fn sweep(all: Weak<ByAddress>) {
+    while let ((), Some(all)) = (sleep(IDLE_TIME_MAX).await, all.upgrade()) {
+        let mut all = all.lock();
+        all.retain(|_, lines| {
+            lines.retain(|idle| idle.since.elapsed() < IDLE_TIME_MAX);
+            !lines.is_empty()
+        });
+        if all.is_empty() {
+            return;
+        }
+    }
+}
