@@ -48,7 +48,7 @@ const EDITS: [(&str, &str); 4] = [
 const IS_STOPPED: &str =
     "#define IS_STOPPED(db) (AtomicLoad(&(db)->aLimit[SQLITE_LIMIT_LIKE_PATTERN_LENGTH])==0)\n";
 
-/// A journal's pieces get the size of block that the allocator reuses.
+/// A journal then takes one block for each page, and not four, of the size that cached pages have.
 const JOURNAL_PIECES: (&str, &str) =
     ("#define MEMJOURNAL_DFLT_FILECHUNKSIZE 1024", "#define MEMJOURNAL_DFLT_FILECHUNKSIZE 4608");
 

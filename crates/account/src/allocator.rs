@@ -1,47 +1,15 @@
 //! SQLite's allocator, which asks the thread's account before each block.
-//!
-//! A sale takes and frees dozens of blocks of about a page, for its pages and its journals. The
-//! global allocator would hand out those that have been free for longest, and so have left the CPU's
-//! cache. So each thread keeps some, and hands out the last that it got back.
 
 use std::alloc::{self, Layout};
 use std::ffi::{c_int, c_void};
-use std::{cell::RefCell, ptr::null_mut, sync::Once};
+use std::{ptr::null_mut, sync::Once};
 
-use fencepost_core::PAGE_BYTES;
 use libsqlite3_sys as sys;
 
 use crate::{give_back, take};
 
 /// Each block starts with its size.
 const PREFIX_BYTES: usize = 8;
-/// Blocks from a page up to this size all get this size. It holds a page with SQLite's headers, or
-/// a piece of a journal.
-const PAGE_BLOCK_BYTES: usize = PAGE_BYTES + 512;
-const SPARES_MAX: usize = 128;
-
-/// Free blocks of [`PAGE_BLOCK_BYTES`].
-struct Spares(Vec<*mut u8>);
-
-thread_local! {
-    static SPARES: RefCell<Spares> = const { RefCell::new(Spares(Vec::new())) };
-}
-
-impl Drop for Spares {
-    fn drop(&mut self) {
-        for block in self.0.drain(..) {
-            unsafe { alloc::dealloc(block, layout(PAGE_BLOCK_BYTES)) };
-        }
-    }
-}
-
-/// `None` for blocks of another size, and on a thread that is ending.
-fn with_spares<T>(bytes: usize, call: impl FnOnce(&mut Vec<*mut u8>) -> Option<T>) -> Option<T> {
-    if bytes != PAGE_BLOCK_BYTES {
-        return None;
-    }
-    SPARES.try_with(|spares| call(&mut spares.borrow_mut().0)).ok()?
-}
 
 /// Must come before any other use of SQLite in the process. Without it, no account has any effect.
 pub fn install() {
@@ -97,8 +65,7 @@ unsafe extern "C" fn allocate(bytes: c_int) -> *mut c_void {
     if !take(bytes, bytes) {
         return null_mut();
     }
-    let spare = with_spares(bytes, Vec::pop);
-    unsafe { hand_out(spare.unwrap_or_else(|| alloc::alloc(layout(bytes))), bytes, bytes) }
+    unsafe { hand_out(alloc::alloc(layout(bytes)), bytes, bytes) }
 }
 
 unsafe extern "C" fn reallocate(old: *mut c_void, bytes: c_int) -> *mut c_void {
@@ -121,11 +88,7 @@ unsafe extern "C" fn free(old: *mut c_void) {
     unsafe {
         let bytes = size(old) as usize;
         give_back(bytes);
-        let block = old.byte_sub(PREFIX_BYTES).cast();
-        let keep = |spares: &mut Vec<_>| (spares.len() < SPARES_MAX).then(|| spares.push(block));
-        if with_spares(bytes, keep).is_none() {
-            alloc::dealloc(block, layout(bytes));
-        }
+        alloc::dealloc(old.byte_sub(PREFIX_BYTES).cast(), layout(bytes));
     }
 }
 
@@ -134,9 +97,6 @@ unsafe extern "C" fn size(block: *mut c_void) -> c_int {
 }
 
 extern "C" fn round_up(bytes: c_int) -> c_int {
-    if (PAGE_BYTES..PAGE_BLOCK_BYTES).contains(&(bytes as usize)) {
-        return PAGE_BLOCK_BYTES as c_int;
-    }
     (bytes + 7) & !7
 }
 

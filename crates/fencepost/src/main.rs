@@ -1,11 +1,13 @@
 //! The `fencepost` command.
 
+#[allow(unsafe_code, reason = "it manages memory")]
+mod allocator;
 mod commands;
 
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A transactional, versioned page store on S3-compatible object storage.
 #[derive(Parser)]
