@@ -5,7 +5,7 @@
 
 use std::{env, error::Error, fs, path::PathBuf};
 
-const OPTIONS: [&str; 19] = [
+const OPTIONS: [&str; 20] = [
     "HAVE_ISNAN",
     "HAVE_LOCALTIME_R",
     "HAVE_USLEEP",
@@ -21,6 +21,7 @@ const OPTIONS: [&str; 19] = [
     "SQLITE_ENABLE_PERCENTILE",
     "SQLITE_ENABLE_RTREE",
     "SQLITE_ENABLE_STAT4",
+    "SQLITE_FAST_SECURE_DELETE",
     "SQLITE_SOUNDEX",
     "SQLITE_THREADSAFE",
     "SQLITE_USE_URI",
@@ -62,11 +63,37 @@ void fencepost_trim_cache(sqlite3 *db, int pages){
 }
 ";
 
+/// SQLite evens out an overfull page with two siblings. That rewrites all three and leaves them
+/// nearly full, so it soon happens again. With these, the page is split by itself: in halves, or
+/// after its last cell if it is its parent's last child and keys are being appended.
+///
+/// Only a transaction's first 16 splits are made so, which keeps bulk loads and updates of whole
+/// tables as dense as SQLite makes them. `journal/split-pages-alone.md` has the measurements.
+const SPLIT_ALONE: [(&str, &str); 6] = [
+    ("/* Size of last cell written by TransferRow() */", "@ int nSplitAlone;"),
+    ("static void btreeEndTransaction(Btree *p){", "@ p->pBt->nSplitAlone = 0;"),
+    ("pCur->hints&BTREE_BULKLOAD", "@, pPage"),
+    ("/* True if this call is part of a bulk load */", "@, MemPage *pFull"),
+    (
+        "  nOld = i+1;\n",
+        "int bAlone = pFull->nOverflow && !bBulk && pParent->nCell && !pParent->nOverflow
+                   && pBt->nSplitAlone<16;
+         if( bAlone ){
+           pBt->nSplitAlone++;
+           nxDiv = iParentIdx;
+           i = 0;
+           bBulk = iParentIdx==pParent->nCell && pFull->aiOvfl[0]==pFull->nCell;
+         } @",
+    ),
+    // Giving the left half the lower page number would rewrite it too.
+    ("if( iB!=i ){", "if( iB!=i && !bAlone ){"),
+];
+
 fn main() -> Result<(), Box<dyn Error>> {
     let original = PathBuf::from(env::var("DEP_SQLITE3_INCLUDE")?).join("sqlite3.c");
     println!("cargo::rerun-if-changed={}", original.display());
     let mut source = fs::read_to_string(original)?;
-    for (old, new) in EDITS.into_iter().chain([JOURNAL_PIECES]) {
+    for (old, new) in EDITS.into_iter().chain(SPLIT_ALONE).chain([JOURNAL_PIECES]) {
         assert_eq!(source.matches(old).count(), 1, "this SQLite needs another edit for `{old}`");
         source = source.replace(old, &new.replace('@', old));
     }
