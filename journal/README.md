@@ -38,6 +38,8 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 
 - [Whole pages or changed bytes](whole-pages-or-changed-bytes.md)
 - [The shape of the tiers](tiers.md)
+- [Fewer copies of each commit](fewer-copies.md)
+- [Splitting an overfull page alone](split-pages-alone.md)
 - [How catch-up reads are shared](catch-up-reads.md)
 - [A damaged shard must not hold its lane](quarantine.md)
 - [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.

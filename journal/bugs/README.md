@@ -203,6 +203,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 
 Whatever a client can make a node hold or compute must be counted, and refused past a limit.
 
+- [A proxy's limit on bodies stopped every shop](body-limit-stops-every-shop.md)
 - [Confirming all pages filled the client's memory](confirming-all-pages-fills-the-memory.md)
 - [A node remembered every consumer's volumes for good](defended-cursors-take-memory.md)
 - [A feed of rows parsed statements with no limit on memory](feed-parses-without-limits.md)
@@ -334,6 +335,7 @@ SQLite allows more names, types and schema changes than any other format, so com
 
 Real names, scripts, stores and folders are odder than a test's, and each must work or get an error that names the cause.
 
+- [An erased customer stayed in the bucket](erased-customer-stays-in-bucket.md)
 - [A backup deleted a cluster that lay under its target](backup-sweeps-foreign-objects.md)
 - [A bulk delete's reply aborted a node](bulk-delete-reply-aborts-node.md)
 - [`fencepost.connect` dropped a keyword, or opened no volume](connect-opens-no-volume.md)

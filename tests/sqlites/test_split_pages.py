@@ -1,4 +1,4 @@
-"""A node's SQLite splits an overfull page alone. Python's is unedited, and so shows what is right."""
+"""A node's SQLite splits an overfull page alone. Python's is unedited."""
 
 import random
 import sqlite3

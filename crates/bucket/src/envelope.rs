@@ -55,13 +55,13 @@ pub trait Stored: Serialize + DeserializeOwned {
 }
 
 /// The size of a value's encoding, and then that encoding compressed.
-pub fn pack(value: &impl Serialize) -> Vec<u8> {
+fn pack(value: &impl Serialize) -> Vec<u8> {
     let plain = encode(value, Vec::new());
     assert!(u32::try_from(plain.len()).is_ok(), "a stored value is far below 4 GiB");
     lz4_flex::block::compress_prepend_size(&plain)
 }
 
-/// Reads what [`pack`] made, or an encoding that is not compressed, from the object that has `key`.
+/// Reads the size of an encoding and then that encoding, compressed or not, from the object that has `key`.
 pub fn unpack<T: DeserializeOwned>(key: &str, packed: &[u8]) -> Result<T> {
     let decode = |plain: &[u8]| postcard::from_bytes(plain).map_err(|e| Error::damaged(key, e));
     match packed.split_first_chunk() {

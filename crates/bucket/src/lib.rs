@@ -42,5 +42,5 @@ pub use s3_options::S3Options;
 pub use spread::{open_bucket, server_of};
 pub use store::{Race, RequestCounts, RequestKind, Store};
 pub use threads::with_lasting_threads;
-pub use trial::{probe_conditions, prove_conditions};
+pub use trial::{probe_conditions, probe_size, prove_conditions};
 pub use virtual_host::VirtualHost;

@@ -5,7 +5,8 @@
 //! [`Pace`] goes through an HTTP client of its own. This is also the one place that sees requests
 //! as they are sent, and replies before the library does.
 
-use std::{ops::Range, time::Duration};
+use std::ops::{Div, Range};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use base64::{Engine, engine::general_purpose::STANDARD};
@@ -57,6 +58,15 @@ impl Pace {
 
     fn pieces(self, body: Bytes) -> impl Stream<Item = Bytes> {
         self.ranges(body.len()).map(move |range| body.slice(range))
+    }
+}
+
+impl Div<u32> for Pace {
+    type Output = Self;
+
+    /// The pace of each of so many bodies that leave one after another.
+    fn div(self, bodies: u32) -> Self {
+        Self(self.0 / bodies)
     }
 }
 

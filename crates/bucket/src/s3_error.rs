@@ -155,6 +155,9 @@ impl Failure {
                 "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they may get, put, \
                  delete and list objects"
             }
+            (413, _) | (_, "EntityTooLarge") => {
+                "lift the limit on the size of a request's body, in the store or a proxy before it"
+            }
             (404 | 405, _) => "check that AWS_ENDPOINT_URL is an S3 server",
             (400, "InvalidArgument" | "InvalidRequest")
                 if message.to_lowercase().contains("checksum") =>
@@ -218,6 +221,7 @@ mod tests {
                 false,
                 "AWS_CHECKSUM_ALGORITHM",
             ),
+            (413, "", "", false, "size of a request's body"),
             (501, "NotImplemented", "", false, "AWS_CHECKSUM_ALGORITHM"),
         ] {
             let reply = Failure::Reply { status, code: code.into(), message: message.into() };

@@ -22,6 +22,10 @@ const ROUND_TIME_MAX: Duration = Duration::from_secs(10);
 const ROUND_GAP: Duration = Duration::from_millis(1100);
 /// Such a store throttles all in the first round, lets one win the second, and refuses in the third.
 const ROUNDS_MAX: usize = 4;
+/// No slot, no part of a flush and no part of an upload is larger.
+const LARGE_BYTES: usize = 10 << 20;
+/// A limit is mostly applied to the request's header, so a thin link need not carry the whole body.
+const LARGE_TIME_MAX: Duration = Duration::from_secs(2);
 const NO_ANSWER: &str = "no answer";
 
 /// Races creates for one key, then replacements of one version, and demands one winner each time.
@@ -35,10 +39,24 @@ pub async fn prove_conditions(store: &Store) -> Result<()> {
     let keys = [format!("{key}.damaged"), key];
     let (checksums, races) = join(try_checksum(store, &keys[0]), run_races(store, &keys[1])).await;
     // A body that was refused has left nothing to delete.
-    let stored = keys[usize::from(checksums.is_ok())..].to_vec();
-    let store = store.clone();
-    store.host().clone().detach(async move { drop(store.delete(&stored).await) });
+    delete_later(store, keys[usize::from(checksums.is_ok())..].to_vec());
     races.and(checksums)
+}
+
+/// Fails only if the store refuses a put as large as those that sales depend on.
+pub async fn probe_size(store: &Store) -> Result<()> {
+    let key = format!("probes/{:016x}.large", store.host().random());
+    let put = store.bucket().put(&key, vec![0; LARGE_BYTES].into(), Condition::Absent);
+    if let Ok(Err(BucketError::Denied(why))) = timeout(LARGE_TIME_MAX, put).await {
+        return Err(denied(&why));
+    }
+    delete_later(store, vec![key]);
+    Ok(())
+}
+
+fn delete_later(store: &Store, keys: Vec<String>) {
+    let store = store.clone();
+    store.host().clone().detach(async move { drop(store.delete(&keys).await) });
 }
 
 /// Fails only if the store takes puts whose conditions do not hold. `key` stays, for the next call.

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::{
     Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Store, SystemHost, Version,
-    prove_conditions,
+    probe_size, prove_conditions,
 };
 use fencepost_core::Error;
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ enum Quirk {
     RefusesIfMatch,
     ContendsIfMatch,
     DeniesPuts,
+    DeniesBodiesOver(usize),
     /// Answers a racer that should lose with this, and keeps its bytes if that is a plain failure.
     HidesBlindWrites(fn(u8) -> BucketError),
     /// Ignores checksums, and answers the first damaged put with this.
@@ -69,6 +70,9 @@ impl Bucket for Quirky {
             (Quirk::RefusesIfMatch, Condition::Is(_)) => return Err(BucketError::Condition),
             (Quirk::ContendsIfMatch, Condition::Is(_)) => return Err(BucketError::Contended),
             (Quirk::DeniesPuts, _) => return Err(BucketError::Denied("403".into())),
+            (Quirk::DeniesBodiesOver(limit), _) if bytes.len() > limit => {
+                return Err(BucketError::Denied("413".into()));
+            }
             (Quirk::HidesBlindWrites(failure), when) => {
                 let stored = self.objects.put(key, bytes.clone(), when).await;
                 let Err(BucketError::Condition) = stored else { return stored };
@@ -200,4 +204,11 @@ async fn failed_deletes_are_tried_again_and_one_bad_key_holds_up_few_others() {
     store.delete(&keys[..1]).await.unwrap_err();
     *bucket.quirk.lock() = Quirk::None;
     assert_eq!(left_after_a_while().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_would_refuse_a_flush_for_its_size_is_unfit() {
+    let verdict = probe_size(&store(Quirk::DeniesBodiesOver(9 << 20)).0).await;
+    assert!(matches!(verdict, Err(Error::Invalid(why)) if why.contains("413")));
+    probe_size(&store(Quirk::DeniesBodiesOver(10 << 20)).0).await.unwrap();
 }

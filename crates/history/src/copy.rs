@@ -91,9 +91,7 @@ impl Part {
             (Some(end), _) => size == end,
             (None, Role::Young | Role::Old) => {
                 let at = Extent::start_of(object).next(frame::size(bytes).unwrap_or_default());
-                let Leaf { runs, .. } = frame::open(at, &bytes[..at.len as usize])?;
-                let last = runs.iter().flat_map(|run| &run.blocks).next_back();
-                last.is_none_or(|block| block.extent.range().end <= size)
+                frame::open::<Leaf>(at, &bytes[..at.len as usize])?.last.range().end <= size
             }
             (None, _) => true,
         };
@@ -265,7 +263,10 @@ impl History {
         let tenure = Tenure { moves, epoch: 0 };
         let unnamed = ObjectId { shard, tenure, nonce: 0, role: Role::Young };
         let (time, runs, tuning) = (history.time(), Vec::from_iter(tail.runs), self.tuning);
-        let build = move || build_segment(unnamed, time, &runs, tuning);
+        let build = move || {
+            let (blocks, mut draft) = build_segment(time, &runs, tuning)?;
+            Result::Ok(blocks.finish(unnamed, &mut draft))
+        };
         let (bytes, mut segment) = self.store().host().compute(build).await?;
         // A segment of one part does not hold its own name.
         let (Index::Leaf(top) | Index::Root(top)) = &mut segment.index;

@@ -35,6 +35,7 @@ pub use fencepost_wire::segments::{Edit, ShardHistory};
 pub use fetch::{Priority, ShardReader};
 #[doc(hidden)]
 pub use format::decode_as_every_block;
+pub use format::zstandard;
 pub use read::upload_stretches;
 pub use tuning::Tuning;
 pub use unlisted::{MIXED_TIMES, Reach, doubt_after_sweep};

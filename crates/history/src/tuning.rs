@@ -11,8 +11,8 @@ pub struct Tuning {
     pub fanout: usize,
     /// The input of one step of a merge, which bounds its memory and the object that it writes.
     pub step_bytes: usize,
-    /// The size of one object of an upload.
-    pub upload_part_bytes: usize,
+    /// The size of one object of an upload, and after compression of a flush.
+    pub part_bytes: usize,
     /// A read of up to this many pages goes through the cache of decoded blocks. It holds little
     /// even with a block for each page from every segment.
     pub few_pages: usize,
@@ -28,7 +28,7 @@ impl Default for Tuning {
             block_bytes: 32 << 10,
             fanout: 8,
             step_bytes: 64 << 20,
-            upload_part_bytes: 8 << 20,
+            part_bytes: 8 << 20,
             few_pages: 16,
             youth: Duration::from_secs(90),
             trim_gap: Duration::from_secs(10),
@@ -43,7 +43,7 @@ impl Tuning {
             block_bytes: 1 << 10,
             fanout: 2,
             step_bytes: 24 << 10,
-            upload_part_bytes: 16 << 10,
+            part_bytes: 16 << 10,
             few_pages: 3,
             youth: Duration::ZERO,
             trim_gap: Duration::ZERO,
@@ -53,6 +53,12 @@ impl Tuning {
     /// The size of a block that is mostly read from end to end: of the log, or of an upload.
     pub(crate) fn long_block_bytes(&self) -> usize {
         4 * self.block_bytes
+    }
+
+    /// A flush stores a volume's commits only once if they weigh no more. A read of any of their pages
+    /// then decodes them all.
+    pub(crate) fn once_bytes(&self) -> usize {
+        16 * self.block_bytes
     }
 
     /// How much of decoded rows, or of compressed uploads, one stage of a flush, a merge or a read

@@ -105,6 +105,14 @@ impl History {
         for part in few_at_once(parts.collect()).await?.into_iter().flatten().flatten() {
             unlisted.remove(&part);
         }
+        // Merges leave parts with much log in place.
+        if unlisted.iter().any(|object| object.role == Role::Old) {
+            let read =
+                history.segments.iter().map(async |of| unless_damaged(self.ledger(of).await));
+            for ledger in few_at_once(read.collect()).await?.into_iter().flatten() {
+                unlisted.retain(|object| !ledger.uploads.contains(object));
+            }
+        }
         Ok(unlisted)
     }
 
@@ -140,11 +148,10 @@ impl History {
                 .map(|(volume, commit)| (volume, commit.lsn()))
                 .collect());
         }
-        let (mut lsns, mut last) = (Vec::new(), at);
-        for run in frame::open::<Leaf>(at, &bytes)?.runs {
+        let (mut lsns, Leaf { runs, last, .. }) = (Vec::new(), frame::open(at, &bytes)?);
+        for run in runs {
             let end = run.blocks.iter().map(|entry| entry.about.last.lsn).max();
             lsns.extend(end.map(|lsn| (run.volume, lsn)));
-            last = run.blocks.last().map_or(last, |entry| entry.extent);
         }
         // Retention leaves no block of a volume without pages, but only its head.
         if object.role == Role::Old {

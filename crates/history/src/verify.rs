@@ -7,7 +7,7 @@
 //! Each object is read once, whole and ahead of its check, as round trips would otherwise be nearly
 //! all of the time. So a row that refers to an uploaded whole page is compared by that reference.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fencepost_core::{
@@ -29,6 +29,8 @@ use crate::{History, Part, Priority, ShardHistory};
 
 /// Objects are read in waves of about this size, and two waves are under way at once.
 const WAVE_BYTES: usize = 16 << 20;
+/// Blocks that lie outside their part are read by range, this many at a time.
+const WAVE_BLOCKS: usize = 512;
 
 /// What the log says that the other sections of a segment hold for one volume.
 #[derive(Default)]
@@ -70,10 +72,14 @@ struct Whole(ObjectId, Bytes);
 
 impl Whole {
     fn open<B: Block>(&self, at: Extent) -> Result<B> {
+        frame::open(at, self.frame(at)?)
+    }
+
+    fn frame(&self, at: Extent) -> Result<&[u8]> {
         let Self(object, bytes) = self;
         let range = at.range().start as usize..at.range().end as usize;
         let frame = bytes.get(range).filter(|_| at.object == *object);
-        frame::open(at, frame.ok_or_else(|| object.damaged("it is cut short"))?)
+        frame.ok_or_else(|| object.damaged("it is cut short"))
     }
 }
 
@@ -120,6 +126,7 @@ impl ReadAhead {
 struct Audit<'a> {
     history: &'a History,
     ledger: &'a Ledger,
+    parts: BTreeSet<ObjectId>,
     /// Those of the uploads that no commit in the log may lead to.
     sizes: BTreeMap<ObjectId, u64>,
     heads: &'a mut Heads,
@@ -157,7 +164,9 @@ impl History {
             let sizes =
                 ReadAhead::new(self, expired.copied().map(Part::unmeasured)).sizes().await?;
             let (ledger, accounts) = (&*ledger, BTreeMap::new());
-            let mut audit = Audit { history: self, ledger, sizes, heads: &mut heads, accounts };
+            let own = parts.iter().map(|part| part.object).collect();
+            let mut audit =
+                Audit { history: self, ledger, parts: own, sizes, heads: &mut heads, accounts };
             for _ in parts {
                 let whole = objects.next().await?;
                 for leaf in root.leaves.iter().filter(|leaf| leaf.object == whole.0) {
@@ -233,25 +242,38 @@ impl History {
 
 impl Audit<'_> {
     async fn part(&mut self, whole: &Whole, leaf: Extent) -> Result<()> {
-        for run in &whole.open::<Leaf>(leaf)?.runs {
-            for entry in &run.blocks {
-                self.block(run, entry, whole).await?;
+        let Leaf { runs, .. } = whole.open(leaf)?;
+        let blocks = runs.iter().flat_map(|run| run.blocks.iter().map(move |entry| (run, entry)));
+        let blocks = Vec::from_iter(blocks);
+        for wave in blocks.chunks(WAVE_BLOCKS) {
+            let extents = wave.iter().map(|(_, entry)| entry.extent);
+            let elsewhere = Vec::from_iter(extents.filter(|at| at.object != whole.0));
+            let is_listed = |it| self.ledger.uploads.contains(it) || self.parts.contains(it);
+            if !elsewhere.iter().all(|at| is_listed(&at.object)) {
+                return Err(whole
+                    .0
+                    .damaged("it refers to an object that its segment does not keep"));
+            }
+            let frames = self.history.loader.source.frames_once(elsewhere).await?;
+            for (run, entry) in wave {
+                let frame = frames.get(&entry.extent).map(|frame| Ok(&frame[..]));
+                self.block(run, entry, frame.unwrap_or_else(|| whole.frame(entry.extent))?).await?;
                 tokio::task::consume_budget().await;
             }
         }
         Ok(())
     }
 
-    async fn block(&mut self, run: &Run<Entry>, entry: &Entry, whole: &Whole) -> Result<()> {
+    async fn block(&mut self, run: &Run<Entry>, entry: &Entry, bytes: &[u8]) -> Result<()> {
         let (volume, at) = (&run.volume, entry.extent);
         let (sound, ends) = match run.section {
             Section::Log => {
-                let block: LogBlock = whole.open(at)?;
+                let block: LogBlock = frame::open(at, bytes)?;
                 let ends = block.0.first().zip(block.0.last()).map(|(a, b)| (a.point(), b.point()));
                 (self.log(volume, &block).await?, ends)
             }
             Section::Cuts => {
-                let Cuts(cuts) = whole.open(at)?;
+                let Cuts(cuts) = frame::open(at, bytes)?;
                 let account = self.accounts.entry(volume.clone()).or_default();
                 let expected =
                     account.cuts.0.get(account.cuts_seen..account.cuts_seen + cuts.len());
@@ -260,7 +282,7 @@ impl Audit<'_> {
                 (expected == Some(&cuts), ends)
             }
             Section::Pages => {
-                let block: RowBlock = whole.open(at)?;
+                let block: RowBlock = frame::open(at, bytes)?;
                 let ends = block.rows.first().zip(block.rows.last());
                 let ends = ends.map(|(a, b)| (a.point(), b.point()));
                 (self.rows(volume, &block).await?, ends)

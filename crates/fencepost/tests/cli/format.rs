@@ -6,6 +6,7 @@
 use std::{fmt::Display, fs, path::PathBuf};
 
 use fencepost::{At, Client, Detail, ErrorKind, Event, Follow, Lsn};
+use fencepost_bucket::Condition;
 use fencepost_bucket::envelope::{FORMAT_VERSION, checksum};
 use fencepost_cluster::Disk;
 use fencepost_log::Slot;
@@ -121,6 +122,18 @@ async fn a_bucket_of_format_3_opens_whole_and_takes_commits() {
 #[tokio::test]
 async fn a_bucket_of_format_4_opens_whole_and_takes_commits() {
     opens_whole_and_takes_commits(4).await;
+}
+
+/// Retention now copies such an upload's pages in, so only earlier formats have one.
+#[tokio::test]
+async fn verify_finds_an_expired_commits_upload_that_ends_early_at_a_frame() {
+    let (shell, key) = (planted(4, |_, _| {}).await, "shards/26/0-1-37abcab73f835c5c.upload0");
+    let store = shell.store();
+    let whole = store.get(key).await.unwrap().unwrap();
+    let first_frame = u32::from_le_bytes(whole.bytes[3..7].try_into().unwrap()) as usize;
+    store.put(key, whole.bytes.slice(..first_frame), Condition::Is(whole.version)).await.unwrap();
+    let report = shell.ok(&format!("! {VERIFY} 2>&1"));
+    assert!(report.contains(&format!("{key} is damaged: it is cut short")), "{report}");
 }
 
 /// The binary of 0.2 wrote this bucket, and printed these events. It has sales, an import, a restore

@@ -18,8 +18,8 @@ const TYPICAL_ENTRY_BYTES: usize = 64 << 10;
 /// A decoded block of any kind.
 pub type AnyBlock = Arc<dyn Any + Send + Sync>;
 
-/// Decoded blocks, each with its weight in bytes.
-pub type BlockCache = Cache<Extent, (AnyBlock, usize), ByBytes, FxBuildHasher>;
+/// Decoded blocks by place and form, each with its weight in bytes.
+pub type BlockCache = Cache<(Extent, u8), (AnyBlock, usize), ByBytes, FxBuildHasher>;
 /// Stored bytes as they are.
 pub type ByteCache = Cache<Extent, Bytes, ByBytes, FxBuildHasher>;
 /// A small table that forgets.
@@ -28,8 +28,8 @@ pub type Memo<K, V> = Cache<K, V, UnitWeighter, FxBuildHasher>;
 #[derive(Clone)]
 pub struct ByBytes;
 
-impl Weighter<Extent, (AnyBlock, usize)> for ByBytes {
-    fn weight(&self, _: &Extent, (_, weight_bytes): &(AnyBlock, usize)) -> u64 {
+impl<K> Weighter<K, (AnyBlock, usize)> for ByBytes {
+    fn weight(&self, _: &K, (_, weight_bytes): &(AnyBlock, usize)) -> u64 {
         let unit_bytes = if *weight_bytes > UNIT_BYTES { UNIT_BYTES } else { 1 };
         (ENTRY_BYTES + weight_bytes.next_multiple_of(unit_bytes)) as u64
     }
@@ -41,9 +41,9 @@ impl Weighter<Extent, Bytes> for ByBytes {
     }
 }
 
-pub fn of_bytes<V: Clone>(bytes: usize) -> Cache<Extent, V, ByBytes, FxBuildHasher>
+pub fn of_bytes<K: Eq + Hash, V: Clone>(bytes: usize) -> Cache<K, V, ByBytes, FxBuildHasher>
 where
-    ByBytes: Weighter<Extent, V>,
+    ByBytes: Weighter<K, V>,
 {
     build(1 + bytes / TYPICAL_ENTRY_BYTES, bytes, ByBytes)
 }

@@ -37,14 +37,16 @@ impl Packed {
 
 /// A form in which blocks are loaded and kept.
 pub trait Form: Sized + Send + Sync + 'static {
-    const IS_PACKED: bool;
+    /// Tells the forms of one frame apart: a block of the log can be read as rows too.
+    const FORM: u8;
+    const IS_PACKED: bool = Self::FORM == Packed::FORM;
 
     /// The block in a checked frame, and the memory that it takes.
     fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)>;
 }
 
 impl<B: Block> Form for B {
-    const IS_PACKED: bool = false;
+    const FORM: u8 = B::KIND;
 
     fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)> {
         let block: B = frame::open(at, frame)?;
@@ -54,7 +56,7 @@ impl<B: Block> Form for B {
 }
 
 impl Form for Packed {
-    const IS_PACKED: bool = true;
+    const FORM: u8 = 0;
 
     fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)> {
         // A slice would keep the whole answer alive.
@@ -73,7 +75,7 @@ enum Found {
 
 /// A live read must not wait for a flight that is queued, so each priority has its own. So has
 /// each form.
-type Flights = FxHashMap<(Extent, Priority, bool), (WeakShared<Flight>, usize)>;
+type Flights = FxHashMap<(Extent, Priority, u8), (WeakShared<Flight>, usize)>;
 
 pub struct Loader {
     pub source: Source,
@@ -179,7 +181,7 @@ impl Loader {
 
     /// Drops rows that a scan has passed.
     pub fn discard(&self, extent: &Extent) {
-        self.passing.remove(extent);
+        self.passing.remove(&(*extent, Packed::FORM));
     }
 
     fn find<B: Form>(self: &Arc<Self>, extents: &[Extent], requester: Requester) -> Vec<Found> {
@@ -189,7 +191,7 @@ impl Loader {
         let mut flights = self.flights.lock();
         let joined = |flights: &Flights, extent: Extent| {
             let flight = |priority| {
-                let (flight, position) = flights.get(&(extent, priority, B::IS_PACKED))?;
+                let (flight, position) = flights.get(&(extent, priority, B::FORM))?;
                 Some(Found::Coming(flight.upgrade()?, *position))
             };
             flight(Priority::Live).or_else(|| flight(requester.priority))
@@ -216,7 +218,7 @@ impl Loader {
     }
 
     fn cached<B: Form>(&self, extent: Extent) -> Option<Found> {
-        self.cache::<B>().get(&extent).map(|(block, _)| Found::Cached(block))
+        self.cache::<B>().get(&(extent, B::FORM)).map(|(block, _)| Found::Cached(block))
     }
 
     /// The read runs on a task of its own, so it outlives any one caller who gives up.
@@ -230,7 +232,7 @@ impl Loader {
         let flight = flight.shared();
         let weak = flight.downgrade().expect("it has not been polled");
         for (position, block) in span.blocks.iter().enumerate() {
-            flights.insert((*block, requester.priority, B::IS_PACKED), (weak.clone(), position));
+            flights.insert((*block, requester.priority, B::FORM), (weak.clone(), position));
         }
         let loader = self.clone();
         self.source.store.host().detach(async move {
@@ -256,7 +258,7 @@ impl Loader {
         is_over: impl Fn(&WeakShared<Flight>) -> bool,
     ) {
         let mut flights = self.flights.lock();
-        for key in span.blocks.iter().map(|block| (*block, requester.priority, B::IS_PACKED)) {
+        for key in span.blocks.iter().map(|block| (*block, requester.priority, B::FORM)) {
             if flights.get(&key).is_some_and(|(flight, _)| is_over(flight)) {
                 flights.remove(&key);
             }
@@ -264,7 +266,9 @@ impl Loader {
     }
 
     async fn read<B: Form>(&self, span: &Span, requester: Requester) -> Result<Arc<[AnyBlock]>> {
-        let read_ahead = |at| Some(self.passing.get(at)?.0.downcast_ref::<Packed>()?.1.clone());
+        let read_ahead = |at: &Extent| {
+            Some(self.passing.get(&(*at, Packed::FORM))?.0.downcast_ref::<Packed>()?.1.clone())
+        };
         let frames = match span.blocks.iter().map(read_ahead).collect() {
             Some(frames) => frames,
             None => self.source.frames(span, requester).await?,
@@ -284,7 +288,7 @@ impl Loader {
         let keep = |(extent, (block, weight_bytes)): (&Extent, (B, usize))| {
             let block: AnyBlock = Arc::new(block);
             if is_kept {
-                self.cache::<B>().insert(*extent, (block.clone(), weight_bytes));
+                self.cache::<B>().insert((*extent, B::FORM), (block.clone(), weight_bytes));
             }
             block
         };

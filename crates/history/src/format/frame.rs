@@ -9,29 +9,15 @@
 //! | rest | the block, as one Zstandard frame |
 //! | 8 | CRC-64/NVME of all before it |
 
-use std::cell::RefCell;
-
 use bytes::{Buf, BufMut, Bytes};
 use fencepost_bucket::envelope::{FORMAT_VERSION, check_version, checksum};
 use fencepost_core::Result;
 use serde::Serialize;
-use zstd::bulk::{Compressor, Decompressor};
 
-use super::{Extent, ObjectId};
+use super::{Extent, ObjectId, zstandard};
 
 pub const HEADER_BYTES: usize = 11;
 const CHECKSUM_BYTES: usize = 8;
-/// The largest blocks are lists of heads. This fits two million volumes in one shard.
-const PLAIN_BYTES_MAX: usize = 256 << 20;
-/// Zstandard cannot shrink data more than this, so a larger claimed size is damage.
-const RATIO_MAX: usize = 1 << 15;
-const LEVEL: i32 = 1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// The content of one frame.
 pub trait Block: Sized + Send + Sync + 'static {
@@ -40,6 +26,11 @@ pub trait Block: Sized + Send + Sync + 'static {
 
     /// Reads a block that was stored at `at`. `None` for bytes that no writer makes.
     fn decode(plain: &Bytes, at: Extent) -> Option<Self>;
+
+    /// Reads a block of another `kind` that stands for one of this.
+    fn derive(_kind: u8, _plain: &Bytes) -> Option<Self> {
+        None
+    }
 
     /// Roughly the memory that it takes.
     fn weight_bytes(&self) -> usize;
@@ -52,9 +43,7 @@ pub fn seal<'a, B: Block>(
 ) -> Bytes {
     let mut plain = postcard::to_stdvec(fields).expect("blocks have no unsized sequences");
     data.into_iter().for_each(|bytes| plain.extend_from_slice(bytes));
-    assert!(plain.len() <= PLAIN_BYTES_MAX, "a block must stay readable");
-    let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&plain));
-    let packed = packed.expect("any bytes can be compressed");
+    let packed = zstandard::compress(&plain);
     let len = HEADER_BYTES + packed.len() + CHECKSUM_BYTES;
     let mut frame = Vec::with_capacity(len);
     frame.put_u8(B::KIND);
@@ -102,12 +91,12 @@ pub fn open<B: Block>(at: Extent, bytes: &[u8]) -> Result<B> {
     }
     header.advance(4);
     let plain_len = header.get_u32_le() as usize;
-    if kind != B::KIND || len != bytes.len() || plain_len > PLAIN_BYTES_MAX.min(len * RATIO_MAX) {
+    let plain = Bytes::from(zstandard::decompress(packed).map_err(|e| at.object.damaged(e))?);
+    if len != bytes.len() || plain_len != plain.len() {
         return Err(at.object.damaged("a block is not what the index says"));
     }
-    let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(packed, plain_len));
-    let plain = Bytes::from(plain.map_err(|error| at.object.damaged(error))?);
-    B::decode(&plain, at).ok_or_else(|| at.object.damaged("a block does not decode"))
+    let block = if kind == B::KIND { B::decode(&plain, at) } else { B::derive(kind, &plain) };
+    block.ok_or_else(|| at.object.damaged("a block does not decode"))
 }
 
 /// The bytes that follow a block's fields.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fencepost_core::{Head, Lsn, VolumeName};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Block, Extent, Key, ObjectId, Point, Section, Shortcuts};
 
@@ -24,7 +24,8 @@ pub struct About {
     pub refers_to_patches: bool,
 }
 
-/// A block, and where it is.
+/// A block, and where it is. That may be outside the part whose leaf lists it, and a block of the log
+/// may be listed among the pages too.
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
     pub about: About,
@@ -42,8 +43,17 @@ pub struct Run<B> {
 /// The index of one part. It is stored first, with each block's length, and the blocks follow.
 pub struct Leaf {
     pub runs: Vec<Run<Entry>>,
-    /// Stored after the runs, if there are any.
     pub shortcuts: Shortcuts,
+    /// The last of the part's own blocks, or else the leaf.
+    pub last: Extent,
+}
+
+/// Where a block is that its leaf gives the length 0.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Elsewhere {
+    /// It is the volume's only block of the log in this part.
+    InLog,
+    At(Extent),
 }
 
 impl Leaf {
@@ -58,25 +68,37 @@ impl Block for Leaf {
 
     fn decode(plain: &Bytes, at: Extent) -> Option<Self> {
         let (stored, rest): (Vec<Run<(About, u32)>>, _) = postcard::take_from_bytes(plain).ok()?;
-        let shortcuts =
-            if rest.is_empty() { Shortcuts::default() } else { postcard::from_bytes(rest).ok()? };
-        let mut extent = at;
-        let mut place = |(about, len)| {
-            extent = extent.next(len);
-            Entry { about, extent }
-        };
-        let runs = stored.into_iter().map(|Run { section, volume, blocks }| Run {
-            section,
-            volume,
-            blocks: blocks.into_iter().map(&mut place).collect(),
-        });
-        Some(Self { runs: runs.collect(), shortcuts })
+        let (shortcuts, rest) = take_if_any(rest)?;
+        let mut elsewhere = take_if_any::<Vec<Elsewhere>>(rest)?.0.into_iter();
+        let mut leaf = Self { runs: Vec::with_capacity(stored.len()), shortcuts, last: at };
+        for Run { section, volume, blocks } in stored {
+            let mut entries = Vec::with_capacity(blocks.len());
+            for (about, len) in blocks {
+                let extent = if len > 0 {
+                    leaf.last = leaf.last.next(len);
+                    leaf.last
+                } else {
+                    match elsewhere.next()? {
+                        Elsewhere::InLog => leaf.run(Section::Log, &volume).first()?.extent,
+                        Elsewhere::At(extent) => extent,
+                    }
+                };
+                entries.push(Entry { about, extent });
+            }
+            leaf.runs.push(Run { section, volume, blocks: entries });
+        }
+        Some(leaf)
     }
 
     fn weight_bytes(&self) -> usize {
         let runs = self.runs.iter().map(|run| 2 * NAME_BYTES + size_of_val(&run.blocks[..]));
         runs.sum::<usize>() + self.shortcuts.weight_bytes()
     }
+}
+
+/// A field that is left out at a block's end if it has its default.
+fn take_if_any<T: Default + DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    if bytes.is_empty() { Some(Default::default()) } else { postcard::take_from_bytes(bytes).ok() }
 }
 
 /// The leaves of a segment's parts, in order.
@@ -120,7 +142,8 @@ impl Block for Heads {
 /// What collection and retention need to know of a segment.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    /// The uploaded parts that it refers to. No other segment refers to them.
+    /// The uploaded parts that it refers to, and the parts of its inputs whose log it left in place.
+    /// No other segment refers to them.
     pub uploads: BTreeSet<ObjectId>,
     /// The oldest state that is kept of each volume that retention has trimmed.
     pub oldest: Heads,

@@ -8,13 +8,13 @@ use std::{borrow::Cow, sync::Arc};
 use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{
-    Attributes, Bulk, Changes, Checksum, Commit, Head, PAGE_BYTES, PageNo, PageSet, Timestamp,
-    WriteRef, Writes,
+    Attributes, Bulk, Changes, Checksum, Commit, Head, Lsn, PAGE_BYTES, PageNo, PageSet, Timestamp,
+    Write, WriteRef, Writes,
 };
 use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Data};
-use super::{About, Block, Extent, Point};
+use super::{About, Block, Extent, Point, Row};
 
 /// A commit as the log holds it.
 #[derive(Clone)]
@@ -125,6 +125,43 @@ impl LogBlock {
         };
         let data = all().flat_map(|commit| commit.changes.inline()).map(|write| write.data);
         (about, frame::seal::<Self>(&fields, data))
+    }
+
+    /// What the index says of the [rows](Self::rows) of these commits' block, if they have any.
+    pub fn about_rows(commits: &[Logged]) -> Option<About> {
+        let about = |Logged { commit, .. }: &Logged| {
+            let (writes, lsn) = (commit.changes.inline(), commit.lsn());
+            Some(About {
+                first: Point { place: writes.pages().next()?.into(), lsn },
+                last: Point { place: writes.pages().next_back()?.into(), lsn },
+                earliest: lsn,
+                weight_bytes: (writes.len() * Row::OVERHEAD_BYTES + writes.data_bytes()) as u32,
+                refers_to_patches: false,
+            })
+        };
+        commits.iter().filter_map(about).reduce(|all, next| About {
+            first: all.first.min(next.first),
+            last: all.last.max(next.last),
+            weight_bytes: all.weight_bytes + next.weight_bytes,
+            ..all
+        })
+    }
+
+    /// A block's inline writes, by page and LSN.
+    pub fn rows(plain: &Bytes) -> Option<Vec<Row>> {
+        let (Fields { first, records, .. }, mut data) = Data::after(plain)?;
+        let mut rows = Vec::new();
+        for (lsn, record) in (first.lsn.0..=u64::MAX).zip(records) {
+            let Body::Inline(shapes) = record.body else { return None };
+            for (page, offset, len) in shapes {
+                rows.push(Row::new(
+                    Lsn(lsn),
+                    Write { page, offset, data: data.take(offset, len)? },
+                ));
+            }
+        }
+        rows.sort_by_cached_key(|row| row.page);
+        Some(rows)
     }
 }
 

@@ -8,12 +8,13 @@ mod log;
 mod quarantine;
 mod rows;
 mod shortcut;
+pub mod zstandard;
 
 pub use chain::{fold, needed};
 pub use cuts::{Cut, Cuts};
 pub use fencepost_wire::segments::{Extent, Key, Layout, ObjectId, Piece, Point, Role, Section};
 pub use frame::Block;
-pub use index::{About, Entry, Heads, Leaf, Ledger, Root, Run};
+pub use index::{About, Elsewhere, Entry, Heads, Leaf, Ledger, Root, Run};
 pub use log::{LogBlock, Logged};
 pub use quarantine::QuarantineBlock;
 pub use rows::{Content, Row, RowBlock};
@@ -41,6 +42,7 @@ pub fn decode_as_every_block(bytes: &[u8]) -> usize {
     let verdicts = [
         accepts::<LogBlock>(&bytes, at),
         accepts::<RowBlock>(&bytes, at),
+        RowBlock::derive(LogBlock::KIND, &bytes).is_some(),
         accepts::<Cuts>(&bytes, at),
         accepts::<Leaf>(&bytes, at),
         accepts::<Root>(&bytes, at),

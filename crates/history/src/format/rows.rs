@@ -5,7 +5,7 @@ use fencepost_core::{Lsn, PAGE_BYTES, PageNo, Result, Write};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Data};
-use super::{About, Block, Extent, Point};
+use super::{About, Block, Extent, LogBlock, Point};
 
 /// One write to one page.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,7 +36,7 @@ impl Row {
         Self { page, lsn, content: Content::Upload { block, whole } }
     }
 
-    const OVERHEAD_BYTES: usize = 64;
+    pub const OVERHEAD_BYTES: usize = 64;
 
     pub fn new(lsn: Lsn, Write { page, offset, data }: Write) -> Self {
         Self { page, lsn, content: Content::Bytes { offset, data } }
@@ -177,6 +177,11 @@ impl Block for RowBlock {
             rows.push(Row { page, lsn, content });
         }
         (carried < rows.len()).then(|| Self { carry: rows.drain(..carried).collect(), rows })
+    }
+
+    fn derive(kind: u8, plain: &Bytes) -> Option<Self> {
+        let rows = (kind == LogBlock::KIND).then(|| LogBlock::rows(plain))??;
+        (!rows.is_empty()).then_some(Self { carry: Vec::new(), rows })
     }
 
     fn weight_bytes(&self) -> usize {

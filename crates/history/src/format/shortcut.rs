@@ -54,6 +54,11 @@ impl Shortcuts {
         }
     }
 
+    /// Those of some volumes.
+    pub fn of<'v>(&self, volumes: impl Iterator<Item = &'v VolumeName>) -> Self {
+        Self(volumes.filter_map(|name| Some((name.clone(), self.0.get(name)?.clone()))).collect())
+    }
+
     pub fn blocks(&self) -> impl Iterator<Item = Extent> {
         self.0.values().flatten().map(|one| one.block)
     }

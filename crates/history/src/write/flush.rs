@@ -12,7 +12,7 @@ use itertools::Itertools;
 use tokio::time::timeout;
 
 use super::part::{Draft, PartWriter};
-use crate::format::{Cut, Cuts, Layout, Logged, ObjectId, Role, Row};
+use crate::format::{Cut, Cuts, Layout, LogBlock, Logged, ObjectId, Role, Row, Section};
 use crate::{Edit, History, ShardHistory, Tuning};
 
 /// A flush tries at most this many keys.
@@ -21,11 +21,8 @@ const KEYS_MAX: u32 = 4;
 const INLINE_BYTES_MAX: usize = 16 << 10;
 
 impl History {
-    /// Writes `commits` with one put and no read. Volumes must be sorted by name, and the commits
-    /// of each must follow on from `history`.
-    ///
-    /// If the put hangs, the segment is made again under a new key, which may be on another machine
-    /// of the store. Until it is stored, the log cannot be collected and the shard cannot move.
+    /// Writes `commits` with no read, and one put for each part. Volumes must be sorted by name, and
+    /// the commits of each must follow on from `history`.
     pub async fn flush(
         &self,
         shard: Shard,
@@ -52,52 +49,91 @@ impl History {
         let time = history.time();
         let weights = commits.iter().flat_map(|(_, run)| run).map(|commit| commit.weight_bytes());
         let is_small = weights.sum::<usize>() <= INLINE_BYTES_MAX;
-        let (commits, mut tries) = (Arc::new(commits), 0);
-        loop {
-            let (object, tuning) = (self.new_object(shard, tenure, Role::Young), self.tuning);
-            let commits = commits.clone();
-            let work = move || build_segment(object, time, &commits, tuning);
-            let (bytes, segment) =
-                if is_small { work()? } else { self.store().host().compute(work).await? };
-            tries += 1;
-            let patience = (self.store().overdue_after(bytes.len()) + pace.time()) * tries;
-            let (history, is_last) = (self.clone(), tries == KEYS_MAX);
-            let mut put = Box::pin(async move { history.put(object, bytes, pace).await });
-            let stored = loop {
-                match timeout(patience, &mut put).await {
-                    Err(_) if is_last || self.store().is_link_full() => {}
-                    outcome => break outcome,
-                }
+        let tuning = self.tuning;
+        let (blocks, mut draft) =
+            self.pack(is_small, move || build_segment(time, &commits, tuning)).await?;
+        let parts = blocks.split(tuning.part_bytes);
+        let (pace, mut stored) = (pace / parts.len() as u32, Vec::new());
+        for part in parts.into_iter().map(Arc::new) {
+            let seal = async |mut draft: Draft| {
+                let (part, object) = (part.clone(), self.new_object(shard, tenure, Role::Young));
+                self.pack(is_small, move || (part.finish(object, &mut draft), draft)).await
             };
-            if let Ok(stored) = stored {
-                return stored
-                    .map(|()| Edit { change: Change::Append(segment), garbage: Vec::new() });
-            }
-            // A delete that went first could leave the object behind.
-            let history = self.clone();
-            self.store().host().detach(async move {
-                if put.await.is_ok() {
-                    history.delete_later(vec![object]);
+            for tries in 1..=KEYS_MAX {
+                let ((bytes, segment), longer) = seal(draft.clone()).await;
+                match self.put_unless_hung(segment.id(), bytes, pace, tries).await {
+                    None => continue,
+                    Some(Ok(())) => stored.push(segment),
+                    Some(Err(error)) => {
+                        self.delete_later(stored.iter().map(Segment::id).collect());
+                        return Err(error);
+                    }
                 }
-            });
+                draft = longer;
+                break;
+            }
         }
+        let segment = stored.pop().expect("a flush has a part");
+        Ok(Edit { change: Change::Append(segment), garbage: Vec::new() })
+    }
+
+    async fn pack<T: Send + 'static>(
+        &self,
+        is_small: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if is_small { work() } else { self.store().host().compute(work).await }
+    }
+
+    /// `None` if the part should get a new key, which may be on another machine of the store. Until
+    /// it is stored, the log cannot be collected and the shard cannot move.
+    async fn put_unless_hung(
+        &self,
+        object: ObjectId,
+        bytes: Bytes,
+        pace: Pace,
+        tries: u32,
+    ) -> Option<Result<()>> {
+        let patience = (self.store().overdue_after(bytes.len()) + pace.time()) * tries;
+        let history = self.clone();
+        let mut put = Box::pin(async move { history.put(object, bytes, pace).await });
+        loop {
+            match timeout(patience, &mut put).await {
+                Ok(stored) => return Some(stored),
+                Err(_) if tries == KEYS_MAX || self.store().is_link_full() => {}
+                Err(_) => break,
+            }
+        }
+        // A delete that went first could leave the object behind.
+        let history = self.clone();
+        self.store().host().detach(async move {
+            if put.await.is_ok() {
+                history.delete_later(vec![object]);
+            }
+        });
+        None
     }
 }
 
-/// `time` is that of the history's latest commit.
+/// The blocks of a segment. `time` is that of the history's latest commit.
 pub(crate) fn build_segment(
-    object: ObjectId,
     time: Timestamp,
     all: &[VolumeCommits],
     tuning: Tuning,
-) -> Result<(Bytes, Segment)> {
+) -> Result<(PartWriter, Draft)> {
     assert!(all.is_sorted_by(|a, b| a.0 < b.0), "a flush's volumes are sorted");
     let (mut writer, mut draft) = (PartWriter::new(tuning), Draft { time, ..Draft::default() });
+    let mut rows_in_log = Vec::with_capacity(all.len());
     for (volume, commits) in all {
         assert!(commits.is_sorted_by(|a, b| a.lsn().next() == b.lsn()), "a flush skips an LSN");
         let logged: Vec<_> =
             commits.iter().map(|c| Logged::new(c, tuning.long_block_bytes())).collect();
-        writer.log(volume, &logged)?;
+        let about = LogBlock::about_rows(&logged).filter(|_| is_stored_once(&logged, tuning));
+        match about {
+            Some(_) => writer.block(Section::Log, volume, LogBlock::seal(&logged)),
+            None => writer.log(volume, &logged)?,
+        }
+        rows_in_log.push(about);
         let head = commits[commits.len() - 1].head;
         draft.heads.0.insert(volume.clone(), head);
         draft.time = draft.time.max(head.time);
@@ -107,13 +143,23 @@ pub(crate) fn build_segment(
     for (volume, commits) in all {
         writer.cuts(volume, &cuts_of(commits).0);
     }
-    for (volume, commits) in all {
+    for ((volume, commits), about) in all.iter().zip(rows_in_log) {
+        if let Some(about) = about {
+            writer.rows_in_log(volume, about);
+            continue;
+        }
         let cuts = cuts_of(commits);
         let mut blocks = writer.rows(volume, Vec::new(), &cuts);
         rows(volume, commits)?.for_each(|row| blocks.push(row));
         blocks.finish();
     }
-    Ok(writer.finish(object, draft))
+    Ok((writer, draft))
+}
+
+/// Whether a volume's commits are so few that one block of the log can stand for their rows too.
+fn is_stored_once(commits: &[Logged], tuning: Tuning) -> bool {
+    commits.iter().all(|it| it.paged.is_none() && it.commit.changes.uncarried().is_none())
+        && commits.iter().map(Logged::weight_bytes).sum::<usize>() <= tuning.once_bytes()
 }
 
 /// The commits' rows, by page and LSN. Those of uploads are made as they are taken, because a small

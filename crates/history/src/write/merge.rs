@@ -79,9 +79,8 @@ impl History {
             });
         }
 
-        let resume = job.begun.map(|begun| &begun.resume);
         let trim = draft.trim.map(|_| &draft.ledger);
-        let (work, stop) = self.load_step(segments, resume, trim).await?;
+        let (work, stop) = self.load_step(segments, job.begun, trim).await?;
         if stop.is_none() {
             draft.heads = self.heads(&history.segments[..job.inputs.end]).await?;
         }
@@ -91,7 +90,8 @@ impl History {
             let change = Change::Advance(Merge { resume, ..begun.clone() });
             return Ok(Edit { change, garbage: Vec::new() });
         }
-        let (bytes, output) = self.budget().compute(move || writer.finish(object, draft)).await;
+        let (bytes, output) =
+            self.budget().compute(move || writer.finish(object, &mut draft)).await;
         self.put(object, bytes, pace).await?;
 
         if let Some(resume) = stop {
@@ -133,7 +133,7 @@ impl History {
         Ok(Draft { level, time, weight_bytes, has_cuts, trim, root, ledger, ..Draft::default() })
     }
 
-    /// The inputs' own objects, and the uploads that retention has left no use for.
+    /// The objects of the inputs that the output does not refer to.
     async fn replaced(
         &self,
         inputs: &[Segment],
@@ -142,10 +142,9 @@ impl History {
     ) -> Result<Vec<ObjectId>> {
         let mut garbage =
             try_join_all(inputs.iter().map(|input| self.parts(input))).await?.concat();
-        if output.trim.is_some() {
-            let kept = self.ledger(output).await?;
-            garbage.extend(ledgers.iter().flat_map(|l| l.uploads.difference(&kept.uploads)));
-        }
+        garbage.extend(ledgers.iter().flat_map(|ledger| &ledger.uploads));
+        let kept = self.ledger(output).await?;
+        garbage.retain(|object| !kept.uploads.contains(object));
         Ok(garbage)
     }
 }

@@ -1,6 +1,7 @@
 //! Builds one object of a segment in memory: the leaf, the blocks, then what describes the segment.
 
-use std::{collections::BTreeSet, mem};
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use bytes::Bytes;
 use fencepost_core::{Result, Timestamp, VolumeName};
@@ -8,22 +9,35 @@ use fencepost_wire::segments::{Index, Segment, Trim};
 
 use crate::Tuning;
 use crate::format::{
-    About, Block, Cut, Cuts, Extent, Heads, Key, Layout, Leaf, Ledger, LogBlock, Logged, ObjectId,
-    Root, Row, RowBlock, Run, Section, Shortcuts, fold, frame,
+    About, Cut, Cuts, Elsewhere, Entry, Extent, Heads, Key, Layout, Leaf, Ledger, LogBlock, Logged,
+    ObjectId, Root, Row, RowBlock, Run, Section, Shortcuts, fold, frame,
 };
 
 /// Takes content in the order of its keys.
 pub struct PartWriter {
     tuning: Tuning,
-    runs: Vec<Run<(About, u32)>>,
-    frames: Vec<Bytes>,
+    runs: Vec<Run<(About, Body)>>,
     shortcuts: Shortcuts,
     uploads: BTreeSet<ObjectId>,
-    weight_bytes: u64,
+}
+
+enum Body {
+    Frame(Bytes),
+    Elsewhere(Elsewhere),
+}
+
+impl Body {
+    /// What the part itself holds of the block.
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Frame(frame) => frame,
+            Self::Elsewhere(_) => &[],
+        }
+    }
 }
 
 /// A segment as far as it has been written, and what its next part will say of it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Draft {
     pub level: u8,
     pub time: Timestamp,
@@ -33,6 +47,8 @@ pub struct Draft {
     pub root: Root,
     pub heads: Heads,
     pub ledger: Ledger,
+    /// In a flush, where the parts so far have each volume's last block of the log.
+    pub earlier_logs: BTreeMap<VolumeName, Extent>,
 }
 
 impl PartWriter {
@@ -40,10 +56,8 @@ impl PartWriter {
         Self {
             tuning,
             runs: Default::default(),
-            frames: Default::default(),
             shortcuts: Default::default(),
             uploads: Default::default(),
-            weight_bytes: 0,
         }
     }
 
@@ -53,13 +67,25 @@ impl PartWriter {
 
     /// Adds a block that is already framed.
     pub fn block(&mut self, section: Section, volume: &VolumeName, (about, frame): (About, Bytes)) {
-        let block = (about, frame.len() as u32);
+        self.push(section, volume, (about, Body::Frame(frame)));
+    }
+
+    /// Lists a block of the log that stays in the object of an input.
+    pub fn leave(&mut self, volume: &VolumeName, Entry { about, extent }: Entry) {
+        self.uploads.insert(extent.object);
+        self.push(Section::Log, volume, (about, Body::Elsewhere(Elsewhere::At(extent))));
+    }
+
+    /// Has the volume's only block of the log stand for its rows too.
+    pub fn rows_in_log(&mut self, volume: &VolumeName, about: About) {
+        self.push(Section::Pages, volume, (about, Body::Elsewhere(Elsewhere::InLog)));
+    }
+
+    fn push(&mut self, section: Section, volume: &VolumeName, block: (About, Body)) {
         match self.runs.last_mut().filter(|run| run.section == section && run.volume == *volume) {
             Some(run) => run.blocks.push(block),
             None => self.runs.push(Run { section, volume: volume.clone(), blocks: vec![block] }),
         }
-        self.frames.push(frame);
-        self.weight_bytes += u64::from(about.weight_bytes);
     }
 
     /// Adds consecutive commits.
@@ -102,34 +128,83 @@ impl PartWriter {
         RowWriter { part: self, volume, cuts, earlier, waiting: Vec::new(), waiting_bytes: 0 }
     }
 
-    /// The object's bytes, and the segment that ends with it.
-    pub fn finish(mut self, object: ObjectId, draft: Draft) -> (Bytes, Segment) {
-        let Draft { level, time, weight_bytes, has_cuts, trim, mut root, heads, mut ledger } =
-            draft;
-        let has_cuts = has_cuts || self.runs.iter().any(|run| run.section == Section::Cuts);
-        let blocks_bytes: usize = self.frames.iter().map(Bytes::len).sum();
+    /// Shares its blocks out among parts that have at most `bytes_max` of them, or only one.
+    pub fn split(self, bytes_max: usize) -> Vec<Self> {
+        let first = Self { uploads: self.uploads, ..Self::new(self.tuning) };
+        let (mut parts, mut part, mut bytes) = (Vec::new(), first, 0);
+        for Run { section, volume, blocks } in self.runs {
+            for block in blocks {
+                if bytes > 0 && bytes + block.1.bytes().len() > bytes_max {
+                    parts.push(mem::replace(&mut part, Self::new(self.tuning)));
+                    bytes = 0;
+                }
+                bytes += block.1.bytes().len();
+                part.push(section, &volume, block);
+            }
+        }
+        parts.push(part);
+        for Self { runs, shortcuts, .. } in &mut parts {
+            let with_rows = runs.iter().filter(|run| run.section == Section::Pages);
+            *shortcuts = self.shortcuts.of(with_rows.map(|run| &run.volume));
+        }
+        parts
+    }
+
+    /// The object's bytes, and the segment that ends with it. It adds the part to `draft`.
+    pub fn finish(&self, object: ObjectId, draft: &mut Draft) -> (Bytes, Segment) {
+        let blocks = self.runs.iter().flat_map(|run| &run.blocks);
+        let blocks_bytes: usize = blocks.map(|(_, body)| body.bytes().len()).sum();
         let mut bytes = Vec::with_capacity(blocks_bytes + blocks_bytes / 16);
-        let leaf = match self.shortcuts.are_worth_storing() {
-            true => append::<Leaf>(&mut bytes, object, &(&self.runs, &self.shortcuts)),
-            false => append::<Leaf>(&mut bytes, object, &self.runs),
+        let mut append = |frame: &[u8]| {
+            let offset = u32::try_from(bytes.len()).expect("an object is far below 4 GiB");
+            bytes.extend_from_slice(frame);
+            Extent { object, offset, len: frame.len() as u32 }
         };
-        self.frames.drain(..).for_each(|frame| bytes.extend_from_slice(&frame));
+        let leaf = append(&self.leaf(&draft.earlier_logs));
+        for Run { section, volume, blocks } in &self.runs {
+            draft.has_cuts |= *section == Section::Cuts;
+            for (about, body) in blocks {
+                draft.weight_bytes += u64::from(about.weight_bytes);
+                let extent = append(body.bytes());
+                if draft.level == 0 && *section == Section::Log {
+                    draft.earlier_logs.insert(volume.clone(), extent);
+                }
+            }
+        }
+        let Draft { level, time, weight_bytes, has_cuts, trim, .. } = *draft;
+        let Draft { root, heads, ledger, .. } = draft;
         if root.leaves.is_empty() {
             root.leaves.push(leaf);
-        } else if let Some(Run { section, volume, blocks }) = self.runs.into_iter().next() {
+        } else if let Some(&Run { section, ref volume, ref blocks }) = self.runs.first() {
             root.leaves.push(leaf);
-            root.bounds.push(Key { section, volume, point: blocks[0].0.first });
+            root.bounds.push(Key { section, volume: volume.clone(), point: blocks[0].0.first });
         }
-        ledger.uploads.append(&mut self.uploads);
+        ledger.uploads.extend(&self.uploads);
         let index = match root.leaves[..] {
             [only] => Index::Leaf(only),
-            _ => Index::Root(append::<Root>(&mut bytes, object, &root)),
+            _ => Index::Root(append(&frame::seal::<Root>(root, []))),
         };
-        let heads = append::<Heads>(&mut bytes, object, &heads);
+        let heads = append(&frame::seal::<Heads>(heads, []));
         let ledger = (!ledger.uploads.is_empty() || !ledger.oldest.0.is_empty())
-            .then(|| append::<Ledger>(&mut bytes, object, &ledger));
-        let weight_bytes = weight_bytes + self.weight_bytes;
+            .then(|| append(&frame::seal::<Ledger>(ledger, [])));
         (bytes.into(), Segment { level, time, weight_bytes, index, has_cuts, heads, ledger, trim })
+    }
+
+    fn leaf(&self, earlier_logs: &BTreeMap<VolumeName, Extent>) -> Bytes {
+        let (mut runs, mut elsewhere) = (Vec::new(), Vec::new());
+        for &Run { section, ref volume, ref blocks } in &self.runs {
+            elsewhere.extend(blocks.iter().filter_map(|(_, body)| match *body {
+                Body::Frame(_) => None,
+                Body::Elsewhere(place) => {
+                    Some(earlier_logs.get(volume).copied().map_or(place, Elsewhere::At))
+                }
+            }));
+            let blocks = blocks.iter().map(|(about, body)| (about, body.bytes().len() as u32));
+            runs.push(Run { section, volume: volume.clone(), blocks: blocks.collect() });
+        }
+        let none = Shortcuts::default();
+        let shortcuts = if self.shortcuts.are_worth_storing() { &self.shortcuts } else { &none };
+        frame::seal::<Leaf>(&(runs, shortcuts, elsewhere), [])
     }
 }
 
@@ -206,15 +281,4 @@ fn last_commit(rows: &[Row]) -> Option<usize> {
     let chain = &rows[..rows.partition_point(|row| row.page == rows[0].page)];
     let last = chain.last()?.lsn;
     Some(chain.partition_point(|row| row.lsn < last)).filter(|start| *start > 0)
-}
-
-fn append<B: Block>(
-    bytes: &mut Vec<u8>,
-    object: ObjectId,
-    fields: &impl serde::Serialize,
-) -> Extent {
-    let frame = frame::seal::<B>(fields, []);
-    let offset = u32::try_from(bytes.len()).expect("an object is far below 4 GiB");
-    bytes.extend_from_slice(&frame);
-    Extent { object, offset, len: frame.len() as u32 }
 }

@@ -11,10 +11,19 @@ use fencepost_core::{Lsn, PAGE_BYTES, Result};
 use crate::fetch::Packed;
 use crate::format::{Block, Extent, Row, RowBlock, fold, needed};
 
+/// Whether a merge replaces a reference to an upload by its bytes. A chain of references to patches
+/// could grow without bound, and a chain of bytes can be folded. Once an upload's state has expired,
+/// its whole pages are copied too, or one page that still shows would keep all the others.
+pub fn is_copied_in(row: &Row, oldest: Option<Lsn>) -> bool {
+    row.refers_to_patches() || Some(row.lsn) < oldest
+}
+
 /// The blocks of uploads that a run of rows refers to.
 #[derive(Default)]
 pub struct Patches {
     packed: BTreeMap<Extent, Arc<Packed>>,
+    /// Under retention, the oldest LSN to keep readable.
+    pub oldest: Option<Lsn>,
     /// The blocks that later pages will need too, each with its weight.
     decoded: BTreeMap<Extent, (RowBlock, usize)>,
     /// Past this weight blocks are dropped, and decoded again when they are needed.
@@ -23,13 +32,12 @@ pub struct Patches {
 
 impl Patches {
     pub fn new(packed: BTreeMap<Extent, Arc<Packed>>, decoded_bytes_max: usize) -> Self {
-        Self { packed, decoded: BTreeMap::new(), decoded_bytes_max }
+        Self { packed, decoded_bytes_max, ..Self::default() }
     }
 
-    /// Appends `row` to `rows`, or else the patches that it refers to. A chain of references could
-    /// grow without bound, and a chain of bytes can be folded.
+    /// Appends `row` to `rows`, or else the uploaded writes that it refers to.
     pub fn copy_in(&mut self, row: Row, rows: &mut Vec<Row>) -> Result<()> {
-        let Some(extent) = row.upload().filter(|_| row.refers_to_patches()) else {
+        let Some(extent) = row.upload().filter(|_| is_copied_in(&row, self.oldest)) else {
             rows.push(row);
             return Ok(());
         };

@@ -22,7 +22,7 @@ impl History {
         while !commits.is_empty() {
             let mut weight_bytes = 0;
             let has_room = |(_, commit): &&VolumeCommit| {
-                let has_room = weight_bytes < self.tuning.upload_part_bytes;
+                let has_room = weight_bytes < self.tuning.part_bytes;
                 weight_bytes += commit.weight_bytes();
                 has_room
             };

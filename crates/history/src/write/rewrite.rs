@@ -14,6 +14,7 @@ type Frames = BTreeMap<Extent, Bytes>;
 /// One step, with all its input in memory.
 pub struct Work {
     pub runs: Vec<RunWork>,
+    /// A block of the log that is not among them stays where it is.
     pub frames: Frames,
 }
 
@@ -35,7 +36,7 @@ pub struct RunWork {
 pub struct Context {
     /// All of the volume's cuts in the inputs.
     pub cuts: Cuts,
-    /// The chain of the page at `from`, up to that point.
+    /// The chain of the page at `from`, as the steps before have written it.
     pub earlier: Vec<Row>,
     /// The uploaded patches that any of the rows refer to.
     pub patches: Patches,
@@ -61,13 +62,13 @@ impl RunWork {
     fn log(self, frames: &Frames, writer: &mut PartWriter, tuning: Tuning) -> Result<()> {
         let mut commits = Vec::new();
         for entry in &self.entries {
-            if self.oldest.is_none() && entry.about.weight_bytes as usize >= tuning.block_bytes {
+            let frame = frames.get(&entry.extent);
+            if frame.is_none() || (self.oldest.is_none() && is_passed_on(entry, tuning)) {
                 writer.log(&self.volume, &std::mem::take(&mut commits))?;
-                writer.block(
-                    Section::Log,
-                    &self.volume,
-                    (entry.about, frames[&entry.extent].clone()),
-                );
+                match frame.cloned() {
+                    Some(frame) => writer.block(Section::Log, &self.volume, (entry.about, frame)),
+                    None => writer.leave(&self.volume, *entry),
+                }
             } else {
                 let block = open::<LogBlock>(frames, entry)?.0.into_iter();
                 commits.extend(block.filter(|logged| Some(logged.commit.lsn()) > self.oldest));
@@ -88,14 +89,9 @@ impl RunWork {
 
     fn pages(self, frames: &Frames, writer: &mut PartWriter) -> Result<()> {
         let Context { cuts, earlier, mut patches } = self.context;
-        let step = (self.from, self.until);
-        let mut rows = Vec::new();
-        for entry in &self.entries {
-            let block = open::<RowBlock>(frames, entry)?.rows.into_iter();
-            rows.extend(block.filter(|row| is_within(row, step)));
-        }
-        rows.sort_by_key(|row| row.page);
-        let mut blocks = writer.rows(&self.volume, patches.fold(&earlier, None)?, &cuts);
+        let rows = rows_within(frames, &self.entries, (self.from, self.until))?;
+        patches.oldest = self.oldest;
+        let mut blocks = writer.rows(&self.volume, earlier, &cuts);
         // Retention leaves of the rows up to `oldest` only what shows there.
         let stairs = cuts.between(Lsn::EMPTY, self.oldest.unwrap_or_default());
         let mut copied = Vec::new();
@@ -112,6 +108,26 @@ impl RunWork {
         blocks.finish();
         Ok(())
     }
+}
+
+/// The rows of one volume's blocks that belong to a step, by page and LSN.
+pub fn rows_within<'a>(
+    frames: &Frames,
+    entries: impl IntoIterator<Item = &'a Entry>,
+    step: (Option<Point>, Option<Point>),
+) -> Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    for entry in entries {
+        let block = open::<RowBlock>(frames, entry)?.rows.into_iter();
+        rows.extend(block.filter(|row| is_within(row, step)));
+    }
+    rows.sort_by_key(|row| row.page);
+    Ok(rows)
+}
+
+/// Whether a block of the log is too large to be worth joining to others.
+pub fn is_passed_on(entry: &Entry, tuning: Tuning) -> bool {
+    entry.about.weight_bytes as usize >= tuning.block_bytes
 }
 
 /// Whether a row belongs to the step with these bounds.

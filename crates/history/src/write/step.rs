@@ -1,19 +1,28 @@
 //! Chooses the range of keys for one step of a merge, and loads all that the step needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use fencepost_core::{Lsn, PageNo, Result, VolumeName};
-use fencepost_wire::segments::Segment;
+use bytes::Bytes;
+use fencepost_core::{Lsn, PAGE_BYTES, PageNo, Result, VolumeName};
+use fencepost_wire::segments::{Merge, Segment};
 use futures::future::{try_join, try_join_all};
 
-use super::rewrite::{Context, RunWork, Work, is_within};
-use super::{few_at_once, patches::Patches};
+use super::rewrite::{Context, RunWork, Work, is_passed_on, is_within, rows_within};
+use super::{
+    few_at_once,
+    patches::{Patches, is_copied_in},
+};
 use crate::fetch::Requester;
-use crate::format::{Cuts, Entry, Key, Leaf, Ledger, Point, Row, RowBlock, Section};
-use crate::{History, Priority};
+use crate::format::{
+    Cuts, Entry, Extent, Key, Leaf, Ledger, ObjectId, Point, Role, Row, RowBlock, Section,
+};
+use crate::{History, Priority, Tuning};
 
 /// What a step holds for each block besides its content, so that tiny blocks fill it too.
 const BLOCK_OVERHEAD_BYTES: usize = 256;
+
+/// Blocks of uploads, by volume.
+type Copies = BTreeMap<VolumeName, BTreeSet<Extent>>;
 
 /// A block of an input.
 struct Candidate {
@@ -21,17 +30,23 @@ struct Candidate {
     /// The position of its segment among the inputs.
     input: usize,
     entry: Entry,
+    /// Whether the output will refer to it where it is.
+    stays: bool,
+    /// Its share of a step.
+    weight_bytes: usize,
 }
 
 impl History {
-    /// The work from `resume` on, and the key at which it stops, unless it reaches the end.
+    /// The work of the next step, and the key at which it stops, unless it reaches the end.
     pub(super) async fn load_step(
         &self,
         inputs: &[Segment],
-        resume: Option<&Key>,
+        begun: Option<&Merge>,
         trim: Option<&Ledger>,
     ) -> Result<(Work, Option<Key>)> {
-        let upcoming = inputs.iter().enumerate().map(|(i, input)| self.upcoming(i, input, resume));
+        let (source, resume) = (&self.loader.source, begun.map(|begun| &begun.resume));
+        let upcoming = inputs.iter().enumerate();
+        let upcoming = upcoming.map(|(i, input)| self.upcoming(i, input, resume, trim.is_some()));
         let (candidates, unseen): (Vec<_>, Vec<_>) =
             try_join_all(upcoming).await?.into_iter().unzip();
         let oldest = |volume: &VolumeName| trim.map(|ledger| ledger.oldest(volume).lsn);
@@ -40,31 +55,41 @@ impl History {
         };
         let candidates = candidates.into_iter().flatten().filter(|c| !expired(c)).collect();
         let unseen = unseen.into_iter().flatten().min();
-        let (chosen, stop) = choose(candidates, resume, unseen, self.tuning.step_bytes);
+        let (mut chosen, mut stop) = choose(candidates, resume, unseen, self.tuning.step_bytes);
+        let has_uploads = inputs.iter().any(|input| input.ledger.is_some());
+        let mut copies = Copies::default();
+        if let Some(ledger) = trim.filter(|_| has_uploads).cloned() {
+            let rows = chosen.iter().filter(|block| block.first.section == Section::Pages);
+            let frames = source.frames_once(rows.map(|block| block.entry.extent).collect()).await?;
+            let (from, step_bytes) = (resume.cloned(), self.tuning.step_bytes);
+            let plan = move || {
+                let copies = plan_copies(&chosen, &frames, &ledger, (from, &mut stop), step_bytes)?;
+                chosen.retain(|block| stop.as_ref().is_none_or(|stop| block.first < *stop));
+                Result::Ok((copies, chosen, stop))
+            };
+            (copies, chosen, stop) = self.budget().compute(plan).await?;
+        }
 
         let run = |blocks: &[Candidate]| {
             let Key { section, volume, .. } = blocks[0].first.clone();
-            let within = |key: Option<&Key>| {
-                key.filter(|key| key.section == section && key.volume == volume)
-                    .map(|key| key.point)
-            };
+            let within = |key| point_in(key, &blocks[0].first);
             let (from, until, oldest) = (within(resume), within(stop.as_ref()), oldest(&volume));
             let entries: Vec<_> = blocks.iter().map(|block| block.entry).collect();
+            let copied = copies.get(&volume).cloned().unwrap_or_default();
             async move {
                 let context = match section {
-                    Section::Pages => self.context(inputs, &volume, &entries, from, until).await?,
+                    Section::Pages => {
+                        self.context((inputs, begun), &volume, &entries, (from, until), copied)
+                            .await?
+                    }
                     Section::Log | Section::Cuts => Context::default(),
                 };
                 Ok(RunWork { section, volume, entries, from, until, oldest, context })
             }
         };
-        let same_run = |a: &Candidate, b: &Candidate| {
-            (a.first.section, &a.first.volume) == (b.first.section, &b.first.volume)
-        };
         let runs = few_at_once(chosen.chunk_by(same_run).map(run).collect());
-        let frames =
-            self.loader.source.frames_once(chosen.iter().map(|c| c.entry.extent).collect());
-        let (runs, frames) = try_join(runs, frames).await?;
+        let extents = chosen.iter().filter(|block| !block.stays).map(|block| block.entry.extent);
+        let (runs, frames) = try_join(runs, source.frames_once(extents.collect())).await?;
         Ok((Work { runs, frames }, stop))
     }
 
@@ -74,20 +99,32 @@ impl History {
         input: usize,
         segment: &Segment,
         resume: Option<&Key>,
+        trims: bool,
     ) -> Result<(Vec<Candidate>, Option<Key>)> {
         let root = self.root(segment, Requester::LIVE).await?;
         let start = root.bounds.partition_point(|bound| Some(bound) <= resume);
         let end = root.leaves.len().min(start + 2);
         let leaves = self.loader.load::<Leaf>(&root.leaves[start..end], Requester::LIVE).await?;
         let mut candidates = Vec::new();
-        for run in leaves.iter().flat_map(|leaf| &leaf.runs) {
-            let key = |point| Key { section: run.section, volume: run.volume.clone(), point };
-            let ahead = run.blocks.iter().filter(|entry| Some(&key(entry.about.last)) >= resume);
-            candidates.extend(ahead.map(|&entry| Candidate {
-                first: key(entry.about.first),
-                input,
-                entry,
-            }));
+        for leaf in leaves {
+            let part = leaf.last.object;
+            let part_stays = is_worth_keeping(part, &leaf, self.tuning);
+            for run in &leaf.runs {
+                let key = |point| Key { section: run.section, volume: run.volume.clone(), point };
+                for &entry in run.blocks.iter().filter(|it| Some(&key(it.about.last)) >= resume) {
+                    let stays = !trims
+                        && run.section == Section::Log
+                        && (entry.extent.object != part
+                            || (part_stays && is_passed_on(&entry, self.tuning)));
+                    // A block that stays takes no memory, but a cold read must load its leaf.
+                    let weight_bytes = match stays {
+                        true => self.tuning.block_bytes / 4,
+                        false => entry.about.weight_bytes as usize + BLOCK_OVERHEAD_BYTES,
+                    };
+                    let first = key(entry.about.first);
+                    candidates.push(Candidate { first, input, entry, stays, weight_bytes });
+                }
+            }
         }
         Ok((candidates, root.bounds.get(end - 1).cloned()))
     }
@@ -95,32 +132,89 @@ impl History {
     /// What rewriting a volume's rows needs beside the rows.
     async fn context(
         &self,
-        inputs: &[Segment],
+        (inputs, begun): (&[Segment], Option<&Merge>),
         volume: &VolumeName,
         entries: &[Entry],
-        from: Option<Point>,
-        until: Option<Point>,
+        (from, until): (Option<Point>, Option<Point>),
+        mut copied: BTreeSet<Extent>,
     ) -> Result<Context> {
         let reader = self.reader(volume, Priority::Live);
         let cuts = inputs.iter().map(|input| reader.cut_entries(input, Lsn(u64::MAX)));
         let cuts = Cuts::join(&reader.blocks(&try_join_all(cuts).await?.concat()).await?);
-        let earlier = match from {
-            Some(Point { place, lsn }) => {
-                reader.chains(inputs, lsn.previous(), &[place as PageNo]).await?.concat()
+        let mut earlier = Vec::new();
+        if let Some((Point { place, lsn }, Merge { output, .. })) = from.zip(begun) {
+            let (at, page) = (lsn.previous(), [place as PageNo]);
+            earlier = reader.chains(inputs, at, &page).await?.concat();
+            // Only the output says what was copied in, as an earlier release may have written it.
+            if earlier.iter().any(|row| row.upload().is_some()) {
+                earlier = reader.chains(std::slice::from_ref(output), at, &page).await?.concat();
             }
-            None => Vec::new(),
-        };
+        }
         let referring: Vec<_> =
             entries.iter().filter(|e| e.about.refers_to_patches).copied().collect();
         let blocks = reader.blocks::<RowBlock>(&referring).await?;
         let rows = blocks.iter().flat_map(|block| &block.rows);
-        let rows = rows.filter(|row| is_within(row, (from, until))).chain(&earlier);
-        let extents = rows.filter(|row| row.refers_to_patches()).filter_map(Row::upload);
-        let extents = Vec::from_iter(BTreeSet::from_iter(extents));
+        let rows = rows.filter(|row| row.refers_to_patches() && is_within(row, (from, until)));
+        copied.extend(rows.filter_map(Row::upload));
+        let extents = Vec::from_iter(copied);
         let packed = self.loader.load(&extents, Requester::LIVE).await?;
         let packed = extents.into_iter().zip(packed).collect();
         Ok(Context { cuts, earlier, patches: Patches::new(packed, self.tuning.decoded_bytes()) })
     }
+}
+
+/// Whether a part is large, and mostly log that a merge would only copy. Young parts never stay, since
+/// one node reads them for all.
+fn is_worth_keeping(part: ObjectId, leaf: &Leaf, tuning: Tuning) -> bool {
+    let log = leaf.runs.iter().filter(|run| run.section == Section::Log);
+    let own = log.flat_map(|run| &run.blocks).filter(|entry| entry.extent.object == part);
+    let passed_on = own.filter(|entry| is_passed_on(entry, tuning));
+    let kept_bytes: u64 = passed_on.map(|entry| u64::from(entry.extent.len)).sum();
+    part.role == Role::Old
+        && kept_bytes >= tuning.step_bytes as u64 / 16
+        && kept_bytes >= leaf.last.range().end / 4 * 3
+}
+
+/// The uploaded blocks of whole pages that retention copies in. The index says nothing of their
+/// weight, so this reads the rows, and moves `stop` forward to where they fill a step.
+fn plan_copies(
+    chosen: &[Candidate],
+    frames: &BTreeMap<Extent, Bytes>,
+    ledger: &Ledger,
+    (from, stop): (Option<Key>, &mut Option<Key>),
+    step_bytes: usize,
+) -> Result<Copies> {
+    let (mut copies, mut weight_bytes) = (Copies::new(), 0);
+    for blocks in chosen.chunk_by(same_run).filter(|run| run[0].first.section == Section::Pages) {
+        let run = &blocks[0].first;
+        let (oldest, entries) = (ledger.oldest(&run.volume).lsn, blocks.iter().map(|it| &it.entry));
+        let step = (point_in(from.as_ref(), run), point_in(stop.as_ref(), run));
+        let mut rows = rows_within(frames, entries, step)?;
+        rows.retain(|row| row.lsn <= oldest);
+        for chain in rows.chunk_by(|a, b| a.page == b.page) {
+            if weight_bytes >= step_bytes {
+                *stop = Some(Key { point: chain[0].point(), ..run.clone() });
+                return Ok(copies);
+            }
+            let image = chain.iter().rfind(|row| row.is_whole());
+            if let Some(block) =
+                image.filter(|row| is_copied_in(row, Some(oldest))).and_then(Row::upload)
+            {
+                let is_new = copies.entry(run.volume.clone()).or_default().insert(block);
+                weight_bytes += PAGE_BYTES + if is_new { block.len as usize } else { 0 };
+            }
+        }
+    }
+    Ok(copies)
+}
+
+fn same_run(a: &Candidate, b: &Candidate) -> bool {
+    point_in(Some(&a.first), &b.first).is_some()
+}
+
+/// A key's point, if it has the section and the volume of `run`.
+fn point_in(key: Option<&Key>, run: &Key) -> Option<Point> {
+    key.filter(|key| (key.section, &key.volume) == (run.section, &run.volume)).map(|key| key.point)
 }
 
 /// Takes blocks in order until they weigh `step_bytes`. Returns them by run and then by input,
@@ -134,11 +228,11 @@ fn choose(
     candidates.retain(|candidate| unseen.as_ref().is_none_or(|unseen| candidate.first < *unseen));
     candidates.sort_by(|a, b| a.first.cmp(&b.first));
     let mut weight_bytes = 0;
-    let count = candidates.iter().position(|Candidate { first, entry, .. }| {
+    let count = candidates.iter().position(|block| {
         // Blocks that the last step began do not count, so that every step gets somewhere.
         let full = weight_bytes >= step_bytes;
-        if Some(first) >= resume {
-            weight_bytes += entry.about.weight_bytes as usize + BLOCK_OVERHEAD_BYTES;
+        if Some(&block.first) >= resume {
+            weight_bytes += block.weight_bytes;
         }
         full
     });

@@ -102,7 +102,7 @@ impl Upload {
     }
 
     async fn add(&mut self, write: Write) -> Result<()> {
-        let full = self.weight_bytes >= self.unclaimed.history.tuning.upload_part_bytes;
+        let full = self.weight_bytes >= self.unclaimed.history.tuning.part_bytes;
         if full && self.rows.last().is_some_and(|row| row.page != write.page) {
             self.send_part().await;
             while let Some(Some(sent)) = self.sending.next().now_or_never() {

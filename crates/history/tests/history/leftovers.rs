@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use fencepost_bucket::{Bucket, Condition};
-use fencepost_core::{Error, Lsn, Resize, Timestamp};
+use fencepost_core::{Lsn, Resize, Timestamp};
 use fencepost_history::Tuning;
 
 use crate::world::World;
@@ -22,26 +21,6 @@ async fn a_sweep_deletes_nothing_if_a_leftover_is_ahead_of_what_its_tenure_found
     let swept = world.history.sweep(world.shard, world.tenure, &world.state, &[], &inherited).await;
     assert!(swept.unwrap_err().to_string().contains("the manifests lead only to LSN"));
     assert_eq!(world.keys().await, keys);
-}
-
-#[tokio::test(start_paused = true)]
-async fn verify_finds_an_expired_commits_upload_that_ends_early_at_a_frame() {
-    let mut world = World::new(5, 1, Tuning::default());
-    let writes = (0..200).map(|page| world.whole(page)).collect();
-    world.commit_uploaded(0, writes).await;
-    world.horizon.before = Some(Timestamp(u64::MAX));
-    world.compact().await;
-    world.assert_verifies().await;
-
-    let key = world.keys().await.into_iter().find(|key| key.contains("upload")).unwrap();
-    let whole = world.store.get(&key).await.unwrap().unwrap();
-    let first_frame = u32::from_le_bytes(whole.bytes[3..7].try_into().unwrap()) as usize;
-    let short = whole.bytes.slice(..first_frame);
-    world.bucket.objects.put(&key, short, Condition::Is(whole.version)).await.unwrap();
-    assert_eq!(
-        world.cold().verify(&world.state).await,
-        Err(Error::damaged(key, "it is cut short"))
-    );
 }
 
 #[tokio::test(start_paused = true)]

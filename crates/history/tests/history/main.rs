@@ -8,5 +8,6 @@ mod leftovers;
 mod model;
 mod random;
 mod requests;
+mod sizes;
 mod uploads;
 mod world;

@@ -178,7 +178,7 @@ async fn a_frozen_or_garbling_sequencer_only_costs_time() {
 
 #[tokio::test(start_paused = true)]
 async fn objects_larger_than_a_chunk_read_back_through_the_sequencer() {
-    let mut world = World::new(6, 1, Tuning::default());
+    let mut world = World::new(6, 1, Tuning { part_bytes: 16 << 20, ..Tuning::default() });
     for first in (0..4000).step_by(20) {
         let writes = (first..first + 20).map(|page| world.whole(page)).collect();
         world.commit(0, writes, Resize::Fit);

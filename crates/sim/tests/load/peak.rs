@@ -82,7 +82,6 @@ fn steady_on_thin_hubs_in_full() {
 }
 
 #[test]
-#[should_panic(expected = "the known miss")]
 fn rush_on_thin_hubs() {
     let rush = "rush --hub-mb-s 17 --warmup 10 --seconds 2";
     holds_on_every_seed(rush, "the worst second's p99", 1800.0);

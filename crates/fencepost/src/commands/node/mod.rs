@@ -11,7 +11,7 @@ use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
-use fencepost_bucket::{Identity, Store, check_format, prove_conditions};
+use fencepost_bucket::{Identity, Store, check_format, probe_size, prove_conditions};
 use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
@@ -132,8 +132,13 @@ async fn join(store: &Store, membership: &Membership) -> anyhow::Result<(Identit
     let (manifest, mut wait) = (Manifest::key(Lane::FIRST), RETRY_WAIT);
     loop {
         let settle = try_join(Identity::establish(store), Tokens::read(store));
-        let (format, trial, settled) =
-            tokio::join!(check_format(store, &manifest), prove_conditions(store), settle);
+        let (format, trial, size, settled) = tokio::join!(
+            check_format(store, &manifest),
+            prove_conditions(store),
+            probe_size(store),
+            settle
+        );
+        let trial = size.and(trial);
         let errors = [format.as_ref().err(), trial.as_ref().err(), settled.as_ref().err()];
         // An error that waiting cannot cure counts before one that it can.
         let error = errors.into_iter().flatten().min_by_key(|error| error.is_transient()).cloned();
