@@ -35,7 +35,9 @@ class Process:
         self.port: int = self._reservation.getsockname()[1]
         self.url = f"http://127.0.0.1:{self.port}"
         self.log = log
-        self._command = [str(BINARY), *command, "--listen", f"127.0.0.1:{self.port}"]
+        # What the next start runs.
+        self.binary = BINARY
+        self._command = [*command, "--listen", f"127.0.0.1:{self.port}"]
         self._env = env
         self._probe = "/healthz" if command[0] == "node" else "/_control/stats"
         self._spawn()
@@ -83,7 +85,7 @@ class Process:
         pytest.fail(f"{self._command} did not start:\n{self.log.read_text()}")
 
     def _spawn(self, through: Sequence[str] = ()) -> None:
-        command = [*through, *self._command]
+        command = [*through, str(self.binary), *self._command]
         with self.log.open("ab") as log:
             self._process = subprocess.Popen(command, env=self._env, stdout=log, stderr=log)
 

@@ -42,6 +42,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Splitting an overfull page alone](split-pages-alone.md)
 - [How catch-up reads are shared](catch-up-reads.md)
 - [A damaged shard must not hold its lane](quarantine.md)
+- [Rotation, subjects and a till's token](keys.md).
 - [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.
 - [A restore uploads before its turn](bugs/stuck-restore-stops-a-shop.md)
 - [A restore's turn of 120 s](bugs/restore-outlasts-its-turn.md). **Replaced** by the entry above.

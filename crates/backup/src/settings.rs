@@ -95,6 +95,11 @@ impl Settings {
         }
         match (key, self.0.get(key)) {
             (IDENTITY, _) if Identity::open(key, &bytes)?.id != cluster => Err(another_cluster()),
+            (IDENTITY, Some(earlier)) => {
+                // One that was put back must not bring a retired secret back.
+                let rotations = |it| Identity::open(key, it).map(|it| it.rotation.0.count);
+                Ok(if rotations(earlier)? > rotations(&bytes)? { earlier.clone() } else { bytes })
+            }
             (REVOKED, Some(earlier)) => merge_revoked(earlier, bytes),
             _ => Ok(bytes),
         }

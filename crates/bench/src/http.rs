@@ -195,6 +195,7 @@ fn event(data: &str) -> Result<Event> {
         },
         id: commit.id,
         note: commit.note.unwrap_or_default(),
+        author: None,
         pages: PageSet::default(),
         writes: commit.pages.into_iter().map(page).collect::<Result<_>>()?,
         rows: Default::default(),

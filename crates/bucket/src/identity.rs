@@ -1,20 +1,43 @@
 //! What a node settles with the bucket before it serves.
 
-use fencepost_core::{Error, Result};
+use fencepost_core::{Error, Result, Timestamp};
+use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{Envelope, Stored, check_version};
-use crate::{Race, Store};
+use crate::{Condition, Race, Store};
 
 const KEY: &str = "identity";
 
-/// Written once, by the first node to use a prefix.
+/// Made by the first node to use a prefix. Only the operator's commands change it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// Tells this store from any other, and from an earlier one under the same name.
     pub id: u128,
     /// The key from which peers' proofs and tokens are derived.
     pub secret: [u8; 32],
+    /// How the secret came to replace others.
+    pub rotation: Added<Rotation>,
+}
+
+/// What is left of a store's earlier secrets.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rotation {
+    /// How often the secret has been replaced.
+    pub count: u32,
+    /// By when every node knows the present one.
+    pub known_at: Timestamp,
+    /// The last ones before it, the oldest first.
+    pub former: Vec<FormerSecret>,
+}
+
+/// A secret that nodes accept for an overlap.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerSecret {
+    /// See [`Identity::secret`].
+    pub secret: [u8; 32],
+    /// When the overlap ends.
+    pub retires_at: Timestamp,
 }
 
 impl Stored for Identity {
@@ -51,10 +74,23 @@ impl Identity {
         let fresh = Self {
             id: u128::from(random()) << 64 | u128::from(random()),
             secret: std::array::from_fn(|_| random() as u8),
+            rotation: Added::default(),
         };
         match store.create(KEY, fresh.seal()).await? {
             Race::Won(_) => Ok(fresh),
             Race::Lost(first) => Self::open(KEY, &first.bytes),
+        }
+    }
+
+    /// Edits the stored identity, and gives the result. After a lost race, `edit` runs again.
+    pub async fn change(store: &Store, edit: impl Fn(&mut Self)) -> Result<Self> {
+        loop {
+            let found = store.load::<Self>(KEY).await?;
+            let (mut identity, version) = found.ok_or(Error::damaged(KEY, "it is missing"))?;
+            edit(&mut identity);
+            if let Race::Won(_) = store.put(KEY, identity.seal(), Condition::Is(version)).await? {
+                return Ok(identity);
+            }
         }
     }
 }

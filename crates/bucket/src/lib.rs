@@ -33,7 +33,7 @@ mod virtual_host;
 pub use bucket::{Bucket, BucketError, Condition, Listed, Object, Version};
 pub use connections::{CONNECTIONS_MAX, Urgency};
 pub use host::{Host, SystemHost, Task, raise_open_file_limit};
-pub use identity::{Identity, any_data, check_format};
+pub use identity::{FormerSecret, Identity, Rotation, any_data, check_format};
 pub use memory::MemoryBucket;
 pub use pacer::Pacer;
 pub use pacing::Pace;

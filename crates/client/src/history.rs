@@ -27,6 +27,8 @@ pub struct Event {
     pub id: String,
     /// The writer's note, or empty.
     pub note: String,
+    /// The subject of the token that made the commit, if it had one.
+    pub author: Option<String>,
     /// The pages written. Only with [`Detail::Numbers`](crate::Detail::Numbers), and in the log.
     pub pages: PageSet,
     /// With the other details, the new bytes, ascending by page and offset.
@@ -44,6 +46,7 @@ impl Event {
             head: proto::state(event.state)?,
             id: event.id,
             note: event.note,
+            author: Some(event.author).filter(|author| !author.is_empty()),
             pages: proto::page_set(&event.pages),
             writes: proto::writes(event.writes)?,
             rows: event.rows.unwrap_or_default().try_into()?,

@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::CommitId;
 use crate::rows::Origin;
+use crate::{Author, CommitId};
 
 /// Starts each attribute after the note. UTF-8 never has this byte.
 const SEPARATOR: u8 = 0xFF;
+const AUTHOR: u8 = b'a';
 const ORIGIN: u8 = b'o';
 const TRANSACTION: u8 = b't';
 /// In the place of an origin.
@@ -50,6 +51,18 @@ impl Attributes {
     #[must_use]
     pub fn and_transaction(self, id: &CommitId) -> Self {
         self.and(TRANSACTION, id.as_str())
+    }
+
+    /// Records the subject of the token that made the commit. Only a node calls this.
+    pub fn set_author(&mut self, author: Option<&Author>) {
+        if let Some(author) = author {
+            *self = std::mem::take(self).and(AUTHOR, author.as_str());
+        }
+    }
+
+    /// The subject of the token that made the commit, if it had one.
+    pub fn author(&self) -> Option<&str> {
+        self.get(AUTHOR)
     }
 
     /// The writer's note, or empty.

@@ -5,6 +5,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod attributes;
+mod author;
 mod commit;
 mod cursor;
 mod error;
@@ -22,6 +23,7 @@ mod update;
 mod writes;
 
 pub use attributes::Attributes;
+pub use author::Author;
 pub use commit::{Bulk, Changes, Commit, ContentHasher, Head, VolumeCommit, VolumeCommits};
 pub use cursor::Cursor;
 pub use error::{Error, Result};

@@ -64,6 +64,7 @@ impl Event {
             state: Some(commit.head.into()),
             id: commit.id.as_str().into(),
             note: commit.attributes.note().into(),
+            author: commit.attributes.author().unwrap_or_default().into(),
             ..Self::default()
         }
     }

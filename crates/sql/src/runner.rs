@@ -6,7 +6,7 @@ mod threads;
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{CommitId, Error, Lsn, VolumeName};
+use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
 use futures::future::{BoxFuture, FutureExt};
 use tokio::sync::Semaphore;
@@ -55,6 +55,8 @@ pub struct Request {
     pub volume: VolumeName,
     /// Whether its token may commit there. It must be allowed to read.
     pub may_write: Result<(), Error>,
+    /// The subject of its token, for what it commits.
+    pub author: Option<Author>,
     /// Whether it may commit, and [`will_write`](crate::will_write).
     pub will_write: bool,
     /// Whether its open transaction is answered at once, even from commits that may yet be lost.
@@ -383,7 +385,10 @@ impl Attempt {
                 let mut pipeline =
                     Pipeline { session: &mut session, stream, may_write, stands_alone, charge };
                 let results = pipeline.run(&request.requests)?;
-                let ending = session.finish(&request.id)?;
+                let mut ending = session.finish(&request.id)?;
+                if let Ending::Commit(_, proposal) = &mut ending {
+                    proposal.attributes.set_author(request.author.as_ref());
+                }
                 if session.connection.is_autocommit() {
                     session.connection.rest();
                 }

@@ -73,6 +73,8 @@ class Event(State):
     schema: Sequence[SchemaChange] = ()
     origin: Origin | None = None
     more: bool = False
+    # The subject of the token that made the commit.
+    author: str | None = None
 
 
 @dataclass(frozen=True)
@@ -130,6 +132,7 @@ def event_of(event: pb.Event) -> Event:
         schema=schema_of(event.rows) if event.rows.schema else (),
         origin=ORIGINS.get(event.rows.origin),
         more=event.more,
+        author=event.author or None,
     )
 
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
-use fencepost_core::VolumeName;
-use fencepost_node::access::{Authority, Grant, Keys, Scope, guard, revoke};
+use fencepost_core::{Author, VolumeName};
+use fencepost_node::access::{self, Grant, Keys, Scope};
 
-use super::store_options::StoreOptions;
+use super::{output::show_setting, store_options::StoreOptions};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_ALL", group = "what", value_parser = BoolishValueParser::new())]
     all: bool,
 
-    /// Print no token, but the certificate that clients must trust for TLS.
+    /// Print no token, but the certificates that clients must trust for TLS.
     #[arg(long, env = "FENCEPOST_TOKEN_CA", group = "what", value_parser = BoolishValueParser::new())]
     ca: bool,
 
@@ -37,7 +37,33 @@ pub struct Args {
     #[arg(hide_env_values = true)]
     revoke: Option<String>,
 
-    /// Allow commits as well as reads.
+    /// The same for every token that this subject has been given so far.
+    #[arg(long, env = "FENCEPOST_TOKEN_REVOKE_SUBJECT", group = "what", value_name = "NAME")]
+    revoke_subject: Option<Author>,
+
+    /// Issue no token, but replace the cluster's secret and its certificate authority.
+    #[arg(long, env = "FENCEPOST_TOKEN_ROTATE", group = "what", requires = "overlap")]
+    #[arg(value_parser = BoolishValueParser::new())]
+    rotate: bool,
+
+    /// How long the tokens and the authority from before --rotate go on working, such as 30d.
+    #[arg(long, env = "FENCEPOST_TOKEN_OVERLAP", requires = "rotate", value_parser = lifetime)]
+    overlap: Option<Duration>,
+
+    /// Issue no token, but end that overlap within 10 seconds.
+    #[arg(long, env = "FENCEPOST_TOKEN_RETIRE", group = "what", value_parser = BoolishValueParser::new())]
+    retire: bool,
+
+    /// Whose token it is. Its commits have this as their author.
+    #[arg(long, env = "FENCEPOST_TOKEN_SUBJECT", value_name = "NAME")]
+    subject: Option<Author>,
+
+    /// Allow commits, but no deletion, restore or import.
+    #[arg(long, env = "FENCEPOST_TOKEN_TILL", conflicts_with = "write")]
+    #[arg(value_parser = BoolishValueParser::new())]
+    till: bool,
+
+    /// Allow commits of every kind.
     #[arg(long, env = "FENCEPOST_TOKEN_WRITE", value_parser = BoolishValueParser::new())]
     write: bool,
 
@@ -55,10 +81,27 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (store, identity) = args.store.open_existing().await?;
     let keys = Keys::new(&identity);
     if args.ca {
-        return Ok(write!(stdout(), "{}", Authority::new(&keys)?.pem())?);
+        return Ok(write!(stdout(), "{}", access::authorities_pem(&keys)?)?);
     }
     if let Some(token) = args.revoke {
-        return revoke(&store, &keys, token.trim()).await.context("cannot revoke the token");
+        return access::revoke(&store, &keys, token.trim())
+            .await
+            .context("cannot revoke the token");
+    }
+    if let Some(subject) = args.revoke_subject {
+        return access::revoke_subject(&store, &subject).await.context("cannot revoke the tokens");
+    }
+    if let Some(overlap) = args.overlap.filter(|_| args.rotate) {
+        let end = access::rotate(&store, &identity, overlap).await?;
+        let text = format!(
+            "The secret is replaced. By {end}, give each client a new token, and what \
+             `fencepost token --ca` prints now."
+        );
+        return show_setting(&text, true);
+    }
+    if args.retire {
+        access::retire(&store, &identity).await?;
+        return show_setting("Within 10 s, nodes accept only the newest secret.", true);
     }
     let scope = match (args.volume, args.prefix) {
         (Some(volume), _) => Scope::Volume(volume),
@@ -67,13 +110,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         // A variable that is set to false satisfies the parser.
         _ => anyhow::bail!("say what the token covers, with --volume, --prefix or --all"),
     };
-    guard(&store).await.context("cannot record in the bucket that the store has issued a token")?;
+    access::await_known(&store, &identity).await;
+    access::guard(&store)
+        .await
+        .context("cannot record in the bucket that the store has issued a token")?;
     let expires = Duration::from_micros(store.host().now().0) + args.expires;
+    let after_revocation = match &args.subject {
+        Some(subject) => access::last_revocation(&store, subject).await?,
+        None => 0,
+    };
     let grant = Grant {
-        scope,
         write: args.write,
         consumer: args.consumer.map(|name| name.to_string()),
-        expires_s: expires.as_secs_f64().ceil() as u64,
+        till: args.till,
+        subject: args.subject,
+        after_revocation,
+        ..Grant::new(scope, expires.as_secs_f64().ceil() as u64)
     };
     Ok(writeln!(stdout(), "{}", keys.issue(&grant))?)
 }

@@ -402,12 +402,7 @@ async fn a_token_that_left_no_marker_guards_the_store_once_it_is_used() {
     let store = Store::new(std::sync::Arc::new(bucket), SystemHost::shared());
     let identity = Identity::load(&store).await.unwrap().unwrap();
     let scope = Scope::Prefix(String::new());
-    let old = Keys::new(&identity).issue(&Grant {
-        scope,
-        write: false,
-        consumer: None,
-        expires_s: 1 << 40,
-    });
+    let old = Keys::new(&identity).issue(&Grant::new(scope, 1 << 40));
     assert_eq!(send(site.request(0, Method::GET, "v").bearer_auth("nonsense")).await.status, 200);
     assert_eq!(send(site.request(0, Method::GET, "v").bearer_auth(old)).await.status, 200);
     site.get(0, "v").await.refused(401, "unauthenticated");

@@ -4,7 +4,7 @@ use std::{net::IpAddr, sync::Arc};
 
 use axum::http::{HeaderMap, HeaderName, header, request::Parts, uri::Authority};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use fencepost_bucket::Store;
+use fencepost_bucket::{Identity, Store};
 use fencepost_core::{Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -36,6 +36,12 @@ impl Gate {
     /// Resolves once the store has issued a token.
     pub fn first_token(&self) -> impl Future<Output = ()> + use<> {
         self.policy.issued.clone().cancelled_owned()
+    }
+
+    /// Takes in the identity, if it could be read, and ends the streams of retired secrets' tokens.
+    pub fn refresh(&self, keys: &Keys, identity: Option<&Identity>) {
+        identity.inspect(|identity| keys.update(identity));
+        self.policy.retire_secrets_before(keys.live()[0].number);
     }
 
     pub(crate) async fn admit(&self, keys: &Keys, request: &Parts) -> Result<Pass> {

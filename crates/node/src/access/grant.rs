@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use fencepost_core::{Error, Result, VolumeName};
+use fencepost_core::{Author, Error, Proposal, Resize, Result, VolumeName};
 use serde::{Deserialize, Serialize};
 
 /// An open stream looks at the time of day at least this often, in case the clock was set.
@@ -19,7 +19,7 @@ pub enum Scope {
 }
 
 /// A token's claims.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Grant {
     /// The volumes that it may read.
     pub scope: Scope,
@@ -30,17 +30,34 @@ pub struct Grant {
     /// When it expires, in seconds since 1970.
     #[serde(rename = "exp")]
     pub expires_s: u64,
+    /// Whether it may commit, but not delete, restore or import. `write` is then false.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub till: bool,
+    /// Whose it is. Its commits have this as their author.
+    #[serde(rename = "sub", default, skip_serializing_if = "is_default")]
+    pub subject: Option<Author>,
+    /// The subject's last revocation before it was issued. Only a later one ends it.
+    #[serde(rename = "rev", default, skip_serializing_if = "is_default")]
+    pub after_revocation: u64,
+    /// The number of the secret that signed it.
+    #[serde(skip)]
+    pub secret: u32,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Grant {
+    /// A grant that only reads.
+    pub fn new(scope: Scope, expires_s: u64) -> Self {
+        let (write, consumer, till, subject, after_revocation, secret) = Default::default();
+        Self { scope, write, consumer, expires_s, till, subject, after_revocation, secret }
+    }
+
     /// What a node that asks for no token allows.
     pub(crate) fn everything() -> Self {
-        Self {
-            scope: Scope::Prefix(String::new()),
-            write: true,
-            consumer: None,
-            expires_s: u64::MAX,
-        }
+        Self { write: true, ..Self::new(Scope::Prefix(String::new()), u64::MAX) }
     }
 
     /// Whether this is [`Grant::everything`]. Every token expires.
@@ -59,7 +76,23 @@ impl Grant {
     pub(crate) fn may_write(&self, volume: &VolumeName) -> Result<()> {
         self.may_read(volume)?;
         let why = "this token only reads; `fencepost token --write` issues one that commits";
+        if self.write || self.till { Ok(()) } else { Err(Error::Forbidden(why.into())) }
+    }
+
+    /// An upload counts, as nothing but its client's word tells it from an import.
+    pub(crate) fn may_replace(&self, volume: &VolumeName) -> Result<()> {
+        self.may_write(volume)?;
+        let why = "a till's token cannot delete, empty, restore or import a volume, or upload a \
+                   large commit; `fencepost token --write` issues one that can";
         if self.write { Ok(()) } else { Err(Error::Forbidden(why.into())) }
+    }
+
+    pub(crate) fn may_commit(&self, proposal: &Proposal) -> Result<()> {
+        let empties = matches!(proposal.resize, Resize::Delete | Resize::To(0));
+        match empties || proposal.attributes.origin().is_some() {
+            true => self.may_replace(&proposal.volume),
+            false => self.may_write(&proposal.volume),
+        }
     }
 
     /// Metrics and status name volumes of the whole store.

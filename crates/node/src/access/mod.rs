@@ -1,4 +1,4 @@
-//! Who may do what. Every key comes from the one secret in the bucket, so nodes need no set-up.
+//! Who may do what. Every key comes from the secret in the bucket, so nodes need no set-up.
 
 mod gate;
 mod grant;
@@ -7,6 +7,7 @@ mod marker;
 mod pass;
 mod policy;
 mod revoked;
+mod rotation;
 mod tls;
 
 pub use gate::Gate;
@@ -14,5 +15,6 @@ pub use grant::{Grant, Scope};
 pub use keys::Keys;
 pub use marker::{Tokens, guard};
 pub(crate) use pass::Pass;
-pub use revoked::{merge_revoked, revoke};
-pub use tls::{Authority, Tls};
+pub use revoked::{last_revocation, merge_revoked, revoke, revoke_subject};
+pub use rotation::{IDENTITY_LOOK_GAP, await_known, retire, rotate};
+pub use tls::{Tls, authorities_pem};

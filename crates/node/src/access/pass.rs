@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Error, Result, VolumeName};
+use fencepost_core::{Author, Error, Proposal, Result, VolumeName};
 
 use super::{Grant, policy::Policy};
 
@@ -34,6 +34,21 @@ impl Pass {
 
     pub(crate) fn may_write(&self, volume: &VolumeName) -> Result<()> {
         self.held()?.may_write(volume)
+    }
+
+    pub(crate) fn may_replace(&self, volume: &VolumeName) -> Result<()> {
+        self.held()?.may_replace(volume)
+    }
+
+    /// Checks a client's proposal, and names its author.
+    pub(crate) fn endorse(&self, proposal: &mut Proposal) -> Result<()> {
+        self.held()?.may_commit(proposal)?;
+        proposal.attributes.set_author(self.subject());
+        Ok(())
+    }
+
+    pub(crate) fn subject(&self) -> Option<&Author> {
+        self.grant.subject.as_ref()
     }
 
     /// Status and metrics are wanted most when the store is away.

@@ -25,7 +25,24 @@ pub(super) struct Policy {
     open_at: Mutex<Duration>,
     /// Held by the one request that is renewing the lease.
     renewing: tokio::sync::Mutex<()>,
-    revoked: watch::Sender<Revoked>,
+    ended: watch::Sender<Ended>,
+}
+
+/// The tokens that have ended before their expiry.
+struct Ended {
+    revoked: Revoked,
+    /// The secrets before this one have retired.
+    first_secret: u32,
+}
+
+impl Ended {
+    fn check(&self, grant: &Grant) -> Result<()> {
+        if grant.secret < self.first_secret {
+            let why = "the token is of a retired secret; `fencepost token` issues another";
+            return Err(Error::Unauthenticated(why.into()));
+        }
+        self.revoked.check(grant)
+    }
 }
 
 impl Policy {
@@ -34,8 +51,12 @@ impl Policy {
         if tokens.are_issued {
             issued.cancel();
         }
-        let (open_at, revoked) = (tokens.read_at.into(), watch::Sender::new(tokens.revoked));
-        Self { store, issued, open_at, renewing: Default::default(), revoked }
+        let ended = watch::Sender::new(Ended { revoked: tokens.revoked, first_secret: 0 });
+        Self { store, issued, open_at: tokens.read_at.into(), renewing: Default::default(), ended }
+    }
+
+    pub fn retire_secrets_before(&self, first: u32) {
+        self.ended.send_if_modified(|it| std::mem::replace(&mut it.first_secret, first) != first);
     }
 
     /// Never ends. While the list cannot be read, the last one stays in force.
@@ -107,7 +128,7 @@ impl Policy {
 
     async fn read_list(&self) -> Result<bool> {
         let Some(list) = Revoked::read(&self.store).await? else { return Ok(false) };
-        self.revoked.send_if_modified(|known| std::mem::replace(known, list) != *known);
+        self.ended.send_if_modified(|it| std::mem::replace(&mut it.revoked, list) != it.revoked);
         Ok(true)
     }
 
@@ -116,7 +137,7 @@ impl Policy {
         match grant.is_tokenless() {
             true if self.issued.is_cancelled() => Err(no_token()),
             true => Ok(()),
-            false => grant.check_unexpired().and_then(|()| self.revoked.borrow().check(grant)),
+            false => grant.check_unexpired().and_then(|()| self.ended.borrow().check(grant)),
         }
     }
 
@@ -133,7 +154,7 @@ impl Policy {
     /// Resolves, with the reason, once [`Policy::check_use`] fails.
     pub fn withdrawn(self: &Arc<Self>, grant: Arc<Grant>) -> impl Future<Output = Error> + use<> {
         // A child, so that streams do not all contend for one lock.
-        let (issued, mut revoked) = (self.issued.child_token(), self.revoked.subscribe());
+        let (issued, mut ended) = (self.issued.child_token(), self.ended.subscribe());
         let this = self.clone();
         async move {
             if grant.is_tokenless() {
@@ -148,7 +169,7 @@ impl Policy {
                     .map_or_else(no_token, |()| lapsed());
             }
             let listed = async {
-                let list = revoked.wait_for(|list| list.check(&grant).is_err()).await.ok()?;
+                let list = ended.wait_for(|list| list.check(&grant).is_err()).await.ok()?;
                 list.check(&grant).err()
             };
             tokio::select! {

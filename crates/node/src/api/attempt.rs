@@ -179,15 +179,15 @@ impl Caller {
     pub fn send_in(
         &self,
         attempt: Attempt,
-        proposal: Proposal,
+        mut proposal: Proposal,
         retry: Option<Duration>,
         began: Instant,
     ) -> Result<Committing> {
         let Attempt { volume, transaction } = attempt;
-        self.grant().may_write(&volume)?;
         if proposal.volume != volume {
             return Err(Error::Invalid(format!("this attempt can commit only to {volume}")));
         }
+        self.grant().endorse(&mut proposal)?;
         let _tickets = self.admit_proposal(&proposal)?;
         let (id, outcome) = (proposal.id.clone(), transaction.commit(proposal, retry));
         Ok(Committing { id, volume, outcome, caller: self.clone(), began, _tickets })

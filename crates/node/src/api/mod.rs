@@ -253,8 +253,8 @@ impl Caller {
         Ok(commits)
     }
 
-    pub async fn commit(&self, proposal: Proposal) -> Result<Lsn> {
-        self.grant().may_write(&proposal.volume)?;
+    pub async fn commit(&self, mut proposal: Proposal) -> Result<Lsn> {
+        self.grant().endorse(&mut proposal)?;
         let _tickets = self.admit_proposal(&proposal)?;
         let commit = settle(proposal.id.clone(), self.service().commit(proposal));
         self.observer().time(Operation::Commit, commit).await
@@ -293,7 +293,7 @@ impl Caller {
         checked_with: u32,
         writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Lsn> {
-        self.grant().may_write(&proposal.volume)?;
+        self.grant().may_replace(&proposal.volume)?;
         let sketch = imports::sketch_for(&proposal, checked_with);
         let bytes = UPLOAD_BYTES + sketch.as_ref().map_or(0, |sketch| sketch.bytes_max());
         let (proposal, hold) = (proposal.checked()?, Arc::new(self.client().transfer(bytes)?));

@@ -10,8 +10,8 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_core::rows::Origin;
 use fencepost_core::{
-    Attributes, Base, Changes, Commit, CommitId, Cursor, Error, Have, Head, Lsn, PageSet, Proposal,
-    Resize, Result, Tip, VolumeName, Write, zero_page,
+    Attributes, Author, Base, Changes, Commit, CommitId, Cursor, Error, Have, Head, Lsn, PageSet,
+    Proposal, Resize, Result, Tip, VolumeName, Write, zero_page,
 };
 use fencepost_service::{At, Outcome, Service, Transaction};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream::BoxStream};
@@ -46,7 +46,7 @@ pub struct Restore {
 
 impl Caller {
     pub async fn restore(&self, request: Restore) -> Result<Lsn> {
-        self.grant().may_write(&request.volume)?;
+        self.grant().may_replace(&request.volume)?;
         if request.undo_later && request.tip.is_some() {
             return Err(Error::Invalid("with undo_later, a restore takes its own turn".into()));
         }
@@ -55,16 +55,21 @@ impl Caller {
             return Err(Error::Invalid(why.into()));
         }
         let (service, ticket) = (self.service().clone(), self.client().transfer(UPLOAD_BYTES)?);
-        let id = request.id.clone();
+        let (id, author) = (request.id.clone(), self.grant().subject().cloned());
         let job = self.node().restores.join(request.clone(), async move |clients| {
             let _held = ticket;
-            restore(service, request, clients).await
+            restore(service, request, author, clients).await
         });
         settle(id, job).await
     }
 }
 
-async fn restore(service: Arc<dyn Service>, request: Restore, clients: Clients) -> Result<Lsn> {
+async fn restore(
+    service: Arc<dyn Service>,
+    request: Restore,
+    author: Option<Author>,
+    clients: Clients,
+) -> Result<Lsn> {
     let Restore { volume, target, base, .. } = &request;
     let head = fresh_lsn(&*service, volume).await?;
     if base.lsn > head {
@@ -94,7 +99,7 @@ async fn restore(service: Arc<dyn Service>, request: Restore, clients: Clients) 
             format!("{volume} was deleted at LSN {lsn}; restore an earlier LSN, or delete it");
         return Err(Error::Invalid(why));
     }
-    let job = Job { service, request, to };
+    let job = Job { service, request, author, to };
     match job.request.undo_later {
         true => job.on_any_head(from, head, clients).await,
         false => job.on_base(from).await,
@@ -125,6 +130,7 @@ impl Restore {
 struct Job {
     service: Arc<dyn Service>,
     request: Restore,
+    author: Option<Author>,
     /// The state to bring back.
     to: Head,
 }
@@ -320,6 +326,9 @@ impl Job {
 
     /// It uses the upload up, since the engine deletes that of a commit that it refuses.
     fn proposal(&self, base: Base, upload: &mut Upload) -> Proposal {
+        let mut attributes =
+            Attributes::with_note(self.request.note()).and_origin(Some(Origin::Restore));
+        attributes.set_author(self.author.as_ref());
         Proposal {
             volume: self.request.volume.clone(),
             id: self.request.id.clone(),
@@ -327,8 +336,7 @@ impl Job {
             reads: None,
             changes: upload.changes.take().expect("an upload is proposed once"),
             resize: Resize::To(self.to.page_count),
-            attributes: Attributes::with_note(self.request.note())
-                .and_origin(Some(Origin::Restore)),
+            attributes,
         }
     }
 }

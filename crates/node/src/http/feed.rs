@@ -27,6 +27,8 @@ pub struct Summary<'a> {
     lsn: Lsn,
     id: &'a CommitId,
     note: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    author: Option<&'a str>,
     time: String,
     page_count: u32,
     checksum: String,
@@ -39,7 +41,8 @@ impl<'a> Summary<'a> {
         let (Commit { head, id, .. }, note) = (commit, commit.attributes.note());
         let (time, checksum) = (head.time.to_string(), head.checksum.to_string());
         let (lsn, page_count, deleted) = (head.lsn, head.page_count, head.deleted);
-        Self { volume, lsn, id, note, time, page_count, checksum, deleted }
+        let author = commit.attributes.author();
+        Self { volume, lsn, id, note, author, time, page_count, checksum, deleted }
     }
 }
 

@@ -133,7 +133,9 @@ impl PeerNetwork {
         socket.set_nodelay(true)?;
         let socket = Socket::new(socket);
         match secure {
-            Some(_) => handshake(self.tls.connector.connect(Tls::peer_name(), socket).await?).await,
+            Some(_) => {
+                handshake(self.tls.connector().connect(Tls::peer_name(), socket).await?).await
+            }
             None => handshake(socket).await,
         }
     }

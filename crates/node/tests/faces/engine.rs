@@ -83,7 +83,11 @@ pub fn member_of(store: &Store) -> Arc<Membership> {
 }
 
 pub fn keys(store: u8) -> (Keys, Tls) {
-    let keys = Keys::new(&Identity { id: store.into(), secret: [store; 32] });
+    let keys = Keys::new(&Identity {
+        id: store.into(),
+        secret: [store; 32],
+        rotation: Default::default(),
+    });
     let tls = Tls::new(&keys, Vec::new(), None).unwrap();
     (keys, tls)
 }

@@ -407,7 +407,7 @@ class FollowRequest(_message.Message):
     def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ..., partial: bool = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows", "trouble")
+    __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows", "trouble", "author")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
@@ -417,6 +417,7 @@ class Event(_message.Message):
     MORE_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     TROUBLE_FIELD_NUMBER: _ClassVar[int]
+    AUTHOR_FIELD_NUMBER: _ClassVar[int]
     volume: str
     state: VolumeState
     id: str
@@ -426,7 +427,8 @@ class Event(_message.Message):
     more: bool
     rows: Rows
     trouble: Failure
-    def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., trouble: _Optional[_Union[Failure, _Mapping]] = ...) -> None: ...
+    author: str
+    def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., trouble: _Optional[_Union[Failure, _Mapping]] = ..., author: _Optional[str] = ...) -> None: ...
 
 class RowFilter(_message.Message):
     __slots__ = ("tables", "report_troubles", "interleave", "snapshot", "restate")

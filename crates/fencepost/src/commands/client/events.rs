@@ -38,6 +38,9 @@ pub fn to_json(event: &Event, has_rows: bool) -> Value {
         "page_count": event.head.page_count,
         "checksum": event.head.checksum.to_string(),
     });
+    if let Some(author) = &event.author {
+        json["author"] = json!(author);
+    }
     json["pages"] = numbers.chain(writes).collect();
     for (flag, _) in [("deleted", event.head.deleted), ("more", event.more)].iter().filter(|f| f.1)
     {
@@ -60,8 +63,11 @@ struct Line<'a>(&'a Event);
 
 impl fmt::Display for Line<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Event { volume, head, id, note, pages, writes, more, .. } = self.0;
+        let Event { volume, head, id, note, author, pages, writes, more, .. } = self.0;
         write!(f, "{volume}  LSN {}  {}  id {}  ", head.lsn, head.time, printable(id))?;
+        if let Some(author) = author {
+            write!(f, "by {}  ", printable(author))?;
+        }
         let pages = pages.union(&writes.iter().map(|write| write.page).collect());
         match pages.len() {
             _ if head.deleted => f.write_str("deleted")?,

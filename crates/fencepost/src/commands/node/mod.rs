@@ -3,6 +3,7 @@
 mod disk;
 mod first_token;
 mod hangup;
+mod identity;
 mod log;
 mod memory;
 mod options;
@@ -85,21 +86,24 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     server.open(Parts {
         service,
         peer,
-        store,
+        store: store.clone(),
         address,
-        keys,
+        keys: keys.clone(),
         tls,
-        gate,
+        gate: gate.clone(),
         membership: membership.clone(),
     });
     let scheme = if args.demands_tls() { "https" } else { "http" };
     tracing::info!("serving {} at {scheme}://{}", args.store.store, server.address());
-    stop.await;
+    let ending = tokio::select! {
+        () = stop => Ok(()),
+        outdated = identity::follow(&store, &keys, &gate) => Err(outdated.into()),
+    };
     tracing::info!("stopping: handing lanes over and finishing the requests in flight");
     engine.stop().await;
     server.stop().await;
     membership.leave().await;
-    Ok(())
+    ending
 }
 
 fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity) -> Config {

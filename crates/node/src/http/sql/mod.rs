@@ -17,7 +17,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
-use fencepost_core::{CommitId, Error, Lsn, VolumeName};
+use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
 use fencepost_sql::hrana::PipelineReqBody;
 use fencepost_sql::{
@@ -63,6 +63,7 @@ struct Call {
     endpoint: Endpoint,
     volume: VolumeName,
     may_write: Result<(), Error>,
+    author: Option<Author>,
     shows_unsaved: bool,
     id: CommitId,
     body: Bytes,
@@ -149,6 +150,7 @@ impl Sql {
             endpoint,
             volume: volume.clone(),
             may_write,
+            author: caller.grant().subject().cloned(),
             shows_unsaved,
             id,
             body: Bytes::new(),
@@ -252,7 +254,7 @@ impl Sql {
 
     async fn decode(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
         let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
-        let Call { endpoint, volume, may_write, shows_unsaved, id, body } = call.clone();
+        let Call { endpoint, volume, may_write, author, shows_unsaved, id, body } = call.clone();
         let decode = move || {
             let _ticket = sql.requests.admit(&volume, requests::decoded_bytes(&body)?)?;
             let PipelineReqBody { baton: sent_baton, requests } =
@@ -267,6 +269,7 @@ impl Sql {
             let mut request = Request {
                 volume,
                 may_write,
+                author,
                 will_write,
                 shows_unsaved,
                 id: baton.commit_id().unwrap_or(id),

@@ -1,0 +1,65 @@
+//! Replaces the store's secret while its nodes run.
+//!
+//! | from | nodes accept | they seal with, and show peers | they show clients |
+//! |---|---|---|---|
+//! | their next look at the identity | both | the old | the old authority |
+//! | `known_at` | both | the new | the old authority |
+//! | `retires_at` | the new | the new | the new authority |
+//!
+//! So nothing is signed with a secret that its reader may lack, and a client that has only the old
+//! token and authority works until the overlap ends.
+
+use std::time::Duration;
+
+use fencepost_bucket::{FormerSecret, Identity, Store};
+use fencepost_core::{Result, Timestamp};
+
+/// Nodes read the identity this often.
+pub const IDENTITY_LOOK_GAP: Duration = Duration::from_secs(5);
+/// All that can read the bucket have seen a change after this long.
+const NOTICE: Duration = IDENTITY_LOOK_GAP.saturating_mul(2);
+
+/// Makes a new secret, and waits until the nodes know it. Gives the time at which all earlier ones
+/// have retired.
+pub async fn rotate(store: &Store, before: &Identity, overlap: Duration) -> Result<Timestamp> {
+    await_known(store, before).await;
+    let secret: [u8; 32] = rand::random();
+    let known_at = after(store.host().now(), NOTICE);
+    let retires_at = after(known_at, overlap);
+    let identity = Identity::change(store, |identity| {
+        // An earlier put may have won unseen.
+        if identity.secret != secret {
+            let secret = std::mem::replace(&mut identity.secret, secret);
+            let rotation = &mut identity.rotation.0;
+            rotation.former.push(FormerSecret { secret, retires_at });
+            (rotation.count, rotation.known_at) = (rotation.count + 1, known_at);
+            retire_by(identity, retires_at, store.host().now());
+        }
+    });
+    await_known(store, &identity.await?).await;
+    Ok(retires_at)
+}
+
+/// Ends the overlap, as soon as each node next reads the identity.
+pub async fn retire(store: &Store, before: &Identity) -> Result<()> {
+    await_known(store, before).await;
+    let now = store.host().now();
+    let end = |it: &mut Identity| retire_by(it, it.rotation.0.known_at.max(now), now);
+    Identity::change(store, end).await.map(drop)
+}
+
+/// Waits until the nodes accept a token of this identity's secret.
+pub async fn await_known(store: &Store, identity: &Identity) {
+    let left = identity.rotation.0.known_at.0.saturating_sub(store.host().now().0);
+    tokio::time::sleep(Duration::from_micros(left).min(NOTICE)).await;
+}
+
+fn retire_by(identity: &mut Identity, latest: Timestamp, now: Timestamp) {
+    let former = &mut identity.rotation.0.former;
+    former.iter_mut().for_each(|it| it.retires_at = it.retires_at.min(latest));
+    former.retain(|it| it.retires_at > now);
+}
+
+fn after(time: Timestamp, span: Duration) -> Timestamp {
+    Timestamp(time.0 + span.as_micros() as u64)
+}
