@@ -15,7 +15,7 @@ use tower::ServiceExt;
 
 use crate::access::{Gate, Keys, Tls};
 use crate::api::{Caller, Node};
-use crate::bounds::{Budgets, Client};
+use crate::bounds::{Budgets, Client, Starts};
 use crate::{frames, grpc, http, observe::Observer, peer};
 
 /// What a [`Server`](crate::Server) needs in order to serve.
@@ -58,8 +58,15 @@ impl Front {
         store.host().detach(async move { drop(early.unconfirmed().await) });
         let observer = Observer::new(service.clone(), store.clone(), consumers, tls.clone());
         let node = Arc::new(Node::new(service.clone(), observer, budgets, stopping));
-        let sql = http::Sql::new(&parts, budgets);
-        Self { parts, node, http: http::router(sql.clone()), sql, grpc: grpc::Service::new() }
+        let starts = Starts::new();
+        let sql = http::Sql::new(&parts, budgets, starts.clone());
+        Self {
+            parts,
+            node,
+            http: http::router(sql.clone(), starts),
+            sql,
+            grpc: grpc::Service::new(),
+        }
     }
 
     /// It leaves the `body` of a request that it refuses.

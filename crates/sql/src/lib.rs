@@ -12,7 +12,7 @@
 //! | module | job |
 //! |---|---|
 //! | `runner`, `pauses` | A request's way through its turn, its run and its commit. |
-//! | `runner::threads` | Which thread runs it. |
+//! | `runner::threads`, `runner::write_queue` | Which thread and task run it. |
 //! | `runner::prefetch`, `likely` | Fetching a writer's pages before its turn. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |

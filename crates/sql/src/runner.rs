@@ -3,13 +3,14 @@
 mod prefetch;
 mod settling;
 mod threads;
+mod write_queue;
 
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
 use futures::future::{BoxFuture, FutureExt};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Failure;
@@ -32,6 +33,7 @@ pub use prefetch::Prefetching;
 use settling::settle;
 pub use threads::Backoff;
 use threads::{Pool, lower_priority};
+pub use write_queue::WriteQueue;
 
 /// The threads of one pool. Many may be waiting for pages.
 const THREADS_MAX: usize = 512;
@@ -192,7 +194,7 @@ impl Runner {
     }
 
     /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
-    pub async fn run(&self, request: Request, began: Instant) -> Result<Reply, Failure> {
+    pub async fn run(self: &Arc<Self>, request: Request, began: Instant) -> Result<Reply, Failure> {
         let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
         let outcome = self.run_until(&request, deadline).await.map_err(|failure| {
             let was_paused = failure.is_too_slow() && self.pauses.any_within(RUN_TIME_MAX);
@@ -209,7 +211,11 @@ impl Runner {
         }
     }
 
-    async fn run_until(&self, request: &Arc<Request>, deadline: Instant) -> Result<Reply, Failure> {
+    async fn run_until(
+        self: &Arc<Self>,
+        request: &Arc<Request>,
+        deadline: Instant,
+    ) -> Result<Reply, Failure> {
         let remote = self.remote(&request.volume);
         let (mut stream, mut open) = self.streams.resume(request, &remote, deadline).await?;
         let is_in_turn = open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
@@ -270,13 +276,34 @@ impl Runner {
         Remote { service: self.service.clone(), volume: volume.clone(), ids: self.ids.clone() }
     }
 
-    async fn attempt(&self, mut attempt: Attempt, writes: bool) -> Result<Reply, Failure> {
+    async fn attempt(
+        self: &Arc<Self>,
+        mut attempt: Attempt,
+        writes: bool,
+    ) -> Result<Reply, Failure> {
+        let (volume, in_new_turn) = (attempt.volume.clone(), attempt.wants_turn(writes));
+        match in_new_turn.then(|| volume.first_in_line.try_acquire()).transpose() {
+            Ok(first_in_line) => self.run_and_settle(attempt, in_new_turn, first_in_line).await,
+            Err(_) => {
+                let this = self.clone();
+                let work = async move { this.run_and_settle(attempt, true, None).await };
+                volume.write_queue.run(work).await
+            }
+        }
+    }
+
+    async fn run_and_settle(
+        &self,
+        attempt: Attempt,
+        in_new_turn: bool,
+        first_in_line: Option<SemaphorePermit<'_>>,
+    ) -> Result<Reply, Failure> {
         let (request, deadline) = (attempt.request.clone(), attempt.deadline);
         let volume = attempt.volume.clone();
-        let in_new_turn = attempt.wants_turn(writes);
         let run = timeout_at(deadline, self.run_sql(attempt, in_new_turn));
         let Ran { stream, open, share, results, charge, overdraft, commits, durable } =
             run.await.map_err(|_| Failure::late())??;
+        drop(first_in_line);
         let lsn = match timeout_at(deadline, durable).await {
             Ok(lsn) => lsn?,
             Err(_) if commits => return Err(Failure::unknown(request.id.clone())),

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::limits::node_bytes_max;
-use crate::runner::{Backoff, Prefetching};
+use crate::runner::{Backoff, Prefetching, WriteQueue};
 use crate::session::Session;
 use crate::source::Turn;
 use crate::sqlite::memory;
@@ -43,6 +43,9 @@ pub struct Volume {
     pub framers: Arc<Semaphore>,
     /// For requests that read, and for those that write.
     pub backoffs: [Backoff; 2],
+    /// For the one writer that waits for a turn on its own task. Others join the `write_queue`.
+    pub first_in_line: Semaphore,
+    pub write_queue: WriteQueue,
     pub prefetching: Prefetching,
     state: Mutex<State>,
 }
@@ -69,6 +72,8 @@ impl Volumes {
             readers: ByRights::new(|| Semaphore::new(READERS_MAX).into()),
             framers: Semaphore::new(READERS_MAX).into(),
             backoffs: Default::default(),
+            first_in_line: Semaphore::new(1),
+            write_queue: WriteQueue::default(),
             prefetching: Prefetching::default(),
             state: Mutex::default(),
         };

@@ -11,7 +11,10 @@
 //! long steps 1 and 3 last, so a full pool first takes memory back from the slowest clients.
 //! Feeds and sessions stay open for as long as their clients like, so they have a [budget](standing)
 //! in which the largest client gives way. All of these are [sized](sizes) by the node's memory.
+//!
+//! The node's time is shared by one queue, in which requests wait before they [start](starts).
 
+mod admission;
 mod budget;
 mod fields;
 mod incoming;
@@ -20,6 +23,7 @@ mod pool;
 mod shares;
 mod sizes;
 mod standing;
+mod starts;
 
 use std::{future::poll_fn, net::SocketAddr, pin::pin, sync::Arc, task::ready, time::Duration};
 
@@ -27,6 +31,7 @@ use fencepost_core::Result;
 use tokio::task::yield_now;
 use tokio_util::sync::CancellationToken;
 
+pub use admission::Priority;
 pub use budget::{Budget, Ticket};
 pub use fields::{Schema, check_json, check_name_part, check_reads, method_at};
 use incoming::ReadBuffer;
@@ -37,6 +42,7 @@ use pool::Pool;
 pub use shares::Shares;
 pub use sizes::Budgets;
 use standing::{Standing, Tenant};
+pub use starts::Starts;
 
 const BUFFERS_PATIENCE: Duration = Duration::from_secs(1);
 const TRANSFERS_PATIENCE: Duration = Duration::from_secs(5);

@@ -37,7 +37,7 @@ impl Budgets {
         sql: 96 * MIB,
     };
 
-    /// A larger machine gets no more, which leaves room for other programs on it.
+    /// On a larger machine only those grow that hold something for each shop.
     pub const MOST: Self = Self {
         in_flight: 512 * MIB,
         transfers: 512 * MIB,
@@ -48,10 +48,11 @@ impl Budgets {
         sql: 1536 * MIB,
     };
 
-    /// The largest budgets that fit in `bytes`, from [`Self::LEAST`] to [`Self::MOST`].
+    /// The largest budgets that fit in `bytes`, and at least [`Self::LEAST`].
     pub fn within(bytes: usize) -> Self {
         let (least, most) = (Self::LEAST.total(), Self::MOST.total());
         let spare = bytes.clamp(least, most) - least;
+        let beyond = bytes.saturating_sub(most);
         let size = |of: fn(&Self) -> usize| {
             let range_mib = (of(&Self::MOST) - of(&Self::LEAST)) / MIB;
             of(&Self::LEAST) + range_mib * spare / (most - least) * MIB
@@ -61,9 +62,9 @@ impl Budgets {
             transfers: size(|all| all.transfers),
             buffers: size(|all| all.buffers),
             streams: size(|all| all.streams),
-            decoders: size(|all| all.decoders),
+            decoders: size(|all| all.decoders) + beyond / 8,
             sql_requests: size(|all| all.sql_requests),
-            sql: size(|all| all.sql),
+            sql: size(|all| all.sql) + beyond / 8,
         }
     }
 
@@ -95,6 +96,7 @@ mod tests {
             assert!((bytes - 7 * MIB..=bytes).contains(&total), "{total} of {bytes}");
         }
         assert_eq!(Budgets::within(0), Budgets::LEAST);
-        assert_eq!(Budgets::within(usize::MAX), Budgets::MOST);
+        let large = Budgets::within(Budgets::MOST.total() + (64 << 30));
+        assert_eq!(large.total(), Budgets::MOST.total() + (16 << 30));
     }
 }

@@ -9,17 +9,20 @@ mod linger;
 mod reads;
 mod request;
 mod sql;
-mod starts;
 mod status;
 mod turns;
 
 use std::sync::Arc;
 
+use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::{get, post};
 use axum::{Router, middleware, response::IntoResponse};
 use fencepost_core::Error;
+use tokio::time::Instant;
 
+use crate::api;
+use crate::bounds::{Priority, Starts};
 pub use error::{Answer, Refusal};
 pub use event_source::EventSource;
 pub use linger::Lingering;
@@ -28,8 +31,8 @@ pub use sql::{Sql, refuse_at};
 /// The LSN of the snapshot that an answer shows.
 const LSN_HEADER: &str = "fencepost-lsn";
 
-pub fn router(sql: Arc<Sql>) -> Router {
-    let start = middleware::from_fn_with_state(starts::Starts::new(), starts::admit);
+pub fn router(sql: Arc<Sql>, starts: Arc<Starts>) -> Router {
+    let start = middleware::from_fn_with_state(starts, admit);
     Router::new()
         .route("/v1/consumers", get(consumers::list))
         .route(
@@ -59,6 +62,23 @@ pub fn router(sql: Arc<Sql>) -> Router {
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
         })
+}
+
+/// For routes that commit nothing. A read at an LSN belongs to work that has started, and passes.
+async fn admit(
+    State(starts): State<Arc<Starts>>,
+    request: Request,
+    next: middleware::Next,
+) -> Answer {
+    let query = request.uri().query().unwrap_or_default();
+    if query.split('&').any(|pair| pair.starts_with("lsn=")) {
+        return Ok(next.run(request).await);
+    }
+    let answer = async {
+        starts.admit(Priority::New).await?;
+        Ok(next.run(request).await)
+    };
+    Ok(api::since(Instant::now(), answer).await?)
 }
 
 fn no_route(status: StatusCode, method: &Method, uri: &Uri) -> impl IntoResponse + use<> {

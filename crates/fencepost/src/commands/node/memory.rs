@@ -148,6 +148,6 @@ mod tests {
         assert_eq!((usual.cache_bytes, usual.window_bytes), (2 * GIB, 256 * MIB));
         assert_eq!(large.cache_bytes, 6 * GIB);
         assert!(usual.budgets.total() as u64 > 5 * GIB && large.most_bytes() <= 8 * GIB);
-        assert_eq!(plan(16 * GIB, None).budgets, Budgets::MOST);
+        assert!(plan(16 * GIB, None).budgets.total() > Budgets::MOST.total());
     }
 }

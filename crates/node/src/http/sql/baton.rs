@@ -30,10 +30,9 @@ pub fn after_refusal(
     let is_ended = matches!(refused, Refused::Ended(_));
     let (Refused::Ended(mut failure) | Refused::Unended(mut failure)) = refused;
     let bare = sent.trim_start_matches([SPENT, IN_DOUBT]);
-    let sealed = BASE64_URL_SAFE_NO_PAD.decode(bare).unwrap_or_default();
-    let id = match postcard::take_from_bytes(&sealed) {
-        Ok((Baton::Held { number, is_open: true, .. }, _)) => number.commit_id(),
-        Ok((Baton::Free(_), _)) if keys.is_none_or(|keys| open(keys, &sent).is_ok()) => {
+    let id = match unchecked(bare) {
+        Some(Baton::Held { number, is_open: true, .. }) => number.commit_id(),
+        Some(Baton::Free(_)) if keys.is_none_or(|keys| open(keys, &sent).is_ok()) => {
             return (Some(sent), failure);
         }
         // Its stored SQL is gone, or it is of another store. It would fail its stream for ever.
@@ -51,6 +50,16 @@ pub fn after_refusal(
         false => format!("{SPENT}{bare}"),
     };
     (Some(next), failure)
+}
+
+/// Whether it seems to be of a stream that some node holds. Its signature is not checked.
+pub fn seems_held(text: &str) -> bool {
+    matches!(unchecked(text), Some(Baton::Held { .. }))
+}
+
+fn unchecked(text: &str) -> Option<Baton> {
+    let sealed = BASE64_URL_SAFE_NO_PAD.decode(text.trim_start_matches([SPENT, IN_DOUBT])).ok()?;
+    Some(postcard::take_from_bytes(&sealed).ok()?.0)
 }
 
 pub fn is_spent(text: &str) -> bool {

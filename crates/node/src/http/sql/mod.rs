@@ -30,7 +30,7 @@ use super::LSN_HEADER;
 use super::request::{self, Params};
 use crate::access::Keys;
 use crate::api::Caller;
-use crate::bounds::{Budgets, Hold, SMALL_BYTES_MAX, Shares, Ticket};
+use crate::bounds::{Budgets, Hold, Priority, SMALL_BYTES_MAX, Shares, Starts, Ticket};
 use crate::{Parts, PeerNetwork};
 pub use refusal::refuse_at;
 use refusal::{Outline, Refused, refuse_unread};
@@ -43,8 +43,9 @@ const PIECE_BYTES: usize = 64 << 10;
 
 /// What all SQL requests to one node share.
 pub struct Sql {
-    runner: Runner,
+    runner: Arc<Runner>,
     service: Arc<dyn Service>,
+    starts: Arc<Starts>,
     requests: Shares,
     address: String,
     keys: Keys,
@@ -113,12 +114,13 @@ pub fn router(sql: Arc<Sql>) -> Router {
 }
 
 impl Sql {
-    pub fn new(parts: &Parts, budgets: &Budgets) -> Arc<Self> {
+    pub fn new(parts: &Parts, budgets: &Budgets, starts: Arc<Starts>) -> Arc<Self> {
         let Parts { service, address, keys, tls, membership, .. } = parts;
         fencepost_sql::limits::set_memory(budgets.sql);
         Arc::new(Self {
-            runner: Runner::new(service.clone()),
+            runner: Runner::new(service.clone()).into(),
             service: service.clone(),
+            starts,
             requests: Shares::new(budgets.sql_requests),
             address: address.clone(),
             keys: keys.clone(),
@@ -162,13 +164,14 @@ impl Sql {
             let (body, hold) =
                 request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
             let arrived_at = Instant::now();
+            self.admit(searched.clone(), Priority::New).await?;
             // Its token may have ended meanwhile.
             let lapse = match caller.grant().may_read(&volume) {
                 Err(lapse) if lapse.is_transient() => Some(lapse),
                 allowed => allowed.map(|()| None)?,
             };
             (call.may_write, call.body) = (caller.grant().may_write(&volume), body.into());
-            let decoded = self.decode(&call).await?;
+            let decoded = self.decode_now(&call).await?;
             match lapse {
                 Some(lapse) => Err(decoded.request.put_off(lapse)),
                 None => Ok::<_, Failure>((decoded, hold, arrived_at)),
@@ -252,7 +255,22 @@ impl Sql {
         self.run(call.endpoint, decoded, began).await.map_err(refused)
     }
 
+    /// A request that goes on with a transaction does not wait, as that may keep others waiting.
+    async fn admit(&self, body: Searched, priority: Priority) -> Result<(), Failure> {
+        if body.baton().await.is_some_and(|text| baton::seems_held(&text)) {
+            return Ok(());
+        }
+        let admitted = self.starts.admit(priority).await;
+        admitted.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
+    }
+
+    /// For a call that another node has passed on.
     async fn decode(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
+        self.admit(Searched::new(call.body.clone().into()), Priority::PassedOn).await?;
+        self.decode_now(call).await
+    }
+
+    async fn decode_now(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
         let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
         let Call { endpoint, volume, may_write, author, shows_unsaved, id, body } = call.clone();
         let decode = move || {

@@ -55,9 +55,11 @@ impl Outline {
             batch: Option<Box<Parts>>,
         }
         let count = |it: Parts| it.batch.map_or(it.requests, |batch| batch.requests).len();
-        let parts = serde_json::from_slice(body).ok().map(count);
+        let baton = searched.baton().await;
+        // Without a baton the refusal has no parts.
+        let parts = baton.as_ref().and_then(|_| serde_json::from_slice(body).ok()).map(count);
         let parts = parts.filter(|count| (1..=MESSAGES_MAX).contains(count));
-        Self { endpoint, baton: searched.baton().await, parts, goes_on: false }
+        Self { endpoint, baton, parts, goes_on: false }
     }
 
     pub fn of(endpoint: Endpoint, requests: &[StreamRequest], baton: Option<String>) -> Self {

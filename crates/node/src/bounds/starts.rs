@@ -1,0 +1,85 @@
+//! Has requests over HTTP start only as fast as the node finishes them, by the rule of
+//! [admission](super::admission).
+//!
+//! Every connection is a task. With thousands of them ready, each step of a sale would wait for all
+//! of them, and run out of time with its work half done. So only a few start in a round, which ends
+//! when every task that was ready has run. A node with time to spare ends it at once.
+
+use std::sync::Arc;
+
+use fencepost_core::{Error, Result};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::{runtime::Handle, task, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::admission::{Admission, Priority, Verdict};
+
+/// The starts in one round, for each of the node's threads.
+const PLACES: usize = 16;
+
+pub struct Starts {
+    queue: Arc<Queue>,
+    _rounds: AbortOnDropHandle<()>,
+}
+
+struct Queue {
+    admission: Mutex<Admission<oneshot::Sender<Verdict>>>,
+    /// The rule's times count from here.
+    made_at: Instant,
+    has_waiters: Notify,
+}
+
+impl Starts {
+    pub fn new() -> Arc<Self> {
+        let (admission, has_waiters) = Default::default();
+        let queue = Arc::new(Queue { admission, made_at: Instant::now(), has_waiters });
+        let _rounds = AbortOnDropHandle::new(tokio::spawn(queue.clone().run_rounds()));
+        Arc::new(Self { queue, _rounds })
+    }
+
+    /// Must come before any work on a request, unless that goes on with a transaction.
+    pub async fn admit(&self, priority: Priority) -> Result<()> {
+        let Some(verdict) = self.queue.join(priority) else { return Ok(()) };
+        match verdict.await {
+            Ok(Verdict::Start) => Ok(()),
+            _ => Err(Error::Overloaded("this node is short of CPU; wait, then try again".into())),
+        }
+    }
+}
+
+impl Queue {
+    /// `None` if the request may start at once.
+    fn join(&self, priority: Priority) -> Option<oneshot::Receiver<Verdict>> {
+        let mut admission = self.admission.lock();
+        if admission.try_start() {
+            return None;
+        }
+        let (waiter, verdict) = oneshot::channel();
+        admission.push(self.made_at.elapsed(), priority, waiter);
+        self.has_waiters.notify_one();
+        Some(verdict)
+    }
+
+    async fn run_rounds(self: Arc<Self>) {
+        let places = PLACES * Handle::current().metrics().num_workers();
+        loop {
+            while self.admission.lock().is_empty() {
+                self.has_waiters.notified().await;
+            }
+            go_behind_ready_tasks().await;
+            let verdicts = self.admission.lock().begin_round(self.made_at.elapsed(), places);
+            // A client may have gone.
+            verdicts.into_iter().for_each(|(waiter, verdict)| _ = waiter.send(verdict));
+        }
+    }
+}
+
+async fn go_behind_ready_tasks() {
+    task::yield_now().await;
+    // Tasks that overflow a thread's own queue wait in a shared one, which a yield would pass by. A
+    // task joins that when a thread outside the runtime wakes it.
+    if Handle::current().metrics().global_queue_depth() > 0 {
+        drop(task::spawn_blocking(|| {}).await);
+    }
+}
