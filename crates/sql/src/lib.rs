@@ -50,4 +50,4 @@ pub use libsql_hrana::proto as hrana;
 pub use recovery::{Terms, only_reads};
 pub use runner::{Reply, Request, Runner};
 pub use streams::{Baton, Number, Settings};
-pub use words::{is_complete, will_write};
+pub use words::{is_complete, plainly_writes, will_write};

@@ -24,8 +24,12 @@ fn plainly_write(requests: &[StreamRequest]) -> bool {
         Some(StreamRequest::Batch(batch)) => batch.batch.steps.first().map(|step| &step.stmt),
         _ => None,
     };
-    let sql = first.and_then(|stmt| stmt.sql.as_deref());
-    let sql = sql.filter(|sql| sql.len() <= PLAIN_BYTES_MAX).unwrap_or_default();
+    first.and_then(|stmt| stmt.sql.as_deref()).is_some_and(plainly_writes)
+}
+
+/// The same for one text. With `false` it may write too.
+pub fn plainly_writes(sql: &str) -> bool {
+    let sql = if sql.len() <= PLAIN_BYTES_MAX { sql } else { "" };
     spells(sql, &["BEGIN", "IMMEDIATE"])
         || ["INSERT", "UPDATE", "DELETE"].iter().any(|word| starts(sql, &[word]))
 }

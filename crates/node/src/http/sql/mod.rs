@@ -21,7 +21,8 @@ use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::Service;
 use fencepost_sql::hrana::PipelineReqBody;
 use fencepost_sql::{
-    Baton, Failure, Reply, Request, Runner, Terms, limits::BODY_BYTES_MAX, will_write,
+    Baton, Failure, Reply, Request, Runner, Terms, limits::BODY_BYTES_MAX, plainly_writes,
+    will_write,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -34,7 +35,7 @@ use crate::bounds::{Budgets, Hold, Priority, SMALL_BYTES_MAX, Shares, Starts, Ti
 use crate::{Parts, PeerNetwork};
 pub use refusal::refuse_at;
 use refusal::{Outline, Refused, refuse_unread};
-use searched::Searched;
+use searched::{BATON_KEY, Searched, first_field};
 
 /// Names the node that ran a request.
 const HOME_HEADER: &str = "fencepost-home";
@@ -90,27 +91,34 @@ struct Decoded {
     _ticket: Ticket,
 }
 
+/// A call that has its share of the node's time and memory.
+enum Admitted {
+    /// It starts a stream, and plainly writes. That is enough to pass it on, so only the node that
+    /// runs it decodes it.
+    Undecoded(Ticket),
+    Decoded(Box<Decoded>),
+}
+
 pub fn router(sql: Arc<Sql>) -> Router {
-    let routes = |shows_unsaved| {
-        let answer = |endpoint| {
-            post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| {
-                sql.serve(endpoint, shows_unsaved, caller, params, body)
-            })
-        };
-        Router::new()
-            .route("/v2", get(()))
-            .route("/v3", get(()))
-            .route("/v2/pipeline", answer(Endpoint::Pipeline))
-            .route("/v3/pipeline", answer(Endpoint::Pipeline))
-            .route("/v3/cursor", answer(Endpoint::Cursor))
-    };
+    let mut router = Router::new();
     // A JavaScript client drops the last part of a URL that lacks its final slash. It also refuses
     // a query, so the option is a part of the path.
-    Router::new()
-        .nest("/v1/volumes/{volume}/sql/unsaved", routes(true))
-        .nest("/v1/volumes/{volume}/sql", routes(false))
-        .nest("/v1/volumes/{volume}", routes(false))
-        .with_state(sql)
+    for (part, shows_unsaved) in [("/sql/unsaved", true), ("/sql", false), ("", false)] {
+        let answer = |endpoint| {
+            post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| {
+                // Or each layer around it would copy this large future.
+                Box::pin(sql.serve(endpoint, shows_unsaved, caller, params, body))
+            })
+        };
+        let path = |end| format!("/v1/volumes/{{volume}}{part}/{end}");
+        router = router
+            .route(&path("v2"), get(()))
+            .route(&path("v3"), get(()))
+            .route(&path("v2/pipeline"), answer(Endpoint::Pipeline))
+            .route(&path("v3/pipeline"), answer(Endpoint::Pipeline))
+            .route(&path("v3/cursor"), answer(Endpoint::Cursor));
+    }
+    router.with_state(sql)
 }
 
 impl Sql {
@@ -164,33 +172,49 @@ impl Sql {
             let (body, hold) =
                 request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
             let arrived_at = Instant::now();
-            self.admit(searched.clone(), Priority::New).await?;
+            let baton = searched.clone().baton().await;
+            call.body = body.into();
+            let ticket = self.admit(&call, baton.as_deref(), Priority::New).await?;
             // Its token may have ended meanwhile.
             let lapse = match caller.grant().may_read(&volume) {
                 Err(lapse) if lapse.is_transient() => Some(lapse),
                 allowed => allowed.map(|()| None)?,
             };
-            (call.may_write, call.body) = (caller.grant().may_write(&volume), body.into());
-            let decoded = self.decode_now(&call).await?;
+            call.may_write = caller.grant().may_write(&volume);
+            let first_sql = || first_field(&call.body, b"\"sql\"").flatten();
+            let is_small = call.body.len() <= SMALL_BYTES_MAX;
+            let is_new_writer = baton.is_none() && lapse.is_none() && call.may_write.is_ok();
+            if is_new_writer && is_small && first_sql().is_some_and(|sql| plainly_writes(&sql)) {
+                return Ok((Admitted::Undecoded(ticket), hold, arrived_at));
+            }
+            let decoded = self.decode(&call, Admitted::Undecoded(ticket)).await?;
             match lapse {
                 Some(lapse) => Err(decoded.request.put_off(lapse)),
-                None => Ok::<_, Failure>((decoded, hold, arrived_at)),
+                None => Ok::<_, Failure>((Admitted::Decoded(decoded.into()), hold, arrived_at)),
             }
         };
-        let (decoded, _hold, arrived_at) = match read.await {
+        let (admitted, _hold, arrived_at) = match read.await {
             Ok(read) => read,
             Err(failure) => {
-                let is_ended = self.end_stream(call.clone(), searched.clone()).await;
+                let is_ended = Box::pin(self.end_stream(call.clone(), searched.clone())).await;
                 let refused = if is_ended { Refused::Ended } else { Refused::Unended };
                 let outline = Outline::guess(endpoint, searched, &call.body).await;
                 return outline.refuse(refused(failure), Some(&self.keys));
             }
         };
-        let outline = Outline::of(endpoint, &decoded.request.requests, decoded.sent_baton.clone());
-        let answered = self.route(call, decoded, arrived_at).await;
-        answered
-            .and_then(|answered| self.respond(&caller, &volume, answered, began))
-            .unwrap_or_else(|refused| outline.refuse(refused, Some(&self.keys)))
+        let outline = match &admitted {
+            Admitted::Undecoded(_) => None,
+            Admitted::Decoded(it) => {
+                Some(Outline::of(endpoint, &it.request.requests, it.sent_baton.clone()))
+            }
+        };
+        let body = call.body.clone();
+        let answered = self.route(call, admitted, arrived_at).await;
+        let responded = answered.and_then(|it| self.respond(&caller, &volume, it, began));
+        responded.unwrap_or_else(|refused| {
+            let outline = outline.unwrap_or_else(|| Outline::of_body(endpoint, &body));
+            outline.refuse(refused, Some(&self.keys))
+        })
     }
 
     fn respond(
@@ -230,51 +254,73 @@ impl Sql {
     async fn route(
         self: &Arc<Self>,
         call: Call,
+        admitted: Admitted,
+        began: Instant,
+    ) -> Result<Answered, Refused> {
+        let is_held = matches!(&admitted, Admitted::Decoded(it) if it.holder.is_some());
+        if let Some(homes) = self.service.homes().filter(|_| !is_held) {
+            return self.run_at_home(homes, call, admitted, began).await.map_err(Refused::Ended);
+        }
+        let decoded = self.decode(&call, admitted).await.map_err(Refused::Ended)?;
+        Box::pin(self.run_at_holder(call, decoded, began)).await
+    }
+
+    async fn run_at_holder(
+        &self,
+        call: Call,
         decoded: Decoded,
         began: Instant,
     ) -> Result<Answered, Refused> {
         let mut is_ended = true;
-        match (self.service.homes(), &decoded.holder) {
-            (Some(homes), None) => {
-                return self.run_at_home(homes, call, decoded, began).await.map_err(Refused::Ended);
+        if let (Some(homes), Some(holder)) = (self.service.homes(), &decoded.holder)
+            && *holder != self.address
+        {
+            if let Some(answer) = self.ask_holder(homes, holder, &call, &decoded, began).await {
+                return answer.map_err(Refused::Ended);
             }
-            (Some(homes), Some(holder)) if *holder != self.address => {
-                if let Some(answer) = self.ask_holder(homes, holder, &call, &decoded, began).await {
-                    return answer.map_err(Refused::Ended);
-                }
-                let request = &decoded.request;
-                if !request.may_commit() && !request.only_rolls_back() {
-                    is_ended = self.forbid_commit(&call, request.baton).await;
-                } else if decoded.is_spent && !self.forbid_commit(&call, request.baton).await {
-                    return Err(Refused::Unended(Failure::late()));
-                }
+            let request = &decoded.request;
+            if !request.may_commit() && !request.only_rolls_back() {
+                is_ended = self.forbid_commit(&call, request.baton).await;
+            } else if decoded.is_spent && !self.forbid_commit(&call, request.baton).await {
+                return Err(Refused::Unended(Failure::late()));
             }
-            _ => {}
         }
         let refused = if is_ended { Refused::Ended } else { Refused::Unended };
         self.run(call.endpoint, decoded, began).await.map_err(refused)
     }
 
     /// A request that goes on with a transaction does not wait, as that may keep others waiting.
-    async fn admit(&self, body: Searched, priority: Priority) -> Result<(), Failure> {
-        if body.baton().await.is_some_and(|text| baton::seems_held(&text)) {
-            return Ok(());
-        }
-        let admitted = self.starts.admit(priority).await;
-        admitted.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
+    async fn admit(
+        &self,
+        call: &Call,
+        baton: Option<&str>,
+        priority: Priority,
+    ) -> Result<Ticket, Failure> {
+        let admit = async {
+            if !baton.is_some_and(baton::seems_held) {
+                self.starts.admit(priority).await?;
+            }
+            let (body, is_large) = (call.body.clone(), call.body.len() > SMALL_BYTES_MAX);
+            let bytes = off_thread_if(is_large, move || requests::decoded_bytes(&body)).await?;
+            self.requests.admit(&call.volume, bytes)
+        };
+        admit.await.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
     }
 
-    /// For a call that another node has passed on.
-    async fn decode(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
-        self.admit(Searched::new(call.body.clone().into()), Priority::PassedOn).await?;
-        self.decode_now(call).await
+    async fn decode_for_peer(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
+        let baton = first_field(&call.body, BATON_KEY).flatten();
+        let ticket = self.admit(call, baton.as_deref(), Priority::PassedOn).await?;
+        self.decode(call, Admitted::Undecoded(ticket)).await
     }
 
-    async fn decode_now(self: &Arc<Self>, call: &Call) -> Result<Decoded, Failure> {
+    async fn decode(self: &Arc<Self>, call: &Call, admitted: Admitted) -> Result<Decoded, Failure> {
+        let _ticket = match admitted {
+            Admitted::Undecoded(ticket) => ticket,
+            Admitted::Decoded(decoded) => return Ok(*decoded),
+        };
         let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
         let Call { endpoint, volume, may_write, author, shows_unsaved, id, body } = call.clone();
         let decode = move || {
-            let _ticket = sql.requests.admit(&volume, requests::decoded_bytes(&body)?)?;
             let PipelineReqBody { baton: sent_baton, requests } =
                 requests::decode(endpoint, &body)?;
             let is_spent = sent_baton.as_deref().is_some_and(baton::is_spent);

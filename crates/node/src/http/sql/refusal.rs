@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::searched::{SEARCH_TIME_MAX, Searched};
-use super::{Endpoint, baton};
+use super::{Endpoint, baton, requests};
 use crate::access::Keys;
 use crate::http::{Refusal, error};
 
@@ -60,6 +60,14 @@ impl Outline {
         let parts = baton.as_ref().and_then(|_| serde_json::from_slice(body).ok()).map(count);
         let parts = parts.filter(|count| (1..=MESSAGES_MAX).contains(count));
         Self { endpoint, baton, parts, goes_on: false }
+    }
+
+    /// Of a request that starts a stream, and was passed on undecoded.
+    pub fn of_body(endpoint: Endpoint, body: &[u8]) -> Self {
+        match requests::decode(endpoint, body) {
+            Ok(body) => Self::of(endpoint, &body.requests, body.baton),
+            Err(_) => Self { endpoint, baton: None, parts: None, goes_on: false },
+        }
     }
 
     pub fn of(endpoint: Endpoint, requests: &[StreamRequest], baton: Option<String>) -> Self {

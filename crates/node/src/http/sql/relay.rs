@@ -11,7 +11,7 @@ use fencepost_sql::{Baton, Failure, Terms, only_reads};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Answered, Call, Decoded, Searched, Sql, baton};
+use super::{Admitted, Answered, Call, Decoded, Searched, Sql, baton};
 use crate::api::DEADLINE;
 use crate::peer::{SQL_ROUTE, Unanswered, patience};
 
@@ -131,14 +131,15 @@ impl Sql {
     /// Runs a call at its volume's home, which may be this node. If a home fails, the call is
     /// recalled, and goes to the next under a new id.
     pub(super) async fn run_at_home(
-        &self,
+        self: &Arc<Self>,
         homes: &dyn Homes,
         mut call: Call,
-        mut decoded: Decoded,
+        admitted: Admitted,
         began: Instant,
     ) -> Result<Answered, Failure> {
         let (volume, deadline) = (call.volume.clone(), began + ANSWER_TIME_MAX);
-        let mut may_commit = call.may_write.is_ok() && !decoded.request.only_selects();
+        let only_selects = matches!(&admitted, Admitted::Decoded(it) if it.request.only_selects());
+        let mut may_commit = call.may_write.is_ok() && !only_selects;
         for _ in 0..PASSES_MAX {
             let Ok(Some(home)) = timeout_at(deadline, homes.find(&volume)).await else { break };
             let (from, permit, sent_at) = (self.address.clone(), home.permit, SystemTime::now());
@@ -155,7 +156,9 @@ impl Sql {
                 Relayed::Silent => {
                     homes.note_failed(&volume, &home.address);
                     if may_commit && let Some(commit) = recall(homes, &call, permit, began).await? {
-                        return self.replay(homes, &call, decoded, commit, began).await;
+                        let decoded = self.decode(&call, admitted).await;
+                        let decoded = decoded.map_err(|_| Failure::results_lost(&commit))?;
+                        return Box::pin(self.replay(homes, &call, decoded, commit, began)).await;
                     }
                 }
             }
@@ -164,7 +167,8 @@ impl Sql {
                 return Err(Failure::late());
             }
         }
-        decoded.request.id = call.id;
+        let mut decoded = self.decode(&call, admitted).await?;
+        decoded.request.id = decoded.request.baton.commit_id().unwrap_or(call.id);
         self.run(call.endpoint, decoded, began).await
     }
 
@@ -262,10 +266,10 @@ impl Sql {
             self.runner.end(&call.volume, baton);
             return Err(Failure::expired());
         }
-        let mut decoded = match self.decode(&call).await {
+        let mut decoded = match self.decode_for_peer(&call).await {
             Ok(decoded) => decoded,
             Err(failure) => {
-                self.end_stream(call.clone(), Searched::new(call.body.into())).await;
+                Box::pin(self.end_stream(call.clone(), Searched::new(call.body.into()))).await;
                 return Err(failure);
             }
         };

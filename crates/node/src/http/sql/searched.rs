@@ -11,7 +11,7 @@ use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-const KEY: &[u8] = b"\"baton\"";
+pub const BATON_KEY: &[u8] = b"\"baton\"";
 /// The key, its value and the spaces between them.
 const FIELD_BYTES_MAX: usize = 1024;
 /// How long a refusal waits for the part of the body that has the baton.
@@ -75,15 +75,18 @@ impl Search {
             let Self::Going(text) = self else { return };
             text.drain(..text.len().saturating_sub(FIELD_BYTES_MAX));
             text.extend_from_slice(piece);
-            let mut quotes = (0..text.len()).filter(|at| text[*at] == b'"');
-            if let Some(baton) = quotes.find_map(|at| value(text[at..].strip_prefix(KEY)?)) {
+            if let Some(baton) = first_field(text, BATON_KEY) {
                 *self = Self::Done(baton);
             }
         }
     }
 }
 
-/// The text or null that follows a key. Inside a string the key's quotes would be escaped.
+/// The first text or null that follows a `key` with its quotes. Inside a string those would be escaped.
+pub fn first_field(json: &[u8], key: &[u8]) -> Option<Option<String>> {
+    memchr::memmem::find_iter(json, key).find_map(|at| value(&json[at + key.len()..]))
+}
+
 fn value(after_key: &[u8]) -> Option<Option<String>> {
     let value = after_key.trim_ascii_start().strip_prefix(b":")?;
     serde_json::Deserializer::from_slice(value).into_iter().next()?.ok()
