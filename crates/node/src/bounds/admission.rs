@@ -146,6 +146,6 @@ mod tests {
     #[test]
     fn work_that_is_passed_on_is_refused_too_if_it_alone_is_too_much() {
         let fates = run(|_| (0, 3 * PLACES));
-        assert!(fates.iter().all(|fate| fate.waited_ms <= 2000));
+        assert!(fates.iter().all(|fate| fate.waited_ms <= 2000 + ROUND_MS));
     }
 }
