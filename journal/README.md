@@ -83,6 +83,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin. **Replaced in part** by the next entry: ids no longer last for a fixed time.
 - [An id carries its base](ids-with-a-base.md)
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent
+- [What became of an SQL request: pure machines, modelled and simulated](outcomes.md)
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
 
 ## Feeds

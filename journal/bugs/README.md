@@ -43,6 +43,7 @@ A missing answer says nothing about a commit, and a refusal speaks only for the 
 - [A block that was saved was called rolled back](saved-block-is-called-rolled-back.md)
 - [A sale that was rolled back to its savepoint used up its id](savepoint-uses-up-an-id.md)
 - [A script ran twice under two forms of its name](script-runs-again-under-another-name.md)
+- [A cancelled transaction could commit if its node stalled before the ban](recall-forgotten-before-the-ban.md)
 
 ## State that outlived its snapshot
 

@@ -4,16 +4,18 @@
 //! node passes its clients' SQL to the first of them that it can reach. If it can reach none, it
 //! joins the list. The second node of a busy volume is its *standby*, and keeps the pages warm.
 //!
-//! Nodes may disagree for a while, and then two of them take turns. Only recalls and bans matter for a
-//! right answer.
+//! Nodes may disagree for a while, and then two of them take turns. Only inquiries matter for a
+//! right answer, and [`fencepost_outcome`] has their rules.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use fencepost_bucket::Race;
-use fencepost_core::{Commit, CommitId, Lsn, Result, VolumeName};
+use fencepost_core::{Commit, CommitId, Error, Lsn, Result, VolumeName};
+use fencepost_outcome::inquiry::{Event, Step};
+use fencepost_outcome::{Inquiry, Permit, Verdict};
 use fencepost_sequencer::{Answer, HOME_LAPSE, Question};
-use fencepost_service::{Home, Homes, Permit};
+use fencepost_service::{Home, Homes};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex as AsyncMutex;
@@ -173,41 +175,56 @@ impl Directory {
         }
     }
 
-    async fn search(
+    /// Carries out one step of an inquiry. A commit that it finds is put in `found`.
+    async fn carry_out(
         &self,
+        step: Step,
         volume: &VolumeName,
         id: &CommitId,
-        permit: Permit,
-    ) -> Result<Option<Arc<Commit>>> {
-        let (mut searched, mut last) = (permit.after, permit.until());
-        loop {
-            let (tenure, until) = (permit.tenure, permit.until());
-            let question =
-                Question::Recall { volume: volume.clone(), id: id.clone(), tenure, until };
-            let (tenure, durable, tip) = match self.routes.ask(question).await? {
-                Answer::Recalled { tenure, durable, tip } => (tenure, durable, tip),
-                other => return Err(unexpected(&other)),
-            };
-            // The permit's sequencer accepts no copy from now on. A later one has all that it saved.
-            match tenure.cmp(&permit.tenure) {
-                std::cmp::Ordering::Less => {}
-                std::cmp::Ordering::Equal => last = last.min(tip),
-                std::cmp::Ordering::Greater => last = last.min(durable),
-            }
-            while searched < durable.min(last) {
-                let count = durable.min(last).since(searched) as usize;
-                let commits = self.reads.commits(volume, searched, count).await?;
-                let Some(end) = commits.last() else { break };
-                searched = end.lsn();
-                if let Some(commit) = commits.into_iter().find(|commit| commit.id == *id) {
-                    return Ok(Some(commit));
+        found: &mut Option<Arc<Commit>>,
+    ) -> Result<Event> {
+        match step {
+            Step::AskPermit => self.permit(volume).await.map(Event::Permit),
+            Step::Recall(permit) => {
+                let (volume, id, tenure, until) =
+                    (volume.clone(), id.clone(), permit.tenure, permit.until());
+                match self.routes.ask(Question::Recall { volume, id, tenure, until }).await? {
+                    Answer::Recalled { tenure, durable, tip } => {
+                        Ok(Event::Recalled { tenure, durable, tip })
+                    }
+                    other => Err(unexpected(&other)),
                 }
             }
-            if searched >= last {
-                return Ok(None);
+            Step::Ban => self.ban(id).await.map(|()| Event::Done),
+            Step::ProveHead => self.reads.fresh_head(volume).await.map(|_| Event::Done),
+            Step::Search { after, upto } => {
+                let commits = self.reads.commits(volume, after, upto.since(after) as usize).await?;
+                *found = commits.iter().find(|commit| commit.id == *id).cloned();
+                match (found, commits.last()) {
+                    (Some(commit), _) => Ok(Event::Found(commit.lsn())),
+                    (None, Some(last)) => Ok(Event::Absent(last.lsn())),
+                    (None, None) => Err(Error::Diverged { volume: volume.clone(), lsn: upto }),
+                }
             }
-            sleep(LOOK_GAP).await;
+            Step::Pause => {
+                sleep(LOOK_GAP).await;
+                Ok(Event::Done)
+            }
+            Step::End(_) => unreachable!("an inquiry that has ended takes no step"),
         }
+    }
+
+    async fn ban(&self, id: &CommitId) -> Result<()> {
+        let (store, key) = (self.env.store.clone(), ban_key(id));
+        let text = format!("Banned by {:016x}.\n", store.host().random());
+        if let Race::Won(_) = store.create(&key, text.into()).await? {
+            self.env.host.detach(async move {
+                sleep(BAN_TIME).await;
+                // One that stays does no harm.
+                drop(store.delete(&[key]).await);
+            });
+        }
+        Ok(())
     }
 }
 
@@ -291,17 +308,25 @@ impl Homes for Directory {
         }
     }
 
-    async fn recall(
+    async fn inquire(
         &self,
         volume: &VolumeName,
         id: &CommitId,
-        permit: Permit,
+        mut inquiry: Inquiry,
     ) -> Result<Option<Arc<Commit>>> {
         in_time(async {
+            let mut found = None;
             loop {
-                match self.search(volume, id, permit).await {
-                    Err(error) if error.is_transient() => sleep(LOOK_GAP).await,
-                    outcome => return outcome,
+                match inquiry.step() {
+                    Step::End(Verdict::NotSaved) => return Ok(None),
+                    Step::End(Verdict::Saved(_)) => {
+                        return Ok(Some(found.expect("a search has found it")));
+                    }
+                    step => match self.carry_out(step, volume, id, &mut found).await {
+                        Ok(event) => inquiry.handle(event),
+                        Err(error) if error.is_transient() => sleep(LOOK_GAP).await,
+                        Err(error) => return Err(error),
+                    },
                 }
             }
         })
@@ -310,19 +335,6 @@ impl Homes for Directory {
 
     fn last_permit(&self, volume: &VolumeName) -> Permit {
         self.entry(volume).known.lock().permit
-    }
-
-    async fn ban(&self, id: &CommitId) -> Result<()> {
-        let (store, key) = (self.env.store.clone(), ban_key(id));
-        let text = format!("Banned by {:016x}.\n", store.host().random());
-        if let Race::Won(_) = in_time(store.create(&key, text.into())).await? {
-            self.env.host.detach(async move {
-                sleep(BAN_TIME).await;
-                // One that stays does no harm.
-                drop(store.delete(&[key]).await);
-            });
-        }
-        Ok(())
     }
 
     async fn is_banned(&self, id: &CommitId) -> Result<bool> {

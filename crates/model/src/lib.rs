@@ -5,12 +5,15 @@
 //! of their own, since any process may simply not be scheduled.
 
 pub mod bases;
+pub mod cancelled;
 pub mod commits;
 pub mod fencing;
+pub mod forwarded;
 pub mod freshness;
 pub mod moves;
 pub mod overlap;
 mod protocol;
 pub mod segments;
+mod tenures;
 
 pub use protocol::{Protocol, Rules, Steps, Verdict, explore};

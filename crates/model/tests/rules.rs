@@ -134,6 +134,27 @@ model! {
     needs_loser_stops: LoserStops,
 }
 
+model! {
+    forwarded::Forwarded,
+    needs_silence_is_recalled: SilenceIsRecalled,
+    needs_recalled_id_is_refused: RecalledIdIsRefused,
+    needs_recall_waits_for_the_tip: RecallWaitsForTheTip,
+    needs_permit_names_its_tenure: PermitNamesItsTenure,
+    needs_permit_runs_out: PermitRunsOut,
+    needs_home_looks_for_the_clients_id: HomeLooksForTheClientsId,
+    needs_that_look_covers_the_tip: ThatLookCoversTheTip,
+}
+
+model! {
+    cancelled::Cancelled,
+    needs_bans_the_id: BansTheId,
+    needs_recalls_after_the_ban: RecallsAfterTheBan,
+    needs_proves_the_tenure: ProvesTheTenure,
+    needs_holder_looks_in_a_new_tenure: HolderLooksInANewTenure,
+    needs_holder_looks_once_its_permit_runs_out: HolderLooksOnceItsPermitRunsOut,
+    needs_refusal_spends_the_baton: RefusalSpendsTheBaton,
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn overlap_keeps_its_promises_with_a_longer_reach() {

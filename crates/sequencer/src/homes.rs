@@ -1,11 +1,6 @@
-//! What a sequencer remembers for a volume's *homes*, the nodes that run its SQL.
-//!
-//! The list of homes is only advice. The recalled ids are not: a node that has recalled a request
-//! runs it again, and tells its client what that run came to.
+//! A volume's *homes*, the nodes that run its SQL. The list is only advice.
 
-use std::{collections::BTreeMap, time::Duration};
-
-use fencepost_core::{CommitId, Lsn};
+use std::time::Duration;
 
 use crate::LinkId;
 
@@ -18,8 +13,6 @@ const SEATS_MAX: usize = 4;
 pub(crate) struct Homes {
     /// In the order in which they came, with when each last asked.
     seats: Vec<(LinkId, Duration)>,
-    /// Ids that must not be accepted, each with the tip from which its home would not propose it.
-    recalled: BTreeMap<CommitId, Lsn>,
 }
 
 impl Homes {
@@ -39,21 +32,6 @@ impl Homes {
             None => {}
         }
         self.seats.iter().map(|(link, _)| *link)
-    }
-
-    /// A home's proposal conflicts with any commit after its base, and that base is before `until`.
-    /// So the id can be forgotten once the tip is there.
-    pub fn recall(&mut self, id: CommitId, until: Lsn, tip: Lsn) {
-        self.recalled.retain(|_, until| *until > tip);
-        self.recalled.insert(id, until);
-    }
-
-    pub fn is_recalled(&self, id: &CommitId) -> bool {
-        self.recalled.contains_key(id)
-    }
-
-    pub fn has_recalls(&self) -> bool {
-        !self.recalled.is_empty()
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a sequencer remembers of one volume. It holds commits, never pages.
 
 use fencepost_core::{Head, Lsn, Stretch};
+use fencepost_outcome::Recalls;
 
 use crate::{LinkId, homes::Homes, loans::Loans, relays::Followers, turns::Turns};
 
@@ -32,6 +33,7 @@ pub(crate) struct Volume {
     /// The first few followers that committed.
     pub writers: Vec<LinkId>,
     pub homes: Homes,
+    pub recalls: Recalls,
     pub loans: Loans,
     pub turns: Turns,
 }
@@ -95,6 +97,6 @@ impl Volume {
         self.tip().lsn == Lsn::EMPTY
             && self.followers.is_empty()
             && self.turns.is_empty()
-            && !self.homes.has_recalls()
+            && self.recalls.is_empty()
     }
 }

@@ -3,33 +3,8 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use fencepost_core::{Commit, CommitId, Lsn, Result, Tenure, VolumeName};
-use serde::{Deserialize, Serialize};
-
-/// A permit is good for so many commits of its volume. That bounds the search for a recalled
-/// request, and how long a sequencer must remember it.
-const PERMIT_COMMITS: u64 = 1 << 16;
-
-/// Where in a volume's history a request that is passed to another node may commit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Permit {
-    /// Only in a turn of this tenure.
-    pub tenure: Tenure,
-    /// It was durable before the request was sent.
-    pub after: Lsn,
-}
-
-impl Permit {
-    /// The first state on which the request may no longer build.
-    pub fn until(&self) -> Lsn {
-        Lsn(self.after.0.saturating_add(PERMIT_COMMITS))
-    }
-
-    /// Whether it allows a commit on top of `state`, in a turn of `tenure`.
-    pub fn covers(&self, tenure: Option<Tenure>, state: Lsn) -> bool {
-        tenure == Some(self.tenure) && state < self.until()
-    }
-}
+use fencepost_core::{Commit, CommitId, Lsn, Result, VolumeName};
+use fencepost_outcome::{Inquiry, Permit};
 
 /// Another node that runs a volume's SQL.
 #[derive(Clone, Debug)]
@@ -75,20 +50,17 @@ pub trait Homes: Send + Sync {
     /// A permit from the volume's sequencer, whichever node is the home.
     async fn permit(&self, volume: &VolumeName) -> Result<Permit>;
 
-    /// The commit of a request that was passed on under `permit`. With `None` there never will be one.
-    async fn recall(
+    /// Carries out an inquiry, and gives the id's commit. With `None` there never will be one.
+    async fn inquire(
         &self,
         volume: &VolumeName,
         id: &CommitId,
-        permit: Permit,
+        inquiry: Inquiry,
     ) -> Result<Option<Arc<Commit>>>;
 
     /// The last permit that this node has had. It may be of any age.
     fn last_permit(&self, volume: &VolumeName) -> Permit;
 
-    /// Records in the store that an id must not commit, as a recall holds for only one permit.
-    async fn ban(&self, id: &CommitId) -> Result<()>;
-
-    /// Whether a [`ban`](Self::ban) has ended before this call, and within the last hour.
+    /// Whether an inquiry has banned the id before this call, and within the last hour.
     async fn is_banned(&self, id: &CommitId) -> Result<bool>;
 }

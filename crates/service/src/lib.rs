@@ -19,8 +19,9 @@ use fencepost_core::{
 };
 use futures::stream::BoxStream;
 
+pub use fencepost_outcome::Permit;
 pub use fencepost_wire::Versions;
-pub use homes::{Home, Homes, Permit};
+pub use homes::{Home, Homes};
 pub use network::{Connection, FRAME_BYTES_MAX, Network, OTHER_PROTOCOL, Peer};
 pub use status::{LaneStatus, Member, Status};
 

@@ -2,13 +2,15 @@
 //!
 //! [`run_seed`] draws a whole run from a number: the cluster, its tuning, the clients and the
 //! faults. [`script`] runs a story written by hand on the same [`Cluster`]. [`peak`] runs the
-//! benchmark's traffic on machines of a limited capacity. Each replays exactly.
+//! benchmark's traffic on machines of a limited capacity. [`outcomes`] passes sales to homes that
+//! fail. Each replays exactly.
 
 mod clients;
 mod cluster;
 mod faults;
 mod meters;
 mod node;
+pub mod outcomes;
 pub mod peak;
 mod plan;
 mod run;

@@ -189,7 +189,7 @@ impl Runner {
         number: Number,
     ) -> impl Future<Output = bool> + use<> {
         let remote = self.remote(volume);
-        let recall = tokio::spawn(async move { gone::recall(number, &remote).await });
+        let recall = tokio::spawn(async move { gone::cancel(number, &remote).await });
         recall.map(|recalled| matches!(recalled, Ok(Ok(_))))
     }
 

@@ -81,13 +81,6 @@ impl Remote {
         self.service.begin(&self.volume, None, &[]).await
     }
 
-    /// The first of the durable commits from after `after` up to `upto`, and at least one.
-    pub async fn commits(&self, after: Lsn, upto: Lsn) -> Result<Vec<Arc<Commit>>> {
-        let commits = self.service.commits(&self.volume, after, upto.since(after) as usize).await?;
-        let diverged = || Error::Diverged { volume: self.volume.clone(), lsn: upto };
-        (!commits.is_empty()).then_some(commits).ok_or_else(diverged)
-    }
-
     /// Waits until the state of a turn that is still held has become the volume's head.
     pub async fn await_head(&self, state: Head) -> Result<()> {
         loop {

@@ -89,7 +89,7 @@ impl Sequencer {
         let (tenure, volume) = (shard.tenure, shard.volume(name));
         let tip = volume.tip().lsn;
         if tenure == of {
-            volume.homes.recall(id, until, tip);
+            volume.recalls.add(id, until, tip);
         }
         Answer::Recalled { tenure, durable: volume.durable, tip }
     }

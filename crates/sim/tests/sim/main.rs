@@ -15,6 +15,7 @@ mod inbox;
 mod lanes;
 mod listings;
 mod outages;
+mod outcomes;
 mod overlap;
 mod past;
 mod peeks;

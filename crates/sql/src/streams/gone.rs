@@ -1,16 +1,12 @@
 //! What to tell a request whose stream is gone, though nobody knows that it ended without a commit.
 //!
 //! An earlier sending with the same baton may have committed, or may still be on its way. All
-//! requests of one transaction commit under one id, so the sequencer can be told to refuse that id,
-//! and the history then shows whether it was saved.
-//!
-//! The next sequencer knows nothing of that. So the id is also *banned* in the store, and a holder
-//! looks there before it commits under another sequencer than the transaction began with.
+//! requests of one transaction commit under one id, so an [`Inquiry`] can cancel that id.
 
 use std::sync::Arc;
 
 use fencepost_core::{Commit, Error, Lsn, Result};
-use fencepost_service::Permit;
+use fencepost_outcome::{BanWatch, Inquiry, Permit};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
@@ -27,16 +23,16 @@ pub struct Runs(Arc<Mutex<FxHashMap<Number, CancellationToken>>>);
 /// It lasts for as long as its request could still send a commit.
 pub struct Run(Runs, Number);
 
-/// A held stream's number, and a permit that is older than any recall of its id.
+/// A held stream's number, and when its commit must look for a ban.
 #[derive(Clone, Copy)]
 pub struct Ticket {
     pub number: Number,
-    permit: Permit,
+    watch: BanWatch,
 }
 
 impl Ticket {
     pub fn draw(after: Lsn, permit: Permit) -> Self {
-        Self { number: Number::draw(after), permit }
+        Self { number: Number::draw(after), watch: BanWatch::since(permit) }
     }
 
     pub fn next(self) -> Self {
@@ -45,18 +41,16 @@ impl Ticket {
 
     /// Says whether a turn's sequencer would know of a recall.
     pub fn covers(&self, turn: &Turn) -> bool {
-        self.permit.covers(turn.tenure(), turn.state.lsn)
+        !self.watch.must_look(turn.tenure(), turn.state.lsn)
     }
 
     /// Looks for a ban now if the sequencer has changed, so that no turn has to wait for that.
-    ///
-    /// A ban of an earlier tenure was stored before this one began, and this one knows its own recalls.
     pub async fn renew(&mut self, remote: &Remote) -> Result<(), Failure> {
         let Some(homes) = remote.service.homes() else { return Ok(()) };
         let tenure = homes.permit(&remote.volume).await?.tenure;
-        if tenure > self.permit.tenure {
+        if let Some(watch) = self.watch.after_look_in(tenure) {
             self.check(remote).await?;
-            self.permit.tenure = tenure;
+            self.watch = watch;
         }
         Ok(())
     }
@@ -95,7 +89,7 @@ impl Runs {
                 // a turn, this comes after its commit.
                 remote.begin().await?;
             }
-            recall(number, remote).await
+            cancel(number, remote).await
         };
         match timeout_at(deadline, settled).await {
             Ok(Ok(None)) => Failure::expired(),
@@ -113,31 +107,9 @@ impl Drop for Run {
 }
 
 /// The commit of a stream's transaction. With `None` there never will be one.
-pub async fn recall(number: Number, remote: &Remote) -> Result<Option<Arc<Commit>>> {
+pub async fn cancel(number: Number, remote: &Remote) -> Result<Option<Arc<Commit>>> {
     let id = &number.commit_id();
     let (volume, unknown) = (&remote.volume, || Error::OutcomeUnknown { id: id.clone() });
     let homes = remote.service.homes().ok_or_else(unknown)?;
-    let mut permit = homes.permit(volume).await?;
-    // The tenure of the recall must last until the ban is in the store.
-    let upto = loop {
-        if let Some(commit) = homes.recall(volume, id, permit).await? {
-            return Ok(Some(commit));
-        }
-        homes.ban(id).await?;
-        let head = remote.snapshot().await?.head.lsn;
-        let recalled_in = std::mem::replace(&mut permit, homes.permit(volume).await?).tenure;
-        if permit.tenure == recalled_in {
-            break head.max(permit.after);
-        }
-    };
-    let mut searched = number.after();
-    while searched < upto {
-        for commit in remote.commits(searched, upto).await? {
-            if commit.id == *id {
-                return Ok(Some(commit));
-            }
-            searched = commit.lsn();
-        }
-    }
-    Ok(None)
+    homes.inquire(volume, id, Inquiry::cancel(number.after())).await
 }

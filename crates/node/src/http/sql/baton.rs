@@ -2,6 +2,7 @@
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use fencepost_core::{Error, Result};
+use fencepost_outcome::BatonState;
 use fencepost_sql::{Baton, Failure};
 
 use super::refusal::Refused;
@@ -39,15 +40,15 @@ pub fn after_refusal(
         _ => return (None, failure),
     };
     let is_unknown = matches!(failure.error, Error::OutcomeUnknown { .. });
-    let was_unknown = sent.starts_with(IN_DOUBT);
+    let state = state_of(&sent);
     // Drivers roll back after a failed COMMIT, and may raise that error in its place.
-    if was_unknown && !is_unknown && !failure.is_expired() {
+    if state == BatonState::InDoubt && !is_unknown && !failure.is_expired() {
         failure = Failure::unknown(id);
     }
-    let next = match is_unknown || was_unknown {
-        true => format!("{IN_DOUBT}{bare}"),
-        false if is_ended => sent,
-        false => format!("{SPENT}{bare}"),
+    let next = match state.after_refusal(is_unknown, is_ended) {
+        BatonState::Live => sent,
+        BatonState::Spent => format!("{SPENT}{bare}"),
+        BatonState::InDoubt => format!("{IN_DOUBT}{bare}"),
     };
     (Some(next), failure)
 }
@@ -62,8 +63,16 @@ fn unchecked(text: &str) -> Option<Baton> {
     Some(postcard::take_from_bytes(&sealed).ok()?.0)
 }
 
+fn state_of(text: &str) -> BatonState {
+    match text.chars().next() {
+        Some(SPENT) => BatonState::Spent,
+        Some(IN_DOUBT) => BatonState::InDoubt,
+        _ => BatonState::Live,
+    }
+}
+
 pub fn is_spent(text: &str) -> bool {
-    text.starts_with([SPENT, IN_DOUBT])
+    state_of(text) != BatonState::Live
 }
 
 /// A spent baton gives the one that it was made from, which is fit only to end the transaction.

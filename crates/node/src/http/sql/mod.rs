@@ -2,8 +2,8 @@
 
 mod baton;
 mod cursor;
+mod forward;
 mod refusal;
-mod relay;
 mod requests;
 mod results;
 mod searched;
@@ -248,45 +248,6 @@ impl Sql {
             caller.count_commit(began);
         }
         Ok(response)
-    }
-
-    /// Runs a call where its stream is held, or else at its volume's home.
-    async fn route(
-        self: &Arc<Self>,
-        call: Call,
-        admitted: Admitted,
-        began: Instant,
-    ) -> Result<Answered, Refused> {
-        let is_held = matches!(&admitted, Admitted::Decoded(it) if it.holder.is_some());
-        if let Some(homes) = self.service.homes().filter(|_| !is_held) {
-            return self.run_at_home(homes, call, admitted, began).await.map_err(Refused::Ended);
-        }
-        let decoded = self.decode(&call, admitted).await.map_err(Refused::Ended)?;
-        Box::pin(self.run_at_holder(call, decoded, began)).await
-    }
-
-    async fn run_at_holder(
-        &self,
-        call: Call,
-        decoded: Decoded,
-        began: Instant,
-    ) -> Result<Answered, Refused> {
-        let mut is_ended = true;
-        if let (Some(homes), Some(holder)) = (self.service.homes(), &decoded.holder)
-            && *holder != self.address
-        {
-            if let Some(answer) = self.ask_holder(homes, holder, &call, &decoded, began).await {
-                return answer.map_err(Refused::Ended);
-            }
-            let request = &decoded.request;
-            if !request.may_commit() && !request.only_rolls_back() {
-                is_ended = self.forbid_commit(&call, request.baton).await;
-            } else if decoded.is_spent && !self.forbid_commit(&call, request.baton).await {
-                return Err(Refused::Unended(Failure::late()));
-            }
-        }
-        let refused = if is_ended { Refused::Ended } else { Refused::Unended };
-        self.run(call.endpoint, decoded, began).await.map_err(refused)
     }
 
     /// A request that goes on with a transaction does not wait, as that may keep others waiting.

@@ -1,25 +1,26 @@
-//! Has another node run a call. Where SQL runs affects only its speed.
+//! Has another node run a call. Where SQL runs affects only its speed. [`Forwarding`] decides,
+//! and this module carries out its steps.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fencepost_core::{Commit, CommitId, Error, Lsn};
-use fencepost_service::{Homes, Permit};
+use fencepost_outcome::forwarding::{End, Event, Held, Step};
+use fencepost_outcome::{Forwarding, Inquiry, Permit, Verdict};
+use fencepost_service::Homes;
 use fencepost_sql::limits::{ANSWER_TIME_MAX, connection_bytes_max};
 use fencepost_sql::{Baton, Failure, Terms, only_reads};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Admitted, Answered, Call, Decoded, Searched, Sql, baton};
+use super::{Admitted, Answered, Call, Decoded, Refused, Searched, Sql, baton};
 use crate::api::DEADLINE;
 use crate::peer::{SQL_ROUTE, Unanswered, patience};
 
 /// A home declines a call that took longer to reach it, as its sender has probably recalled it.
 /// Clocks that disagree cost only speed.
 const TRANSIT_MAX: Duration = Duration::from_secs(2);
-/// A call is passed on so many times at most, and then runs here.
-const PASSES_MAX: usize = 4;
 /// No other node can go on with an open transaction, so a suspected holder gets this much longer.
 const HOLDER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a refusal waits for each way of ending its stream.
@@ -61,7 +62,7 @@ struct Run {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Relayed {
+enum Forwarded {
     Answered(Result<Answered, Failure>),
     /// It has saved nothing and never will, as its terms did not allow that.
     Declined,
@@ -71,7 +72,7 @@ enum Relayed {
     Silent,
 }
 
-impl From<Result<Answered, Failure>> for Relayed {
+impl From<Result<Answered, Failure>> for Forwarded {
     fn from(answer: Result<Answered, Failure>) -> Self {
         match answer {
             Err(failure) if failure.is_declined() => Self::Declined,
@@ -80,29 +81,122 @@ impl From<Result<Answered, Failure>> for Relayed {
     }
 }
 
+impl Forwarded {
+    fn event(&self) -> Event {
+        match self {
+            Self::Answered(_) => Event::Answered,
+            Self::Declined => Event::Declined,
+            Self::NoRoom | Self::NotSent => Event::NotRun,
+            Self::Silent => Event::Silent,
+        }
+    }
+}
+
 impl Sql {
-    /// `None` if there is no answer, and the call cannot have committed or can be recalled. Its
-    /// stream then counts as gone.
-    pub(super) async fn ask_holder(
+    /// Runs a call where its stream is held, or else at its volume's home, which may be this node.
+    pub(super) async fn route(
+        self: &Arc<Self>,
+        mut call: Call,
+        admitted: Admitted,
+        began: Instant,
+    ) -> Result<Answered, Refused> {
+        let (mut forwarding, holder, baton) = match &admitted {
+            Admitted::Undecoded(_) => (Forwarding::to_home(true, false), None, Baton::default()),
+            Admitted::Decoded(it) => (forwarding_of(it), it.holder.clone(), it.request.baton),
+        };
+        let Some(homes) = self.service.homes().filter(|_| holder.as_ref() != Some(&self.address))
+        else {
+            return self.run_here(&call, admitted, began).await.map_err(Refused::Ended);
+        };
+        let (volume, deadline, last_wait) =
+            (call.volume.clone(), began + ANSWER_TIME_MAX, began + DEADLINE);
+        let (mut place, mut reply, mut commit) =
+            (holder.unwrap_or_default(), Forwarded::NotSent, None);
+        let end = loop {
+            let event = match forwarding.step() {
+                Step::FindHome => match timeout_at(deadline, homes.find(&volume)).await {
+                    Ok(Some(home)) => {
+                        place = home.address;
+                        Event::Permit(Some(home.permit))
+                    }
+                    Ok(None) | Err(_) => Event::Permit(None),
+                },
+                Step::Pass { permit, may_commit } => {
+                    reply = self.pass(homes, &place, &call, permit, may_commit, began).await;
+                    reply.event()
+                }
+                Step::Recall(permit) => {
+                    let inquiry = homes.inquire(&volume, &call.id, Inquiry::recall(permit));
+                    Event::Inquired(match timeout_at(last_wait + LAST_RECALL_TIME, inquiry).await {
+                        Ok(Ok(Some(found))) => Some(Verdict::Saved(commit.insert(found).lsn())),
+                        Ok(Ok(None)) => Some(Verdict::NotSaved),
+                        Ok(Err(_)) | Err(_) => None,
+                    })
+                }
+                Step::Retry => {
+                    call.id = CommitId::from_random(rand::random());
+                    Event::Renamed { has_time: Instant::now() < deadline }
+                }
+                Step::AskPermit => {
+                    let permit = timeout_at(last_wait, homes.permit(&volume)).await;
+                    Event::Permit(permit.ok().and_then(Result::ok))
+                }
+                Step::Resume(permit) => {
+                    let purpose = Purpose::Resume(permit);
+                    reply = self.send(homes, &place, &call, purpose, began, last_wait).await;
+                    reply.event()
+                }
+                Step::Cancel => Event::Cancelled(self.forbid_commit(&call, baton).await),
+                Step::End(end) => break end,
+            };
+            forwarding.handle(event);
+        };
+        let answer = match (end, reply, commit) {
+            (End::Answered, Forwarded::Answered(answer), _) => answer,
+            (End::RunHere, ..) => self.run_here(&call, admitted, began).await,
+            (End::Replay(_), _, Some(commit)) => match self.decode(&call, admitted).await {
+                Ok(decoded) => Box::pin(self.replay(homes, &call, decoded, commit, began)).await,
+                Err(_) => Err(Failure::results_lost(&commit)),
+            },
+            (End::Refuse, ..) => Err(Failure::late()),
+            (End::Unknown, ..) => Err(Failure::unknown(baton.commit_id().unwrap_or(call.id))),
+            (End::Answered | End::Replay(_), ..) => unreachable!("the last step has brought it"),
+        };
+        answer.map_err(if forwarding.is_ended() { Refused::Ended } else { Refused::Unended })
+    }
+
+    async fn run_here(
+        self: &Arc<Self>,
+        call: &Call,
+        admitted: Admitted,
+        began: Instant,
+    ) -> Result<Answered, Failure> {
+        let mut decoded = self.decode(call, admitted).await?;
+        decoded.request.id = decoded.request.baton.commit_id().unwrap_or_else(|| call.id.clone());
+        self.run(call.endpoint, decoded, began).await
+    }
+
+    /// Has a home run a call, and notes what that shows of the home.
+    async fn pass(
         &self,
         homes: &dyn Homes,
-        holder: &str,
+        home: &str,
         call: &Call,
-        decoded: &Decoded,
+        permit: Permit,
+        may_commit: bool,
         began: Instant,
-    ) -> Option<Result<Answered, Failure>> {
-        let (request, deadline) = (&decoded.request, began + DEADLINE);
-        let mut permit = None;
-        if request.may_commit() && matches!(request.baton, Baton::Held { is_open: false, .. }) {
-            permit = timeout_at(deadline, homes.permit(&call.volume)).await.ok()?.ok();
+    ) -> Forwarded {
+        let (from, sent_at) = (self.address.clone(), SystemTime::now());
+        let connection_bytes = connection_bytes_max();
+        let purpose = Purpose::Run(Run { from, permit, may_commit, sent_at, connection_bytes });
+        let reply = self.send(homes, home, call, purpose, began, began + DEADLINE).await;
+        match reply {
+            Forwarded::Answered(_) => {}
+            Forwarded::Declined => homes.note_declined(&call.volume, permit),
+            Forwarded::NoRoom => homes.note_no_room(&call.volume, home),
+            Forwarded::NotSent | Forwarded::Silent => homes.note_failed(&call.volume, home),
         }
-        match self.relay(homes, holder, call, Purpose::Resume(permit), began, deadline).await {
-            Relayed::Answered(answer) => Some(answer),
-            Relayed::Silent if request.may_commit() && permit.is_none() => {
-                Some(Err(Failure::unknown(request.id.clone())))
-            }
-            _ => None,
-        }
+        reply
     }
 
     /// Ends the stream of a call that was refused before it came there. With `false`, its transaction
@@ -116,60 +210,16 @@ impl Sql {
         };
         let (call, now) = (Call { body: Bytes::new(), ..call }, Instant::now());
         let (purpose, deadline) = (Purpose::End(baton), now + END_TIME_MAX);
-        let relayed = self.relay(homes, &holder, &call, purpose, now, deadline).await;
-        matches!(relayed, Relayed::Answered(_)) || self.forbid_commit(&call, baton).await
+        let relayed = self.send(homes, &holder, &call, purpose, now, deadline).await;
+        matches!(relayed, Forwarded::Answered(_)) || self.forbid_commit(&call, baton).await
     }
 
     /// A holder that this node cannot reach may still have the transaction, and others may reach it.
     /// With `false`, it may still be able to commit.
-    pub(super) async fn forbid_commit(&self, call: &Call, baton: Baton) -> bool {
+    async fn forbid_commit(&self, call: &Call, baton: Baton) -> bool {
         let Baton::Held { number, is_open: true, .. } = baton else { return true };
         only_reads(&call.may_write)
             || timeout(END_TIME_MAX, self.runner.forbid(&call.volume, number)).await == Ok(true)
-    }
-
-    /// Runs a call at its volume's home, which may be this node. If a home fails, the call is
-    /// recalled, and goes to the next under a new id.
-    pub(super) async fn run_at_home(
-        self: &Arc<Self>,
-        homes: &dyn Homes,
-        mut call: Call,
-        admitted: Admitted,
-        began: Instant,
-    ) -> Result<Answered, Failure> {
-        let (volume, deadline) = (call.volume.clone(), began + ANSWER_TIME_MAX);
-        let only_selects = matches!(&admitted, Admitted::Decoded(it) if it.request.only_selects());
-        let mut may_commit = call.may_write.is_ok() && !only_selects;
-        for _ in 0..PASSES_MAX {
-            let Ok(Some(home)) = timeout_at(deadline, homes.find(&volume)).await else { break };
-            let (from, permit, sent_at) = (self.address.clone(), home.permit, SystemTime::now());
-            let connection_bytes = connection_bytes_max();
-            let purpose = Purpose::Run(Run { from, permit, may_commit, sent_at, connection_bytes });
-            match self.relay(homes, &home.address, &call, purpose, began, began + DEADLINE).await {
-                Relayed::Answered(answer) => return answer,
-                Relayed::Declined => {
-                    homes.note_declined(&volume, permit);
-                    may_commit = call.may_write.is_ok();
-                }
-                Relayed::NoRoom => homes.note_no_room(&volume, &home.address),
-                Relayed::NotSent => homes.note_failed(&volume, &home.address),
-                Relayed::Silent => {
-                    homes.note_failed(&volume, &home.address);
-                    if may_commit && let Some(commit) = recall(homes, &call, permit, began).await? {
-                        let decoded = self.decode(&call, admitted).await;
-                        let decoded = decoded.map_err(|_| Failure::results_lost(&commit))?;
-                        return Box::pin(self.replay(homes, &call, decoded, commit, began)).await;
-                    }
-                }
-            }
-            call.id = CommitId::from_random(rand::random());
-            if Instant::now() >= deadline {
-                return Err(Failure::late());
-            }
-        }
-        let mut decoded = self.decode(&call, admitted).await?;
-        decoded.request.id = decoded.request.baton.commit_id().unwrap_or(call.id);
-        self.run(call.endpoint, decoded, began).await
     }
 
     /// Makes a commit's results again, where the volume's pages are now.
@@ -184,8 +234,8 @@ impl Sql {
         let deadline = began + ANSWER_TIME_MAX;
         if let Ok(Some(home)) = timeout_at(deadline, homes.find(&call.volume)).await
             && let purpose = Purpose::Replay(commit.lsn())
-            && let Relayed::Answered(answer) =
-                self.relay(homes, &home.address, call, purpose, began, deadline).await
+            && let Forwarded::Answered(answer) =
+                self.send(homes, &home.address, call, purpose, began, deadline).await
         {
             return answer.map_err(|failure| match failure.error {
                 Error::Identical { .. } => failure,
@@ -196,7 +246,7 @@ impl Sql {
         self.run(call.endpoint, decoded, began).await
     }
 
-    async fn relay(
+    async fn send(
         &self,
         homes: &dyn Homes,
         place: &str,
@@ -204,7 +254,7 @@ impl Sql {
         purpose: Purpose,
         began: Instant,
         deadline: Instant,
-    ) -> Relayed {
+    ) -> Forwarded {
         let is_holder = matches!(purpose, Purpose::Resume(_));
         let suspected = async {
             if !is_holder {
@@ -223,38 +273,38 @@ impl Sql {
         let posted = tokio::select! {
             biased;
             posted = post => posted,
-            () = suspected => return Relayed::Silent,
+            () = suspected => return Forwarded::Silent,
         };
         match posted {
             Ok(Ok(answer)) => {
                 homes.note_heard(place);
-                postcard::from_bytes(&answer).unwrap_or(Relayed::Silent)
+                postcard::from_bytes(&answer).unwrap_or(Forwarded::Silent)
             }
-            Ok(Err(Unanswered::NotSent(_))) => Relayed::NotSent,
-            Ok(Err(Unanswered::Sent(_))) | Err(_) => Relayed::Silent,
+            Ok(Err(Unanswered::NotSent(_))) => Forwarded::NotSent,
+            Ok(Err(Unanswered::Sent(_))) | Err(_) => Forwarded::Silent,
         }
     }
 
-    /// Runs a call that another node has relayed. It goes no further.
+    /// Runs a call that another node has passed on. It goes no further.
     pub async fn answer_peer(self: Arc<Self>, question: Bytes) -> Bytes {
         let relayed = match postcard::from_bytes(&question) {
             Ok(question) => self.answer_question(question).await,
-            Err(why) => Relayed::Answered(Err(Error::Invalid(why.to_string()).into())),
+            Err(why) => Forwarded::Answered(Err(Error::Invalid(why.to_string()).into())),
         };
         postcard::to_stdvec(&relayed).expect("an answer is plain data").into()
     }
 
-    async fn answer_question(self: &Arc<Self>, question: Question) -> Relayed {
+    async fn answer_question(self: &Arc<Self>, question: Question) -> Forwarded {
         let Purpose::Run(Run { connection_bytes, .. }) = question.purpose else {
             return self.run_for_peer(question).await.into();
         };
         let shortfall = connection_bytes.saturating_sub(connection_bytes_max());
         if shortfall > connection_bytes / SHORTFALL_SHARE {
-            return Relayed::NoRoom;
+            return Forwarded::NoRoom;
         }
         match self.run_for_peer(question).await {
-            Err(failure) if failure.is_node_full() => Relayed::NoRoom,
-            Err(failure) if failure.is_too_large() && shortfall > 0 => Relayed::NoRoom,
+            Err(failure) if failure.is_node_full() => Forwarded::NoRoom,
+            Err(failure) if failure.is_too_large() && shortfall > 0 => Forwarded::NoRoom,
             answer => answer.into(),
         }
     }
@@ -294,14 +344,11 @@ impl Sql {
     }
 }
 
-/// The commit of a call whose home fell silent. With `None` there never will be one.
-async fn recall(
-    homes: &dyn Homes,
-    call: &Call,
-    permit: Permit,
-    began: Instant,
-) -> Result<Option<Arc<Commit>>, Failure> {
-    let deadline = began + DEADLINE + LAST_RECALL_TIME;
-    let recalled = timeout_at(deadline, homes.recall(&call.volume, &call.id, permit)).await;
-    recalled.ok().and_then(Result::ok).ok_or_else(|| Failure::unknown(call.id.clone()))
+fn forwarding_of(Decoded { request, holder, is_spent, .. }: &Decoded) -> Forwarding {
+    if holder.is_none() {
+        return Forwarding::to_home(request.may_write.is_ok(), request.only_selects());
+    }
+    let is_open = matches!(request.baton, Baton::Held { is_open: true, .. });
+    let held = Held { is_open, only_rolls_back: request.only_rolls_back(), is_spent: *is_spent };
+    Forwarding::to_holder(request.may_commit(), held)
 }
