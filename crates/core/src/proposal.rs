@@ -145,14 +145,16 @@ impl Proposal {
     /// The commit that this proposal becomes when it is accepted on top of `before`.
     pub fn into_commit(self, before: &Head, now: Timestamp) -> Commit {
         let page_count = self.page_count_after(before.page_count);
+        let head =
+            before.next(self.changes.content(), page_count, self.resize == Resize::Delete, now);
+        self.stamped(head, before.page_count)
+    }
+
+    /// The same, given the state that it led to and the volume's size before it.
+    pub fn stamped(self, head: Head, page_count_before: u32) -> Commit {
         let mut commit = Commit {
-            head: before.next(
-                self.changes.content(),
-                page_count,
-                self.resize == Resize::Delete,
-                now,
-            ),
-            page_count_before: before.page_count,
+            head,
+            page_count_before,
             digest: self.digest(),
             id: self.id,
             attributes: self.attributes,

@@ -273,6 +273,15 @@ pub enum Reply {
     Diverged(VolumeName),
     /// The volume's shard has been found damaged, so the node cannot count on its commits.
     Condemned(VolumeName),
+    /// In place of [`Reply::Commit`], for a commit that came over this link and is not answered yet.
+    Stamped {
+        /// The number of the question that brought it.
+        question: u64,
+        /// The volume after it.
+        head: Head,
+        /// The volume's size before it.
+        page_count_before: u32,
+    },
 }
 
 impl Reply {

@@ -255,6 +255,7 @@ fn replies() -> Vec<Reply> {
         Reply::Pong,
         Reply::Diverged(shop()),
         Reply::Condemned(shop()),
+        Reply::Stamped { question: 3, head: head(5), page_count_before: 6 },
     ]
 }
 

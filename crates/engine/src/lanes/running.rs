@@ -110,6 +110,9 @@ impl Running {
             let address = matches!(path, Path::Local | Path::Direct).then(|| hello.from.clone());
             let link = core.roster.add(hello, pipe.outbox, core.now, self.env.host.random());
             core.sequencer.link_opened(link, address);
+            if path != Path::Local {
+                core.sequencer.send_stamps(link);
+            }
             core.roster.send(link, FromLane::Report(self.report(core)));
             self.env.spawn_link(path, Self::serve(Arc::downgrade(self), link, pipe.inbox));
         });

@@ -46,7 +46,7 @@ impl Linker {
         health.heard();
         self.env.detector.note_epoch(lane, report.epoch);
         let serial = self.links_made.fetch_add(1, Relaxed);
-        let state = State::new(outbox, report.clone(), Pings::new(health));
+        let state = State::new(path, outbox, report.clone(), Pings::new(health));
         let link = Arc::new(Link::new(serial, lane, path, state));
         tracing::debug!(%lane, ?path, sequencer, "linked");
         self.env.check_for_twin(path, &sequencer);
@@ -162,7 +162,9 @@ impl Linker {
                 FromLane::Reply(Reply::Diverged(volume)) => self.followers.start_afresh(&volume),
                 FromLane::Reply(Reply::Condemned(volume)) => self.followers.doubt(&volume),
                 // It names a commit that was never sent, so the two ends disagree.
-                FromLane::Reply(Reply::Durable(_)) => return Some(Ending::Closed),
+                FromLane::Reply(Reply::Durable(_) | Reply::Stamped { .. }) => {
+                    return Some(Ending::Closed);
+                }
                 FromLane::Reply(Reply::Relay(volume, relay)) => {
                     self.followers.clone().follow_through(&volume, relay);
                 }

@@ -9,7 +9,7 @@ use fencepost_sequencer::{Borrowed, Question, Reply, Request, flow::Inflow};
 use rustc_hash::FxHashMap;
 
 use super::{admission::Heard, pings::Pings};
-use crate::transport::{FromLane, Outbox, Report, ToLane};
+use crate::transport::{FromLane, Outbox, Path, Report, ToLane};
 
 /// Starts are not counted while this many volumes' counts wait to be sent.
 const OFFERED_VOLUMES_MAX: usize = 4096;
@@ -25,6 +25,7 @@ pub struct State<A> {
     seen_number: u64,
     askers: FxHashMap<u64, A>,
     borrowed: Borrowed,
+    takes_stamps: bool,
     inflow: Inflow,
     /// Starts that the sequencer has not been told of.
     offered: FxHashMap<VolumeName, u32>,
@@ -38,7 +39,7 @@ pub struct State<A> {
 }
 
 impl<A> State<A> {
-    pub fn new(outbox: Outbox<ToLane>, report: Arc<Report>, pings: Pings) -> Self {
+    pub fn new(path: Path, outbox: Outbox<ToLane>, report: Arc<Report>, pings: Pings) -> Self {
         Self {
             outbox: Some(outbox),
             riders: Vec::new(),
@@ -46,6 +47,7 @@ impl<A> State<A> {
             seen_number: 0,
             askers: FxHashMap::default(),
             borrowed: Borrowed::default(),
+            takes_stamps: path != Path::Local,
             inflow: Inflow::default(),
             offered: FxHashMap::default(),
             proofs_asked: VecDeque::new(),
@@ -86,6 +88,9 @@ impl<A> State<A> {
         self.outbox.as_ref()?;
         self.next_number += 1;
         self.askers.insert(self.next_number, asker);
+        if self.takes_stamps {
+            self.borrowed.asked(self.next_number, &question);
+        }
         self.send(ToLane::Request(Request::Ask(self.next_number, question)), now);
         Some(self.next_number)
     }

@@ -122,6 +122,9 @@ impl Sequencer {
         volume.usual_commit_bytes = volume.usual_commit_bytes.midpoint(weight_bytes);
         self.admission.spend(weight_bytes * volume.copies());
         volume.note_writer(asker.link);
+        if self.takes_stamps.contains(&asker.link) {
+            volume.loans.note_proposer(lsn, asker.link, asker.number);
+        }
         let slots_needed = self.pipeline.push((name, commit)) + 1;
         volume.slots_needed = slots_needed;
         self.defer(asker, slots_needed, Deferred::Saved(lsn));

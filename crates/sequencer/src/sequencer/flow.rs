@@ -34,6 +34,11 @@ impl Sequencer {
         self.outflows.entry(link).or_default();
     }
 
+    /// Sends a link only the stamps of its own commits. Within a process, sharing them costs less.
+    pub fn send_stamps(&mut self, link: LinkId) {
+        self.takes_stamps.insert(link);
+    }
+
     /// Takes a ping, and gives the pong if it is to be sent at once, even by a sequencer that may not
     /// speak yet. While the lane rations, it shares the link's next packet instead.
     pub fn ping(&mut self, link: LinkId) -> Option<Reply> {
@@ -169,7 +174,9 @@ impl Sequencer {
             // Other nodes wait for as long as this one has the turn.
             Reply::Answer(_, Ok(Answer::Turn(_))) => 0,
             _ if rationed_gap_ms > links / FOLLOWER_PACKETS_PER_MS => rationed_gap_ms,
-            Reply::Commit(..) | Reply::Durable(_) => links / FOLLOWER_PACKETS_PER_MS,
+            Reply::Commit(..) | Reply::Durable(_) | Reply::Stamped { .. } => {
+                links / FOLLOWER_PACKETS_PER_MS
+            }
             Reply::Fresh(_) => links.min(PROOF_GAP_MS_MAX),
             _ => 0,
         };

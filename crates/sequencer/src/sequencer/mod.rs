@@ -80,6 +80,8 @@ pub struct Sequencer {
     pipeline: Pipeline,
     shards: BTreeMap<Shard, Carried>,
     addresses: BTreeMap<LinkId, String>,
+    /// The links that get their own commits back as [`Reply::Stamped`].
+    takes_stamps: BTreeSet<LinkId>,
     fan_out: FanOut,
     relaying: BTreeMap<LinkId, Relaying>,
     /// The volumes that have turns held or waited for.
@@ -172,6 +174,7 @@ impl Sequencer {
     pub fn link_closed(&mut self, link: LinkId) {
         self.addresses.remove(&link);
         self.relaying.remove(&link);
+        self.takes_stamps.remove(&link);
         self.outflows.remove(&link);
         self.untold.remove(&link);
         self.scans.forget_link(link);

@@ -1,7 +1,7 @@
 //! Commits that reach a node in grants.
 
 use fencepost_core::Lsn;
-use fencepost_sequencer::{Answer, Borrowed, Reply, Request};
+use fencepost_sequencer::{Answer, Borrowed, LinkId, Reply, Request};
 
 use crate::rig::{Rig, sale, shop};
 
@@ -40,4 +40,33 @@ fn each_commit_crosses_a_link_once_and_is_there_whenever_it_is_needed() {
     });
     let completed: Vec<_> = completed.filter(|lsns| !lsns.is_empty()).collect();
     assert_eq!(completed, [&[2, 3][..], &[2], &[3, 4], &[3], &[4], &[5]]);
+}
+
+#[test]
+fn a_proposer_gets_a_stamp_that_makes_the_same_commit_as_other_followers_get() {
+    let (mut rig, other) = (Rig::new(), LinkId(2));
+    rig.sequencer.link_opened(other, None);
+    for link in [LinkId(1), other] {
+        rig.sequencer.send_stamps(link);
+        rig.sequencer.handle(link, Request::Follow(shop(), Some(Lsn(1))));
+    }
+    rig.sequencer.poll_replies().for_each(drop);
+    let proposal = sale("grows", Lsn(1), 12);
+    let asked = rig.commit(proposal.clone());
+    rig.store();
+
+    let replies: Vec<_> =
+        rig.sequencer.poll_replies().map(|(link, reply)| (link.0, reply)).collect();
+    let [
+        (1, Reply::Stamped { question, head, page_count_before }),
+        (1, Reply::Answer(_, Ok(Answer::Saved(Lsn(2))))),
+        (2, Reply::Commit(_, whole)),
+    ] = &replies[..]
+    else {
+        panic!("{replies:?}")
+    };
+    assert_eq!(
+        (*question, proposal.stamped(*head, *page_count_before)),
+        (asked, (**whole).clone())
+    );
 }
