@@ -1,10 +1,11 @@
 //! What an engine is started with.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fencepost_core::limits::INLINE_BYTES_MAX;
-use fencepost_sequencer::FanOut;
+use fencepost_sequencer::{FanOut, LANE_PUTS_DEFAULT};
 
 use crate::disk::Disk;
 
@@ -21,6 +22,8 @@ pub struct Config {
     pub sequences: bool,
     /// The fewest lanes that the cluster keeps, while this node plans them and the bucket sets none.
     pub lanes_min: usize,
+    /// The most slots that each of its lanes starts in a second.
+    pub lane_puts: NonZeroU32,
     /// The cache behind memory.
     pub disk: Option<Arc<dyn Disk>>,
     /// The most that it may take.
@@ -40,6 +43,7 @@ impl Config {
             window_bytes: 256 << 20,
             sequences: true,
             lanes_min: 1,
+            lane_puts: LANE_PUTS_DEFAULT,
             disk: None,
             disk_bytes: 16 << 30,
             store_id: 0,

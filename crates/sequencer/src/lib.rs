@@ -6,13 +6,13 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod flow;
+mod group_commit;
 mod homes;
 mod judge;
 mod load;
 mod loans;
 mod pipeline;
 mod plan;
-mod put_queue;
 mod relays;
 mod scan;
 mod sequencer;
@@ -20,6 +20,7 @@ mod turns;
 mod volume;
 
 pub use fencepost_wire::{Demand, Load, requests::*};
+pub use group_commit::LANE_PUTS_DEFAULT;
 pub use homes::HOME_LAPSE;
 pub use loans::Borrowed;
 pub use pipeline::{LEASE, Probe, Put};

@@ -1,9 +1,10 @@
 //! Groups commits into batches, keeps many puts in flight, and knows how fresh the sequencer is.
 //!
-//! Each batch has a slot of its own, with the same number. That slot also carries the batches
-//! before it that are not durable yet, so a key that hangs holds up nothing.
-//! [`fencepost_wire::overlap`] has the rule that makes this safe. When a put or the probes are late
-//! and no commit is waiting, a slot starts with an empty batch, to get past their key.
+//! Each batch has a slot of its own, with the same number. As a hedge, that slot also carries the
+//! batches before it that are not durable yet, so a commit waits for the fastest of several puts.
+//! [`fencepost_wire::overlap`] has the rule that makes this safe. Copies cost bandwidth, so small
+//! commits get many and large ones few, unless keys hang. When a put or the probes are late and no
+//! commit is waiting, a slot starts with an empty batch, to get past their key.
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
@@ -11,38 +12,27 @@ use fencepost_core::VolumeCommit;
 use fencepost_wire::Batch;
 use fencepost_wire::overlap::{REACH, is_stored};
 
-use crate::put_queue::PutQueue;
+use crate::group_commit::GroupCommit;
 
 /// For this long after it sent a request that showed it unfenced, a sequencer may call its heads
 /// fresh. A successor waits it out, with a margin for clocks that run at different rates.
 pub const LEASE: Duration = Duration::from_millis(300);
 /// An idle sequencer renews its lease this often.
 const PROBE_GAP: Duration = Duration::from_millis(110);
-/// The gap between puts aims at this many commits in a slot, which sets the cost of a commit.
-const SLOT_COMMITS: f64 = 39.0;
-/// A lane with more commits than this gap allows for is due to be split, and has no CPU to spare.
-const GAP_MIN: Duration = Duration::from_millis(7);
-/// A longer gap would cost more time than it saves money.
-const GAP_MAX: Duration = Duration::from_millis(13);
-/// The gap while most of the lane's commits are on hot volumes. Their writers are few and each
-/// waits for its commit, so the time to durable bounds their rate. journal/overlap.md has the cost.
-const GAP_HOT: Duration = Duration::from_millis(3);
-/// A queue on the way to the store lengthens the gap by at most this, which leaves the lease whole.
-const GAP_STRETCH_MAX: Duration = Duration::from_millis(100);
-/// A volume is hot from this many commits a second.
-const HOT_COMMITS_PER_S: f64 = 400.0;
 /// A slot this full is sent without waiting for the gap.
 const SLOT_FULL_BYTES: usize = 2 << 20;
 /// With this many puts unacknowledged, the open slot waits.
 const DEPTH_MAX: usize = 64;
-/// The most that a slot carries of earlier batches, unless they are late. More would make its own put slow.
-/// It must be well over what a busy lane commits during one put: a lane that has to wait for room
-/// gathers a larger batch meanwhile, for which it then has to wait again.
+/// A slot carries this much of earlier batches for each commit of its own, within these bounds. More
+/// would make its own put slow, so only a late batch passes them.
+const CARRIED_BYTES_PER_COMMIT: usize = 4 << 10;
+const CARRIED_BYTES_MIN: usize = 48 << 10;
 const CARRIED_BYTES_MAX: usize = 1 << 20;
-/// A batch with a larger commit is carried only once it is late.
-const CARRIED_COMMIT_BYTES_MAX: usize = 256 << 10;
-/// At most this many slots pass a batch by, as any may hang. The others in its reach wait until it is durable or late.
-const PASSES_MAX: usize = 1;
+/// At most this many slots pass a batch by, as any may hang. The others in its reach carry it, or
+/// wait until it is durable or late.
+const PASSES_MAX: usize = REACH as usize - 2;
+/// A put has hung if it has no answer when so many later slots have started.
+const HUNG_AFTER_SLOTS: u64 = 3 * REACH;
 /// What a full link is taken to move. A put is not late while the bytes in flight may explain its wait.
 const FULL_LINK_BYTES_PER_S: f64 = 2e6;
 /// The puts' share of that once the link is known to be full, when they compete with every reply.
@@ -75,7 +65,6 @@ struct Flying {
     sent_at: Duration,
     batch: Arc<Batch>,
     weight_bytes: usize,
-    has_large_commit: bool,
     /// The first batch that the slot holds.
     first: u64,
     stored: bool,
@@ -85,21 +74,20 @@ struct Flying {
 pub(crate) struct Pipeline {
     open: Vec<VolumeCommit>,
     open_bytes: usize,
-    open_has_large_commit: bool,
     /// The slots from `durable` on that have been started.
     flying: VecDeque<Flying>,
     flying_bytes: usize,
     /// How many batches are known to be in slots of ours, with none missing.
     durable: u64,
-    pub queue: PutQueue,
+    pub group_commit: GroupCommit,
     /// While the node's link is full, only late batches are carried.
     pub is_congested: bool,
     /// The same from the first sign of that. By the time it is certain, copies would fill a thin link for seconds.
     pub may_be_congested: bool,
     /// How long a small put may take. With `None`, none counts as late.
     pub late_after: Option<Duration>,
-    /// `None` until the load has been measured.
-    gap: Option<Duration>,
+    /// A bit for each recent slot whose put has had no answer, with the newest lowest.
+    unanswered: u128,
     next_put_at: Duration,
     next_probe_at: Duration,
     /// When the first probe was sent since one was answered or a slot was started.
@@ -111,9 +99,7 @@ pub(crate) struct Pipeline {
 impl Pipeline {
     /// Adds a commit to the open slot, and returns that slot's number.
     pub fn push(&mut self, commit: VolumeCommit) -> u64 {
-        let weight_bytes = commit.1.weight_bytes();
-        self.open_bytes += weight_bytes;
-        self.open_has_large_commit |= weight_bytes > CARRIED_COMMIT_BYTES_MAX;
+        self.open_bytes += commit.1.weight_bytes();
         self.open.push(commit);
         self.next_slot()
     }
@@ -145,14 +131,6 @@ impl Pipeline {
         self.proven_at.is_some_and(|proven_at| asked_at < proven_at + LEASE)
     }
 
-    /// Sets the gap between puts, given each volume's commits a second.
-    pub fn set_rates(&mut self, rates: impl Iterator<Item = f64> + Clone) {
-        let all: f64 = rates.clone().sum();
-        let hot: f64 = rates.filter(|rate| *rate >= HOT_COMMITS_PER_S).sum();
-        let gap = Duration::from_secs_f64(SLOT_COMMITS / all.max(1.0)).clamp(GAP_MIN, GAP_MAX);
-        self.gap = Some(if hot > all / 2.0 { GAP_HOT } else { gap });
-    }
-
     /// When there will be a put or a probe to start, if nothing else happens.
     pub fn due_at(&self) -> Option<Duration> {
         let probe_at = self.flying.is_empty().then_some(self.next_probe_at);
@@ -161,12 +139,11 @@ impl Pipeline {
 
     fn put_due_at(&self) -> Option<Duration> {
         let flying = self.flying.len();
-        let passes_max = if self.is_congested { REACH as usize - 1 } else { PASSES_MAX };
         match self.open_bytes {
             _ if flying >= DEPTH_MAX => None,
             _ if self.open.is_empty() => self.empty_put_due_at(),
             SLOT_FULL_BYTES.. => Some(Duration::ZERO),
-            _ if flying > passes_max && self.fitting() < flying => {
+            _ if flying > PASSES_MAX && self.fitting() < flying => {
                 Some(self.next_put_at.max(self.late_at().unwrap_or_default()))
             }
             _ => Some(self.next_put_at),
@@ -202,33 +179,29 @@ impl Pipeline {
         let slot = self.next_slot();
         let batch = Arc::new(Batch::new(mem::take(&mut self.open)));
         let (weight_bytes, first) = (mem::take(&mut self.open_bytes), slot - carried as u64);
-        self.flying.push_back(Flying {
-            sent_at: now,
-            batch,
-            weight_bytes,
-            has_large_commit: mem::take(&mut self.open_has_large_commit),
-            first,
-            stored: false,
-        });
+        self.flying.push_back(Flying { sent_at: now, batch, weight_bytes, first, stored: false });
         self.flying_bytes += weight_bytes;
-        self.next_put_at = now + self.next_gap();
+        self.unanswered = self.unanswered << 1 | 1;
+        let least_gap = if self.is_congested { GAP_CONGESTED } else { Duration::ZERO };
+        self.next_put_at = now + self.group_commit.gap().max(least_gap);
         (self.next_probe_at, self.probing_since) = (now + PROBE_GAP, None);
         let held = self.flying.range((first - self.durable) as usize..);
         let batches = held.map(|flying| flying.batch.clone()).collect();
         Some(Put { slot, durable: self.durable, batches })
     }
 
-    fn next_gap(&self) -> Duration {
-        let gap = if self.is_congested { GAP_CONGESTED } else { self.gap.unwrap_or(GAP_MIN) };
-        gap + self.queue.wait().min(GAP_STRETCH_MAX)
-    }
-
     /// How many of the batches in flight the next slot has room for.
     fn fitting(&self) -> usize {
+        let keys_hang = self.unanswered >> HUNG_AFTER_SLOTS != 0;
+        let room = match keys_hang || self.flying.len() > PASSES_MAX {
+            true => CARRIED_BYTES_MAX,
+            false => (CARRIED_BYTES_PER_COMMIT * self.open.len())
+                .clamp(CARRIED_BYTES_MIN, CARRIED_BYTES_MAX),
+        };
         let mut bytes = 0;
         let fits = |earlier: &&Flying| {
             bytes += earlier.weight_bytes;
-            !earlier.has_large_commit && bytes <= CARRIED_BYTES_MAX
+            bytes <= room
         };
         if self.is_congested || self.may_be_congested {
             return 0;
@@ -253,6 +226,8 @@ impl Pipeline {
     }
 
     pub fn slot_stored(&mut self, slot: u64) {
+        let later_slots = u32::try_from(self.next_slot() - 1 - slot).unwrap_or(u32::MAX);
+        self.unanswered &= !1u128.unbounded_shl(later_slots);
         // A later slot may have made its batch durable already.
         if let Some(index) = slot.checked_sub(self.durable) {
             self.flying[index as usize].stored = true;

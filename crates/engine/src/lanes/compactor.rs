@@ -23,8 +23,9 @@ const TICK: Duration = Duration::from_millis(100);
 const SAVE_GAP: Duration = Duration::from_secs(1);
 /// With this much to compact, a lane does not wait for its usual time.
 pub(super) const FLUSH_BYTES: usize = 32 << 20;
-/// The same with this many slots above the floor, which a successor would have to read.
-const FLUSH_SLOTS: u64 = 600;
+/// The same once the slots above the floor would take this long to read one by one, as a successor
+/// has to read them. That is 600 slots on a store that takes 50 ms.
+const FLUSH_SLOTS_TIME: Duration = Duration::from_secs(30);
 /// A lane that cannot write its manifest for this long leaves, if that keeps it from selling.
 const SAVE_PATIENCE: Duration = Duration::from_secs(20);
 /// The sequencer keeps what a flush wrote until the next one, unless it is more than this.
@@ -146,10 +147,11 @@ impl Compactor {
         if waiting_bytes == 0 && !inherited {
             self.flushed_at = Instant::now();
         }
-        let slots = self.lane.with(|core| core.sequencer.slots_durable());
+        let (slots, put_time) =
+            self.lane.with(|core| (core.sequencer.slots_durable(), core.sequencer.put_time()));
         if is_awaited
             || waiting_bytes > FLUSH_BYTES
-            || slots - self.first_uncompacted_slot() > FLUSH_SLOTS
+            || put_time * (slots - self.first_uncompacted_slot()) as u32 > FLUSH_SLOTS_TIME
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
             self.forget_adopted_transfers().await;

@@ -120,6 +120,7 @@ pub async fn start(
     if leases_began_before.is_some() && !env.detector.hesitation(lane).is_zero() {
         sequencer.start_slowly();
     }
+    sequencer.set_put_budget(env.config.lane_puts);
     sequencer.set_fan_out(env.config.tuning.fan_out);
     let (mut damaged, mut inherited) = (DamagedShards::new(), BTreeMap::new());
     let arrivals = Arrival::load_rest(&env, manifest.held().collect(), early).await;

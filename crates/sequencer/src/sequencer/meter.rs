@@ -93,7 +93,9 @@ impl Sequencer {
         let rate =
             |(count, name): &(u32, &VolumeName)| ((*name).clone(), f64::from(*count) / seconds);
         load.hottest = busy.iter().take(HOTTEST).map(rate).collect();
-        self.pipeline.set_rates(busy.iter().map(|(count, _)| f64::from(*count) / seconds));
+        self.pipeline
+            .group_commit
+            .set_rates(busy.iter().map(|(count, _)| f64::from(*count) / seconds));
         load
     }
 }

@@ -13,7 +13,7 @@ mod scans;
 mod shards;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Head, Proposal, Result, Shard, Tenure, Timestamp, VolumeName};
 use fencepost_wire::segments::ShardHistory;
@@ -214,7 +214,17 @@ impl Sequencer {
 
     /// A slot's put took this long.
     pub fn put_took(&mut self, took: Duration) {
-        self.pipeline.queue.put_took(took);
+        self.pipeline.group_commit.put_took(took);
+    }
+
+    /// How long a slot's put usually takes.
+    pub fn put_time(&self) -> Duration {
+        self.pipeline.group_commit.put_time()
+    }
+
+    /// Starts at most this many slots in a second, apart from full ones and those for a late put.
+    pub fn set_put_budget(&mut self, puts_per_s: NonZeroU32) {
+        self.pipeline.group_commit.puts_per_s_max = puts_per_s;
     }
 
     /// Sets when a put counts as late, so that a slot is started just to carry its batch. With

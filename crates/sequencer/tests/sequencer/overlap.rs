@@ -52,9 +52,7 @@ fn a_slot_that_carries_nothing_waits_for_those_before_it() {
 #[test]
 fn a_queue_spaces_slots_out_and_they_still_carry() {
     let mut rig = Rig::new();
-    for put_ms in [[50; 20], [150; 20]].concat() {
-        rig.sequencer.put_took(Duration::from_millis(put_ms));
-    }
+    (0..100).for_each(|_| rig.sequencer.put_took(Duration::from_millis(560)));
     sell(&mut rig, 0);
     rig.put();
     sell(&mut rig, 1);
@@ -112,20 +110,29 @@ fn an_idle_lane_moves_past_a_key_that_its_probes_cannot_read() {
     assert_eq!(rig.sequencer.slots_durable(), puts[1].slot + 1);
 }
 
+/// Commits so many whole pages, each by itself.
+fn sell_pages(rig: &mut Rig, pages: impl Iterator<Item = u32>) -> u64 {
+    let commit = |page| {
+        let changes = Changes::of(vec![Write::whole(page, vec![7; PAGE_BYTES].into())]).unwrap();
+        rig.commit(Proposal { changes, ..sale(&format!("{page}"), Lsn(1), page) })
+    };
+    pages.map(commit).fold(0, u64::max)
+}
+
 #[test]
-fn one_slot_passes_a_large_batch_and_the_others_carry_it_once_it_is_late() {
+fn the_last_slots_in_reach_of_a_batch_that_does_not_fit_wait_until_it_is_late() {
     let mut rig = Rig::new();
     rig.sequencer.set_late_after(Some(LATE_AFTER));
-    let (asked, _) = (sell_a_lot(&mut rig), rig.put());
-    sell(&mut rig, 0);
-    assert_eq!(carried(&mut rig), 0);
-    sell(&mut rig, 1);
+    let (asked, _) = (sell_pages(&mut rig, 10..310), rig.put());
+    let carries = [0, 1, 2, 3, 4].map(|page| (sell(&mut rig, page), carried(&mut rig)).1);
+    assert_eq!(carries, [0, 1, 2, 3, 4]);
+    sell(&mut rig, 5);
     rig.wait(LATE_AFTER);
     assert!(rig.sequencer.poll_put().is_none());
     let puts = unanswered_puts(&mut rig);
-    assert_eq!(Vec::from_iter(puts.iter().map(|put| put.batches.len())), [3, 4, 5, 6, 7, 8]);
+    assert_eq!(Vec::from_iter(puts.iter().map(|put| put.batches.len())), [7, 8]);
     rig.sequencer.slot_stored(puts[0].slot);
-    assert_eq!(rig.answers([asked]), ["saved 2"]);
+    assert_eq!(rig.answers([asked]), ["saved 301"]);
 }
 
 #[test]
@@ -153,19 +160,35 @@ fn a_large_commit_is_sent_once() {
 }
 
 #[test]
-fn a_busy_lane_carries_the_backlog_of_a_pause_and_does_not_wait_for_it() {
+fn heavy_commits_are_carried_only_by_the_last_slots_in_reach_and_no_slot_waits_for_them() {
     let mut rig = Rig::new();
     rig.sequencer.set_late_after(Some(LATE_AFTER * 10));
     let mut pages = 10..;
-    let carries = [120, 14, 14, 14, 14, 14].map(|commits| {
-        for page in pages.by_ref().take(commits) {
-            let changes =
-                Changes::of(vec![Write::whole(page, vec![7; PAGE_BYTES].into())]).unwrap();
-            rig.commit(Proposal { changes, ..sale(&page.to_string(), Lsn(1), page) });
-        }
+    let carries = [120, 14, 14, 14, 14, 14, 14, 14].map(|commits| {
+        sell_pages(&mut rig, pages.by_ref().take(commits));
         carried(&mut rig)
     });
-    assert_eq!(carries, [0, 1, 2, 3, 4, 5]);
+    assert_eq!(carries, [0, 0, 0, 0, 0, 0, 6, 7]);
+}
+
+#[test]
+fn heavy_commits_are_carried_at_once_for_a_while_after_a_put_has_hung() {
+    let (mut rig, mut pages) = (Rig::new(), 10..);
+    sell(&mut rig, 0);
+    rig.put();
+    let carries = [5, 30, 100].map(|slots| {
+        for page in pages.by_ref().take(slots) {
+            sell(&mut rig, page);
+            rig.store();
+        }
+        sell_pages(&mut rig, pages.by_ref().take(14));
+        let first = rig.put();
+        sell_pages(&mut rig, pages.by_ref().take(14));
+        let count = carried(&mut rig);
+        [first, first + 1].into_iter().for_each(|slot| rig.sequencer.slot_stored(slot));
+        count
+    });
+    assert_eq!(carries, [0, 1, 0]);
 }
 
 #[test]

@@ -117,16 +117,18 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
     let (disk, disk_bytes) = opened.inspect_err(warn).ok().unzip();
     let mut tuning = Tuning::default();
     tuning.lane_aim = args.lane_rate.map_or(tuning.lane_aim, |rate| rate.get().into());
+    let defaults = Config::new(address.into());
     Config {
         tuning,
         cache_bytes: memory.usable_cache_bytes() as usize,
         window_bytes: memory.window_bytes as usize,
         sequences: !args.no_lanes,
         lanes_min: args.min_lanes.into(),
+        lane_puts: args.lane_puts.and_then(std::num::NonZeroU32::new).unwrap_or(defaults.lane_puts),
         disk,
         disk_bytes: disk_bytes.unwrap_or(0),
         store_id: identity.id,
-        ..Config::new(address.into())
+        ..defaults
     }
 }
 

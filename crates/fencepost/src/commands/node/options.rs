@@ -48,6 +48,11 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_LANE_RATE", value_name = "N")]
     pub lane_rate: Option<std::num::NonZeroU32>,
 
+    /// The most puts of commits that each of this node's lanes starts in a second. Fewer cost less, and
+    /// make commits wait longer. A lane needs them all only on a very fast bucket [default: 500].
+    #[arg(long, env = "FENCEPOST_LANE_PUTS", value_name = "N", value_parser = clap::value_parser!(u32).range(10..=10_000))]
+    pub lane_puts: Option<u32>,
+
     /// Keep at least this many lanes, unless `fencepost lanes` has set it. Give every node the same.
     #[arg(long, env = "FENCEPOST_MIN_LANES", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub min_lanes: u8,
