@@ -17,8 +17,8 @@ pub struct LanePlan {
     pub lane_rate: Option<NonZeroU32>,
     /// The fewest lanes, however low the load.
     pub min_lanes: Option<NonZeroU8>,
-    /// The bytes a second that have filled the hubs' links, and when.
-    pub link_bytes_per_s: Option<(u64, Timestamp)>,
+    /// The bytes a second that a hub's link carries, and when that was set.
+    pub hub_bytes_per_s: Option<(u64, Timestamp)>,
     /// The addresses of the hubs that have been slower than the others, each with when.
     pub shunned: Vec<(String, Timestamp)>,
 }

@@ -63,6 +63,8 @@ pub struct Tuning {
     pub collect_delay: Duration,
     /// The commits a second for which one lane is planned, unless the bucket sets it.
     pub lane_aim: f64,
+    /// The bytes a second that a hub's link carries, unless the bucket sets it.
+    pub hub_bytes_per_s: Option<f64>,
     /// How often load is measured and looked at.
     pub plan_gap: Duration,
     /// How long lanes stay after the load that called for them.
@@ -98,6 +100,7 @@ impl Default for Tuning {
             flush_gap_per_shard: Duration::from_millis(125),
             collect_delay: Duration::from_secs(5),
             lane_aim: 8000.0,
+            hub_bytes_per_s: None,
             plan_gap: Duration::from_secs(1),
             shrink_delay: Duration::from_secs(600),
             inline_bytes_max: INLINE_BYTES_MAX,

@@ -18,7 +18,7 @@ const QUIET_GAP_MAX: Duration = Duration::from_millis(13);
 /// Writers of a volume with this many commits a second are few, and each waits for its commit. So
 /// the time to durable bounds their rate, and a lane that is mostly theirs starts this many slots.
 const HOT_COMMITS_PER_S: f64 = 400.0;
-const HOT_SLOTS: u32 = 17;
+const HOT_SLOTS: u32 = 16;
 /// A put counts as taking this long until some have been timed.
 const PUT_TIME_FIRST: Duration = Duration::from_millis(50);
 /// It counts as no longer than this, so that the gap leaves most of a lease.

@@ -24,7 +24,7 @@ pub use group_commit::LANE_PUTS_DEFAULT;
 pub use homes::HOME_LAPSE;
 pub use loans::Borrowed;
 pub use pipeline::{LEASE, Probe, Put};
-pub use plan::{Aims, Hub, LaneLoad, Lessons, Plan, Planner};
+pub use plan::{Aims, Hub, LaneLoad, Plan, Planner};
 pub use relays::FanOut;
 pub use scan::Wanted;
 pub use sequencer::{Cut, ScanStep, Sequencer};

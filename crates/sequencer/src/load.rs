@@ -35,9 +35,6 @@ pub(crate) struct LaneCounts {
     pub slots: usize,
     /// The batches in those slots, copies included.
     pub batches: usize,
-    pub ticks: usize,
-    /// Those in which there was a queue.
-    pub queued_ticks: usize,
     /// Each link's late round trips, and all of them.
     trips: FxHashMap<LinkId, (usize, usize)>,
 }
@@ -52,12 +49,8 @@ impl LaneCounts {
         median(self.trips.values().map(|(late, all)| ratio(*late, *all))).unwrap_or(0.0)
     }
 
-    pub fn queued_share(&self) -> f64 {
-        ratio(self.queued_ticks, self.ticks)
-    }
-
     /// What a shard sent to nodes and to the bucket.
-    pub fn sent_bytes(&self, shard: &ShardCounts) -> f64 {
+    fn sent_bytes(&self, shard: &ShardCounts) -> f64 {
         let copies = ratio(self.batches, self.slots).max(1.0);
         shard.reply_bytes as f64 + shard.commit_bytes as f64 * copies
     }

@@ -8,16 +8,10 @@ use serde::{Deserialize, Serialize};
 pub struct Load {
     /// Commits accepted.
     pub commits_per_s: f64,
-    /// The bytes of those commits, each counted once.
-    pub commit_bytes_per_s: f64,
     /// What each shard is offered.
     pub shards: Vec<(Shard, Demand)>,
     /// Whether the lane rations, as it does when its link or its processor is full.
     pub is_full: bool,
-    /// The bytes that it sent, counted as in [`Demand`].
-    pub sent_bytes_per_s: f64,
-    /// For what share of the time a queue stood in most of its links, or starts waited for room in them.
-    pub queued_share: f64,
     /// What share of the round trips were late on its median direct link. So no few slow nodes count.
     pub late_trips_share: f64,
     /// How many volumes the lane holds.

@@ -88,11 +88,8 @@ fn history() -> Arc<ShardHistory> {
 fn report() -> Arc<Report> {
     let load = Load {
         commits_per_s: 1.0,
-        commit_bytes_per_s: 2.0,
         shards: vec![(shard(), Demand { commits: 3.0, packets: 4.0, bytes: 5.0 })],
         is_full: true,
-        sent_bytes_per_s: 6.0,
-        queued_share: 0.5,
         late_trips_share: 0.25,
         volumes: 7,
         hottest: vec![(shop(), 8.0)],

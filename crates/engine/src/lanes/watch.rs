@@ -88,7 +88,7 @@ impl Running {
             }
             if is_rationing && warned_at.is_none_or(|at: Instant| at.elapsed() > WARNING_GAP) {
                 warned_at = Some(Instant::now());
-                tracing::warn!(lane = %self.lane, "the lane is offered more than it can carry, and rations; look at this node's link and processor");
+                tracing::warn!(lane = %self.lane, "the lane is offered more than it can carry, and rations; look at this node's link and processor, and set `fencepost lanes --hub-bandwidth` if links are thin");
             }
             if self.is_congested() {
                 self.env.store.note_full_link();

@@ -68,7 +68,7 @@ fn log(plan: &Plan, loads: &[LaneLoad], hubs: &[Hub]) {
     let hub = |lane: &LaneLoad| hubs.iter().find(|hub| hub.address == lane.node);
     tracing::info!(
         commits_per_s = ?each(&|lane| lane.load.commits_per_s),
-        queued_percent = ?each(&|lane| lane.load.queued_share * 100.0),
+        offered_percent = ?each(&|lane| lane.load.shortfall() * 100.0),
         late_trips_percent = ?each(&|lane| lane.load.late_trips_share * 100.0),
         late_percent = ?each(&|lane| hub(lane).map_or(0.0, |hub| hub.late_share * 100.0)),
         "the lanes will change"

@@ -10,6 +10,8 @@ use fencepost_engine::Tuning;
 
 use super::{output::show_setting, store_options::StoreOptions};
 
+const MB: u64 = 1_000_000;
+
 // The variables differ from a node's, or a look at the settings from its shell would change them.
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,7 +26,11 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_LANES_LANE_RATE", value_name = "N|default", value_parser = lane_rate)]
     lane_rate: Option<Setting<NonZeroU32>>,
 
-    /// Forget which links have been full and which hubs slow, as after a move to stronger machines.
+    /// The megabytes a second that a hub's link carries. Under 120, lanes are planned smaller.
+    #[arg(long, env = "FENCEPOST_LANES_HUB_BANDWIDTH", value_name = "MB|default", value_parser = hub_bandwidth)]
+    hub_bandwidth: Option<Setting<NonZeroU32>>,
+
+    /// Forget which hubs have been slow, as after a move to stronger machines.
     #[arg(long, env = "FENCEPOST_LANES_FORGET", value_parser = BoolishValueParser::new())]
     forget: bool,
 }
@@ -35,11 +41,15 @@ struct Setting<T>(Option<T>);
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (store, _) = args.store.open_existing().await?;
+    let now = store.host().now();
     let change = |plan: &mut LanePlan| {
         plan.min_lanes = args.min_lanes.map_or(plan.min_lanes, |setting| setting.0);
         plan.lane_rate = args.lane_rate.map_or(plan.lane_rate, |setting| setting.0);
+        if let Some(Setting(mb)) = args.hub_bandwidth {
+            plan.hub_bytes_per_s = mb.map(|mb| (u64::from(mb.get()) * MB, now));
+        }
         if args.forget {
-            (plan.link_bytes_per_s, plan.shunned) = (None, Vec::new());
+            plan.shunned.clear();
         }
     };
     let plan = LanePlan::update(&store, change).await?;
@@ -50,17 +60,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut lines = vec![
         show("min-lanes", plan.min_lanes.map(|lanes| lanes.get().into()), 1.0),
         show("lane-rate", plan.lane_rate.map(NonZeroU32::get), Tuning::default().lane_aim),
+        match plan.hub_bytes_per_s {
+            Some((bytes, _)) => format!("hub-bandwidth: {} MB a second", bytes / MB),
+            None => "hub-bandwidth: default (120 MB a second or more)".into(),
+        },
     ];
-    if let Some((bytes_per_s, _)) = plan.link_bytes_per_s {
-        let mb = bytes_per_s / 1_000_000;
-        lines.push(format!(
-            "Lanes are kept smaller, as their links have been full with {mb} MB a second."
-        ));
-    }
     for (hub, _) in &plan.shunned {
         lines.push(format!("{hub} is chosen last, as it has been slower than the other hubs."));
     }
-    let is_changed = args.min_lanes.is_some() || args.lane_rate.is_some() || args.forget;
+    let is_changed = args.min_lanes.is_some()
+        || args.lane_rate.is_some()
+        || args.hub_bandwidth.is_some()
+        || args.forget;
     show_setting(&lines.join("\n"), is_changed)
 }
 
@@ -71,6 +82,11 @@ fn min_lanes(text: &str) -> anyhow::Result<Setting<NonZeroU8>> {
 
 fn lane_rate(text: &str) -> anyhow::Result<Setting<NonZeroU32>> {
     setting(text, |_| true).context("give a whole number above 0, such as 8000, or `default`")
+}
+
+fn hub_bandwidth(text: &str) -> anyhow::Result<Setting<NonZeroU32>> {
+    setting(text, |_| true)
+        .context("give megabytes a second as a whole number, such as 20, or `default`")
 }
 
 fn setting<T: std::str::FromStr>(text: &str, fits: impl Fn(&T) -> bool) -> Option<Setting<T>> {

@@ -54,12 +54,14 @@ def test_lanes(start_cluster):
     run = start_cluster(nodes=1).run
     assert "min-lanes: default (1," in run("lanes")
     assert "min-lanes: 3\nlane-rate: default (8000," in run("lanes", "--min-lanes", " 3")
-    for slip in ["--min-lanes=0", "--min-lanes=65", "--lane-rate=0", "--lane-rate=8k"]:
+    for slip in ["--min-lanes=0", "--min-lanes=65", "--lane-rate=0", "--lane-rate=8k", "--hub-bandwidth=1Gb"]:
         with pytest.raises(AssertionError, match="or `default`"):
             run("lanes", slip)
     with pytest.raises(AssertionError, match="no node has used"):
         run("lanes", "--store", "s3://test/mistyped", "--min-lanes", "2")
     assert "min-lanes: 3\nlane-rate: 500" in run("lanes", "--lane-rate", "500", "--forget")
+    assert "hub-bandwidth: 20 MB" in run("lanes", "--hub-bandwidth", "20")
+    assert "hub-bandwidth: 20 MB" in run("lanes", "--forget")
     assert "min-lanes: default" in run("lanes", "--min-lanes", "Default")
 
 

@@ -165,11 +165,6 @@ impl Outflow {
         if let Some((round_trip, quickest)) = round_trip.zip(self.quickest) {
             self.delay = Some((round_trip.saturating_sub(quickest), now));
         }
-        self.delay(now)
-    }
-
-    /// What the last tick came to.
-    pub fn delay(&self, now: Duration) -> Option<Duration> {
         self.delay.filter(|(_, at)| now < *at + DELAY_LASTS).map(|(delay, _)| delay)
     }
 

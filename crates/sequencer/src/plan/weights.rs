@@ -1,10 +1,8 @@
 //! Turns the lanes' reports into loads.
 //!
 //! A sequencer runs out of processor, packets or bytes, and the cluster's load is the highest of the
-//! three. The aims are a third to a half of what an ordinary machine carries. For thinner links,
-//! [`capacity`](super::capacity) lowers the aim for bytes.
-
-use std::time::Duration;
+//! three. The aims are a third to a half of what an ordinary machine carries. An operator whose hubs have
+//! thinner links says so, which lowers the aim for bytes.
 
 use fencepost_core::Shard;
 
@@ -21,13 +19,11 @@ const CAPACITY_SHARE: f64 = 1.0 / 3.0;
 const BYTES_SHARE_MIN: f64 = 1.0 / 8.0;
 /// A lane makes some 75 writes a second however few its commits, and part of its packets go to
 /// every node however few its shards. So packets call for no lane with less than this share of the
-/// rate, which is 36 commits a write.
-const RATE_SHARE_MIN: f64 = 2750.0 / 8000.0;
-/// Commits that are this large on average are a bulk load, which may soon be over. It gets no lane
-/// at first, and only half of the hubs until it has lasted.
-const BULK_COMMIT_BYTES: f64 = 64.0 * 1024.0;
-const BULK_WAIT: Duration = Duration::from_secs(3);
-const BULK_LASTS: Duration = Duration::from_secs(120);
+/// rate, which is 39 commits in a slot.
+const RATE_SHARE_MIN: f64 = 3000.0 / 8000.0;
+/// Nor do bytes with less than this share. So a bulk load, which is soon over, leaves no lanes behind
+/// for the trade to pay for.
+const RATE_SHARE_MIN_FOR_BYTES: f64 = 1.0 / 8.0;
 /// The weight of one look in a shard's running mean.
 const SMOOTHING: f64 = 0.3;
 
@@ -80,14 +76,10 @@ impl Cost {
 
     fn load(self, aim: Aim) -> f64 {
         let [commits, packets, bytes] = self.in_lanes(aim);
+        let thinness = aim.commits * BYTES_PER_COMMIT / aim.bytes;
+        let bytes = bytes.min(commits / RATE_SHARE_MIN_FOR_BYTES * thinness);
         commits.max(bytes).max(packets.min(commits / RATE_SHARE_MIN))
     }
-}
-
-/// What a lane is offered, in lanes.
-pub(super) fn load_of(lane: &LaneLoad, aim: Aim) -> f64 {
-    let demands = lane.load.shards.iter().map(|(_, demand)| *demand);
-    demands.fold(Cost::default(), |sum, demand| sum.plus(demand, 1.0)).load(aim)
 }
 
 /// How many lanes the cluster needs. Packets and bytes are a node's limits, so they call for no more
@@ -109,12 +101,11 @@ fn counted_share(lane: &LaneLoad, counts_refusals: bool) -> f64 {
 pub(super) struct Weights {
     /// Each shard's running mean.
     means: [Cost; Shard::COUNT],
-    bulk_since: Option<Duration>,
 }
 
 impl Default for Weights {
     fn default() -> Self {
-        Self { means: [Cost::default(); _], bulk_since: None }
+        Self { means: [Cost::default(); _] }
     }
 }
 
@@ -135,26 +126,9 @@ impl Weights {
     }
 
     /// Each shard's part of the cluster's load. An idle one has a little, so that those spread too.
-    /// A bulk load wanders from shard to shard, so half of it is shared out evenly.
     pub fn shards(&self, load: f64, aim: Aim) -> ByShard {
         let weights = self.means.map(|mean| mean.in_lanes(aim).iter().sum::<f64>() + 1e-6);
-        let (sum, even) = (weights.iter().sum::<f64>(), self.bulk_since.map_or(0.0, |_| 0.5));
-        let part = |weight| weight / sum * (1.0 - even) + even / Shard::COUNT as f64;
-        weights.map(|weight| part(weight) * load + 1e-9)
-    }
-
-    /// How many hubs a bulk load may have, if that is what the load is and it is still young.
-    pub fn hubs_for_bulk(
-        &mut self,
-        now: Duration,
-        lanes: &[LaneLoad],
-        hubs: usize,
-    ) -> Option<usize> {
-        let commits: f64 = lanes.iter().map(|lane| lane.load.commits_per_s).sum();
-        let bytes: f64 = lanes.iter().map(|lane| lane.load.commit_bytes_per_s).sum();
-        let is_bulk = bytes > commits * BULK_COMMIT_BYTES;
-        self.bulk_since = is_bulk.then(|| self.bulk_since.unwrap_or(now));
-        let lasted = Some(now - self.bulk_since?).filter(|lasted| *lasted < BULK_LASTS)?;
-        Some(if lasted < BULK_WAIT { 1 } else { hubs.div_ceil(2) })
+        let sum: f64 = weights.iter().sum();
+        weights.map(|weight| weight / sum * load + 1e-9)
     }
 }

@@ -77,7 +77,6 @@ impl Sequencer {
         self.release_locates();
         let delivered = self.outflows.values().map(Outflow::delivered_now).sum();
         let (delay, was_rationing) = (self.usual_delay(), self.is_rationing());
-        self.count_tick();
         self.admission.tick(self.now, delay, self.is_backed_up());
         self.pipeline.is_congested = self.is_congested();
         self.pipeline.may_be_congested = self.admission.queue() > QUEUE_SUSPECT;

@@ -9,21 +9,8 @@ use crate::{Load, Request, load::ShardCounts};
 
 /// How many of its busiest volumes a lane names.
 const HOTTEST: usize = 5;
-/// Links that delay messages by this much have a queue. Busy machines alone seldom reach it.
-const QUEUE_DELAY: Duration = Duration::from_millis(20);
 
 impl Sequencer {
-    /// Counts a tick, and whether most direct links had a queue in it. Rationing keeps that queue
-    /// short by having starts wait instead, so those count too, unless they wait for the store.
-    pub(super) fn count_tick(&mut self) {
-        let direct = self.addresses.keys().filter_map(|link| self.outflows.get(link));
-        let delays = direct.filter_map(|outflow| outflow.delay(self.now));
-        let lead: isize = delays.map(|delay| if delay > QUEUE_DELAY { 1 } else { -1 }).sum();
-        let starts_wait = !self.admission.longest_wait().is_zero() && !self.is_backed_up();
-        self.counts.ticks += 1;
-        self.counts.queued_ticks += usize::from(lead > 0 || starts_wait);
-    }
-
     /// Counts frames from a node, whatever is in them.
     pub fn frames_arrived(&mut self, frames: usize) {
         self.counts.frames += frames;
@@ -73,14 +60,11 @@ impl Sequencer {
         let mut load = Load {
             uncompacted_bytes: self.uncompacted_bytes,
             is_full: self.is_rationing(),
-            queued_share: self.counts.queued_share(),
             late_trips_share: self.counts.late_trips_share(),
             ..Load::default()
         };
         let (mut counts, mut busy) = (Vec::new(), Vec::new());
         for (shard, carried) in &mut self.shards {
-            load.commit_bytes_per_s += carried.counts.commit_bytes as f64 / seconds;
-            load.sent_bytes_per_s += self.counts.sent_bytes(&carried.counts) / seconds;
             counts.push((*shard, mem::take(&mut carried.counts)));
             carried.volumes.retain(|_, volume| !volume.is_unused());
             load.volumes += carried.volumes.values().filter(|v| v.durable > Lsn::EMPTY).count();

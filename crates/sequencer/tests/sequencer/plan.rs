@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_core::{Lane, Shard};
-use fencepost_sequencer::{Aims, Demand, Hub, LaneLoad, Lessons, Load, Plan, Planner};
+use fencepost_sequencer::{Aims, Demand, Hub, LaneLoad, Load, Plan, Planner};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -38,7 +38,7 @@ impl Cluster {
         let shrink_delay = Duration::from_secs(SHRINK_LOOKS as u64);
         Self {
             planner: Planner::default(),
-            aims: Aims { lane_rate: AIM.into(), lanes_min: 1, shrink_delay },
+            aims: Aims { lane_rate: AIM.into(), hub_bytes_per_s: None, lanes_min: 1, shrink_delay },
             now: Duration::ZERO,
             homes: [(Lane::FIRST, names[0].clone())].into(),
             hubs: names,
@@ -57,9 +57,12 @@ impl Cluster {
         Self { members: 400, packets: 5.0, commit_bytes: 10e3, ..Self::new(32) }
     }
 
-    /// Sixteen hubs whose links carry so many commits a second.
+    /// Sixteen hubs whose links carry so many commits a second, as the planner has been told.
     fn thin(capacity: f32) -> Self {
-        Self { capacity: Box::new(move |_| capacity), commit_bytes: 10e3, ..Self::new(16) }
+        let mut cluster =
+            Self { capacity: Box::new(move |_| capacity), commit_bytes: 10e3, ..Self::new(16) };
+        cluster.aims.hub_bytes_per_s = Some(f64::from(capacity) * 10e3);
+        cluster
     }
 
     fn starve(&mut self, hubs: &[String]) {
@@ -86,10 +89,7 @@ impl Cluster {
             let is_full = saved < commits || self.is_slow;
             let load = Load {
                 commits_per_s: saved.into(),
-                commit_bytes_per_s: (saved * self.commit_bytes).into(),
-                sent_bytes_per_s: (saved * self.commit_bytes).into(),
                 is_full,
-                queued_share: if is_full { 1.0 } else { (self.lateness)(node) },
                 late_trips_share: if is_full { 1.0 } else { (self.lateness)(node) },
                 shards,
                 ..Load::default()
@@ -217,7 +217,7 @@ fn the_morning_rush_gets_even_lanes_in_two_steps_which_stay_for_minutes() {
         steps += usize::from(cluster.look(&rates));
         assert!(cluster.loads(&rates).iter().all(|lane| lane.load.commits_per_s < 4500.0));
     }
-    assert!(steps == 2 && (21..=22).contains(&cluster.homes.len()));
+    assert!(steps == 2 && (20..=22).contains(&cluster.homes.len()));
     let peak = trade(60_000.0);
     assert!(cluster.loads(&peak).iter().all(|lane| lane.load.commits_per_s < 3300.0));
     assert_eq!(cluster.changes(&peak), 0);
@@ -232,7 +232,7 @@ fn the_backlog_after_a_fault_adds_no_lane_but_a_lasting_rise_does() {
     for (commits, looks) in [(45_000.0, 5), (75_000.0, 8), (60_000.0, 5)] {
         assert!((0..looks).all(|_| !cluster.look(&trade(commits))));
     }
-    assert_eq!((cluster.changes(&trade(75_000.0)), cluster.homes.len()), (1, 28));
+    assert_eq!((cluster.changes(&trade(75_000.0)), cluster.homes.len()), (1, 25));
 }
 
 #[test]
@@ -259,15 +259,11 @@ fn weak_hubs_get_relief_up_to_all_of_them_and_keep_it() {
 }
 
 #[test]
-fn a_new_planner_keeps_the_lanes_of_weak_hubs_if_it_is_told_their_capacity() {
-    let mut cluster = Cluster::thin(1200.0);
-    cluster.changes(&trade(15_000.0));
-    let lessons = std::mem::take(&mut cluster.planner).lessons;
-    assert_eq!(lessons, Lessons { link_bytes_per_s: Some(12e6), shunned: Vec::new() });
-    cluster.capacity = Box::new(|_| f32::MAX);
+fn lanes_are_planned_for_the_hubs_bandwidth() {
+    let mut cluster = Cluster::thin(f32::MAX);
     // The trade is 150 MB a second. A lane is planned for a third of a link, and for 40 MB at most.
     for (link, lanes) in [(Some(12e6), 16), (Some(48e6), 10), (None, 4), (Some(192e6), 4)] {
-        cluster.planner.lessons.link_bytes_per_s = link;
+        cluster.aims.hub_bytes_per_s = link;
         cluster.changes(&trade(15_000.0));
         assert_eq!(cluster.homes.len(), lanes);
     }
@@ -278,21 +274,20 @@ fn a_new_planner_keeps_the_lanes_of_weak_hubs_if_it_is_told_their_capacity() {
 }
 
 #[test]
-fn links_that_are_full_only_at_times_get_relief_too() {
-    let mut cluster = Cluster::thin(f32::MAX);
-    for second in 0..30 {
-        cluster.is_slow = second % 8 == 7;
-        cluster.look(&trade(15_000.0));
-    }
-    assert!(cluster.homes.len() >= 12, "{}", cluster.homes.len());
+fn lanes_that_refuse_commits_get_relief_although_the_bandwidth_is_not_set() {
+    let mut cluster = Cluster::thin(3000.0);
+    cluster.aims.hub_bytes_per_s = None;
+    (0..10).for_each(|_| _ = cluster.look(&trade(15_000.0)));
+    assert!(!cluster.is_any_full(&trade(15_000.0)));
+    assert_eq!(cluster.homes.len(), 10);
 }
 
 #[test]
-fn lanes_that_are_too_few_for_a_sudden_load_teach_no_capacity() {
+fn lanes_that_are_too_few_for_a_sudden_load_get_what_it_needs_and_no_more() {
     let mut cluster = Cluster { capacity: Box::new(|_| 6000.0), ..Cluster::large() };
     cluster.changes(&trade(0.0));
     cluster.changes(&trade(60_000.0));
-    assert_eq!((cluster.homes.len(), cluster.planner.lessons), (22, Lessons::default()));
+    assert_eq!(cluster.homes.len(), 20);
 }
 
 #[test]
@@ -302,13 +297,13 @@ fn a_full_lane_among_many_leaves_its_hub() {
     let weak = cluster.homes[&Lane(3)].clone();
     cluster.capacity = Box::new(move |hub| if hub == weak { 2000.0 } else { f32::MAX });
     assert_eq!((0..10).filter(|_| cluster.look(&peak)).count(), 1);
-    assert!(cluster.homes.len() == 22 && !cluster.is_any_full(&peak));
+    assert!(cluster.homes.len() == 20 && !cluster.is_any_full(&peak));
     assert_eq!(cluster.changes(&peak), 0);
 }
 
 #[test]
 fn a_full_lane_whose_next_hub_is_no_better_leaves_its_shards_to_the_others() {
-    for lane in [Lane::FIRST, Lane(3), Lane(21)] {
+    for lane in [Lane::FIRST, Lane(3), Lane(19)] {
         let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
         cluster.changes(&peak);
         let mut strong = cluster.homes.clone();
@@ -317,7 +312,7 @@ fn a_full_lane_whose_next_hub_is_no_better_leaves_its_shards_to_the_others() {
         cluster.capacity = Box::new(move |hub| if is_strong(hub) { f32::MAX } else { 2000.0 });
         (0..20).for_each(|_| _ = cluster.look(&peak));
         assert!(!cluster.is_any_full(&peak), "{lane:?}");
-        assert_eq!((cluster.homes.len(), cluster.changes(&peak)), (21, 0));
+        assert_eq!((cluster.homes.len(), cluster.changes(&peak)), (19, 0));
     }
 }
 
@@ -332,7 +327,7 @@ fn late_round_trips_shun_a_hub_only_while_its_links_are_busy() {
         let hub = |address: &String| Hub { address: address.clone(), late_share: 0.02 };
         let hubs = Vec::from_iter(cluster.hubs.iter().map(hub));
         (0..10).for_each(|_| _ = cluster.planner.look(cluster.now, cluster.aims, &lanes, &hubs));
-        assert_eq!(cluster.planner.lessons.shunned.len(), shunned, "at {commits}");
+        assert_eq!(cluster.planner.shunned.len(), shunned, "at {commits}");
     }
 }
 
@@ -343,12 +338,12 @@ fn lanes_leave_starved_hubs_and_do_not_come_back() {
     let starved = Vec::from_iter(cluster.homes.values().step_by(3).cloned());
     cluster.starve(&starved);
     assert_eq!(cluster.changes(&peak), starved.len());
-    assert!(cluster.homes.len() == 22 && !cluster.uses_any(&starved));
+    assert!(cluster.homes.len() == 20 && !cluster.uses_any(&starved));
     // Without a lane they look as good as any.
     cluster.starve(&[]);
     cluster.changes(&trade(0.0));
     cluster.changes(&peak);
-    assert!(cluster.homes.len() == 22 && !cluster.uses_any(&starved));
+    assert!(cluster.homes.len() == 20 && !cluster.uses_any(&starved));
 }
 
 #[test]
@@ -414,19 +409,7 @@ fn a_cluster_that_is_slow_everywhere_does_not_split_without_end() {
         cluster.changes(&loads);
         assert_eq!(cluster.homes.len(), 4);
         assert_eq!(cluster.changes(&loads), 0);
-        assert_eq!(cluster.planner.lessons, Lessons::default());
     }
-}
-
-#[test]
-fn a_long_spell_of_slow_links_leaves_the_known_capacity_as_it_was() {
-    let (mut cluster, peak) = (Cluster::thin(3000.0), trade(6000.0));
-    cluster.changes(&peak);
-    let (lanes, lessons) = (cluster.homes.len(), cluster.planner.lessons.clone());
-    assert_eq!((lanes, lessons.link_bytes_per_s), (6, Some(30e6)));
-    cluster.is_slow = true;
-    cluster.changes(&peak);
-    assert_eq!((cluster.homes.len(), cluster.planner.lessons), (lanes, lessons));
 }
 
 #[test]
@@ -468,12 +451,11 @@ fn nothing_changes_when_all_hubs_are_slow_at_once_unless_that_lasts() {
 }
 
 #[test]
-fn a_fault_under_a_light_load_teaches_no_capacity() {
+fn a_fault_under_a_light_load_adds_no_lane() {
     let mut cluster = Cluster::large();
     cluster.changes(&trade(8000.0));
-    cluster.is_slow = true;
+    cluster.capacity = Box::new(|_| 500.0);
     assert!((0..30).all(|_| !cluster.look(&trade(8000.0))));
-    assert_eq!(cluster.planner.lessons, Lessons::default());
 }
 
 #[test]
@@ -493,11 +475,15 @@ fn lanes_that_a_bulk_load_has_left_uneven_are_evened_out_before_the_trade_fills_
 }
 
 #[test]
-fn a_bulk_load_gets_no_lane_at_first_then_half_of_the_hubs_and_then_one_on_each() {
-    let mut cluster = Cluster { commit_bytes: 500e3, ..Cluster::new(8) };
-    let mut lanes_after = |looks| {
-        (0..looks).for_each(|_| _ = cluster.look(&trade(4000.0)));
-        cluster.homes.len()
-    };
-    assert_eq!([3, 30, 70, 30].map(&mut lanes_after), [1, 4, 4, 8]);
+fn a_tenth_of_the_peak_gets_no_lane_that_it_does_not_need_after_a_bulk_load_or_in_a_rise() {
+    for (packets, lanes) in [(1.0, 1), (5.0, 2)] {
+        let mut cluster = Cluster { commit_bytes: 500e3, packets, ..Cluster::new(40) };
+        assert_eq!(cluster.changes(&trade(1000.0)), 0);
+        cluster.commit_bytes = 5000.0;
+        for second in 1..60 {
+            let burst = if second % 5 == 0 { 2.0 } else { 1.0 };
+            cluster.look(&trade(1000.0 * second.min(6) as f32 * burst));
+        }
+        assert_eq!(cluster.homes.len(), lanes);
+    }
 }
