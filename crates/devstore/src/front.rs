@@ -62,7 +62,8 @@ impl Front {
         let front = self.clone();
         let write = tokio::spawn(async move { front.delayed(request, fault, began).await });
         let reply = write.await.ok()??;
-        if operation == Operation::Put {
+        // Compaction sends a segment slowly on purpose, so its time says nothing of the store.
+        if operation == Operation::Put && !summary.path.contains("/shards/") {
             self.stats.lock().time_put(began.elapsed());
         }
         Some(reply)

@@ -40,7 +40,7 @@ pub struct Stats {
     pub by_client: BTreeMap<String, Counts>,
     /// By the first two folders of the key, such as `prefix/segments`.
     pub by_folder: BTreeMap<String, Counts>,
-    /// How many answered puts took each time, in microseconds.
+    /// How many answered puts took each time, in microseconds. Those of segments are left out.
     pub put_micros: BTreeMap<u64, u64>,
     /// Objects held now. Unknown in front of another server.
     pub objects: Option<u64>,

@@ -85,6 +85,16 @@ async fn an_interval_has_exact_counts_and_the_delay() {
 }
 
 #[tokio::test]
+async fn puts_of_segments_are_counted_but_not_timed() {
+    let (cluster, bucket) = start(StoreKind::Memory, 1).await;
+    for key in ["shards/03/a", "lanes/00/a"] {
+        create(&bucket, key, b"xy").await.unwrap();
+    }
+    let stats = cluster.control().stats().await.unwrap();
+    assert_eq!(stats.puts - stats.put_micros.values().sum::<u64>(), 1);
+}
+
+#[tokio::test]
 async fn a_listing_repeats_a_later_page_that_is_throttled() {
     let (cluster, bucket) = start(StoreKind::Memory, 1).await;
     for thousand in 0..11 {
