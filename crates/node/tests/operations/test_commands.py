@@ -54,7 +54,13 @@ def test_lanes(start_cluster):
     run = start_cluster(nodes=1).run
     assert "min-lanes: default (1," in run("lanes")
     assert "min-lanes: 3\nlane-rate: default (8000," in run("lanes", "--min-lanes", " 3")
-    for slip in ["--min-lanes=0", "--min-lanes=65", "--lane-rate=0", "--lane-rate=8k", "--hub-bandwidth=1Gb"]:
+    for slip in [
+        "--min-lanes=0",
+        "--min-lanes=65",
+        "--lane-rate=0",
+        "--lane-rate=8k",
+        "--hub-bandwidth=1Gb",
+    ]:
         with pytest.raises(AssertionError, match="or `default`"):
             run("lanes", slip)
     with pytest.raises(AssertionError, match="no node has used"):
