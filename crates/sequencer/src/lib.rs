@@ -18,6 +18,7 @@ mod scan;
 mod sequencer;
 mod turns;
 mod volume;
+mod volumes;
 
 pub use fencepost_wire::{Demand, Load, requests::*};
 pub use group_commit::LANE_PUTS_DEFAULT;

@@ -92,10 +92,11 @@ impl Volume {
         self.writers.retain(|writer| *writer != link);
     }
 
-    /// Whether this is only the trace of a question about a volume that never existed.
-    pub fn is_unused(&self) -> bool {
-        self.tip().lsn == Lsn::EMPTY
-            && self.followers.is_empty()
+    /// Whether its head says all that matters about it.
+    pub fn is_idle(&self) -> bool {
+        self.followers.is_empty()
+            && self.recent.start() == self.tip().lsn
+            && self.accepted == 0
             && self.turns.is_empty()
             && self.recalls.is_empty()
     }

@@ -43,7 +43,7 @@ impl Sequencer {
         let mut heads = Vec::new();
         if let Some(Relaying { volumes, .. }) = self.relaying.get_mut(&link) {
             volumes.retain(|name| {
-                let volume = self.shards.get(&name.shard()).and_then(|s| s.volumes.get(name));
+                let volume = self.shards.get(&name.shard()).and_then(|s| s.volumes.awake.get(name));
                 let relayed = volume.filter(|volume| volume.followers.is_relayed(link));
                 relayed.inspect(|volume| heads.push((name.clone(), volume.durable))).is_some()
             });

@@ -272,7 +272,7 @@ impl Sequencer {
     /// not reach the head. A node whose commits have left memory starts afresh at the head.
     fn missed(&self, name: &VolumeName, cursor: Lsn) -> (Vec<Reply>, Option<Lsn>) {
         let shard = self.shards.get(&name.shard());
-        let Some(volume) = shard.and_then(|shard| shard.volumes.get(name)) else {
+        let Some(volume) = shard.and_then(|shard| shard.volumes.awake.get(name)) else {
             return (Vec::new(), None);
         };
         if cursor < volume.recent.start() {

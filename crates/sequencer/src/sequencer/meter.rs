@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, mem, time::Duration};
 
-use fencepost_core::{Lsn, Shard, VolumeCommit, VolumeName};
+use fencepost_core::{Shard, VolumeCommit, VolumeName};
 
 use super::Sequencer;
 use crate::{Load, Request, load::ShardCounts};
@@ -66,16 +66,15 @@ impl Sequencer {
         let (mut counts, mut busy) = (Vec::new(), Vec::new());
         for (shard, carried) in &mut self.shards {
             counts.push((*shard, mem::take(&mut carried.counts)));
-            carried.volumes.retain(|_, volume| !volume.is_unused());
-            load.volumes += carried.volumes.values().filter(|v| v.durable > Lsn::EMPTY).count();
-            let active = carried.volumes.iter_mut().filter(|(_, volume)| volume.accepted > 0);
-            busy.extend(active.map(|(name, volume)| (mem::take(&mut volume.accepted), name)));
+            load.volumes += carried.volumes.sweep(|name, volume| {
+                let accepted = mem::take(&mut volume.accepted);
+                busy.extend((accepted > 0).then(|| (accepted, name.clone())));
+            });
         }
         load.shards = mem::take(&mut self.counts).demands(&counts, seconds);
         load.commits_per_s = busy.iter().map(|(count, _)| f64::from(*count)).sum::<f64>() / seconds;
         busy.sort_unstable_by_key(|(count, _)| Reverse(*count));
-        let rate =
-            |(count, name): &(u32, &VolumeName)| ((*name).clone(), f64::from(*count) / seconds);
+        let rate = |(count, name): &(u32, VolumeName)| (name.clone(), f64::from(*count) / seconds);
         load.hottest = busy.iter().take(HOTTEST).map(rate).collect();
         self.pipeline
             .group_commit

@@ -17,12 +17,12 @@ use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Head, Proposal, Result, Shard, Tenure, Timestamp, VolumeName};
 use fencepost_wire::segments::ShardHistory;
-use rustc_hash::FxHashMap;
 
 use crate::FanOut;
 use crate::flow::{admission::Admission, outflow::Outflow, shaper::Shaper};
 use crate::load::{LaneCounts, ShardCounts};
 use crate::pipeline::{Pipeline, Probe, Put};
+use crate::volumes::Volumes;
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
 use deferred::Deferred;
 use fan_out::Relaying;
@@ -56,7 +56,7 @@ pub(crate) struct Submission {
 struct Carried {
     tenure: Tenure,
     history: Arc<ShardHistory>,
-    volumes: FxHashMap<VolumeName, Volume>,
+    volumes: Volumes,
     /// Cleared for good when the shard or the lane starts to move.
     open: bool,
     /// If set, the heads are unknown and this is the answer to everything.
@@ -178,7 +178,7 @@ impl Sequencer {
         self.outflows.remove(&link);
         self.untold.remove(&link);
         self.scans.forget_link(link);
-        for volume in self.shards.values_mut().flat_map(|shard| shard.volumes.values_mut()) {
+        for volume in self.shards.values_mut().flat_map(|shard| shard.volumes.awake.values_mut()) {
             volume.unfollow(link);
             volume.turns.forget_link(link);
         }
@@ -309,7 +309,7 @@ impl Sequencer {
             Question::Pull(locate) => self.answer(asker, Ok(self.locate(&locate))),
             Question::Head(name) => self.defer(asker, 0, Deferred::Head(name)),
             Question::HeadPast(name, time) => {
-                let volume = self.shards[&name.shard()].volumes.get(&name);
+                let volume = self.shards[&name.shard()].volumes.awake.get(&name);
                 let is_due = |volume: &&Volume| {
                     volume.recent.state_at(volume.durable.next()).is_some_and(|it| it.time <= time)
                 };
@@ -355,6 +355,6 @@ impl Sequencer {
 
 impl Carried {
     fn volume(&mut self, name: &VolumeName) -> &mut Volume {
-        self.volumes.entry(name.clone()).or_default()
+        self.volumes.open(name)
     }
 }

@@ -1,6 +1,9 @@
 //! What the sequencer tells readers. Only durable commits are shown.
 
+use std::sync::Arc;
+
 use fencepost_core::{CommitId, Head, Lsn, Shard, Tenure, VolumeName};
+use fencepost_wire::segments::ShardHistory;
 
 use super::{Asker, Sequencer, deferred::Deferred};
 use crate::{Answer, LinkId, Locate, Located, Reply, volume::Volume};
@@ -11,9 +14,7 @@ const LOCATED_BYTES_MAX: usize = 512 << 10;
 impl Sequencer {
     /// The volume's head, if the lane still has its shard.
     pub(super) fn head(&self, name: &VolumeName) -> Option<Head> {
-        Some(
-            self.shards.get(&name.shard())?.volumes.get(name).map(Volume::head).unwrap_or_default(),
-        )
+        Some(self.shards.get(&name.shard())?.volumes.peek(name, Volume::head).unwrap_or_default())
     }
 
     pub(super) fn list(
@@ -25,45 +26,28 @@ impl Sequencer {
         deleted: bool,
     ) -> Vec<(VolumeName, Head)> {
         let is_listed = |head: Head| head.exists() || (deleted && head.deleted);
-        let mut listed: Vec<_> = (self.shards[&shard].volumes.iter())
+        let mut listed: Vec<_> = (self.shards[&shard].volumes.heads())
             .filter(|(name, _)| name.as_str().starts_with(prefix) && name.as_str() > after)
-            .filter(|(_, volume)| is_listed(volume.head()))
+            .filter(|(_, head)| is_listed(*head))
             .collect();
         if limit < listed.len() {
             listed.select_nth_unstable_by_key(limit, |(name, _)| *name);
             listed.truncate(limit);
         }
         listed.sort_unstable_by_key(|(name, _)| *name);
-        listed.into_iter().map(|(name, volume)| (name.clone(), volume.head())).collect()
+        listed.into_iter().map(|(name, head)| (name.clone(), head)).collect()
     }
 
     pub(super) fn locate(&self, locate: &Locate) -> Answer {
         let Some(shard) = self.shards.get(&locate.volume.shard()) else {
             return Answer::NotHere;
         };
-        // If the asker knows of an LSN that we do not, we have been deposed.
-        let Some(volume) = shard.volumes.get(&locate.volume).filter(|v| locate.upto <= v.durable)
-        else {
-            return Answer::NotHere;
-        };
-        let mut through = locate.after.max(volume.compacted).min(locate.upto);
-        let (mut commits, mut weight_bytes) = (Vec::new(), 0);
-        for commit in volume.recent.between(through, locate.upto) {
-            if weight_bytes > LOCATED_BYTES_MAX {
-                break;
-            }
-            through = commit.lsn();
-            if locate.pages.as_ref().is_none_or(|pages| commit.alters(pages)) {
-                weight_bytes += commit.weight_bytes();
-                commits.push(commit.clone());
-            }
-        }
-        let (history, compacted) = (shard.history.clone(), volume.compacted);
-        Answer::Located(Located { history, compacted, commits, through })
+        let located = |volume: &Volume| located(volume, &shard.history, locate);
+        shard.volumes.peek(&locate.volume, located).unwrap_or(Answer::NotHere)
     }
 
     pub(super) fn writers(&self, name: &VolumeName, except: LinkId) -> Answer {
-        let volume = self.shards[&name.shard()].volumes.get(name);
+        let volume = self.shards[&name.shard()].volumes.awake.get(name);
         let links = volume.into_iter().flat_map(|volume| &volume.writers);
         let others = links.filter(|link| **link != except);
         Answer::Writers(others.filter_map(|link| self.addresses.get(link).cloned()).collect())
@@ -115,4 +99,25 @@ impl Sequencer {
         let reply = Reply::Following(name, from, backlog(from.lsn).cloned().collect());
         self.replies.push((link, reply));
     }
+}
+
+fn located(volume: &Volume, history: &Arc<ShardHistory>, locate: &Locate) -> Answer {
+    // If the asker knows of an LSN that we do not, we have been deposed.
+    if locate.upto > volume.durable {
+        return Answer::NotHere;
+    }
+    let mut through = locate.after.max(volume.compacted).min(locate.upto);
+    let (mut commits, mut weight_bytes) = (Vec::new(), 0);
+    for commit in volume.recent.between(through, locate.upto) {
+        if weight_bytes > LOCATED_BYTES_MAX {
+            break;
+        }
+        through = commit.lsn();
+        if locate.pages.as_ref().is_none_or(|pages| commit.alters(pages)) {
+            weight_bytes += commit.weight_bytes();
+            commits.push(commit.clone());
+        }
+    }
+    let (history, compacted) = (history.clone(), volume.compacted);
+    Answer::Located(Located { history, compacted, commits, through })
 }

@@ -8,7 +8,7 @@ use fencepost_core::{
 use fencepost_wire::segments::ShardHistory;
 
 use super::{Carried, Sequencer};
-use crate::{Answer, Reply, load::ShardCounts, volume::Volume};
+use crate::{Answer, Reply, load::ShardCounts, volume::Volume, volumes::Volumes};
 
 /// The durable commits that are not in segments yet.
 pub struct Cut {
@@ -31,7 +31,7 @@ impl Sequencer {
     ) {
         let damage = catalog.as_ref().err().cloned();
         let heads = catalog.into_iter().flatten();
-        let volumes = heads.map(|(name, head)| (name, Volume::compacted_at(head))).collect();
+        let volumes = Volumes::compacted_at(heads);
         let carried = Carried {
             tenure,
             history,
@@ -66,7 +66,7 @@ impl Sequencer {
     pub fn condemn(&mut self, shard: Shard, damage: Error) {
         let Some(shard) = self.shards.get_mut(&shard) else { return };
         shard.damage.get_or_insert(damage);
-        for (name, volume) in &shard.volumes {
+        for (name, volume) in &shard.volumes.awake {
             let tell = |link| (link, Reply::Condemned(name.clone()));
             self.replies.extend(volume.followers.all().map(tell));
         }
@@ -81,7 +81,8 @@ impl Sequencer {
     pub fn close(&mut self, shard: Shard) {
         let Some(shard) = self.shards.get_mut(&shard) else { return };
         shard.open = false;
-        let waiting: Vec<_> = shard.volumes.values_mut().flat_map(|v| v.turns.dissolve()).collect();
+        let waiting: Vec<_> =
+            shard.volumes.awake.values_mut().flat_map(|v| v.turns.dissolve()).collect();
         waiting.into_iter().for_each(|asker| self.answer(asker, Ok(Answer::NotHere)));
     }
 
@@ -94,7 +95,10 @@ impl Sequencer {
     pub fn give_up(&mut self, shard: Shard) {
         let given = self.shards.remove(&shard).expect("only a carried shard is given up");
         let is_compacted = |volume: &Volume| volume.compacted == volume.tip().lsn;
-        assert!(given.volumes.values().all(is_compacted), "a shard moves only when compacted");
+        assert!(
+            given.volumes.awake.values().all(is_compacted),
+            "a shard moves only when compacted"
+        );
     }
 
     /// Memory in durable commits that are not in segments yet.
@@ -108,7 +112,7 @@ impl Sequencer {
         let mut forgotten = Vec::new();
         let mut runs = |carried: &mut Carried| {
             let mut runs = Vec::new();
-            for (name, volume) in &mut carried.volumes {
+            for (name, volume) in &mut carried.volumes.awake {
                 volume.recent.move_through(volume.forgettable(), &mut forgotten);
                 volume.cut_bytes += mem::take(&mut volume.uncut_bytes);
                 if volume.compacted < volume.durable {
