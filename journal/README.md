@@ -54,6 +54,8 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The path of a commit: its buffer, its machine, its loop, and the steps to them](commit-path.md)
 - [Where a node's memory was](memory.md)
 - [Warming volumes of any size](warming.md)
+- [Loading a cold node by shard](cold-loads.md)
+- [What an idle volume costs](idle-volumes.md)
 - [Cold shops: rehearsals, and when to warm](cold-shops.md)
 - [A disk cache that stays current](disk-cache.md)
 - [The CPU cost of a commit](cpu.md)

@@ -234,6 +234,8 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [`BEGIN IMMEDIATE` can end in `SQLITE_BUSY` over HTTP (no fix)](begin-immediate-can-be-busy.md)
 - [A bulk delete was repeated whole for one failed key](bulk-delete-repeats-every-key.md)
 - [A cold node under load multiplied its own work](cold-node-multiplies-its-work.md)
+- [A slow load served none of the misses that waited for it](slow-loads-served-no-miss.md)
+- [A failed write took room on disk that was not counted](failed-disk-write-took-uncounted-room.md)
 - [Cold nodes filled the sequencer's link with the same commits](cold-nodes-fill-the-sequencers-link.md)
 - [A crowd that reaches only the bucket waits long for it, and reads it much (open)](crowd-waits-at-the-inbox.md)
 - [A shop's first sale with an id read old commits' pages, and stopped its other sales](first-id-reads-old-pages.md)

@@ -8,7 +8,7 @@
 - **Fix:** Past 16 lone reads, a volume's misses wait for their chunks. A miss that has queued for 5 s while others were served is `overloaded`. A feed that is behind waits behind the queued misses.
 - **Tests:** `cold_start.rs` in the simulator. Of 400 misses, 272 read alone before.
 - **Cost:** A miss that would have been served between 5 and 8 s is refused. Feeds catch up later on a cold node.
-- **What is left (open):** A cluster that starts empty at its peak still refuses what it has no processor for. `a_cold_node_refuses_nothing_however_many_volumes_are_wanted` is expected to fail.
+- **Since then:** [Loading by shard](../cold-loads.md) has replaced the windows and the count of lone reads.
 
 ## Why each sale is refused
 

@@ -63,7 +63,6 @@ A panic in a story skips the audit, and is reported together with every other vi
 | `half_the_packets_by_delay_on_400_nodes` | 0.62-0.85 of the link kept, and 96-100% of ordinary sales, on six. Seed 1 meets both targets. | 0.55 and 93% |
 | `steady_on_100_nodes` | 207 ms | 250 ms, and no other miss |
 | `partition_with_nearly_full_hubs` | Up to a tenth of the sales fail, on twelve | 15%, and the limit on reads |
-| `a_cold_node_refuses_nothing_however_many_volumes_are_wanted` | 439 of 600 refused | 480 |
 | `a_deposed_sequencer_whose_clock_stood_still_gives_no_old_head` | An old head | A fresh one after 400 ms |
 | `removed_slots_are_noticed_although_no_node_outlives_them` | The removed commit is lost | The one before is not |
 

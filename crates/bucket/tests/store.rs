@@ -156,7 +156,7 @@ async fn a_crowd_of_ranges_takes_turns_and_holds_up_nothing_else() {
     let ranges = join_all((0..1000).map(|_| store.get_range("key", 1..3)));
     let others = async {
         sleep(RANGE_TIME / 2).await;
-        assert_eq!(store.counts().reads, 96);
+        assert_eq!(store.counts().reads, 160);
         store.create("slot", "ours".into()).await.unwrap();
         store.get("slot").await.unwrap().unwrap();
         assert!(began.elapsed() < RANGE_TIME);
@@ -210,7 +210,7 @@ async fn when_every_connection_hangs_new_ones_replace_them() {
     let puts = join_all(keys.iter().map(|key| store.create(key, "ours".into())));
     let hang = async {
         sleep(Duration::from_millis(900)).await;
-        assert_eq!(store.counts().writes, 128);
+        assert_eq!(store.counts().writes, 192);
         bucket.1.lock().clear();
     };
     let (races, ()) = tokio::join!(puts, hang);

@@ -83,10 +83,14 @@ pub struct Tuning {
     pub chunk_pages: u32,
     /// A volume up to this size is fetched whole at a miss. At most `chunk_pages`.
     pub small_pages: u32,
+    /// The most that the queue of fetches lets be in flight.
+    pub fetch_bytes_max: usize,
     /// The least time between two checkpoints of a volume's cache.
     pub checkpoint_gap: Duration,
     /// A replica that nobody uses for this long is dropped.
     pub replica_idle: Duration,
+    /// A node keeps so many idle replicas, however small its cache.
+    pub replicas_min: usize,
     /// How often retention is looked up and applied.
     pub retention_gap: Duration,
     /// The shape of segments.
@@ -110,8 +114,10 @@ impl Default for Tuning {
             undos_max: 1024,
             chunk_pages: 1024,
             small_pages: 256,
+            fetch_bytes_max: 128 << 20,
             checkpoint_gap: Duration::from_secs(20),
             replica_idle: Duration::from_secs(3600),
+            replicas_min: 32 << 10,
             retention_gap: Duration::from_secs(60),
             history: fencepost_history::Tuning::default(),
         }

@@ -11,7 +11,7 @@ use fencepost_core::{
     Attributes, Bulk, Changes, Commit, Have, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal,
     Result, Share, VolumeName, Write,
 };
-use fencepost_history::History;
+use fencepost_history::{FetchQueue, History};
 use fencepost_service::{
     At, CommitsSince, Feed, Follow, Homes, LaneStatus, Network, Service, Status, Transaction,
 };
@@ -28,6 +28,8 @@ use crate::{pages::Pages, planning, readers::Readers, reads::Reads, replicas::Re
 
 /// One part in this many of the cache holds segment blocks, and the rest page images.
 const BLOCK_CACHE_SHARE: usize = 6;
+/// Fetches in flight may come to one part in this many of the cache.
+const FETCH_SHARE: usize = 8;
 /// How long a node that is stopping tries to pass its lanes on.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// How long it goes on writing its cache to disk meanwhile.
@@ -56,7 +58,10 @@ impl Engine {
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
         let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(readers))
-            .with_tuning(config.tuning.history);
+            .with_tuning(config.tuning.history)
+            .with_queue(FetchQueue::new(
+                config.tuning.fetch_bytes_max.min(config.cache_bytes / FETCH_SHARE),
+            ));
         let host = store.host().clone();
         let (stopping, mailboxes, twins, lateness) = Default::default();
         let env = Arc::new(Env {
@@ -77,8 +82,7 @@ impl Engine {
         env.host.detach(planning::run(env.clone(), lanes.clone(), routes.clone()));
         let reads = Reads::new(env.clone(), routes.clone(), replicas.clone());
         let pages = Pages::start(env.clone(), routes.clone(), replicas.clone(), reads.clone());
-        let feeds =
-            Feeds::new(env.clone(), routes.clone(), replicas.clone(), reads.clone(), pages.clone());
+        let feeds = Feeds::new(env.clone(), routes.clone(), replicas.clone(), reads.clone());
         let transactions = Transactions::start(
             env.clone(),
             routes.clone(),

@@ -1,11 +1,12 @@
-//! Chooses the node that reads a shard's young segments for all.
+//! Reads from other nodes' caches, and chooses the node that reads a shard's young segments for all.
 
-use std::{collections::BinaryHeap, sync::Arc};
+use std::{collections::BinaryHeap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::Shard;
 use fencepost_history::ShardReader;
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::links::Routes;
@@ -15,6 +16,16 @@ use crate::transport::{Call, Detector, Path};
 const IDLE_READERS_MIN: usize = 8;
 /// A shard's reader and its stand-ins.
 const READERS_PER_SHARD: usize = 3;
+/// A peer that is heard has this long. It may be reading the bucket for all, and to give up sooner
+/// would add to the work of a busy cluster.
+pub const PATIENCE: Duration = Duration::from_secs(4);
+
+/// Asks for what a peer may have cached: pages, or blocks of young segments. The failure detector
+/// says when to give up, and the bucket then has the same.
+pub async fn ask_cache(detector: &Detector, peer: &str, call: &Call) -> Option<Bytes> {
+    let asked = (!detector.is_unfit(peer)).then(|| detector.ask(peer, call))?;
+    timeout(PATIENCE, asked).await.ok()?
+}
 
 /// Sends reads of a shard's young segments to one node, so that a cluster fetches them once.
 ///
@@ -67,15 +78,13 @@ impl ShardReader for Readers {
         self.readers(shard).next().is_some_and(|reader| reader == self.address)
     }
 
-    fn is_heard(&self, shard: Shard) -> bool {
-        self.readers(shard).next().is_some()
-    }
-
     async fn ask(&self, shard: Shard, question: Bytes) -> Option<Bytes> {
         let call = Call::History(question);
         for reader in self.readers(shard).take_while(|reader| *reader != self.address) {
-            if let Some(answer) = self.detector.ask(&reader, &call).await {
-                return Some(answer);
+            let answer = ask_cache(&self.detector, &reader, &call).await;
+            // One that is only slow waits for the bucket, and so would the next.
+            if answer.is_some() || !self.detector.is_unfit(&reader) {
+                return answer;
             }
         }
         None

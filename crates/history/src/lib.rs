@@ -32,11 +32,11 @@ use fencepost_bucket::Store;
 
 pub use copy::{Part, SealedTail, Tail};
 pub use fencepost_wire::segments::{Edit, ShardHistory};
-pub use fetch::{Priority, ShardReader};
+pub use fetch::{FetchQueue, Need, Priority, ShardReader, Turn};
 #[doc(hidden)]
 pub use format::decode_as_every_block;
 pub use format::zstandard;
-pub use read::upload_stretches;
+pub use read::{Wanted, upload_stretches};
 pub use tuning::Tuning;
 pub use unlisted::{MIXED_TIMES, Reach, doubt_after_sweep};
 pub use verify::Verified;
@@ -50,6 +50,7 @@ pub use write::Horizon;
 pub struct History {
     loader: Arc<fetch::Loader>,
     scans: Arc<read::Scans>,
+    queue: Arc<FetchQueue>,
     tuning: Tuning,
 }
 
@@ -63,6 +64,7 @@ impl History {
         Self {
             loader: Arc::new(fetch::Loader::new(store, cache_bytes, shard_reader)),
             scans: Arc::new(read::Scans::default()),
+            queue: FetchQueue::new(cache_bytes),
             tuning: Tuning::default(),
         }
     }
@@ -70,6 +72,16 @@ impl History {
     /// Writes with other sizes. Any tuning reads what any other wrote.
     pub fn with_tuning(self, tuning: Tuning) -> Self {
         Self { tuning, ..self }
+    }
+
+    /// Has its merges wait behind the fetches in `queue`.
+    pub fn with_queue(self, queue: Arc<FetchQueue>) -> Self {
+        Self { queue, ..self }
+    }
+
+    /// Where those who read much take turns.
+    pub fn queue(&self) -> &Arc<FetchQueue> {
+        &self.queue
     }
 
     /// Lets the copy of young segments use this much more memory, until the next call.

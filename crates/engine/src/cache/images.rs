@@ -10,7 +10,7 @@ use std::{collections::VecDeque, mem, sync::Arc};
 
 use bytes::BytesMut;
 use fencepost_core::{
-    Commit, Lsn, PAGE_BYTES, Page, PageNo, Stretch, Timestamp, WriteRef, WriteRun, zero_page,
+    Commit, Head, Lsn, PAGE_BYTES, Page, PageNo, Stretch, Timestamp, WriteRef, WriteRun, zero_page,
 };
 use rustc_hash::FxHashMap;
 
@@ -88,6 +88,14 @@ impl Images {
     pub fn reaches(&self, window: &Stretch, at: Lsn) -> bool {
         let behind = window.end().lsn.since(at);
         at >= window.start() && behind <= WALK_COMMITS_MAX.max(self.undos.len() as u64)
+    }
+
+    /// The state at `at`, if admitting all of its pages would give all of the head's. Else the head.
+    pub fn admissible(&self, window: &Stretch, at: Lsn) -> Head {
+        let is_patch = |commit: &Arc<Commit>| !is_sweeping(commit) && commit.grown().is_empty();
+        let will_do =
+            self.reaches(window, at) && window.between(at, window.end().lsn).all(is_patch);
+        window.state_at(at).filter(|_| will_do).unwrap_or(window.end())
     }
 
     pub fn queued(&self, queue: Queue) -> usize {

@@ -372,10 +372,8 @@ impl Cursors {
             let fetch = async move {
                 let _charge = charge;
                 let host = feeds.env.host.clone();
-                let read = async move {
-                    feeds.pages.give_way().await;
-                    feeds.reads.missed_commits(&replica, after, doubts_before).await
-                };
+                let read =
+                    async move { feeds.reads.missed_commits(&replica, after, doubts_before).await };
                 // On a task of its own, or a subscriber's pause would use up its time.
                 let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
                 (number, fetched.unwrap_or_else(|_| Some(Err(out_of_time()))))

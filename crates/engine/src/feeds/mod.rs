@@ -13,7 +13,7 @@ use std::sync::{Arc, atomic::AtomicUsize};
 use fencepost_core::Shard;
 use tokio::sync::Semaphore;
 
-use crate::{env::Env, links::Routes, pages::Pages, reads::Reads, replicas::Replicas};
+use crate::{env::Env, links::Routes, reads::Reads, replicas::Replicas};
 
 /// The volumes of one feed that may be asking their sequencers where to start.
 const STARTS_AT_ONCE: usize = 1024;
@@ -25,7 +25,6 @@ pub struct Feeds {
     routes: Arc<Routes>,
     replicas: Arc<Replicas>,
     reads: Arc<Reads>,
-    pages: Arc<Pages>,
     catalogs: catalog::Catalogs,
     /// By shard, the volumes whose sequencer feeds may ask where to start.
     starting: [Semaphore; Shard::COUNT],
@@ -39,10 +38,9 @@ impl Feeds {
         routes: Arc<Routes>,
         replicas: Arc<Replicas>,
         reads: Arc<Reads>,
-        pages: Arc<Pages>,
     ) -> Arc<Self> {
         let starting = std::array::from_fn(|_| Semaphore::new(SHARD_STARTS_MAX));
         let (catalogs, lent_bytes) = Default::default();
-        Arc::new(Self { env, routes, replicas, reads, pages, catalogs, starting, lent_bytes })
+        Arc::new(Self { env, routes, replicas, reads, catalogs, starting, lent_bytes })
     }
 }

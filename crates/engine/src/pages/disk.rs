@@ -157,6 +157,8 @@ impl DiskCache {
         match written.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())) {
             Ok(bytes) => self.note(volume, |_| bytes),
             Err(error) => {
+                // Any part of it may have been written.
+                self.note(volume, |bytes| bytes + new_bytes as u64);
                 if self.usage.lock().rests_until.replace(Instant::now() + REST).is_none() {
                     tracing::warn!("the disk cache cannot be written, which costs time: {error}");
                 }

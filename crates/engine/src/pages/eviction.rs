@@ -1,5 +1,8 @@
-//! Keeps the caches within their sizes: moves pages from memory to disk, folds patches into the
-//! images there, and drops the files of volumes that nobody uses.
+//! Keeps the caches within their sizes.
+//!
+//! Memory and the disk follow one rule: when either has refused pages, idle volumes leave it, the
+//! longest idle first. Among the volumes in use, pages move from memory to disk by their own use, and
+//! patches are folded into the images there.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,12 +26,12 @@ const PROBATION_SHARE: usize = 10;
 const ROUND_SHARE: usize = 64;
 /// Pages that are evicted or folded under one hold of a replica's lock, and in one write.
 const STEP_PAGES: usize = 256;
-/// Warming fills memory up to the first share. When the disk is full too, idle volumes make room
-/// down to the second, as after clients have moved between nodes.
+/// Warming fills memory up to this share.
 const WARM_BELOW: f64 = 0.9;
+/// Idle volumes make room down to this share, as after clients have moved between nodes.
 const MAKE_ROOM_TO: f64 = 0.7;
 /// A volume is idle after this many seconds for each MiB that it would take to fetch again, and
-/// always after the most. Only then does it lose its files as well.
+/// always after the most.
 const IDLE_SECONDS_PER_MIB: u32 = 8;
 pub const IDLE_SECONDS_MAX: u32 = 600;
 /// What pages leave unused of this share is lent to young segments. The rest is for pages to grow
@@ -36,8 +39,6 @@ pub const IDLE_SECONDS_MAX: u32 = 600;
 const LEND_BELOW: f64 = 0.85;
 /// When patches pass their share of memory, the longest lists are folded down to this much of it.
 const FOLD_TO: f64 = 0.9;
-/// A full disk drops unused volumes down to this share.
-const DISK_ROOM_TO: f64 = 0.85;
 
 /// What asks eviction to act.
 #[derive(Default)]
@@ -96,14 +97,7 @@ impl Pages {
     }
 
     async fn evict_idle_volumes(&self) {
-        let is_idle = |replica: &Arc<Replica>| {
-            let bytes = replica.head().map_or(0, |head| head.page_count as usize * PAGE_BYTES);
-            let seconds = IDLE_SECONDS_PER_MIB * bytes.div_ceil(1 << 20) as u32;
-            replica.idle_seconds() >= seconds.min(IDLE_SECONDS_MAX)
-        };
-        let mut idle: Vec<_> = self.replicas.all().into_iter().filter(is_idle).collect();
-        idle.sort_by_cached_key(|replica| Reverse(replica.idle_seconds()));
-        for replica in idle {
+        for replica in longest_idle(self.replicas.all(), |replica| Some(replica.clone())) {
             for queue in [Queue::Probation, Queue::Main] {
                 while self.replicas.budget.fill() > MAKE_ROOM_TO && queued(&replica, queue) > 0 {
                     self.evict(&replica, queue, queued(&replica, queue).div_ceil(ROUND_SHARE))
@@ -145,7 +139,7 @@ impl Pages {
 
     /// Writes the pages with more than `bytes` of patches again, for as long as that `is_needed`.
     async fn fold_patches(&self, bytes: usize, is_needed: impl Fn() -> bool) {
-        for replica in self.replicas.all() {
+        for replica in self.replicas.in_upkeep() {
             let overgrown = replica.with_cache(|cache, _| cache.stored.overgrown(bytes));
             for pages in overgrown.unwrap_or_default().chunks(STEP_PAGES) {
                 let Some(head) = replica.head().filter(|_| is_needed()) else { break };
@@ -166,18 +160,31 @@ impl Pages {
         if !disk.was_cramped() {
             return;
         }
-        for (volume, _) in disk.volumes() {
-            let replica = self.replicas.get(&volume);
-            let is_idle = replica.iter().all(|replica| replica.idle_seconds() > IDLE_SECONDS_MAX);
-            if is_idle && disk.fill() > DISK_ROOM_TO {
-                if let Some(replica) = replica {
-                    let empty = Stored::new(self.replicas.budget.clone(), Listing::default());
-                    replica.with_cache(|cache, _| cache.stored = empty);
-                }
-                disk.remove(&volume).await;
+        for (volume, _) in longest_idle(disk.volumes(), |(volume, _)| self.replicas.get(volume)) {
+            if disk.fill() <= MAKE_ROOM_TO {
+                return;
             }
+            if let Some(replica) = self.replicas.get(&volume) {
+                let empty = Stored::new(self.replicas.budget.clone(), Listing::default());
+                replica.with_cache(|cache, _| cache.stored = empty);
+            }
+            disk.remove(&volume).await;
         }
     }
+}
+
+/// Those of `volumes` that are idle, in the order in which they are to leave a cache.
+fn longest_idle<T>(volumes: Vec<T>, replica_of: impl Fn(&T) -> Option<Arc<Replica>>) -> Vec<T> {
+    let idle_seconds = |volume: &T| {
+        let Some(replica) = replica_of(volume) else { return Some(u32::MAX) };
+        let bytes = replica.head().map_or(0, |head| head.page_count as usize * PAGE_BYTES);
+        let least = IDLE_SECONDS_MAX.min(IDLE_SECONDS_PER_MIB * bytes.div_ceil(1 << 20) as u32);
+        Some(replica.idle_seconds()).filter(|seconds| *seconds >= least)
+    };
+    let mut idle =
+        Vec::from_iter(volumes.into_iter().filter_map(|it| Some((idle_seconds(&it)?, it))));
+    idle.sort_by_key(|(seconds, _)| Reverse(*seconds));
+    idle.into_iter().map(|(_, volume)| volume).collect()
 }
 
 fn queued(replica: &Replica, queue: Queue) -> usize {

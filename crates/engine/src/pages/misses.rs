@@ -13,15 +13,19 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, zero_page};
-use tokio::time::timeout;
+use fencepost_history::Priority;
+use futures::{FutureExt, future::select};
+use tokio::time::{sleep, timeout};
 
-use super::{Pages, archived::Purpose};
+use super::{Pages, archived::Read};
 use crate::{cache::hash, replicas::Replica};
 
 /// A read of this many pages is part of a scan: it waits its turn, and does not fill the cache.
 const SCAN_PAGES: usize = 256;
 /// A miss waits this long for an older cache to catch up. The bucket would take about as long.
 const RECOVERY_PATIENCE: Duration = Duration::from_millis(250);
+/// Well within the second for which a replica remembers a read.
+const REMINDER_GAP: Duration = Duration::from_millis(500);
 
 /// A read, and what has been found of it so far.
 struct Miss {
@@ -47,6 +51,17 @@ fn is_near(replica: &Replica, at: Lsn) -> bool {
     replica.with_cache(|cache, window| cache.images.reaches(window, at)).unwrap_or(true)
 }
 
+/// Tells the replica again and again that `at` is being read. It would otherwise forget how to undo
+/// the commits since, and the chunk that a miss has waited for would be of no use to it. Never ends.
+async fn keep_readable<T>(replica: Arc<Replica>, at: Lsn) -> T {
+    loop {
+        sleep(REMINDER_GAP).await;
+        if is_near(&replica, at) {
+            replica.read(at, &[]);
+        }
+    }
+}
+
 impl Pages {
     /// Pages as of `at`, which must be durable. Those past the end are zeros.
     pub async fn pages(
@@ -60,6 +75,8 @@ impl Pages {
             let miss = Miss { pages: pages.to_vec(), found };
             // All calls of a session share one task, and would wait for this one's work.
             let fetch = Box::pin(self.clone().fetch(replica.clone(), at, miss));
+            let kept = Box::pin(keep_readable(replica.clone(), at));
+            let fetch = select(fetch, kept).map(|ended| ended.factor_first().0);
             found = self.env.host.run(fetch).await?.found;
         }
         Ok(found.into_iter().map(|page| page.expect("every page was found")).collect())
@@ -110,11 +127,11 @@ impl Pages {
     ) -> Result<Miss> {
         let state = replica.state_at(at).filter(|_| is_near(&replica, at));
         let is_scan = miss.pages.len() >= SCAN_PAGES;
-        let mut _lone = None;
         if let Some(state) = state {
             let recovery = self.recover(&replica);
             self.look_locally(&replica, state, &mut miss, is_scan).await;
-            if let Some(lacking) = miss.lacking().filter(|_| !is_scan) {
+            let is_on_its_way = self.is_small(state) && self.is_coming(&replica, 0);
+            if let Some(lacking) = miss.lacking().filter(|_| !is_scan && !is_on_its_way) {
                 let copies = self.copy_from_siblings(&replica, at, &lacking).await;
                 copies.iter().for_each(|_| self.count_copy(&replica));
                 miss.fill(copies.into_iter().flatten().map(Some));
@@ -125,7 +142,7 @@ impl Pages {
                 self.look_locally(&replica, state, &mut miss, is_scan).await;
             }
             if let Some(lacking) = miss.lacking() {
-                _lone = self.await_chunks(&replica, &lacking, is_scan).await?;
+                self.await_chunks(&replica, at, &lacking, is_scan).await?;
                 self.look_locally(&replica, state, &mut miss, is_scan).await;
             }
         }
@@ -147,14 +164,13 @@ impl Pages {
         at: Lsn,
         pages: &[PageNo],
     ) -> Result<Vec<Page>> {
+        let read = |at, priority| self.read_archive(Read { replica, at, pages }, priority);
         if pages.len() >= SCAN_PAGES {
-            return self.archived_pages(replica, at, pages, Purpose::Scan).await;
+            return read(at, Priority::CatchUp).await;
         }
         let earlier = replica.unchanged_since(pages, at);
-        match self.archived_pages(replica, earlier, pages, Purpose::Miss).await {
-            Err(Error::Expired { .. }) if earlier < at => {
-                self.archived_pages(replica, at, pages, Purpose::Miss).await
-            }
+        match read(earlier, Priority::Live).await {
+            Err(Error::Expired { .. }) if earlier < at => read(at, Priority::Live).await,
             read => read,
         }
     }

@@ -4,13 +4,15 @@
 //! |---|---|
 //! | `misses` | Tries each source of a page in order. |
 //! | `disk`, `siblings`, `archived` | The sources: the local disk, other nodes, and the bucket. |
-//! | `warming` | Fetches all of a volume that is in use. |
+//! | `warming` | Decides when all of a volume is wanted. |
+//! | `loads` | Fetches what is wanted, a shard at a time. |
 //! | `eviction` | Moves pages from memory to disk, and off it. |
 //! | `recovery` | Lets a cache outlast a restart, or a gap in its commits. |
 
 mod archived;
 mod disk;
 mod eviction;
+mod loads;
 mod misses;
 mod recovery;
 mod siblings;
@@ -38,7 +40,7 @@ pub struct Pages {
     /// By [`Replica::serial`], so that a volume's next replica starts afresh.
     volumes: Mutex<FxHashMap<u64, Arc<Volume>>>,
     disk: Option<disk::DiskCache>,
-    windows: warming::Windows,
+    loads: loads::Loads,
     pressure: eviction::Pressure,
     copying: Semaphore,
 }
@@ -48,6 +50,7 @@ pub struct Pages {
 struct Volume {
     siblings: Mutex<siblings::Siblings>,
     warmth: Mutex<warming::Warmth>,
+    coming: Mutex<loads::Coming>,
     recovery: Mutex<recovery::Recovery>,
 }
 
@@ -61,7 +64,7 @@ impl Pages {
         let this = Arc::new(Self {
             volumes: Mutex::default(),
             disk: disk::DiskCache::open(&env),
-            windows: warming::Windows::new(&env.config),
+            loads: loads::Loads::new(),
             pressure: eviction::Pressure::default(),
             copying: Semaphore::new(COPYING_MAX),
             env,
@@ -106,19 +109,16 @@ impl Pages {
         self.disk.as_ref().map_or(0, disk::DiskCache::used_bytes)
     }
 
-    /// Waits behind the misses that are queued now.
-    pub async fn give_way(&self) {
-        self.windows.give_way().await;
-    }
-
     fn volume(&self, replica: &Replica) -> Arc<Volume> {
         self.volumes.lock().entry(replica.serial).or_default().clone()
     }
 
     fn forget_dropped_replicas(&self) {
-        // The list is made under the lock, or the state of a replica that is newer would go too.
         let mut volumes = self.volumes.lock();
-        let kept = FxHashSet::from_iter(self.replicas.all().iter().map(|replica| replica.serial));
-        volumes.retain(|serial, _| kept.contains(serial));
+        if volumes.len() > 2 * self.replicas.count() {
+            // The list is made under the lock, or the state of a replica that is newer would go too.
+            let kept = FxHashSet::from_iter(self.replicas.all().iter().map(|it| it.serial));
+            volumes.retain(|serial, _| kept.contains(serial));
+        }
     }
 }

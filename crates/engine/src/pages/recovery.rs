@@ -12,7 +12,7 @@ use futures::{FutureExt, channel::oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::eviction::IDLE_SECONDS_MAX;
-use super::{Pages, disk::DiskCache, warming::Flight};
+use super::{Pages, disk::DiskCache, loads::Flight};
 use crate::cache::{Behind, Index, Listing};
 use crate::deadline::in_time;
 use crate::replicas::{After, Rejoined, Replica};
@@ -130,7 +130,7 @@ impl Pages {
         loop {
             sleep(TICK).await;
             self.forget_dropped_replicas();
-            for replica in self.replicas.all() {
+            for replica in self.replicas.in_upkeep() {
                 if replica.has_behind() {
                     self.recover(&replica);
                 }
@@ -148,7 +148,7 @@ impl Pages {
                 last.is_none_or(|last| last.elapsed() >= gap)
                     && !self.volume(replica).warmth.lock().has_pass()
             };
-            for replica in Vec::from_iter(self.unsaved().filter(is_due)) {
+            for replica in Vec::from_iter(self.unsaved(self.replicas.in_upkeep()).filter(is_due)) {
                 self.checkpoint(disk, &replica, true).await;
             }
         }
@@ -156,7 +156,7 @@ impl Pages {
 
     /// Makes a checkpoint of each volume at full speed, for a node that is stopping.
     pub async fn checkpoint_all(&self) {
-        for replica in self.unsaved() {
+        for replica in self.unsaved(self.replicas.all()) {
             let Some(disk) = &self.disk else { return };
             self.checkpoint(disk, &replica, false).await;
         }
@@ -164,8 +164,8 @@ impl Pages {
 
     /// The replicas that have changed since their last checkpoint, and are worth another. A small
     /// volume that fits in memory is as quickly fetched as recovered.
-    fn unsaved(&self) -> impl Iterator<Item = Arc<Replica>> {
-        self.replicas.all().into_iter().filter(|replica| {
+    fn unsaved(&self, replicas: Vec<Arc<Replica>>) -> impl Iterator<Item = Arc<Replica>> {
+        replicas.into_iter().filter(|replica| {
             let is_worth = replica.with_cache(|cache, window| {
                 cache.is_used() && !(cache.stored.is_unused() && self.is_small(window.end()))
             });

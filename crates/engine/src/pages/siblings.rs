@@ -12,15 +12,13 @@ use fencepost_core::{
 use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::Pages;
+use crate::readers::{PATIENCE, ask_cache};
 use crate::transport::{Call, decode};
 use crate::{cache::Cache, replicas::Replica};
 
-/// A miss waits this long for a sibling that is not silent, behind other misses too. Giving up
-/// sooner would add to a busy node's work.
-const PATIENCE: Duration = Duration::from_millis(800);
 /// When no sibling had what was wanted, misses go to the bucket for this long.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
 /// Other pages of a volume come along: this many at first, and twice as many each time up to a limit.
@@ -126,15 +124,14 @@ impl Pages {
         at: Lsn,
         pages: &[PageNo],
     ) -> Option<Vec<Page>> {
-        let detector = &self.env.detector;
-        let deadline = Instant::now() + PATIENCE + detector.health(address).slack();
-        let _turn = timeout_at(deadline, self.copying.acquire()).await.ok()?;
-        if detector.is_unfit(address) {
+        let _turn = timeout(PATIENCE, self.copying.acquire()).await.ok()?;
+        // The miss before it may have found that this sibling is cold too.
+        if !self.volume(replica).siblings.lock().addresses.iter().any(|known| known == address) {
             return None;
         }
         let asked = [pages, &self.pages_along(replica, pages)].concat();
         let call = Call::Pages(replica.volume.clone(), at, asked.clone());
-        let answer = timeout_at(deadline, detector.ask(address, &call)).await.ok()??;
+        let answer = ask_cache(&self.env.detector, address, &call).await?;
         let copies = decode::<Option<Copies>>(&answer)??;
         let own = replica.state_at(copies.state.lsn).filter(|own| own.lsn <= at);
         let Copies { state, pages: copies, .. } =

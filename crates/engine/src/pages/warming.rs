@@ -6,23 +6,18 @@
 //! A volume is *wanted* whole once its misses have cost what fetching it would, or its writers queue.
 //! Until then a miss fetches only its own pages.
 //!
-//! A *pass* over the volume runs in the background, within a window that all volumes share. A miss
-//! joins the read of its chunk, or starts that read at once. The pass then goes on around it.
+//! A *pass* over the volume then has its chunks loaded in the background. A miss joins the load of
+//! its chunk, or has it loaded first. The pass then goes on around it.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{ops::Range, pin::pin, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Head, PAGE_BYTES, PageNo, Result};
-use fencepost_history::Priority;
-use futures::future::{Shared, try_join_all};
-use futures::{FutureExt, StreamExt, channel::oneshot, stream::FuturesUnordered};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout};
+use fencepost_core::{Head, Lsn, PAGE_BYTES, PageNo, Result};
+use fencepost_history::Need;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use tokio::time::Instant;
 
-use super::{Pages, archived::Purpose};
-use crate::{config::Config, deadline::in_time, replicas::Replica};
+use super::Pages;
+use crate::replicas::Replica;
 
 /// One statement may have this many misses, so each counts only for its request to the bucket. A
 /// later one also counts for its client's wait, which is worth this many more requests.
@@ -32,26 +27,10 @@ const LATER_MISS_REQUESTS: u32 = 7;
 const COPIES_PER_MISS: u32 = 8;
 /// See [`Pages::has_few_chunks`].
 const FEW_CHUNKS: u32 = 4;
-/// Chunks in flight in the background, at least and at most. They may take this part of the cache.
-const WINDOW: Range<usize> = 2..32;
-const WINDOW_SHARE: usize = 8;
-/// A chunk that takes longer has met a full network, store or processor, and narrows the window.
-const SLOW: Duration = Duration::from_secs(1);
-/// Small volumes that misses can be fetching at once. A chunk of a larger one counts as several.
-const URGENT_MAX: usize = 48;
-/// While those are taken, so many misses of a volume may read alone. Further ones would cost more
-/// than its chunks, and wait for a window of this many.
-const LONE_MAX: usize = 16;
-const CROWDED_MAX: usize = 8;
-/// A miss that has waited this long for either window is refused, if the window moves meanwhile.
-const QUEUED_MAX: Duration = Duration::from_secs(5);
 /// A pass ends when no client has used its volume for this many seconds.
 const IDLE_SECONDS_MAX: u32 = 10;
 /// After a pass that failed or ran out of room, the next waits this long.
 const REST: Duration = Duration::from_secs(5);
-
-/// Work that many can wait for. It says whether it succeeded.
-pub type Flight = Shared<oneshot::Receiver<bool>>;
 
 /// How far one replica is from being warm.
 #[derive(Default)]
@@ -64,79 +43,11 @@ pub struct Warmth {
     rests_until: Option<Instant>,
     /// The pass goes on with the chunks nearest to this one.
     focus: u32,
-    flights: BTreeMap<u32, Flight>,
-    lone: Lone,
 }
-
-/// Counts, by its clones, a volume's misses that read alone for want of room in the window.
-#[derive(Clone, Default)]
-pub struct Lone(Arc<()>);
 
 impl Warmth {
     pub fn has_pass(&self) -> bool {
         self.has_pass
-    }
-}
-
-/// A node's limits on chunks in flight.
-pub struct Windows {
-    background: Arc<Semaphore>,
-    /// How many of its permits are withheld, and how many can be.
-    withheld: AtomicUsize,
-    withheld_max: usize,
-    urgent: Arc<Semaphore>,
-    crowded: Arc<Semaphore>,
-    /// The chunks that have arrived so far.
-    fetched: AtomicUsize,
-}
-
-impl Windows {
-    pub fn new(config: &Config) -> Self {
-        let chunk_bytes = config.tuning.chunk_pages as usize * PAGE_BYTES;
-        let size =
-            (config.cache_bytes / WINDOW_SHARE / chunk_bytes).clamp(WINDOW.start, WINDOW.end);
-        let [background, urgent, crowded] =
-            [size, URGENT_MAX, CROWDED_MAX].map(|size| Arc::new(Semaphore::new(size)));
-        let (withheld, withheld_max, fetched) = (0.into(), size - WINDOW.start, 0.into());
-        Self { background, withheld, withheld_max, urgent, crowded, fetched }
-    }
-
-    /// `unavailable` would send the client to another node, which would have to fetch the same.
-    async fn queue_for(&self, window: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
-        let mut permit = pin!(window.clone().acquire_owned());
-        loop {
-            let fetched = self.fetched.load(Relaxed);
-            if let Ok(permit) = timeout(QUEUED_MAX, &mut permit).await {
-                return Ok(permit.expect("the semaphore is never closed"));
-            }
-            if self.fetched.load(Relaxed) > fetched + URGENT_MAX {
-                let why = "this node has too many volumes to fetch; wait, then try again";
-                return Err(Error::Overloaded(why.into()));
-            }
-        }
-    }
-
-    /// Waits behind the misses that are queued now.
-    pub async fn give_way(&self) {
-        drop(self.urgent.acquire().await);
-        drop(self.crowded.acquire().await);
-    }
-
-    async fn background(&self) -> OwnedSemaphorePermit {
-        self.background.clone().acquire_owned().await.expect("the semaphore is never closed")
-    }
-
-    /// Gives a background permit back. A slow chunk narrows the window, and a quick one widens it.
-    fn release(&self, permit: OwnedSemaphorePermit, was_slow: bool) {
-        let change = |withheld: usize| match was_slow {
-            true => Some(withheld + 1).filter(|more| *more <= self.withheld_max),
-            false => withheld.checked_sub(1),
-        };
-        match self.withheld.fetch_update(Relaxed, Relaxed, change) {
-            Ok(_) if was_slow => permit.forget(),
-            Ok(_) => self.background.add_permits(1),
-            Err(_) => {}
-        }
     }
 }
 
@@ -215,7 +126,7 @@ impl Pages {
                 replica.note_gaps();
             }
             let volume = this.volume(&replica);
- let warmth = &mut *volume.warmth.lock();
+            let warmth = &mut *volume.warmth.lock();
             warmth.has_pass = false;
             warmth.rests_until = (!is_done).then(|| Instant::now() + REST);
             warmth.is_wanted &= replica.idle_seconds() <= IDLE_SECONDS_MAX;
@@ -241,65 +152,33 @@ impl Pages {
                 tokio::task::consume_budget().await;
                 continue;
             }
-            let permit = self.windows.background().await;
-            while let Some(Some(outcome)) = flights.next().now_or_never() {
-                is_done &= outcome == Ok(true);
+            if flights.len() >= self.env.history.queue().capacity_bytes() / self.chunk_bytes() {
+                is_done &= flights.next().await.is_none_or(|outcome| outcome == Ok(true));
             }
             is_done &= self.has_room_to_warm() && replica.idle_seconds() <= IDLE_SECONDS_MAX;
             if is_done {
-                flights.push(self.fly(replica, chunk, Priority::CatchUp, permit));
+                flights.push(self.want(replica, chunk, Need::ReadAhead, Lsn(u64::MAX)));
             }
         }
         flights.fold(is_done, async |is_done, outcome| is_done && outcome == Ok(true)).await
     }
 
-    /// Waits for the chunks that have these pages, if the volume is to be warmed. What it gives is
-    /// to be kept while the miss reads alone.
+    /// Waits for the chunks that have these pages, if the volume is to be warmed.
     pub(super) async fn await_chunks(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
+        at: Lsn,
         pages: &[PageNo],
         is_scan: bool,
-    ) -> Result<Option<Lone>> {
-        let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return Ok(None) };
-        let wait = async |chunk| {
-            let (joined, is_wanted) = {
-                let volume = self.volume(replica);
-                let warmth = volume.warmth.lock();
-                (warmth.flights.get(&chunk).cloned(), warmth.is_wanted)
-            };
-            let Windows { urgent, crowded, .. } = &self.windows;
-            let flight = match joined {
-                Some(flight) => flight,
-                None if !is_wanted || !self.has_room_to_warm() => return Ok(None),
-                None if is_scan => {
-                    self.fly(replica, chunk, Priority::CatchUp, self.windows.background().await)
-                }
-                None if self.is_small(head) => {
-                    self.fly(replica, chunk, Priority::Live, self.windows.queue_for(urgent).await?)
-                }
-                None => {
-                    let tuning = &self.env.config.tuning;
-                    let weight = tuning.chunk_pages.div_ceil(tuning.small_pages.max(1));
-                    let lone = self.volume(replica).warmth.lock().lone.clone();
-                    let permit = match urgent.clone().try_acquire_many_owned(weight) {
-                        Ok(permit) => permit,
-                        // Rather than queue, a miss fetches only its own pages.
-                        Err(_) if Arc::strong_count(&lone.0) <= 1 + LONE_MAX => {
-                            return Ok(Some(lone));
-                        }
-                        Err(_) => {
-                            drop(lone);
-                            self.windows.queue_for(crowded).await?
-                        }
-                    };
-                    self.fly(replica, chunk, Priority::Live, permit)
-                }
-            };
-            _ = flight.await;
-            Result::Ok(None)
-        };
-        Ok(try_join_all(chunks.into_iter().map(wait)).await?.into_iter().flatten().next())
+    ) -> Result<()> {
+        let Some((_, mut chunks)) = self.chunks_lacking(replica, pages) else { return Ok(()) };
+        let is_wanted = self.volume(replica).warmth.lock().is_wanted;
+        if !(is_wanted && self.has_room_to_warm()) {
+            chunks.retain(|chunk| self.is_coming(replica, *chunk));
+        }
+        let need = if is_scan { Need::ReadAhead } else { Need::Miss };
+        let waits = chunks.into_iter().map(|chunk| self.await_chunk(replica, chunk, need, at));
+        try_join_all(waits).await.map(drop)
     }
 
     /// The head, and the chunks of those of `pages` that no local cache has, if there are any.
@@ -315,68 +194,15 @@ impl Pages {
         (!chunks.is_empty()).then_some((head, chunks))
     }
 
-    /// The read of a chunk, which starts unless it is under way. The permit is of the window for
-    /// its priority.
-    fn fly(
-        self: &Arc<Self>,
-        replica: &Arc<Replica>,
-        chunk: u32,
-        priority: Priority,
-        permit: OwnedSemaphorePermit,
-    ) -> Flight {
-        let volume = self.volume(replica);
-        let flights = &mut volume.warmth.lock().flights;
-        let start = || {
-            let (done, flight) = oneshot::channel();
-            let (this, replica, began) = (self.clone(), replica.clone(), Instant::now());
-            self.env.host.detach(async move {
-                let fetched = in_time(this.fetch_chunk(&replica, chunk, priority)).await;
-                this.volume(&replica).warmth.lock().flights.remove(&chunk);
-                this.windows.fetched.fetch_add(fetched.is_ok().into(), Relaxed);
-                _ = done.send(fetched.is_ok());
-                if priority == Priority::CatchUp {
-                    let link = this.routes.link_now(replica.volume.shard());
-                    let delays_commits =
-                        link.is_some_and(|link| link.is_slow() || link.is_rationed());
-                    this.windows.release(permit, delays_commits || began.elapsed() > SLOW);
-                }
-            });
-            flight.shared()
-        };
-        flights.entry(chunk).or_insert_with(start).clone()
-    }
-
-    /// Brings a chunk's missing pages into memory, or onto the disk if memory is full.
-    async fn fetch_chunk(
-        self: &Arc<Self>,
-        replica: &Replica,
-        chunk: u32,
-        priority: Priority,
-    ) -> Result<()> {
-        let missing = replica.with_cache(|cache, window| {
-            (window.end(), Vec::from_iter(cache.missing(self.pages_of(chunk, window.end()))))
-        });
-        let Some((head, pages)) = missing.filter(|(_, pages)| !pages.is_empty()) else {
-            return Ok(());
-        };
-        let purpose = if self.is_small(head) { Purpose::Miss } else { Purpose::Chunk(priority) };
-        let contents = self.archived_pages(replica, head.lsn, &pages, purpose).await?;
-        tracing::debug!("fetched a chunk");
-        let pages: Vec<_> = pages.into_iter().zip(contents).collect();
-        if self.has_room_in_memory()
-            || self.store_pages(replica, head, pages.clone()).await.is_empty()
-        {
-            self.env.history.reclaim(pages.len() * PAGE_BYTES);
-            self.admit(replica, head, pages);
-        }
-        Ok(())
+    pub(super) fn chunk_bytes(&self) -> usize {
+        self.env.config.tuning.chunk_pages as usize * PAGE_BYTES
     }
 
     fn chunk_count(&self, head: Head) -> u32 {
         head.page_count.div_ceil(self.env.config.tuning.chunk_pages)
     }
 
-    fn pages_of(&self, chunk: u32, head: Head) -> Range<PageNo> {
+    pub(super) fn pages_of(&self, chunk: u32, head: Head) -> Range<PageNo> {
         let size = self.env.config.tuning.chunk_pages;
         chunk * size..head.page_count.min((chunk + 1) * size)
     }

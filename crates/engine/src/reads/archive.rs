@@ -2,14 +2,16 @@
 //!
 //! Each read runs on a task of its own, as it shares cache misses and permits with others.
 
-use std::sync::Arc;
+use std::{hash::BuildHasher, pin::pin, sync::Arc, time::Duration};
 
 use fencepost_core::{
     Attributes, Bulk, Commit, Error, Head, Lsn, PageNo, PageSet, Result, Timestamp, VolumeName,
     Write,
 };
-use fencepost_history::{History, Priority, ShardHistory};
+use fencepost_history::{History, Need, Priority, ShardHistory};
 use fencepost_sequencer::{Answer, Locate, Located, Question};
+use rustc_hash::FxBuildHasher;
+use tokio::time::timeout;
 
 use super::Reads;
 use crate::deadline::{in_time, unexpected};
@@ -17,6 +19,14 @@ use crate::replicas::{After, Replica};
 
 /// The commits asked for at once for a feed that is behind.
 const MISSED_COMMITS_MAX: u64 = 16_384;
+/// In the queue of fetches, a feed's read counts as this much for each commit that it lacks: at
+/// least the first number of them, for its requests, and at most the second, which fills an answer.
+const COMMIT_BYTES: usize = 1 << 10;
+const READ_COMMITS_MIN: u64 = 32;
+const READ_COMMITS: u64 = 2048;
+/// A read that takes longer goes on without its turn. It may wait for a lane that is down, and the
+/// feeds of other lanes must not.
+const TURN_MAX: Duration = Duration::from_secs(2);
 /// This far from the end of an upload, a feed that is behind looks for more in this many commits.
 const LOOK_AHEAD_PAGES: PageNo = 8192;
 const LOOK_AHEAD_COMMITS: usize = 32;
@@ -24,6 +34,9 @@ const LOOK_AHEAD_COMMITS: usize = 32;
 impl Reads {
     /// Some commits that follow `after` and have left the window, when the feed's turn comes.
     /// `None` if there is no gap by then, because the replica has started afresh.
+    ///
+    /// Feeds that wait at about the same place of a volume go together. Each block is then read and
+    /// unpacked once for all of them, however small the cache is.
     pub async fn missed_commits(
         self: &Arc<Self>,
         replica: &Replica,
@@ -34,10 +47,15 @@ impl Reads {
             After::Gap(inside) => Some(inside.min(Lsn(after.0 + MISSED_COMMITS_MAX))),
             After::Commits(..) => None,
         };
-        let (history, volume, wanted) = (self.env.history.clone(), replica.volume.clone(), upto()?);
-        self.env.host.run(async move { history.pace(&volume, after, wanted).await }).await;
+        let place = FxBuildHasher.hash_one((&replica.volume, after.0 / READ_COMMITS));
+        let bytes =
+            upto()?.since(after).clamp(READ_COMMITS_MIN, READ_COMMITS) as usize * COMMIT_BYTES;
+        let turn = self.env.history.queue().turn(Need::CatchUp, place, bytes).await;
         // The window has moved on meanwhile.
-        Some(self.archived_log(&replica.volume, after, upto()?).await)
+        let mut read = pin!(self.archived_log(&replica.volume, after, upto()?));
+        let in_turn = timeout(TURN_MAX, &mut read).await;
+        drop(turn);
+        Some(if let Ok(commits) = in_turn { commits } else { read.await })
     }
 
     /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.
@@ -148,7 +166,15 @@ impl Reads {
         }
     }
 
-    /// Asks the sequencer where commits are, and runs `read` if some of them are in segments.
+    /// Asks the sequencer where commits are.
+    pub async fn ask_where(&self, locate: Locate) -> Result<Located> {
+        match self.routes.ask(Question::Locate(locate)).await? {
+            Answer::Located(located) => Ok(located),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// The same, and runs `read` if some of them are in segments.
     pub async fn locate<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         mut locate: Locate,
@@ -156,10 +182,7 @@ impl Reads {
     ) -> Result<(Option<T>, Located)> {
         let mut failed_on = None;
         loop {
-            let located = match self.routes.ask(Question::Locate(locate.clone())).await? {
-                Answer::Located(located) => located,
-                other => return Err(unexpected(&other)),
-            };
+            let located = self.ask_where(locate.clone()).await?;
             if located.compacted <= locate.after {
                 return Ok((None, located));
             }

@@ -7,7 +7,7 @@ mod replica;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use fencepost_core::{Commit, Head, Lsn, Shard, VolumeName};
 use fencepost_sequencer::Request;
@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::cache::Budget;
+use crate::config::Config;
 use crate::env::Env;
 use crate::links::{Followers, Link, Routes};
 pub use alerts::Alerts;
@@ -30,6 +31,9 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 const ABSENT_SWEEPS: u32 = 10;
 /// It goes sooner once its shard has this many newer replicas, as such names have no end.
 const ABSENT_MAX: usize = 64;
+/// A replica takes about 2 KiB beside its pages and commits. A node keeps one for each so many bytes
+/// of its cache. Past that, those that have been idle longest go.
+const CACHE_BYTES_PER_REPLICA: usize = 32 << 10;
 
 /// The commits in all windows, oldest first.
 #[derive(Default)]
@@ -46,6 +50,8 @@ pub struct Replicas {
     /// The latest replicas of each shard, the oldest first. Locked under the shard's lock.
     newest: [Mutex<VecDeque<VolumeName>>; Shard::COUNT],
     arrivals: Mutex<Arrivals>,
+    /// See [`Replicas::in_upkeep`].
+    in_upkeep: Mutex<Vec<Weak<Replica>>>,
     /// Replicas whose feeds have yet to hear of new commits.
     news: UnboundedSender<Arc<Replica>>,
     pub budget: Arc<Budget>,
@@ -59,8 +65,17 @@ impl Replicas {
             (std::array::from_fn(|_| Mutex::default()), Budget::new(image_bytes));
         let (news, untold) = unbounded_channel();
         let (arrivals, newest) = (Mutex::default(), std::array::from_fn(|_| Mutex::default()));
-        let this =
-            Arc::new(Self { env, routes, shards, newest, arrivals, news, budget, made: 0.into() });
+        let this = Arc::new(Self {
+            env,
+            routes,
+            shards,
+            newest,
+            arrivals,
+            in_upkeep: Mutex::default(),
+            news,
+            budget,
+            made: 0.into(),
+        });
         this.env.host.detach(tell_feeds(untold));
         this.env.host.detach(this.clone().sweep());
         this
@@ -166,23 +181,48 @@ impl Replicas {
             .collect()
     }
 
+    /// Those that needed upkeep at the last sweep.
+    pub fn in_upkeep(&self) -> Vec<Arc<Replica>> {
+        self.in_upkeep.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
     async fn sweep(self: Arc<Self>) {
-        let idle_sweeps = self.env.config.tuning.replica_idle.div_duration_f64(SWEEP_GAP) as u32;
         loop {
             tokio::time::sleep(SWEEP_GAP).await;
-            for shard in Shard::all() {
-                self.shards[shard.index()].lock().retain(|volume, replica| {
-                    let age = replica.age();
-                    let is_idle = age > idle_sweeps || (age > ABSENT_SWEEPS && is_absent(replica));
-                    let keep = !is_idle || Arc::strong_count(replica) > 1;
-                    if !keep {
-                        tracing::debug!(%volume, "dropped an idle replica");
-                        self.request(shard, Request::Unfollow(volume.clone()));
-                    }
-                    keep
-                });
+            let mut in_upkeep = Vec::new();
+            Shard::all().for_each(|shard| self.sweep_shard(shard, &mut in_upkeep));
+            *self.in_upkeep.lock() = in_upkeep;
+        }
+    }
+
+    fn sweep_shard(&self, shard: Shard, in_upkeep: &mut Vec<Weak<Replica>>) {
+        let Config { cache_bytes, tuning, .. } = &self.env.config;
+        let idle_sweeps = tuning.replica_idle.div_duration_f64(SWEEP_GAP) as u32;
+        let room = tuning.replicas_min.max(cache_bytes / CACHE_BYTES_PER_REPLICA) / Shard::COUNT;
+        let mut replicas = self.shards[shard.index()].lock();
+        let excess = replicas.len().saturating_sub(room);
+        let (mut idle, mut spare) = (Vec::new(), Vec::new());
+        for (volume, replica) in replicas.iter() {
+            let (age, is_unheld) = (replica.age(), Arc::strong_count(replica) == 1);
+            if is_unheld && (age > idle_sweeps || (age > ABSENT_SWEEPS && is_absent(replica))) {
+                idle.push(volume.clone());
+            } else if is_unheld && excess > 0 {
+                spare.push((Reverse(age), volume));
+            }
+            if replica.needs_upkeep(tuning.small_pages) {
+                in_upkeep.push(Arc::downgrade(replica));
             }
         }
+        spare.sort_unstable_by_key(|(age, _)| *age);
+        spare.truncate(excess.saturating_sub(idle.len()));
+        idle.extend(spare.into_iter().map(|(_, volume)| volume.clone()));
+        let dropped = Vec::from_iter(idle.into_iter().map(|volume| {
+            tracing::debug!(%volume, "dropped an idle replica");
+            self.request(shard, Request::Unfollow(volume.clone()));
+            replicas.remove(&volume)
+        }));
+        // Their pages are freed after the lock.
+        drop((replicas, dropped));
     }
 }
 

@@ -341,6 +341,13 @@ impl Replica {
         self.state.lock().behind.is_some()
     }
 
+    /// Whether it may have anything to warm, to recover or to write to disk.
+    pub fn needs_upkeep(&self, small_pages: u32) -> bool {
+        let state = self.state.lock();
+        let is_large = state.window.as_ref().is_some_and(|it| it.end().page_count > small_pages);
+        is_large || state.behind.is_some() || !state.cache.stored.is_unused()
+    }
+
     pub fn take_behind(&self) -> Option<Behind> {
         self.state.lock().behind.take().map(|behind| *behind)
     }

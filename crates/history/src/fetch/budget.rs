@@ -7,7 +7,6 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::pace::Pace;
 use crate::format::Extent;
 
 /// Catch-up reads in flight from one queue. Further ones wait in order of arrival.
@@ -39,15 +38,18 @@ pub struct Requester {
     pub priority: Priority,
     /// Whether it is a large scan, whose bytes nobody else is about to want.
     pub is_solitary: bool,
+    /// The size of the object, if it is known and more of it will be wanted.
+    pub object_bytes: Option<u32>,
     share: usize,
 }
 
 impl Requester {
-    pub const LIVE: Self = Self { priority: Priority::Live, is_solitary: false, share: 0 };
+    pub const LIVE: Self =
+        Self { priority: Priority::Live, is_solitary: false, object_bytes: None, share: 0 };
 
     pub fn new(priority: Priority, owner: &impl Hash) -> Self {
         let share = (FxBuildHasher.hash_one(owner) % SHARES as u64) as usize;
-        Self { priority, is_solitary: false, share }
+        Self { priority, is_solitary: false, object_bytes: None, share }
     }
 }
 
@@ -59,13 +61,13 @@ struct Limits {
 }
 
 /// Catch-up reads that wait for their turn.
-pub struct Queue {
+pub struct Gate {
     limits: Limits,
     all: Semaphore,
     shares: Vec<Semaphore>,
 }
 
-impl Queue {
+impl Gate {
     fn new(limits: Limits) -> Self {
         let shares = (0..SHARES).map(|_| Semaphore::new(limits.share_reads_max as usize)).collect();
         Self { limits, all: Semaphore::new(READS_MAX), shares }
@@ -81,7 +83,7 @@ impl Queue {
         self.admit(requester, self.cost(extent), self.cost(extent), read).await
     }
 
-    /// Like [`Queue::run`], but one at a time: for reads that the first will make needless.
+    /// Like [`Gate::run`], but one at a time: for reads that the first will make needless.
     pub async fn run_alone<T>(
         &self,
         requester: Requester,
@@ -113,13 +115,9 @@ impl Queue {
 
 pub struct Budget {
     /// Reads of the bucket.
-    pub reads: Queue,
+    pub reads: Gate,
     /// The same, for solitary scans.
-    pub scans: Queue,
-    /// Questions to other nodes. If they held turns at `reads`, which an answer needs, two nodes
-    /// that ask each other would deadlock.
-    pub questions: Queue,
-    pub feeds: Pace,
+    pub scans: Gate,
     host: Arc<dyn Host>,
     computing: Semaphore,
     merges: Semaphore,
@@ -129,10 +127,8 @@ pub struct Budget {
 impl Budget {
     pub fn new(host: Arc<dyn Host>) -> Self {
         Self {
-            reads: Queue::new(FEEDS),
-            scans: Queue::new(SCANS),
-            questions: Queue::new(FEEDS),
-            feeds: Pace::default(),
+            reads: Gate::new(FEEDS),
+            scans: Gate::new(SCANS),
             host,
             computing: Semaphore::new(COMPUTING_MAX),
             merges: Semaphore::new(MERGES_MAX),

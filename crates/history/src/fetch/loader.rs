@@ -7,6 +7,7 @@ use fencepost_bucket::Store;
 use fencepost_core::{Error, Result};
 use futures::future::{Shared, WeakShared, join_all};
 use futures::{FutureExt, channel::oneshot};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -18,6 +19,8 @@ use crate::format::{Block, Extent, ObjectId, Role, frame};
 
 /// A live read decodes up to this much on its own task, rather than wait for a background thread.
 const INLINE_BYTES_MAX: usize = 256 << 10;
+/// Small spans of one read share a flight up to this size, and so one task and one job of decoding.
+const FLIGHT_BYTES: u32 = 256 << 10;
 /// One part in this many of the budget is for rows in passing.
 const PASSING_SHARE: usize = 8;
 /// The cache of blocks is resized in steps of this share of the budget.
@@ -64,8 +67,9 @@ impl Form for Packed {
     }
 }
 
-/// The read of one span. It yields the span's blocks in order, and stops when nobody waits for it.
-type Flight = oneshot::Receiver<Result<Arc<[AnyBlock]>>>;
+/// The read of some spans. It yields their blocks in order, and stops when nobody waits for it.
+/// Each block has its own outcome, as whoever joins may want only some.
+type Flight = oneshot::Receiver<Arc<[Result<AnyBlock>]>>;
 
 enum Found {
     Cached(AnyBlock),
@@ -156,7 +160,7 @@ impl Loader {
                 Found::Cached(block) => block,
                 Found::Coming(flight, position) => {
                     let stopped = |_| Error::Unavailable("the node is stopping".into());
-                    flight.await.map_err(stopped)??[position].clone()
+                    flight.await.map_err(stopped)?[position].clone()?
                 }
             };
             let wrong_kind = |_| extent.object.damaged("a block is not what the index says");
@@ -203,8 +207,17 @@ impl Loader {
         let missing = extents.iter().zip(&found).filter(|(_, found)| found.is_none());
         let reach = |role| if requester.is_solitary { Reach::BUCKET } else { Reach::of(role) };
         let spans = Span::cover(missing.map(|(extent, _)| *extent).collect(), reach);
+        let together = spans.into_iter().peekable().batching(|spans| {
+            let mut together = vec![spans.next()?];
+            let mut room_bytes = FLIGHT_BYTES.saturating_sub(together[0].whole.len);
+            while let Some(span) = spans.next_if(|span| span.whole.len <= room_bytes) {
+                room_bytes -= span.whole.len;
+                together.push(span);
+            }
+            Some(together)
+        });
         let _held: Vec<_> =
-            spans.into_iter().map(|span| self.launch::<B>(&mut flights, span, requester)).collect();
+            together.map(|spans| self.launch::<B>(&mut flights, spans, requester)).collect();
         let launched = |at| joined(&flights, at).expect("every missing block has a flight");
         extents
             .iter()
@@ -225,13 +238,13 @@ impl Loader {
     fn launch<B: Form>(
         self: &Arc<Self>,
         flights: &mut Flights,
-        span: Span,
+        spans: Vec<Span>,
         requester: Requester,
     ) -> Shared<Flight> {
         let (mut done, flight) = oneshot::channel();
         let flight = flight.shared();
         let weak = flight.downgrade().expect("it has not been polled");
-        for (position, block) in span.blocks.iter().enumerate() {
+        for (position, block) in blocks_of(&spans).enumerate() {
             flights.insert((*block, requester.priority, B::FORM), (weak.clone(), position));
         }
         let loader = self.clone();
@@ -240,44 +253,48 @@ impl Loader {
                 biased;
                 // Otherwise callers who time out and try again would lengthen the queue for ever.
                 () = done.cancellation() => {}
-                blocks = loader.read::<B>(&span, requester) => {
-                    loader.land::<B>(&span, requester, |_| true);
+                blocks = loader.read::<B>(&spans, requester) => {
+                    loader.land::<B>(&spans, requester, |_| true);
                     return drop(done.send(blocks));
                 }
             }
             // A newer flight may have taken some of its blocks over.
-            loader.land::<B>(&span, requester, |flight| flight.upgrade().is_none());
+            loader.land::<B>(&spans, requester, |flight| flight.upgrade().is_none());
         });
         flight
     }
 
     fn land<B: Form>(
         &self,
-        span: &Span,
+        spans: &[Span],
         requester: Requester,
         is_over: impl Fn(&WeakShared<Flight>) -> bool,
     ) {
         let mut flights = self.flights.lock();
-        for key in span.blocks.iter().map(|block| (*block, requester.priority, B::FORM)) {
+        for key in blocks_of(spans).map(|block| (*block, requester.priority, B::FORM)) {
             if flights.get(&key).is_some_and(|(flight, _)| is_over(flight)) {
                 flights.remove(&key);
             }
         }
     }
 
-    async fn read<B: Form>(&self, span: &Span, requester: Requester) -> Result<Arc<[AnyBlock]>> {
+    async fn read<B: Form>(&self, spans: &[Span], requester: Requester) -> Arc<[Result<AnyBlock>]> {
         let read_ahead = |at: &Extent| {
             Some(self.passing.get(&(*at, Packed::FORM))?.0.downcast_ref::<Packed>()?.1.clone())
         };
-        let frames = match span.blocks.iter().map(read_ahead).collect() {
-            Some(frames) => frames,
-            None => self.source.frames(span, requester).await?,
+        let frames_of = async |span: &Span| match span.blocks.iter().map(read_ahead).collect() {
+            Some(frames) => Ok(frames),
+            None => self.source.frames(span, requester).await,
         };
-        let small = frames.iter().map(Bytes::len).sum::<usize>() <= INLINE_BYTES_MAX;
-        let extents = span.blocks.clone();
-        let decode = move || -> Result<Vec<(B, usize)>> {
-            extents.iter().zip(&frames).map(|(at, bytes)| B::of(*at, bytes)).collect()
-        };
+        let mut frames = Vec::new();
+        for (span, read) in spans.iter().zip(join_all(spans.iter().map(frames_of)).await) {
+            let frame =
+                |place: usize| read.as_ref().map(|all| all[place].clone()).map_err(Error::clone);
+            frames.extend(span.blocks.iter().enumerate().map(|(place, at)| (*at, frame(place))));
+        }
+        let small = blocks_of(spans).map(|at| at.len as usize).sum::<usize>() <= INLINE_BYTES_MAX;
+        let decode =
+            move || Vec::from_iter(frames.into_iter().map(|(at, bytes)| B::of(at, &bytes?)));
         let blocks = match small && (B::IS_PACKED || requester.priority == Priority::Live) {
             true => decode(),
             false => self.source.budget.compute_for(requester, decode).await,
@@ -285,13 +302,18 @@ impl Loader {
         self.fit();
         // Only a scan comes back for a packed block.
         let is_kept = !B::IS_PACKED || requester.priority == Priority::CatchUp;
-        let keep = |(extent, (block, weight_bytes)): (&Extent, (B, usize))| {
+        let keep = |(extent, decoded): (&Extent, Result<(B, usize)>)| {
+            let (block, weight_bytes) = decoded?;
             let block: AnyBlock = Arc::new(block);
             if is_kept {
                 self.cache::<B>().insert((*extent, B::FORM), (block.clone(), weight_bytes));
             }
-            block
+            Ok(block)
         };
-        Ok(span.blocks.iter().zip(blocks?).map(keep).collect())
+        blocks_of(spans).zip(blocks).map(keep).collect()
     }
+}
+
+fn blocks_of(spans: &[Span]) -> impl Iterator<Item = &Extent> {
+    spans.iter().flat_map(|span| &span.blocks)
 }

@@ -3,7 +3,7 @@
 mod budget;
 mod cache;
 mod loader;
-mod pace;
+mod queue;
 mod shard_reader;
 mod source;
 mod span;
@@ -12,6 +12,7 @@ mod young;
 pub use budget::{Budget, Priority, Requester};
 pub use cache::{Memo, memo};
 pub use loader::{Form, Loader, Packed};
+pub use queue::{FetchQueue, Need, Turn};
 pub use shard_reader::ShardReader;
 
 use bytes::Bytes;

@@ -4,7 +4,7 @@
 //! thousands of such volumes. So questions that wait together leave in one call, and a shard has
 //! only a few calls in flight.
 
-use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,7 +13,6 @@ use fencepost_core::{Error, Result, Shard};
 use futures::{channel::oneshot, future::join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
 
 use super::Priority;
 use super::young::{CHUNK_BYTES, Young};
@@ -24,10 +23,6 @@ const CALLS_MAX: usize = 3;
 /// What one call asks for, unless it is a single range.
 const CALL_BYTES_MAX: u32 = 1 << 20;
 const CALL_RANGES_MAX: usize = 256;
-/// A live read goes to the bucket after this long, if the reader is not heard either.
-const LIVE_PATIENCE: Duration = Duration::from_millis(400);
-/// Any read does after this long.
-const PATIENCE_MAX: Duration = Duration::from_secs(4);
 
 /// A way to the node that reads a shard's young objects for all.
 #[async_trait]
@@ -35,12 +30,7 @@ pub trait ShardReader: Send + Sync {
     /// Whether that is this node.
     fn is_here(&self, shard: Shard) -> bool;
 
-    /// Whether that node is known to be running, so that a late answer is still worth waiting for.
-    fn is_heard(&self, _shard: Shard) -> bool {
-        false
-    }
-
-    /// Has [`History::answer`](crate::History::answer) run there. `None` if it cannot be reached.
+    /// Has [`History::answer`](crate::History::answer) run there. `None` if it has not answered in time.
     async fn ask(&self, shard: Shard, question: Bytes) -> Option<Bytes>;
 }
 
@@ -124,19 +114,8 @@ impl Asker {
     }
 
     async fn call(&self, shard: Shard, question: Question) -> Option<Vec<Result<Bytes>>> {
-        let began = Instant::now();
-        let mut answer =
-            pin!(self.shard_reader.ask(shard, postcard::to_stdvec(&question).ok()?.into()));
-        loop {
-            if let Ok(answer) = timeout(LIVE_PATIENCE, &mut answer).await {
-                return postcard::from_bytes::<Answers>(&answer?).ok()?.ok();
-            }
-            let may_wait =
-                question.priority == Priority::CatchUp || self.shard_reader.is_heard(shard);
-            if !may_wait || began.elapsed() >= PATIENCE_MAX {
-                return None;
-            }
-        }
+        let answer = self.shard_reader.ask(shard, postcard::to_stdvec(&question).ok()?.into());
+        postcard::from_bytes::<Answers>(&answer.await?).ok()?.ok()
     }
 }
 

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 
 use super::shard_reader::{Asker, ShardReader};
 use super::span::{Reach, Span};
-use super::young::Young;
+use super::young::{SMALL_OBJECT_BYTES, Young};
 use super::{Budget, Priority, Requester, get};
 use crate::format::{Extent, Role};
 
@@ -45,10 +45,17 @@ impl Source {
         {
             return Ok(frames);
         }
-        let queue = if requester.is_solitary { &self.budget.scans } else { &self.budget.reads };
+        let gate = if requester.is_solitary { &self.budget.scans } else { &self.budget.reads };
         let read =
-            queue.run(requester, span.whole, get(&self.store, span.whole, requester.priority));
-        span.split(&read.await?)
+            |extent| gate.run(requester, extent, get(&self.store, extent, requester.priority));
+        let Extent { object, offset, len } = span.whole;
+        let is_small = |bytes: &u32| offset == 0 && (len..=SMALL_OBJECT_BYTES).contains(bytes);
+        let Some(object_bytes) = requester.object_bytes.filter(is_small) else {
+            return span.split(&read(span.whole).await?);
+        };
+        let all = read(Extent { len: object_bytes, ..span.whole }).await?;
+        self.young.keep_small(object, &all);
+        span.split(&all.slice(..all.len().min(len as usize)))
     }
 
     /// The checked frames of blocks that a merge reads once, and that no cache should keep.
@@ -67,7 +74,7 @@ impl Source {
     /// Young bytes from the reader's copy. `None` if this node should read just those itself:
     /// were every node to fetch whole chunks when a reader is slow, that would swamp the store.
     async fn shared(&self, extent: Extent, requester: Requester) -> Result<Option<Bytes>> {
-        if let Some(bytes) = self.young.cached(extent) {
+        if let Some(bytes) = self.young.cached(extent).or_else(|| self.young.of_small(extent)) {
             return Ok(Some(bytes));
         }
         if requester.is_solitary {
@@ -78,12 +85,7 @@ impl Source {
         else {
             return self.young.read(extent, requester.priority).await;
         };
-        match self
-            .budget
-            .questions
-            .run(requester, extent, asker.ask(extent, requester.priority))
-            .await
-        {
+        match asker.ask(extent, requester.priority).await {
             Some(answer @ (Ok(_) | Err(Error::Damaged { .. }))) => answer.map(Some),
             _ => Ok(None),
         }

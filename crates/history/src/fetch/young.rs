@@ -20,6 +20,8 @@ use super::{Budget, Priority, Requester, get};
 use crate::format::{Extent, ObjectId};
 
 pub const CHUNK_BYTES: u32 = 16 * SLICE_BYTES;
+/// A young segment of this size comes whole with its index, which saves the request for its blocks.
+pub const SMALL_OBJECT_BYTES: u32 = 64 << 10;
 /// Chunks on their way into the copy. This bounds live reads too, as a cold cluster wants hundreds.
 const CHUNKS_MAX: usize = 40;
 /// With the allocator's header, it fills four of its units.
@@ -114,6 +116,18 @@ impl Young {
         let copy = move || bytes.chunks(SLICE_BYTES as usize).map(Bytes::copy_from_slice).collect();
         let copies: Vec<_> = self.store.host().compute(copy).await;
         aligned(whole, SLICE_BYTES).zip(copies).for_each(|(at, copy)| self.slices.insert(at, copy));
+    }
+
+    /// Keeps all of a small object, for this node's own reads.
+    pub fn keep_small(&self, object: ObjectId, bytes: &[u8]) {
+        let whole = Extent { object, offset: 0, len: SMALL_OBJECT_BYTES };
+        self.slices.insert(whole, Bytes::copy_from_slice(bytes));
+    }
+
+    pub fn of_small(&self, extent: Extent) -> Option<Bytes> {
+        let whole = Extent { offset: 0, len: SMALL_OBJECT_BYTES, ..extent };
+        let (start, end) = (extent.offset as usize, extent.range().end as usize);
+        self.slices.get(&whole).filter(|all| end <= all.len()).map(|all| all.slice(start..end))
     }
 
     /// Frees the memory of the object that ends with `last`.

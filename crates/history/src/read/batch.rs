@@ -1,27 +1,78 @@
-//! Reads many pages at once, for scans and warming.
+//! Reads many pages at once, of one volume or of many: for scans, and to fill a node's cache.
 //!
-//! Blocks stay packed until a background thread paints their rows onto the pages, and are dropped
-//! at once. So a read holds little more than its pages, however many patches they have had.
+//! All volumes of a read share one pass over the shard's segments, so blocks that lie near each other
+//! come in one request. They stay packed until a background thread paints their rows onto the pages,
+//! and are dropped at once. So a read holds little more than its pages, however many patches they
+//! have had.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, ops::Range, sync::Arc};
 
-use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result};
+use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName};
 use fencepost_wire::segments::Segment;
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join, try_join_all, try_join3};
 
-use super::{Reader, Visit, canvas::Canvas, chains::Located, uploaded::uploads_of};
+use super::{Reader, Visit, canvas::Canvas, uploaded::uploads_of};
 use crate::fetch::Packed;
 use crate::format::{Cuts, Entry, Extent, RowBlock};
+use crate::{History, Priority, ShardHistory};
 
 /// Segments are read together, newest first, until their packed blocks have this much for each page.
 const WAVE_BYTES_PER_PAGE: usize = 2 * PAGE_BYTES;
+const WAVE_BYTES_MIN: usize = 256 << 10;
+/// So much of one volume in one segment is worth a request to the bucket, which spares the node
+/// that reads for all.
+const SOLITARY_BYTES: usize = 512 << 10;
 
-/// What one segment has for a read.
+/// Some pages of one volume.
+pub struct Wanted {
+    /// The volume.
+    pub volume: VolumeName,
+    /// The state, which must be compacted.
+    pub at: Lsn,
+    /// Ascending, and each only once.
+    pub pages: Vec<PageNo>,
+}
+
+/// Where one segment has the rows for one volume's read.
+struct Located {
+    cuts: Vec<Entry>,
+    /// Each block, with the positions of the pages that it may have rows of.
+    rows: Vec<(Entry, Range<usize>)>,
+}
+
+/// Those blocks.
 struct Layer {
     cuts: Cuts,
-    /// For each page, the position in `blocks` of the one that may have rows of it.
-    places: Vec<Option<usize>>,
-    blocks: Vec<Arc<Packed>>,
+    rows: Vec<(Arc<Packed>, Range<usize>)>,
+}
+
+/// One volume's read, as far as it has come.
+struct Draft {
+    at: Lsn,
+    /// Oldest first.
+    unread: Vec<Located>,
+    canvases: Vec<Canvas>,
+}
+
+impl History {
+    /// The pages of many volumes of one shard, for a caller that keeps them and does its own reading
+    /// ahead. Their blocks do not stay in the cache.
+    pub async fn load(
+        &self,
+        shard: &ShardHistory,
+        wanted: &[Wanted],
+        priority: Priority,
+    ) -> Result<Vec<Vec<Page>>> {
+        let reader = |volume| Reader { discards: true, ..self.reader(volume, priority) };
+        let Some(first) = wanted.first() else { return Ok(Vec::new()) };
+        let drafts = wanted.iter().map(|Wanted { volume, at, pages }| {
+            let reader = reader(volume);
+            reader.unless_expired(shard, *at, reader.draft(&shard.segments, *at, pages))
+        });
+        let drafts = reader(&first.volume).paint(try_join_all(drafts).await?).await?;
+        let finished = wanted.iter().zip(drafts);
+        try_join_all(finished.map(|(it, draft)| reader(&it.volume).solitary().finish(draft))).await
+    }
 }
 
 impl Reader<'_> {
@@ -30,53 +81,88 @@ impl Reader<'_> {
         let mut sorted = pages.to_vec();
         sorted.sort_unstable();
         sorted.dedup();
-        let locate = |segment| self.locate(segment, at, &sorted);
-        let mut unread = try_join_all(segments.iter().map(locate)).await?;
-        let mut canvases: Vec<_> = sorted.iter().copied().map(Canvas::new).collect();
-        while !unread.is_empty() && canvases.iter().any(|canvas| !canvas.is_complete) {
-            let wave = next_wave(&mut unread, &canvases).into_iter();
-            let layers = try_join_all(wave.map(|located| self.layer(located))).await?;
-            let paint = move || {
-                layers.iter().try_for_each(|layer| layer.underlay(&mut canvases, at))?;
-                Result::Ok(canvases)
-            };
-            canvases = self.compute(paint).await?;
-        }
-        let images = self.finish(canvases).await?;
+        let draft = self.draft(segments, at, &sorted).await?;
+        let images = self.finish(self.paint(vec![draft]).await?.remove(0)).await?;
         Ok(pages.iter().map(|page| images[sorted.partition_point(|p| p < page)].clone()).collect())
     }
 
     /// Starts to fetch what one segment has for ascending pages that a scan will soon read.
     pub async fn prefetch(self, segment: &Segment, at: Lsn, pages: &[PageNo]) -> Result<()> {
-        let (located, loader) = (self.locate(segment, at, pages).await?, &self.history.loader);
-        let (entries, room_bytes) = (distinct(&located), pages.len() * PAGE_BYTES);
-        let weight_bytes: usize = entries.iter().map(|e| e.about.weight_bytes as usize).sum();
+        let (located, loader) = (self.locate_many(segment, at, pages).await?, &self.history.loader);
+        let room_bytes = pages.len() * PAGE_BYTES;
+        let weights = located.rows.iter().map(|(entry, _)| entry.about.weight_bytes as usize);
         // Only rows say which uploads are needed, and heavy ones are not worth decoding twice.
-        if segment.ledger.is_some() && weight_bytes <= room_bytes {
-            let layer = self.layer(located).await?;
-            let mut canvases: Vec<_> = pages.iter().copied().map(Canvas::new).collect();
-            let uploads = move || layer.underlay(&mut canvases, at).map(|()| awaited(&canvases));
-            loader.prefetch::<Packed>(&self.compute(uploads).await?, self.requester);
-        } else if packed_bytes(&entries) <= 2 * room_bytes {
-            let extents: Vec<_> = entries.iter().map(|entry| entry.extent).collect();
-            loader.prefetch::<Packed>(&extents, self.requester);
+        if segment.ledger.is_some() && weights.sum::<usize>() <= room_bytes {
+            let draft = self.paint(vec![Draft::new(at, vec![located], pages)]).await?.remove(0);
+            let waiting = draft.canvases.iter().flat_map(|canvas| &canvas.waiting);
+            loader.prefetch::<Packed>(&uploads_of(waiting), self.requester);
+        } else if located.packed_bytes() <= 2 * room_bytes {
+            loader.prefetch::<Packed>(&Vec::from_iter(located.extents()), self.requester);
         }
         Ok(())
     }
 
-    async fn layer(self, located: Located) -> Result<Layer> {
-        let entries = distinct(&located);
-        let (cuts, blocks) = try_join(self.blocks(&located.cuts), self.blocks(&entries)).await?;
-        let mut current = 0;
-        let mut place = |entry: Entry| {
-            current += usize::from(entries[current].extent != entry.extent);
-            current
-        };
-        let places = located.rows.iter().map(|entry| entry.map(&mut place)).collect();
-        Ok(Layer { cuts: Cuts::join(&cuts), places, blocks })
+    /// Whether a read is quicker done on its own task than by waiting for a background thread.
+    fn is_light(self, draft: &Draft) -> bool {
+        let has_few_pages = draft.canvases.len() <= self.history.tuning.few_pages;
+        has_few_pages && self.requester.priority == Priority::Live
     }
 
-    async fn finish(self, mut canvases: Vec<Canvas>) -> Result<Vec<Page>> {
+    fn solitary(mut self) -> Self {
+        self.requester.is_solitary = true;
+        self
+    }
+
+    async fn draft(self, segments: &[Segment], at: Lsn, pages: &[PageNo]) -> Result<Draft> {
+        let unread = segments.iter().map(|segment| self.locate_many(segment, at, pages));
+        Ok(Draft::new(at, try_join_all(unread).await?, pages))
+    }
+
+    async fn locate_many(self, segment: &Segment, at: Lsn, pages: &[PageNo]) -> Result<Located> {
+        let rows = self.row_entries(segment, at, pages);
+        let (cuts, rows) = try_join(self.cut_entries(segment, at), rows).await?;
+        Ok(Located { cuts, rows })
+    }
+
+    /// Paints all that the segments have onto the drafts, which may be of other volumes too.
+    async fn paint(self, mut drafts: Vec<Draft>) -> Result<Vec<Draft>> {
+        loop {
+            let waves = Vec::from_iter(drafts.iter_mut().map(Draft::next_wave));
+            if waves.iter().all(Vec::is_empty) {
+                return Ok(drafts);
+            }
+            let paint = async |(mut draft, layers): (Draft, Vec<Layer>)| {
+                let is_light = self.is_light(&draft);
+                let work = move || {
+                    layers.into_iter().try_for_each(|layer| draft.underlay(&layer)).map(|()| draft)
+                };
+                if is_light { work() } else { self.compute(work).await }
+            };
+            let layers = self.layers(waves).await?;
+            drafts = try_join_all(drafts.into_iter().zip(layers).map(paint)).await?;
+        }
+    }
+
+    async fn layers(self, waves: Vec<Vec<Located>>) -> Result<Vec<Vec<Layer>>> {
+        let is_large = |located: &Located| located.packed_bytes() >= SOLITARY_BYTES;
+        let [mut cuts, mut small, mut large] = [const { Vec::new() }; 3];
+        for located in waves.iter().flatten() {
+            cuts.extend(located.cuts.iter().map(|entry| entry.extent));
+            if is_large(located) { &mut large } else { &mut small }.extend(located.extents());
+        }
+        let (cuts, small, large) =
+            try_join3(self.load(&cuts), self.load(&small), self.solitary().load(&large)).await?;
+        let (mut cuts, mut blocks) = (cuts.into_iter(), [small, large].map(Vec::into_iter));
+        let mut layer = |located: Located| {
+            let blocks = &mut blocks[usize::from(is_large(&located))];
+            let rows = located.rows.into_iter().zip(blocks).map(|((_, at), block)| (block, at));
+            let cuts = Vec::from_iter(cuts.by_ref().take(located.cuts.len()));
+            Layer { cuts: Cuts::join(&cuts), rows: rows.collect() }
+        };
+        Ok(waves.into_iter().map(|wave| wave.into_iter().map(&mut layer).collect()).collect())
+    }
+
+    async fn finish(self, Draft { mut canvases, .. }: Draft) -> Result<Vec<Page>> {
         let mut waiting = Vec::new();
         for (position, canvas) in canvases.iter_mut().enumerate() {
             waiting.extend(canvas.waiting.drain(..).map(|row| (position, row)));
@@ -90,53 +176,53 @@ impl Reader<'_> {
     }
 }
 
-impl Layer {
-    fn underlay(&self, canvases: &mut [Canvas], at: Lsn) -> Result<()> {
-        let stairs = self.cuts.between(Lsn::EMPTY, at);
-        let mut open: Option<(usize, RowBlock)> = None;
-        for (canvas, place) in canvases.iter_mut().zip(&self.places).filter(|(c, _)| !c.is_complete)
+impl Located {
+    fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.rows.iter().map(|(entry, _)| entry.extent)
+    }
+
+    fn packed_bytes(&self) -> usize {
+        self.extents().map(|extent| extent.len as usize).sum()
+    }
+}
+
+impl Draft {
+    fn new(at: Lsn, mut unread: Vec<Located>, pages: &[PageNo]) -> Self {
+        unread.retain(|located| !(located.cuts.is_empty() && located.rows.is_empty()));
+        Self { at, unread, canvases: pages.iter().copied().map(Canvas::new).collect() }
+    }
+
+    /// Takes the newest segments, without their blocks for pages that are decided.
+    fn next_wave(&mut self) -> Vec<Located> {
+        let is_open = |canvases: &[Canvas]| canvases.iter().any(|canvas| !canvas.is_complete);
+        let (mut wave, mut bytes) = (Vec::new(), 0);
+        while bytes < WAVE_BYTES_MIN.max(self.canvases.len() * WAVE_BYTES_PER_PAGE)
+            && is_open(&self.canvases)
+            && let Some(mut located) = self.unread.pop()
         {
-            if let Some(place) = *place
-                && open.as_ref().is_none_or(|(opened, _)| *opened != place)
-            {
-                open = Some((place, self.blocks[place].open()?));
+            located.rows.retain(|(_, positions)| is_open(&self.canvases[positions.clone()]));
+            bytes += located.packed_bytes();
+            wave.push(located);
+        }
+        wave
+    }
+
+    fn underlay(&mut self, layer: &Layer) -> Result<()> {
+        let stairs = layer.cuts.between(Lsn::EMPTY, self.at);
+        for (block, positions) in &layer.rows {
+            let canvases = &mut self.canvases[positions.clone()];
+            if canvases.iter().any(|canvas| !canvas.is_complete) {
+                let block: RowBlock = block.open()?;
+                for canvas in canvases.iter_mut().filter(|canvas| !canvas.is_complete) {
+                    let page = canvas.page;
+                    canvas.underlay(block.chain(page, self.at).rev(), stairs.last_cut(page));
+                }
             }
-            let page = canvas.page;
-            let rows = place.and(open.as_ref()).map(|(_, block)| block.chain(page, at).rev());
-            canvas.underlay(rows.into_iter().flatten(), stairs.last_cut(page));
+        }
+        // A cut also decides the pages that the segment has no rows of.
+        for canvas in &mut self.canvases {
+            canvas.is_complete |= stairs.last_cut(canvas.page).is_some();
         }
         Ok(())
     }
-}
-
-/// Takes the newest segments, without their blocks for pages that are decided.
-fn next_wave(unread: &mut Vec<Located>, canvases: &[Canvas]) -> Vec<Located> {
-    let (mut wave, mut bytes) = (Vec::new(), 0);
-    while bytes < canvases.len() * WAVE_BYTES_PER_PAGE
-        && let Some(mut located) = unread.pop()
-    {
-        let decided = located.rows.iter_mut().zip(canvases).filter(|(_, c)| c.is_complete);
-        decided.for_each(|(entry, _)| *entry = None);
-        bytes += packed_bytes(&distinct(&located));
-        wave.push(located);
-    }
-    wave
-}
-
-fn distinct(located: &Located) -> Vec<Entry> {
-    let mut entries: Vec<_> = located.rows.iter().flatten().copied().collect();
-    entries.dedup_by_key(|entry| entry.extent);
-    entries
-}
-
-fn packed_bytes(entries: &[Entry]) -> usize {
-    entries.iter().map(|entry| entry.extent.len as usize).sum()
-}
-
-/// The blocks of uploads that the pages wait for.
-fn awaited(canvases: &[Canvas]) -> Vec<Extent> {
-    let mut extents = uploads_of(canvases.iter().flat_map(|canvas| &canvas.waiting));
-    extents.sort_unstable();
-    extents.dedup();
-    extents
 }

@@ -58,6 +58,11 @@ impl Canvas {
             let count = (WORD_BITS - bit).min(start + data.len() - at);
             let mut free = bits(bit, count) & !self.painted[word];
             self.painted[word] |= free;
+            if free == u64::MAX {
+                // Most of an old image shows, and a copy of a fixed size needs no call.
+                self.image[at..][..WORD_BITS].copy_from_slice(&data[at - start..][..WORD_BITS]);
+                free = 0;
+            }
             while free != 0 {
                 let first = free.trailing_zeros() as usize;
                 let (from, len) =

@@ -18,10 +18,10 @@ struct Chain {
 }
 
 /// The blocks that one segment has for a read.
-pub(super) struct Located {
-    pub cuts: Vec<Entry>,
+struct Located {
+    cuts: Vec<Entry>,
     /// For each page, the block that may have rows of it.
-    pub rows: Vec<Option<Entry>>,
+    rows: Vec<Option<Entry>>,
 }
 
 impl Reader<'_> {
@@ -55,12 +55,7 @@ impl Reader<'_> {
         Ok(chains.into_iter().map(|chain| chain.rows).collect())
     }
 
-    pub(super) async fn locate(
-        self,
-        segment: &Segment,
-        at: Lsn,
-        pages: &[PageNo],
-    ) -> Result<Located> {
+    async fn locate(self, segment: &Segment, at: Lsn, pages: &[PageNo]) -> Result<Located> {
         let points: Vec<_> = pages.iter().map(|&p| Point { place: p.into(), lsn: at }).collect();
         let rows = self.entries_at(segment, Section::Pages, &points);
         let (cuts, mut rows) = try_join(self.cut_entries(segment, at), rows).await?;

@@ -17,21 +17,12 @@ use crate::{History, Priority, ShardHistory};
 const ANSWER_BYTES: usize = 2 << 20;
 /// More than [`ANSWER_BYTES`] can hold, so that a huge limit does not load a huge index.
 const ANSWER_COMMITS_MAX: usize = 16 << 10;
-/// What a full answer counts as for the pace, and what any read counts as beside its commits.
-const PACED_COMMITS_MAX: u64 = 2048;
-const PACED_READ_COMMITS: u64 = 64;
 /// Catch-up looks for its cursor in this many young segments at a time, newest first.
 const WAVE_SEGMENTS: usize = 3;
 /// Commits whose whole pages are fetched side by side.
 const PAGED_AT_ONCE: usize = 32;
 
 impl History {
-    /// Waits until a feed that lacks the commits from `after` to `upto` may read on.
-    pub async fn pace(&self, volume: &VolumeName, after: Lsn, upto: Lsn) {
-        let commits = PACED_READ_COMMITS + upto.since(after).min(PACED_COMMITS_MAX);
-        self.budget().feeds.admit(volume, after, commits).await;
-    }
-
     /// The commits that follow `after`: at most `limit`, and at least one if there are any.
     pub async fn commits(
         &self,

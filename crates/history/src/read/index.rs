@@ -1,13 +1,15 @@
 //! Finds blocks through a segment's index: at most a root, then a leaf.
 
-use std::{cmp::Ordering, ops::RangeInclusive, sync::Arc};
+use std::{cmp::Ordering, ops::Range, ops::RangeInclusive, sync::Arc};
 
 use fencepost_core::{Head, Lsn, PageNo, Result, VolumeName};
 use fencepost_wire::segments::{Index, Segment};
 
 use super::Reader;
 use crate::fetch::{Form, Requester};
-use crate::format::{Entry, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, RowBlock, Section};
+use crate::format::{
+    Entry, Extent, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, RowBlock, Section,
+};
 use crate::{History, ShardHistory};
 
 impl History {
@@ -93,7 +95,7 @@ impl Reader<'_> {
         let part_of = |target: &Point| self.part(&root, section, |point| point <= *target);
         let mut extents: Vec<_> = targets.iter().map(|to| root.leaves[part_of(to)]).collect();
         extents.dedup();
-        let leaves = self.history.loader.load::<Leaf>(&extents, self.requester).await?;
+        let leaves = self.leaves(segment, &extents).await?;
         let runs: Vec<_> = leaves.iter().map(|leaf| leaf.run(section, self.volume)).collect();
         let mut current = 0;
         let found = |target: &Point| {
@@ -106,6 +108,33 @@ impl Reader<'_> {
         Ok(targets.iter().map(found).collect())
     }
 
+    /// The blocks that may have rows of ascending `pages` at `at`, each with the positions of its
+    /// pages. The work grows with the blocks, and not with the pages.
+    pub async fn row_entries(
+        self,
+        segment: &Segment,
+        at: Lsn,
+        pages: &[PageNo],
+    ) -> Result<Vec<(Entry, Range<usize>)>> {
+        let root = self.history.root(segment, self.requester).await?;
+        let target = |page: PageNo| Point { place: page.into(), lsn: at };
+        let part_of = |page| self.part(&root, Section::Pages, |point| point <= target(page));
+        let parts = Vec::from_iter(groups(pages, 0..pages.len(), part_of));
+        let extents = Vec::from_iter(parts.iter().map(|(part, _)| root.leaves[*part]));
+        let mut found = Vec::new();
+        for ((_, positions), leaf) in parts.into_iter().zip(self.leaves(segment, &extents).await?) {
+            let run = leaf.run(Section::Pages, self.volume);
+            let passed = |page| run.partition_point(|entry| entry.about.first <= target(page));
+            found.extend(groups(pages, positions, passed).filter_map(|(passed, positions)| {
+                let (entry, start) = (*run[..passed].last()?, positions.start);
+                let is_inside = |page: &PageNo| u64::from(*page) <= entry.about.last.place;
+                let count = pages[positions].partition_point(is_inside);
+                (count > 0 && entry.about.earliest <= at).then_some((entry, start..start + count))
+            }));
+        }
+        Ok(found)
+    }
+
     /// Starts to fetch the uploaded images that the leaves expect a few pages to have at `at`.
     pub async fn take_shortcuts(self, segment: &Segment, at: Lsn, pages: &[PageNo]) -> Result<()> {
         if segment.ledger.is_none() {
@@ -116,7 +145,7 @@ impl Reader<'_> {
             let target = Point { place: page.into(), lsn: at };
             root.leaves[self.part(&root, Section::Pages, |point| point <= target)]
         };
-        let leaves = self.load::<Leaf>(&Vec::from_iter(pages.iter().map(leaf_of))).await?;
+        let leaves = self.leaves(segment, &Vec::from_iter(pages.iter().map(leaf_of))).await?;
         let block = |(leaf, &page): (&Arc<Leaf>, _)| leaf.shortcuts.find(self.volume, page, at);
         let blocks: Vec<_> = leaves.iter().zip(pages).filter_map(block).collect();
         self.history.loader.prefetch::<RowBlock>(&blocks, self.requester);
@@ -134,7 +163,7 @@ impl Reader<'_> {
         let (start, end) = lsns.into_inner();
         let part = |lsn| self.part(&root, section, |point| point.lsn <= lsn);
         let extents = root.leaves.get(part(start)..=part(end)).unwrap_or_default();
-        let leaves = self.history.loader.load::<Leaf>(extents, self.requester).await?;
+        let leaves = self.leaves(segment, extents).await?;
         let meeting = leaves.iter().flat_map(|leaf| {
             let run = leaf.run(section, self.volume);
             let run = &run[run.partition_point(|entry| entry.about.last.lsn < start)..];
@@ -156,6 +185,14 @@ impl Reader<'_> {
         self.load(&extents).await
     }
 
+    async fn leaves(mut self, segment: &Segment, extents: &[Extent]) -> Result<Vec<Arc<Leaf>>> {
+        if segment.is_young() && matches!(segment.index, Index::Leaf(_)) {
+            let last = segment.ledger.unwrap_or(segment.heads);
+            self.requester.object_bytes = last.offset.checked_add(last.len);
+        }
+        self.load(extents).await
+    }
+
     /// The last part that starts before this volume's blocks, or at a point that is `reached`.
     fn part(self, root: &Root, section: Section, reached: impl Fn(Point) -> bool) -> usize {
         let run = (section, self.volume);
@@ -164,4 +201,17 @@ impl Reader<'_> {
             order => order == Ordering::Less,
         })
     }
+}
+
+/// Splits some positions of `pages` into those with one key. Keys must ascend with the pages.
+fn groups(
+    pages: &[PageNo],
+    mut rest: Range<usize>,
+    key_of: impl Fn(PageNo) -> usize,
+) -> impl Iterator<Item = (usize, Range<usize>)> {
+    std::iter::from_fn(move || {
+        let (start, key) = (rest.start, key_of(*pages[rest.clone()].first()?));
+        rest.start += pages[rest.clone()].partition_point(|page| key_of(*page) <= key).max(1);
+        Some((key, start..rest.start))
+    })
 }

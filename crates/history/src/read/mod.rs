@@ -10,6 +10,7 @@ mod pages;
 mod scans;
 mod uploaded;
 
+pub use batch::Wanted;
 pub use scans::Scans;
 pub use uploaded::{Visit, upload_stretches};
 

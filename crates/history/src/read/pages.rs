@@ -46,21 +46,6 @@ impl History {
         reader.pages(shard, at, pages).await
     }
 
-    /// Like [`History::pages`], for a caller that keeps the pages and does its own reading ahead.
-    /// The blocks come straight from the bucket, and do not stay in the cache.
-    pub async fn chunk(
-        &self,
-        shard: &ShardHistory,
-        volume: &VolumeName,
-        at: Lsn,
-        pages: &[PageNo],
-        priority: Priority,
-    ) -> Result<Vec<Page>> {
-        let mut reader = self.reader(volume, priority);
-        (reader.requester.is_solitary, reader.discards) = (true, true);
-        reader.pages(shard, at, pages).await
-    }
-
     /// Applies `commits`, oldest first, to the `images` of `pages`. They need not be consecutive.
     pub async fn roll_forward(
         &self,

@@ -2,17 +2,23 @@
 
 use std::sync::Arc;
 
+use std::time::Duration;
+
 use fencepost_bucket::{Pace, Pacer};
 use fencepost_core::{Result, Shard, Tenure};
 use fencepost_wire::segments::{Change, Inputs, Merge, Segment};
 use futures::future::{OptionFuture, try_join_all};
+use tokio::time::timeout;
 
 use super::part::Draft;
 use super::plan::{self, Job, YOUNG_LEVEL_MAX};
 use super::{Horizon, rewrite::rewrite};
 use crate::fetch::Requester;
 use crate::format::{Ledger, ObjectId, Role};
-use crate::{Edit, History, ShardHistory};
+use crate::{Edit, History, Need, ShardHistory};
+
+/// A step waits this long for readers. The longer merges wait, the more segments each read has.
+const GIVE_WAY_MAX: Duration = Duration::from_secs(10);
 
 impl History {
     /// Whether the next step of [`History::merge`] belongs to a pass of retention.
@@ -43,6 +49,7 @@ impl History {
     ) -> Result<Option<Edit>> {
         let now = self.store().host().now();
         let Some(job) = plan::next(history, horizon, now, &self.tuning) else { return Ok(None) };
+        drop(timeout(GIVE_WAY_MAX, self.queue.turn(Need::Merge, 0, 0)).await);
         let role = if job.level <= YOUNG_LEVEL_MAX { Role::Young } else { Role::Old };
         let object = self.new_object(shard, tenure, role);
         let weight_bytes: u64 =

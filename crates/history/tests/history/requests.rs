@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_bucket::Store;
 use fencepost_core::{Lsn, Resize, Shard, zero_page};
-use fencepost_history::{History, Priority, ShardReader, Tuning};
-use futures::future::join_all;
+use fencepost_history::{History, Priority, ShardReader, Tuning, Wanted};
+use futures::{FutureExt, future::join_all};
 use rand::RngExt;
 use tokio::time::Instant;
 
@@ -18,7 +18,7 @@ enum Link {
     To(History),
     /// With a delay, to a node that may not be there yet.
     Later(Arc<OnceLock<History>>),
-    /// Heard, but a second late. It counts its calls.
+    /// A second late. It counts its calls.
     Busy(History, Arc<AtomicUsize>),
     Frozen,
     Garbling(History),
@@ -28,10 +28,6 @@ enum Link {
 impl ShardReader for Link {
     fn is_here(&self, _: Shard) -> bool {
         false
-    }
-
-    fn is_heard(&self, _: Shard) -> bool {
-        matches!(self, Self::Busy(..))
     }
 
     async fn ask(&self, _: Shard, question: Bytes) -> Option<Bytes> {
@@ -46,7 +42,7 @@ impl ShardReader for Link {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 Some(sequencer.answer(question).await)
             }
-            Self::Frozen => std::future::pending().await,
+            Self::Frozen => tokio::time::sleep(Duration::from_millis(400)).map(|()| None).await,
             Self::Garbling(sequencer) => {
                 let mut answer = sequencer.answer(question).await.to_vec();
                 *answer.last_mut()? ^= 1;
@@ -147,6 +143,31 @@ async fn questions_that_wait_together_leave_in_one_call() {
     assert!(calls.load(Relaxed) <= 10, "{calls:?} calls for about 350 blocks");
     // Had the node given up on its slow sequencer, each block would have been a read.
     assert!(world.reads() - before <= 5 * 7, "{} reads", world.reads() - before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_of_many_volumes_costs_reads_for_segments_not_for_volumes() {
+    let tuning = Tuning { fanout: 2, youth: Duration::ZERO, ..Tuning::default() };
+    let mut world = World::new(16, 50, tuning);
+    world.trade(15, 200, 20).await;
+    let wanted = Vec::from_iter((0..50).step_by(2).map(|volume| Wanted {
+        volume: world.names[volume].clone(),
+        at: world.flushed(volume),
+        pages: Vec::from_iter(0..20),
+    }));
+    let before = world.reads();
+    let loaded = world.cold().load(&world.state, &wanted, Priority::Live).await.unwrap();
+    let expected = wanted.iter().map(|it| world.volumes[&it.volume].pages(it.at, &it.pages));
+    assert!(loaded == Vec::from_iter(expected));
+    assert!(world.state.segments.iter().any(|segment| !segment.is_young()));
+    assert!(world.reads() - before <= 2 * world.state.segments.len() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_young_segment_comes_with_its_index() {
+    let mut world = World::new(17, 5, Tuning::default());
+    world.trade(3, 20, 4).await;
+    assert_eq!(round_trips(world.assert_pages(&world.cold(), 0, world.flushed(0), &[1])).await, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -36,7 +36,7 @@ use work::{Done, Waiting, Wanted, Work};
 const BEGUN_UNTOLD_MAX: u64 = 8;
 /// Starts past this many that wait for their pages do not count as reached. The client then holds
 /// further ones back, so a cold node fetches at its own pace.
-const FETCHING_MAX: usize = 256;
+const FETCHING_MAX: usize = 4096;
 /// The session looks for overdue calls at most this often.
 const OVERDUE_GAP: Duration = Duration::from_millis(50);
 

@@ -1,9 +1,10 @@
 //! A node starts with nothing, and its clients want everything at once.
 
-use fencepost_core::{Error, Lsn, Proposal, VolumeName};
+use fencepost_core::{Error, Lsn, PAGE_BYTES, Proposal, VolumeName};
+use fencepost_engine::Config;
 use fencepost_service::{At, FeedItem, Follow, Service};
 use fencepost_sim::world::{Fate, Kind, ms, trace};
-use fencepost_sim::{Clients, Setup, trial};
+use fencepost_sim::{Clients, Setup, sale, trial};
 use futures::{StreamExt, future::join_all, join};
 use tokio::time::sleep;
 
@@ -12,10 +13,20 @@ use crate::warming::{LARGE, crowd};
 
 /// Each commit is uploaded, so that each volume needs a read of its own.
 fn setup() -> Setup {
+    Setup::nodes(1).configured(|_, config| configure(config))
+}
+
+/// The same with a queue of fetches that has room for 48 volumes of one page.
+fn with_a_short_queue() -> Setup {
     Setup::nodes(1).configured(|_, config| {
-        (config.tuning.chunk_pages, config.tuning.small_pages) = (4, 2);
-        (config.tuning.inline_bytes_max, config.cache_bytes) = (1000, 1 << 30);
+        configure(config);
+        config.tuning.fetch_bytes_max = 48 * PAGE_BYTES;
     })
+}
+
+fn configure(config: &mut Config) {
+    (config.tuning.chunk_pages, config.tuning.small_pages) = (4, 2);
+    (config.tuning.inline_bytes_max, config.cache_bytes) = (1000, 1 << 30);
 }
 
 /// Makes the large shop and so many small volumes, and starts the node again with empty caches.
@@ -48,8 +59,8 @@ async fn rush(clients: &Clients, volumes: &[VolumeName]) -> Vec<Result<(), Error
 }
 
 #[test]
-fn a_busy_volume_is_not_read_page_by_page_while_small_ones_fill_the_window() {
-    trial(0, setup(), async |clients| {
+fn a_busy_volume_is_not_read_page_by_page_while_small_ones_fill_the_queue() {
+    trial(0, with_a_short_queue(), async |clients| {
         let ((volumes, slow), node) =
             (start_cold(&clients, 200, 300).await, clients.cluster.node(0));
         let tills = async {
@@ -67,7 +78,7 @@ fn a_busy_volume_is_not_read_page_by_page_while_small_ones_fill_the_window() {
 
 #[test]
 fn misses_that_queue_too_long_are_refused_as_an_overload() {
-    trial(0, setup(), async |clients| {
+    trial(0, with_a_short_queue(), async |clients| {
         let (volumes, slow) = start_cold(&clients, 600, 1000).await;
         let errors =
             Vec::from_iter(rush(&clients, &volumes).await.into_iter().filter_map(Result::err));
@@ -78,7 +89,6 @@ fn misses_that_queue_too_long_are_refused_as_an_overload() {
 }
 
 #[test]
-#[should_panic(expected = "reads were refused")]
 fn a_cold_node_refuses_nothing_however_many_volumes_are_wanted() {
     let refused = trial(0, setup(), async |clients| {
         let (volumes, slow) = start_cold(&clients, 600, 1000).await;
@@ -86,13 +96,12 @@ fn a_cold_node_refuses_nothing_however_many_volumes_are_wanted() {
         slow.release().await;
         refused
     });
-    assert!(refused <= 480, "{refused} refusals are more than the known miss has");
     assert_eq!(refused, 0, "reads were refused");
 }
 
 #[test]
 fn a_feed_that_is_behind_gives_way_to_misses_that_queue() {
-    trial(0, setup(), async |clients| {
+    trial(0, with_a_short_queue(), async |clients| {
         let ((volumes, slow), node) =
             (start_cold(&clients, 200, 300).await, clients.cluster.node(0));
         let feed = async {
@@ -107,6 +116,39 @@ fn a_feed_that_is_behind_gives_way_to_misses_that_queue() {
         let (reads, fetched) = join!(rush(&clients, &volumes), node.wait(feed));
         assert!(reads.iter().all(Result::is_ok));
         assert!(fetched.unwrap() > 150, "the feed came after {fetched:?} volumes");
+        slow.release().await;
+    });
+}
+
+#[test]
+fn a_node_keeps_only_so_many_idle_volumes_and_reads_the_others_again() {
+    let setup = Setup::nodes(1).configured(|_, config| {
+        (config.cache_bytes, config.tuning.replicas_min) = (4 << 20, 128);
+    });
+    trial(0, setup, async |clients| {
+        let (volumes, slow) = start_cold(&clients, 600, 0).await;
+        for _ in 0..2 {
+            assert!(rush(&clients, &volumes).await.iter().all(Result::is_ok));
+            sleep(ms(3000)).await;
+            assert!(clients.cluster.node(0).engine.status().volumes_followed <= 128);
+        }
+        slow.release().await;
+    });
+}
+
+#[test]
+fn a_slow_load_serves_its_miss_though_commits_have_gone_on() {
+    trial(0, setup(), async |clients| {
+        let ((volumes, slow), node) =
+            (start_cold(&clients, 1, 1500).await, clients.cluster.node(0));
+        let sales = async {
+            for lsn in 1..12 {
+                sleep(ms(200)).await;
+                node.wait(node.engine.commit(sale(&volumes[0], Lsn(lsn)))).await.unwrap().unwrap();
+            }
+        };
+        assert_eq!(join!(rush(&clients, &volumes), sales).0, [Ok(())]);
+        assert_eq!(trace::counted("read pages from the bucket alone"), 0);
         slow.release().await;
     });
 }
