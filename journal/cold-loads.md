@@ -19,15 +19,18 @@ In a profile at a quarter of the peak, the first nine seconds took the nodes 46 
 
 ## Measurements
 
-Old and new ran side by side on four cores each, once for each row, without link-time optimisation. **Other work kept the machine's load at 50 to 95 and took part of those cores**, so only the comparison within a row means anything. No answer was wrong. The new builds also had the changes to the commit path that had landed by then, so the gain of this work by itself is not isolated.
+Old and new ran side by side on four cores each, once for each row, without link-time optimisation. **Other work kept the machine's load at 50 to 116 and took part of those cores**, so only the comparison within a row means anything. No answer was wrong. The new builds also had the changes to the commit path that had landed by then, so the gain of this work by itself is not isolated.
 
 | `--scenario stampede` | level after, s | refused sales | bucket reads |
 |---|---|---|---|
 | `--scale 0.1 --nodes 4 --behind 20`: the queue and shared flights; loads had one volume each | 13.1 to 10.0 | 17,963 to 7,163 | 6,448 to 6,146 |
 | the same with gathering and small segments, and the client's frames | 15.2 to 9.0 | 18,070 to 11,020 | 6,037 to 4,924 |
+| the same with misses that keep their state readable, at the highest load | 16.0 to 13.8 | 39,564 to 41,071 | 8,301 to 7,813 |
 | 150 shops in SQL with rows, `--nodes 3 --behind 30`, with all of the above | 16.2 to 13.3 | none | 8,655 to 7,523 |
 
-At a tenth of the peak most reads are a fixed cost: the takeover, and one read of each young segment of 64 shards.
+At a tenth of the peak most reads are a fixed cost: the takeover, and one read of each young segment of 64 shards. In the third row the kernel had over half of the nodes' time in the first 8 s.
+
+**The full peak is not measured.** In the one try, at a load of 106, sales failed long before the restart, so subscribers had missed only 3.8 million events. They were level after 17.6 s with 4.5 reads each, and no answer was wrong. That says nothing about the target of 8 s.
 
 ## Wrong guesses
 
@@ -40,4 +43,6 @@ At a tenth of the peak most reads are a fixed cost: the takeover, and one read o
 
 - A load still asks the sequencer once for each volume. The questions leave together, but each answer has the shard's list of segments.
 - Exports, and the reads that a node makes for others, still pass the older caps in `fetch/budget.rs`.
+- The log's blocks are not sent as they lie. In the profiles, new memory cost a cold node far more than encoding events did.
+- Clearing new memory is the largest single cost, at about 1.2 s a GB. A node at the peak touches all of its cache, much of it for copies of segments and decoded blocks that are read once.
 - The queue orders fetches, not the sending of what feeds have fetched. Once the misses are served, feeds compete with the backlog of sales for the processor.
