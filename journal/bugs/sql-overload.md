@@ -1,0 +1,23 @@
+# SQL collapsed under overload (fixed)
+
+- **How it showed:** Three nodes on one core, offered twice the sales that they could carry, saved 2 to 5% of what they could carry. Sales got `OUTCOME_UNKNOWN` and `SQLITE_INTERRUPT`.
+- **Cause:** Every sale started. Each of its steps then waited behind thousands of tasks, so it ran out of time with its work half done. The gate for [HTTP starts](short-of-cpu.md#a-crowd-of-http-clients) did not cover SQL.
+- **Fix:** SQL and those starts wait in one queue (`node/src/bounds/admission.rs`), before their bodies are decoded. Sixteen start for each thread in a round of the node's tasks.
+  Once the queue has stood for 2 s, whoever has waited 0.25 s is refused. A call that another node has passed on may wait 2 s, and one of an open transaction does not wait.
+- **A wrong guess:** we took `yield_now` for a round. Tokio moves a thread's overflow to a shared queue, and visits that only now and then, so a task that yields passes all of it.
+  Started sales piled up there: their median was 4 s, and hundreds a second ended in doubt. A round now goes through the shared queue whenever that has tasks.
+- **Hot shops:** a round lasts tens of milliseconds in an overload, and a shop's writers run one after another. So those that queue share one task (`sql/src/runner/write_queue.rs`).
+
+Each row is one run of 20 or 30 s, on a machine with a load of 50 to 80. What the nodes carry was measured just before, and moved by a fifth between runs.
+
+| nodes, and a sale's CPU | offered | saved, of what they carry | other answers |
+|---|---|---|---|
+| Three on one core, 0.35 ms; rounds by `yield_now` | 2 times | 43%; 72% | refusals, doubts and timeouts |
+| The same, with true rounds | 2 times | 104% | refusals only |
+| The same | 3 times | 64% | refusals only |
+| Two with a core each, 0.6 ms | 3 times | 79% | refusals only |
+
+- **What is left:** The aim was 90% at three times. A refusal still costs its HTTP request, which by these figures is 60 to 80 µs, so only sales of over about 1.5 ms would reach that.
+  A home whose guests alone are too many refuses nearly all of its own clients. The queue sees neither the loop's thread nor the wait for a thread to prefetch on.
+  Each volume's share of the memory for requests stays: writers behind a stuck transaction use no CPU, so no delay shows them.
+- **Tests:** `test_sql_overload.py`, in which nothing was refused without the fix, and the rule's own.
