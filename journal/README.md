@@ -59,6 +59,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Cold shops: rehearsals, and when to warm](cold-shops.md)
 - [A disk cache that stays current](disk-cache.md)
 - [The CPU cost of a commit](cpu.md)
+- [The path of a sale in SQL: one thread, small connections, cheap calls and the allocator](sale-in-sql.md)
 
 ## Interfaces and clients
 
