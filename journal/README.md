@@ -40,6 +40,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The shape of the tiers](tiers.md)
 - [Fewer copies of each commit](fewer-copies.md)
 - [Splitting an overfull page alone](split-pages-alone.md)
+- [Shifts: moved bytes are not sent](shifts.md)
 - [How catch-up reads are shared](catch-up-reads.md)
 - [A damaged shard must not hold its lane](quarantine.md)
 - [Rotation, subjects and a till's token](keys.md).

@@ -42,7 +42,7 @@ Numbers are little-endian. Entries ascend by page and offset, so a page's writes
 
 - **A node copies it once**, out of the frame that brought it. A slice would pin a whole read buffer for as long as the window keeps the commit.
 - **Segments keep their own layout**, which compresses better and is what formats 1 to 4 hold. A block's decoder packs each commit's writes.
-- **Shifts** take kind 1. The data is a source offset and a length, two bytes each, and the source is the page as it was *before the commit*, so entries still do not depend on each other. It hashes as its four bytes under an offset with bit 15 set, which no write has. Until shifts exist, the parser refuses the bit. They come with a new item type for the iterator, so every reader must say what it does with one.
+- **Shifts** take kind 1. [Their entry](shifts.md) has the form that was built.
 - **Forks** are a variant of `Changes`, and have no buffer. Caches, updates and feeds ask `Changes::uncarried`, and all that must fetch the bytes match on the variant.
 - **Authors** are an attribute with the letter `a`. Attributes are outside the checksum, and the digest has only the note, so a resend under a renewed token is still the same commit.
 - **Rows** travel as a last field of the messages that carry a proposal or a commit, and are never stored. They begin with the XXH3-128 of the base's checksum, the content hash and their own bytes. A receiver uses them only if that matches the commit's parent, and otherwise decodes the pages as today. They count in `Reply::size_bytes`, but not in `Commit::weight_bytes` or a scan's bytes, on which verdicts depend.

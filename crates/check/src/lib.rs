@@ -36,6 +36,7 @@ mod audit;
 mod feed;
 mod model;
 mod record;
+mod shifts;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -45,4 +46,5 @@ pub use attempt::{Answer, Attempt, Pages};
 pub use audit::Audit;
 pub use feed::{Detail, Event, Subscription};
 pub use record::{Record, Span};
+pub use shifts::listed_writes;
 pub use verdict::{Rule, Verdict};

@@ -32,6 +32,10 @@ impl Model {
         self.head
     }
 
+    pub fn page(&self, page: PageNo) -> Option<fencepost_core::Page> {
+        self.pages.get(&page).map(|written| written.content.to_vec().into())
+    }
+
     /// Applies a commit whose writes have passed `check_writes`.
     pub fn apply(&mut self, head: Head, writes: &[Write]) {
         let (lsn, before, after) = (head.lsn, self.head.page_count, head.page_count);
@@ -42,7 +46,7 @@ impl Model {
         for writes in writes.chunk_by(|one, next| one.page == next.page) {
             let blank = || Written { content: Box::new([0; PAGE_BYTES]), hash: 0, lsn };
             let page = self.pages.entry(writes[0].page).or_insert_with(blank);
-            writes.iter().for_each(|write| write.apply(&mut page.content[..]));
+            crate::shifts::patches(writes).for_each(|write| write.apply(&mut page.content[..]));
             (page.hash, page.lsn) = (page_hash(writes[0].page, &page.content[..]), lsn);
         }
         if head.deleted {

@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::rows::Origin;
 use crate::{
-    Attributes, Checksum, CommitId, Lsn, PageNo, PageSet, Result, Tenure, Timestamp, VolumeName,
-    Write, WriteRef, WriteRun, Writes,
+    Attributes, Checksum, CommitId, Lsn, PageNo, PageSet, Patch, Result, Tenure, Timestamp,
+    VolumeName, Write, WriteRef, WriteRun, Writes,
 };
 
 /// A volume as of one LSN. The default is the empty state.
@@ -155,7 +155,7 @@ impl Changes {
         }
     }
 
-    /// The same, each with a share of the commit's buffer.
+    /// The same, each with a share of the commit's buffer. There must be no shifts.
     pub fn inline_shared(&self) -> impl Iterator<Item = Write> + '_ {
         let writes = match self {
             Self::Inline(writes) => Some(writes),
@@ -304,7 +304,7 @@ impl Commit {
         let kept = self.page_count_before.min(self.head.page_count) as usize;
         match &self.changes {
             Changes::Inline(writes) => {
-                (1..=writes.iter().len()).contains(&kept) && writes.iter().all(WriteRef::is_whole)
+                (1..=writes.iter().len()).contains(&kept) && writes.iter().all(Patch::is_whole)
             }
             Changes::Bulk(bulk) => bulk.pages.len() >= kept.max(1),
         }

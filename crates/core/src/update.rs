@@ -1,6 +1,6 @@
 //! What brings a client's cached pages from one state of a volume to a later one.
 
-use crate::{Commit, Head, Lsn, PageNo, PageSet, Write};
+use crate::{Changes, Commit, Head, Lsn, PageNo, PageSet, Patch, Write, WriteRef};
 
 /// The state that a client has cached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,17 +55,31 @@ impl Change {
 }
 
 impl Commit {
-    /// The pages that it changes other than by writes that it carries.
+    /// The pages that it changes other than by plain writes that it carries.
     pub fn dropped(&self) -> PageSet {
         let uncarried = self.changes.uncarried().into_iter().flat_map(PageSet::runs);
-        uncarried.cloned().chain(Some(self.cut()).filter(|cut| !cut.is_empty())).collect()
+        let shifted = self.changes.inline().shifted_pages().map(|page| page..page + 1);
+        let cut = Some(self.cut()).filter(|cut| !cut.is_empty());
+        PageSet::from(Vec::from_iter(uncarried.cloned().chain(shifted).chain(cut)))
+    }
+
+    /// The writes that it carries to pages without a shift.
+    pub fn plain_writes(&self) -> impl Iterator<Item = WriteRef<'_>> {
+        let pages = self.changes.inline().by_page().filter(|(_, patches)| !patches.has_shifts());
+        pages.flat_map(|(_, patches)| patches.map(Patch::plain))
+    }
+
+    /// The same, each with a share of its buffer.
+    pub(crate) fn shared_plain_writes(&self) -> Vec<Write> {
+        let Changes::Inline(writes) = &self.changes else { return Vec::new() };
+        self.plain_writes().map(|write| writes.share(write)).collect()
     }
 }
 
 impl From<Commit> for Change {
     fn from(commit: Commit) -> Self {
         let dropped = commit.dropped();
-        let writes = commit.changes.inline_shared().collect();
+        let writes = commit.shared_plain_writes();
         Self { head: commit.head, writes, dropped }
     }
 }

@@ -6,8 +6,8 @@
 //! | 8 each | its page times 4,096 plus its offset; then where its data ends, from the start of all data |
 //! | rest | the data, in order |
 //!
-//! Numbers are little-endian, and have 4 bytes. The top bit of the first in each pair is kept for
-//! another kind of write, and is refused like any page past the limit.
+//! Numbers are little-endian, and have 4 bytes. The top bit of the first in each pair marks a shift,
+//! whose data starts with the number of bytes that it pushes along, in 2 bytes.
 
 use std::{fmt, ops::Range};
 
@@ -19,6 +19,8 @@ use crate::{Checksum, ContentHasher, Error, PageNo, Result, Write};
 
 const COUNT_BYTES: usize = 4;
 const OFFSET_BITS: u32 = PAGE_BYTES.ilog2();
+
+const SHIFT_BIT: u32 = 1 << 31;
 
 type Entry = [u8; 8];
 
@@ -41,6 +43,19 @@ pub struct WriteRef<'a> {
     pub data: &'a [u8],
 }
 
+/// One of a commit's writes. It reads and changes only its own [span](Self::span) of the page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Patch<'a> {
+    /// The page that changes.
+    pub page: PageNo,
+    /// Where in the page `bytes` go.
+    pub offset: u16,
+    /// The new bytes.
+    pub bytes: &'a [u8],
+    /// In a *shift*, so many bytes from `offset` on move behind the new ones. Otherwise 0.
+    pub pushed: u16,
+}
+
 /// Consecutive writes of a [`Writes`].
 #[derive(Clone, Default)]
 pub struct WriteRun<'a> {
@@ -52,31 +67,44 @@ pub struct WriteRun<'a> {
 
 impl Writes {
     /// Checks writes that are in order, and copies them.
-    pub fn pack<'a>(writes: impl Iterator<Item = WriteRef<'a>> + Clone) -> Result<Self> {
+    pub fn pack<'a>(writes: impl Iterator<Item: Into<Patch<'a>>> + Clone) -> Result<Self> {
+        let writes = writes.map(Into::into);
         let content = check_and_hash(writes.clone())?;
         let (count, data_bytes) =
-            writes.clone().fold((0, 0), |(n, sum), write| (n + 1, sum + write.data.len()));
+            writes.clone().fold((0, 0), |(n, sum), write| (n + 1, sum + write.stored_bytes()));
         let mut bytes = Vec::with_capacity(COUNT_BYTES + count * size_of::<Entry>() + data_bytes);
         // Each byte of a volume is written at most once, so every number fits.
         bytes.extend((count as u32).to_le_bytes());
         let mut end = 0;
         for write in writes.clone() {
-            end += write.data.len() as u32;
-            bytes.extend((write.page << OFFSET_BITS | u32::from(write.offset)).to_le_bytes());
+            end += write.stored_bytes() as u32;
+            let kind = if write.is_shift() { SHIFT_BIT } else { 0 };
+            bytes
+                .extend((kind | write.page << OFFSET_BITS | u32::from(write.offset)).to_le_bytes());
             bytes.extend(end.to_le_bytes());
         }
-        writes.for_each(|write| bytes.extend_from_slice(write.data));
+        for write in writes {
+            if write.is_shift() {
+                bytes.extend(write.pushed.to_le_bytes());
+            }
+            bytes.extend_from_slice(write.bytes);
+        }
         Ok(Self { content, bytes: bytes.into() })
     }
 
     /// Checks what [`Writes::as_bytes`] gave, and copies it: a slice would keep a whole frame alive.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let is_tiled = |all: &WriteRun| {
-            let last_end = all.entries.last().map_or(0, end_of);
-            all.entries.is_sorted_by_key(end_of) && last_end == all.data.len()
+            let follow = |start, entry| {
+                (start + header_bytes(entry) <= end_of(entry)).then(|| end_of(entry))
+            };
+            all.entries.iter().try_fold(0, follow) == Some(all.data.len())
         };
         let malformed = || Error::Invalid("a commit's writes do not fit their table".into());
         let all = WriteRun::of(bytes).filter(is_tiled).ok_or_else(malformed)?;
+        if all.shifted_pages().count() != all.clone().filter(|it| it.is_shift()).count() {
+            return Err(malformed());
+        }
         Ok(Self { content: check_and_hash(all)?, bytes: Bytes::copy_from_slice(bytes) })
     }
 
@@ -95,9 +123,9 @@ impl Writes {
         WriteRun::of(&self.bytes).expect("it was checked")
     }
 
-    /// The same, each with a share of the buffer.
+    /// The same, each with a share of the buffer. There must be no shifts.
     pub fn shared(&self) -> impl ExactSizeIterator<Item = Write> + Clone + '_ {
-        self.iter().map(|write| self.share(write))
+        self.iter().map(|write| self.share(write.plain()))
     }
 
     /// One of its own writes, with a share of the buffer.
@@ -123,7 +151,7 @@ impl From<Writes> for Bytes {
 
 impl fmt::Debug for Writes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_list().entries(self.shared()).finish()
+        f.debug_list().entries(self.iter()).finish()
     }
 }
 
@@ -156,6 +184,56 @@ impl WriteRef<'_> {
     }
 }
 
+impl<'a> From<WriteRef<'a>> for Patch<'a> {
+    fn from(WriteRef { page, offset, data }: WriteRef<'a>) -> Self {
+        Self { page, offset, bytes: data, pushed: 0 }
+    }
+}
+
+impl<'a> Patch<'a> {
+    /// Set in the offset under which a shift's number of pushed bytes is hashed. No write has it.
+    pub const HASHED_SHIFT_BIT: u16 = 1 << 15;
+
+    /// Whether its result depends on the page before.
+    pub fn is_shift(self) -> bool {
+        self.pushed > 0
+    }
+
+    /// Whether the page's earlier content no longer matters.
+    pub fn is_whole(self) -> bool {
+        self.bytes.len() == PAGE_BYTES
+    }
+
+    /// The bytes of the page that change.
+    pub fn span(self) -> Range<usize> {
+        let Range { start, end } = self.new_bytes().span();
+        start..end + usize::from(self.pushed)
+    }
+
+    /// Changes `page`. The patch must have been checked.
+    pub fn apply(self, page: &mut [u8]) {
+        if self.is_shift() {
+            page[self.span()].copy_within(..usize::from(self.pushed), self.bytes.len());
+        }
+        self.new_bytes().apply(page);
+    }
+
+    /// The write of its new bytes, without what it pushes along.
+    pub fn new_bytes(self) -> WriteRef<'a> {
+        WriteRef { page: self.page, offset: self.offset, data: self.bytes }
+    }
+
+    /// The same for a patch that is known to be no shift.
+    pub fn plain(self) -> WriteRef<'a> {
+        assert!(!self.is_shift(), "a shift needs the page before it");
+        self.new_bytes()
+    }
+
+    fn stored_bytes(self) -> usize {
+        self.bytes.len() + usize::from(self.is_shift()) * size_of::<u16>()
+    }
+}
+
 impl<'a> WriteRun<'a> {
     fn of(bytes: &'a [u8]) -> Option<Self> {
         let (count, rest) = bytes.split_first_chunk::<COUNT_BYTES>()?;
@@ -164,7 +242,22 @@ impl<'a> WriteRun<'a> {
         Some(Self { entries: table.as_chunks().0, start: 0, data })
     }
 
-    /// The sum of their lengths.
+    /// The page of each shift.
+    pub fn shifted_pages(&self) -> impl Iterator<Item = PageNo> + use<'a> {
+        self.entries.iter().filter(|entry| header_bytes(entry) > 0).map(page_of)
+    }
+
+    /// Whether any of them is a shift.
+    pub fn has_shifts(&self) -> bool {
+        self.shifted_pages().next().is_some()
+    }
+
+    /// How many bytes of pages they change.
+    pub fn span_bytes(&self) -> usize {
+        self.clone().map(|patch| patch.span().len()).sum()
+    }
+
+    /// The size of their data.
     pub fn data_bytes(&self) -> usize {
         self.entries.last().map_or(0, |last| end_of(last) - self.start)
     }
@@ -197,17 +290,18 @@ impl<'a> WriteRun<'a> {
 }
 
 impl<'a> Iterator for WriteRun<'a> {
-    type Item = WriteRef<'a>;
+    type Item = Patch<'a>;
 
     #[inline]
-    fn next(&mut self) -> Option<WriteRef<'a>> {
+    fn next(&mut self) -> Option<Patch<'a>> {
         let entry = self.entries.split_off_first()?;
-        let data = &self.data[self.start..end_of(entry)];
+        let (header, bytes) = self.data[self.start..end_of(entry)].split_at(header_bytes(entry));
         self.start = end_of(entry);
-        Some(WriteRef {
+        Some(Patch {
             page: page_of(entry),
             offset: (key_of(entry) % PAGE_BYTES as u32) as u16,
-            data,
+            bytes,
+            pushed: header.try_into().map_or(0, u16::from_le_bytes),
         })
     }
 
@@ -223,41 +317,53 @@ fn key_of(entry: &Entry) -> u32 {
 }
 
 fn page_of(entry: &Entry) -> PageNo {
-    key_of(entry) >> OFFSET_BITS
+    (key_of(entry) & !SHIFT_BIT) >> OFFSET_BITS
+}
+
+/// What its data has before the new bytes.
+fn header_bytes(entry: &Entry) -> usize {
+    usize::from(key_of(entry) & SHIFT_BIT != 0) * size_of::<u16>()
 }
 
 fn end_of(entry: &Entry) -> usize {
     (u64::from_le_bytes(*entry) >> 32) as usize
 }
 
-fn check_and_hash<'a>(writes: impl Iterator<Item = WriteRef<'a>>) -> Result<Checksum> {
+fn check_and_hash<'a>(writes: impl Iterator<Item = Patch<'a>>) -> Result<Checksum> {
     let (mut previous, mut hasher) = (None, ContentHasher::default());
     for write in writes {
         check_next(previous.replace(write), write)?;
-        hasher.add_ref(write);
+        if write.is_shift() {
+            let (offset, data) =
+                (write.offset | Patch::HASHED_SHIFT_BIT, &write.pushed.to_le_bytes());
+            hasher.add_ref(WriteRef { page: write.page, offset, data });
+        }
+        hasher.add_ref(write.new_bytes());
     }
     Ok(hasher.finish())
 }
 
 /// Checks that writes lie inside their pages, ascend by page and offset, and do not overlap.
 pub fn check_writes(writes: &[Write]) -> Result<()> {
-    let mut previous = None;
-    writes
-        .iter()
-        .map(Write::borrowed)
-        .try_for_each(|write| check_next(previous.replace(write), write))
+    check_patches(writes.iter().map(|write| write.borrowed().into()))
 }
 
-fn check_next(previous: Option<WriteRef>, write: WriteRef) -> Result<()> {
+/// The same for patches.
+pub fn check_patches<'a>(mut patches: impl Iterator<Item = Patch<'a>>) -> Result<()> {
+    let mut previous = None;
+    patches.try_for_each(|patch| check_next(previous.replace(patch), patch))
+}
+
+fn check_next(previous: Option<Patch>, write: Patch) -> Result<()> {
     let page = write.page;
     if page >= PAGES_MAX {
         return Err(too_many_pages());
     }
-    if write.data.is_empty() || write.span().end > PAGE_BYTES {
+    if write.bytes.is_empty() || write.span().end > PAGE_BYTES {
         return Err(Error::Invalid(format!(
             "a write to page {page} has {} bytes at offset {}; it needs at least one, all \
              within the page's {PAGE_BYTES}",
-            write.data.len(),
+            write.span().len(),
             write.offset
         )));
     }

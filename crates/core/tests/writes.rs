@@ -1,6 +1,6 @@
 //! The buffer of a commit's writes, against plain lists of writes.
 
-use fencepost_core::{Changes, ContentHasher, Error, PAGE_BYTES, Write, Writes, check_writes};
+use fencepost_core::{Changes, ContentHasher, Error, PAGE_BYTES, Patch, Write, Writes};
 use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 
 /// Sound ones, on the first pages and the last.
@@ -39,6 +39,9 @@ fn a_write_past_its_page_or_the_volume_or_over_another_is_refused() {
     };
     assert!(parse(&[(4094, 2)], b"ab") && parse(&[(0, 1), (1, 2)], b"ab"));
     assert!(parse(&[(0, 2), (2, 3)], b"abc") && !parse(&[(0, 2), (1, 3)], b"abc"));
+    let shift = |offset: u32, data: &[u8]| parse(&[(1 << 31 | offset, data.len() as u32)], data);
+    assert!(shift(4090, b"\x05\0a") && !shift(4091, b"\x05\0a"));
+    assert!(!shift(0, b"\0\0a") && !shift(0, b"\x05\0") && !shift(0, b"\x05"));
     for wrong in [
         &[(4095, 2)][..],
         &[(1 << 31, 2)],
@@ -69,6 +72,18 @@ fn a_list_with_a_malformed_write_is_invalid_and_one_past_the_last_page_is_too_la
     assert!(matches!(pack(&[write(u32::MAX, 0, 1)]), Err(Error::TooLarge(_))));
 }
 
+#[test]
+fn pointers_that_move_in_an_array_take_no_room() {
+    let old =
+        bytes::Bytes::from_iter((0..PAGE_BYTES as u16 / 2).flat_map(|n| (n * 29).to_le_bytes()));
+    let new = [&old[..100], b"ab", &old[100..500], b"cd", &old[500..896], &old[900..]].concat();
+    let writes = fencepost_core::changed_bytes(3, &old, &new.clone().into());
+    let (shifted, mut page) =
+        (Writes::shifted(&writes, |_| Some(old.clone())).unwrap(), old.to_vec());
+    shifted.iter().for_each(|patch| patch.apply(&mut page));
+    assert_eq!((page, shifted.as_bytes().len()), (new, 30));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 4000,
@@ -86,9 +101,9 @@ proptest! {
         prop_assert_eq!(&Writes::from_bytes(buffer.as_bytes()).unwrap(), &buffer);
         prop_assert_eq!(Changes::of(writes.iter().rev().cloned().collect()), Ok(Changes::Inline(buffer.clone())));
 
-        let (pages, plain) = (start..start + count, || writes.iter().map(Write::borrowed));
+        let (pages, plain) = (start..start + count, || writes.iter().map(Write::borrowed).map(Patch::from));
         let within = buffer.iter().within(pages.clone());
-        prop_assert_eq!(within.data_bytes(), within.clone().map(|write| write.data.len()).sum::<usize>());
+        prop_assert_eq!(within.data_bytes(), within.clone().map(|write| write.bytes.len()).sum::<usize>());
         prop_assert!(within.eq(plain().filter(|write| pages.contains(&write.page))));
         for (page, run) in buffer.iter().by_page() {
             prop_assert!(run.eq(plain().filter(|write| write.page == page)));
@@ -107,10 +122,9 @@ proptest! {
         edits.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
         bytes.truncate(cut.map_or(usize::MAX, |cut| cut.index(bytes.len())));
         if let Ok(read) = Writes::from_bytes(&bytes) {
-            let list = Vec::from_iter(read.shared());
-            prop_assert!(check_writes(&list).is_ok());
-            prop_assert_eq!(&packed(&list), &read);
-            prop_assert_eq!(read.content() == sound.content(), list == writes);
+            read.iter().for_each(|patch| patch.apply(&mut [0; PAGE_BYTES]));
+            prop_assert_eq!(&Writes::pack(read.iter()).unwrap(), &read);
+            prop_assert_eq!(read.content() == sound.content(), read.iter().eq(sound.iter()));
         }
     }
 }

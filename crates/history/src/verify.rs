@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fencepost_core::{
-    Bulk, Checksum, ContentHasher, Error, Head, Lsn, PageNo, PageSet, Result, VolumeName, Write,
+    Bulk, Checksum, ContentHasher, Error, Head, Lsn, PageNo, PageSet, Result, VolumeName, WriteRef,
 };
 use fencepost_wire::segments::Segment;
 use futures::future::try_join_all;
@@ -229,7 +229,11 @@ impl History {
             };
             for write in block.uploaded(at, page)?.iter().filter_map(Row::to_write) {
                 content.add(&write);
-                let hash = if is_whole { hash_reference(lsn, page, at) } else { hash(lsn, &write) };
+                let hash = if is_whole {
+                    hash_reference(lsn, page, at)
+                } else {
+                    hash(lsn, write.borrowed())
+                };
                 sum = sum.wrapping_add(hash);
             }
         }
@@ -320,7 +324,12 @@ impl Audit<'_> {
                 Some(bulk) => self.history.hash_upload(volume, bulk, lsn).await?,
                 None => 0,
             };
-            let hashes = commit.changes.inline_shared().map(|write| hash(lsn, &write));
+            let hashes = commit.changes.inline().map(|patch| {
+                let (write, len) = (patch.new_bytes(), patch.pushed);
+                let push = (len > 0).then_some([write.offset, write.span().end as u16, len]);
+                hash(lsn, write)
+                    .wrapping_add(push.map_or(0, |it| hash_reference(lsn, write.page, it)))
+            });
             account.balance = hashes.chain([uploaded]).fold(account.balance, u128::wrapping_add);
             account.cuts.0.extend(Cut::of(commit));
         }
@@ -353,7 +362,10 @@ impl Audit<'_> {
                     paged.content.add(&write);
                     continue;
                 }
-                (Some(write), None, _) => hash(row.lsn, &write),
+                (Some(write), None, _) => hash(row.lsn, write.borrowed()),
+                (.., &Content::Move { from, to, len }) => {
+                    hash_reference(row.lsn, row.page, [from, to, len])
+                }
                 (.., &Content::Upload { block, whole: true }) => {
                     hash_reference(row.lsn, row.page, block)
                 }
@@ -369,7 +381,7 @@ impl Audit<'_> {
         let lsns = patches.iter().map(|row| row.lsn).collect();
         let subtract: Visit<(Vec<Lsn>, u128)> = |(lsns, balance), position, rows| {
             for write in rows.iter().filter_map(Row::to_write) {
-                *balance = balance.wrapping_sub(hash(lsns[position], &write));
+                *balance = balance.wrapping_sub(hash(lsns[position], write.borrowed()));
             }
         };
         let (reader, patches) = (
@@ -392,14 +404,14 @@ fn same_effect(a: &[Row], b: &[Row]) -> bool {
     contents(a).eq(contents(b))
 }
 
-fn hash(lsn: Lsn, write: &Write) -> u128 {
+fn hash(lsn: Lsn, write: WriteRef) -> u128 {
     let place = u64::from(write.page) << 16 | u64::from(write.offset);
     let seed = xxh3_128_with_seed(&lsn.0.to_le_bytes(), place) as u64;
-    xxh3_128_with_seed(&write.data, seed)
+    xxh3_128_with_seed(write.data, seed)
 }
 
-fn hash_reference(lsn: Lsn, page: PageNo, block: Extent) -> u128 {
+fn hash_reference(lsn: Lsn, page: PageNo, source: impl serde::Serialize) -> u128 {
     let mut buffer = [0; 96];
-    let row = postcard::to_slice(&(lsn, page, block), &mut buffer).expect("a reference is short");
+    let row = postcard::to_slice(&(lsn, page, source), &mut buffer).expect("a reference is short");
     xxh3_128_with_seed(row, 0)
 }

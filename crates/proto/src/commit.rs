@@ -146,6 +146,9 @@ impl CommitRequest {
             (packed, true) => Changes::Inline(core::Writes::from_bytes(packed)?),
             _ => return Err(Error::Invalid("give writes or packed_writes, not both".into())),
         };
+        if changes.inline().has_shifts() {
+            return Err(Error::Invalid("packed_writes may not have shifts".into()));
+        }
         let resize = match (self.delete, self.page_count) {
             (false, None) => Resize::Fit,
             (false, Some(page_count)) => Resize::To(page_count),

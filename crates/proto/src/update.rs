@@ -56,7 +56,7 @@ impl Update {
 impl Change {
     fn of(commit: &Commit) -> Self {
         let mut writes = Vec::with_capacity(packed_bytes(commit.changes.inline()));
-        for write in commit.changes.inline() {
+        for write in commit.plain_writes() {
             writes.put_u32_le(write.page);
             writes.put_u16_le(write.offset);
             writes.put_u16_le(write.data.len() as u16);

@@ -159,7 +159,9 @@ fn is_indexed(proposal: &Proposal, footprint: &PageSet) -> bool {
 /// Unlike [`Commit::weight_bytes`], this is the same on every machine and in every release.
 fn scanned_bytes(commit: &Commit) -> usize {
     let changes_bytes = match &commit.changes {
-        Changes::Inline(writes) => writes.iter().map(|write| WRITE_BYTES + write.data.len()).sum(),
+        Changes::Inline(writes) => {
+            writes.iter().map(|write| WRITE_BYTES + write.span().len()).sum()
+        }
         Changes::Bulk(bulk) => bulk.layout.len(),
     };
     COMMIT_BYTES + commit.attributes.as_bytes().len() + changes_bytes

@@ -7,7 +7,7 @@
 use std::{ffi::c_int, pin::pin};
 
 use fencepost_core::limits::PAGES_MAX;
-use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Write};
+use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Writes};
 use fencepost_dbfile::file::{File, Reporting};
 use fencepost_dbfile::header::{self, Format, SCHEMA_COOKIE};
 use fencepost_dbfile::records::{self, Outline};
@@ -75,7 +75,7 @@ pub enum Holds {
 
 /// What a request's transactions have changed.
 pub struct Changed {
-    pub writes: Vec<Write>,
+    pub writes: Writes,
     pub page_count: u32,
 }
 
@@ -206,8 +206,8 @@ impl Disk {
         let page_count = draft.page_count(self.shown.page_count);
         let kept = draft.pages().filter(|_| self.is_busy);
         let kept = Vec::from_iter(kept.filter_map(|page| Some((page, draft.get(page)?.clone()))));
-        let writes =
-            draft.into_writes(|page| fetched.get(&page).or(self.known.get(&page)).cloned());
+        let old = |page| fetched.get(&page).or(self.known.get(&page)).cloned();
+        let writes = Writes::shifted(&draft.into_writes(old), old)?;
         if !self.learn(kept) || !self.is_busy || page_count < self.shown.page_count {
             self.forget();
         }

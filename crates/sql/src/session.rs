@@ -427,7 +427,7 @@ impl Session {
             return Ok(Ending::Nothing);
         };
         // An id is saved even if its transaction changed nothing, as a resend might.
-        let unchanged = || Changed { writes: Vec::new(), page_count: head.page_count };
+        let unchanged = || Changed { writes: Default::default(), page_count: head.page_count };
         let changed = changed.or_else(|| name.is_some().then(unchanged));
         // Its client may have been told that the outcome is unknown, and have looked since.
         if changed.is_some() && Instant::now() >= self.deadline {
@@ -449,7 +449,7 @@ impl Session {
                     base: turn.transaction.base(),
                     // SQLite does not say which pages it took from its cache.
                     reads: None,
-                    changes: Changes::of(writes)?,
+                    changes: Changes::Inline(writes),
                     resize: if is_resized { Resize::To(page_count) } else { Resize::Fit },
                     attributes: name
                         .iter()

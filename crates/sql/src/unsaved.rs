@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Changes, Commit, PageNo, WriteRef};
+use fencepost_core::{Changes, Commit, PageNo, Patch};
 use fencepost_dbfile::header;
 use rustc_hash::FxHashSet;
 
@@ -25,7 +25,7 @@ impl Reads {
     pub fn rest_on(&self, commits: &[Arc<Commit>]) -> bool {
         let Some(pages) = &self.0 else { return !commits.is_empty() };
         // The first page stands for the schema, which SQLite keeps parsed.
-        let was_read = |write: WriteRef| match write.page {
+        let was_read = |write: Patch| match write.page {
             0 => !header::is_bookkeeping(write.span()),
             page => pages.contains(&page),
         };

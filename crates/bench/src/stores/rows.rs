@@ -111,14 +111,16 @@ impl Store {
     pub async fn rows_per_core_s(&self, client: &Client) -> Result<f64> {
         let (volume, last) = (&self.ledger.name, self.ledger.last());
         let start = Lsn(last.0.saturating_sub(TIMED_SALES_MAX).max(1));
-        let mut page_count = client.read(volume.as_str(), At::Lsn(start), &[]).await?.0.page_count;
+        let mut state = client.read(volume.as_str(), At::Lsn(start), &[]).await?.0;
         let (mut feed, mut commits) =
             (ledger::follow(client, &[(volume, start)], Wanted::Bytes).await?, Vec::new());
         for _ in 0..last.since(start) {
             let event = ledger::next_event(&mut feed).await?;
             let (head, id, changes) =
                 (event.head, CommitId::stand_in(0), Changes::of(event.writes)?);
-            let page_count_before = std::mem::replace(&mut page_count, head.page_count);
+            // The volume's own checksums cover shifts, which the feed has made plain.
+            let head = state.next(changes.content(), head.page_count, head.deleted, head.time);
+            let page_count_before = std::mem::replace(&mut state, head).page_count;
             commits.push(
                 Commit {
                     head,

@@ -5,12 +5,13 @@ mod commits;
 
 use std::collections::BTreeMap;
 
-use fencepost_core::{ContentHasher, Head, Lsn, check_writes};
+use fencepost_core::{ContentHasher, Head, Lsn, Writes, check_patches};
 
 use crate::attempt::{Condition, writes_hash};
 use crate::feed::bind;
 use crate::model::Model;
 use crate::record::{Claim, Entry};
+use crate::shifts::patches;
 use crate::timeline::Timeline;
 use crate::{Answer, Detail, Event, Pages, Rule, Span, Subscription, Verdict};
 use commits::Proposals;
@@ -109,8 +110,11 @@ impl Audit {
         let mut hasher = ContentHasher::default();
         event.writes.iter().for_each(|write| hasher.add(write));
         let content = hasher.finish();
-        let expected = before.next(content, head.page_count, head.deleted, head.time);
-        if expected != head {
+        let after = |content| before.next(content, head.page_count, head.deleted, head.time);
+        // A node's SQL stores shifts, which a feed gives as plain writes.
+        let shifted = || Writes::shifted(event.writes, |page| self.model.page(page));
+        let expected = after(content);
+        if expected != head && !shifted().is_ok_and(|it| after(it.content()) == head) {
             let what = format!("the feed gives {head:?}, and its writes give {expected:?}");
             self.verdict.report(Rule::Snapshot, what);
         }
@@ -149,7 +153,9 @@ impl Audit {
             self.verdict.report(Rule::Linear, format!("LSN {lsn} follows LSN {cursor}"));
             return false;
         }
-        if check_writes(event.writes).is_err() || event.pages().end() > event.head.page_count {
+        if check_patches(patches(event.writes)).is_err()
+            || event.pages().end() > event.head.page_count
+        {
             self.verdict.report(Rule::Whole, format!("LSN {lsn} has malformed writes"));
             return false;
         }

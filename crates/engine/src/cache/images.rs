@@ -10,7 +10,7 @@ use std::{collections::VecDeque, mem, sync::Arc};
 
 use bytes::BytesMut;
 use fencepost_core::{
-    Commit, Head, Lsn, PAGE_BYTES, Page, PageNo, Stretch, Timestamp, WriteRef, WriteRun, zero_page,
+    Commit, Head, Lsn, PAGE_BYTES, Page, PageNo, Patch, Stretch, Timestamp, WriteRun, zero_page,
 };
 use rustc_hash::FxHashMap;
 
@@ -118,7 +118,7 @@ impl Images {
         apply(commit, &mut self.pages, Some(&mut undo), Image::touch);
         self.undos.push_back(undo);
         for (page, writes) in by_page(commit).filter(|_| adopt) {
-            if (writes.clone().all(WriteRef::is_whole) || commit.grown().contains(&page))
+            if (writes.clone().all(Patch::is_whole) || commit.grown().contains(&page))
                 && !self.has(page)
             {
                 let mut content = zero_page();
@@ -188,7 +188,7 @@ impl Images {
                     };
                     edit(content, |bytes| {
                         for write in writes.clone() {
-                            let (old, later) = replaced[1..].split_at(write.data.len());
+                            let (old, later) = replaced[1..].split_at(write.span().len());
                             bytes[write.span()].copy_from_slice(old);
                             replaced = later;
                         }
@@ -287,7 +287,8 @@ fn apply(
         on_change(image);
         edit(&mut image.content, |bytes| {
             for write in writes {
-                if let Some([is_known, old @ ..]) = replaced.split_off_mut(..1 + write.data.len()) {
+                if let Some([is_known, old @ ..]) = replaced.split_off_mut(..1 + write.span().len())
+                {
                     *is_known = 1;
                     old.copy_from_slice(&bytes[write.span()]);
                 }
@@ -299,7 +300,7 @@ fn apply(
 
 /// The room that some writes take in an [`Undo`].
 fn undo_bytes(writes: &WriteRun) -> usize {
-    writes.len() + writes.data_bytes()
+    writes.len() + writes.span_bytes()
 }
 
 /// Changes a page in place, or a copy of it if it is shared.

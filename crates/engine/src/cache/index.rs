@@ -26,7 +26,8 @@ impl Owner {
 
 /// Commits go on during a checkpoint, so each page is listed as of some state from `from` to
 /// `until`. A write sets bytes to values, whatever they were. So replaying every commit after `from`
-/// makes all pages right, once it has reached `until`.
+/// makes all pages right, once it has reached `until`. A shift must not apply twice, so a page that has
+/// one in between is given up.
 #[derive(Serialize, Deserialize)]
 pub struct Index {
     pub from: Head,

@@ -89,6 +89,9 @@ impl Behind {
             if contradicts || !commit.follows(&self.at) {
                 return None;
             }
+            if commit.lsn() <= self.until.lsn {
+                self.cache.stored.give_up(commit.changes.inline().shifted_pages());
+            }
             self.cache.advance(commit, true);
             self.cache.images.forget_undos(|_, _| true);
             self.at = commit.head;

@@ -27,6 +27,8 @@ const RESIDENT_PATCH_BYTES_MAX: usize = 512;
 const PATCH_FILL_MAX: f64 = 2.0;
 /// A patch's offset and length.
 const PATCH_HEADER_BYTES: usize = 4;
+/// In the high byte of an offset. The header is then followed by the number of bytes pushed along.
+const SHIFT: u8 = 0x80;
 /// A list of patches in the map.
 const LIST_BYTES: usize = 64;
 
@@ -50,7 +52,11 @@ impl Recipe {
         }
         let (mut bytes, mut rest) = (BytesMut::from(image), &self.patches[..]);
         while let Some(&[a, b, c, d]) = rest.split_off(..PATCH_HEADER_BYTES) {
-            let [offset, len] = [[a, b], [c, d]].map(|field| u16::from_le_bytes(field).into());
+            let [offset, len] = [[a, b & !SHIFT], [c, d]].map(|it| u16::from_le_bytes(it).into());
+            if b & SHIFT != 0 {
+                let pushed = usize::from(u16::from_le_bytes(rest.split_off(..2)?.try_into().ok()?));
+                bytes.get_mut(offset..offset + len + pushed)?.copy_within(..pushed, len);
+            }
             bytes.get_mut(offset..offset + len)?.copy_from_slice(rest.split_off(..len)?);
         }
         Some(bytes.freeze())
@@ -157,6 +163,12 @@ impl Stored {
         self.settle();
     }
 
+    /// Stops using these pages' images.
+    pub fn give_up(&mut self, pages: impl Iterator<Item = PageNo>) {
+        pages.for_each(|page| self.outdate(page));
+        self.settle();
+    }
+
     /// Gives up a page whose image did not have `hash`, unless it has been written since.
     pub fn distrust(&mut self, page: PageNo, hash: u64) {
         if self.hash_of(page) == hash {
@@ -258,8 +270,12 @@ impl Stored {
 fn encode(writes: WriteRun, list: &mut Vec<u8>) {
     list.reserve(writes.len() * PATCH_HEADER_BYTES + writes.data_bytes());
     for write in writes {
-        list.extend_from_slice(&write.offset.to_le_bytes());
-        list.extend_from_slice(&(write.data.len() as u16).to_le_bytes());
-        list.extend_from_slice(write.data);
+        let [low, high] = write.offset.to_le_bytes();
+        list.extend([low, if write.is_shift() { high | SHIFT } else { high }]);
+        list.extend((write.bytes.len() as u16).to_le_bytes());
+        if write.is_shift() {
+            list.extend(write.pushed.to_le_bytes());
+        }
+        list.extend_from_slice(write.bytes);
     }
 }

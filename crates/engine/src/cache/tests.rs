@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use fencepost_core::{
-    Bulk, Changes, CommitId, Lsn, PAGE_BYTES, Proposal, Resize, Stretch, Timestamp, Write,
-    zero_page,
+    Bulk, Changes, CommitId, Lsn, PAGE_BYTES, Patch, Proposal, Resize, Stretch, Timestamp, Write,
+    Writes, zero_page,
 };
 use proptest::{prelude::*, sample::Index as Pick, test_runner::RngSeed};
 
@@ -115,8 +115,11 @@ impl Volume {
             true => vec![Write::whole(page, vec![filler; PAGE_BYTES].into())],
             false => vec![patch(page, 30 * u16::from(filler)), patch(page, 4000)],
         });
-        let mut changes = Changes::of(writes.collect()).unwrap();
-        for write in changes.inline_shared() {
+        let writes = Changes::of(writes.collect()).unwrap();
+        let shift = |it: Patch<'_>| if it.offset == 4000 { u16::from(filler % 7) } else { 0 };
+        let patches = writes.inline().map(|it| Patch { pushed: shift(it), ..it });
+        let mut changes = Changes::Inline(Writes::pack(patches).unwrap());
+        for write in changes.inline() {
             let mut page = state[write.page as usize].to_vec();
             write.apply(&mut page);
             state[write.page as usize] = page.into();

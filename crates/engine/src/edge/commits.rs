@@ -32,6 +32,7 @@ impl Transactions {
 
     pub(super) fn must_upload(&self, proposal: &Proposal) -> bool {
         proposal.changes.bulk().is_none()
+            && !proposal.changes.inline().has_shifts()
             && proposal.changes.weight_bytes() > self.env.config.tuning.inline_bytes_max
     }
 

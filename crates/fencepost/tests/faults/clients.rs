@@ -123,7 +123,7 @@ impl Site {
         proposal: &Proposal,
     ) -> Answer {
         let writes = proposal.changes.inline().map(|write| {
-            let data = BASE64_STANDARD.encode(write.data);
+            let data = BASE64_STANDARD.encode(write.plain().data);
             json!({"page": write.page, "offset": write.offset, "data": data})
         });
         let (id, base) = (proposal.id.as_str(), proposal.base.lsn.0);

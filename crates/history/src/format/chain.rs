@@ -20,7 +20,7 @@ pub fn needed(chain: &[Row], cut: Option<Lsn>) -> (&[Row], bool) {
 /// The result may be a partial image. That is what lets a merge bound a chain without reading
 /// the older segments that hold the rest of the page.
 pub fn fold(chain: &[Row], cut: Option<Lsn>) -> Vec<Row> {
-    let inline = |row: &Row| matches!(row.content, Content::Bytes { .. });
+    let inline = |row: &Row| row.upload().is_none();
     let mut folded = Vec::new();
     for rows in needed(chain, cut).0.chunk_by(|a, b| inline(a) && inline(b)) {
         match rows {
@@ -31,19 +31,40 @@ pub fn fold(chain: &[Row], cut: Option<Lsn>) -> Vec<Row> {
     folded
 }
 
+/// Gives the moves from the page's end back, so that none overwrites a later one's source, and then
+/// the bytes.
 fn overlay(rows: &[Row], folded: &mut Vec<Row>) {
+    const WRITTEN: u16 = u16::MAX;
     let Some(&Row { page, lsn, .. }) = rows.last() else { return };
-    let (mut image, mut written) = ([0; PAGE_BYTES], [false; PAGE_BYTES]);
-    for write in rows.iter().filter_map(Row::to_write) {
-        write.apply(&mut image);
-        written[write.span()].fill(true);
-    }
-    let mut offset = 0;
-    for span in written.chunk_by(|a, b| a == b) {
-        if span[0] {
-            let data = Bytes::copy_from_slice(&image[offset..offset + span.len()]);
-            folded.push(Row { page, lsn, content: Content::Bytes { offset: offset as u16, data } });
+    // For each byte, how far it has moved.
+    let (mut image, mut moved) = ([0; PAGE_BYTES], [0_u16; PAGE_BYTES]);
+    for row in rows {
+        row.apply(&mut image);
+        match row.content {
+            Content::Bytes { offset, ref data } => {
+                moved[offset.into()..][..data.len()].fill(WRITTEN)
+            }
+            Content::Move { from, to, len } => {
+                moved.copy_within(usize::from(from)..usize::from(from + len), to.into());
+                let span = moved[to.into()..][..len.into()].iter_mut();
+                span.for_each(|by| *by = by.saturating_add(to - from));
+            }
+            Content::Upload { .. } => unreachable!("uploads are not folded"),
         }
-        offset += span.len();
     }
+    let (mut end, mut written) = (PAGE_BYTES, Vec::new());
+    for span in moved.chunk_by(|a, b| a == b).rev() {
+        let (start, row) = (end - span.len(), |content| Row { page, lsn, content });
+        let (to, len) = (start as u16, span.len() as u16);
+        match span[0] {
+            0 => {}
+            WRITTEN => {
+                let data = Bytes::copy_from_slice(&image[start..end]);
+                written.push(row(Content::Bytes { offset: to, data }));
+            }
+            by => folded.push(row(Content::Move { from: to - by, to, len })),
+        }
+        end = start;
+    }
+    folded.extend(written.into_iter().rev());
 }

@@ -8,8 +8,8 @@ use std::{borrow::Cow, sync::Arc};
 use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{
-    Attributes, Bulk, Changes, Checksum, Commit, Head, Lsn, PAGE_BYTES, PageNo, PageSet, Timestamp,
-    Write, WriteRef, Writes,
+    Attributes, Bulk, Changes, Checksum, Commit, Head, Lsn, PAGE_BYTES, PageNo, PageSet, Patch,
+    Timestamp, Write, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,11 @@ pub struct Paged {
 impl Logged {
     /// Leaves the writes out if they have `paged_bytes` or more.
     pub fn new(commit: &Arc<Commit>, paged_bytes: usize) -> Self {
-        if commit.changes.uncarried().is_some() || commit.changes.weight_bytes() < paged_bytes {
+        let changes = &commit.changes;
+        if changes.uncarried().is_some()
+            || changes.weight_bytes() < paged_bytes
+            || changes.inline().has_shifts()
+        {
             return Self { commit: commit.clone(), paged: None };
         }
         let paged = Paged { pages: commit.changes.pages(), content: commit.changes.content() };
@@ -88,6 +92,8 @@ enum Body<'a> {
     Inline(Vec<(PageNo, u16, u16)>),
     Paged(Cow<'a, Paged>),
     Bulk(Cow<'a, Bulk>),
+    /// As `Inline`, and for each write the number of bytes that it pushes along.
+    Shifted(Vec<(PageNo, u16, u16)>, Vec<u16>),
 }
 
 impl LogBlock {
@@ -104,9 +110,16 @@ impl LogBlock {
             body: match (paged, &commit.changes) {
                 (Some(paged), _) => Body::Paged(Cow::Borrowed(paged)),
                 (None, Changes::Bulk(bulk)) => Body::Bulk(Cow::Borrowed(bulk)),
-                (None, Changes::Inline(writes)) => Body::Inline(
-                    writes.iter().map(|w| (w.page, w.offset, w.data.len() as u16)).collect(),
-                ),
+                (None, Changes::Inline(writes)) => {
+                    let shapes = writes.iter().map(|w| (w.page, w.offset, w.bytes.len() as u16));
+                    match writes.iter().has_shifts() {
+                        true => Body::Shifted(
+                            shapes.collect(),
+                            writes.iter().map(|w| w.pushed).collect(),
+                        ),
+                        false => Body::Inline(shapes.collect()),
+                    }
+                }
             },
         });
         let fields = Fields {
@@ -123,7 +136,7 @@ impl LogBlock {
             weight_bytes: commits.iter().map(Logged::weight_bytes).sum::<usize>() as u32,
             refers_to_patches: false,
         };
-        let data = all().flat_map(|commit| commit.changes.inline()).map(|write| write.data);
+        let data = all().flat_map(|commit| commit.changes.inline()).map(|write| write.bytes);
         (about, frame::seal::<Self>(&fields, data))
     }
 
@@ -152,12 +165,10 @@ impl LogBlock {
         let (Fields { first, records, .. }, mut data) = Data::after(plain)?;
         let mut rows = Vec::new();
         for (lsn, record) in (first.lsn.0..=u64::MAX).zip(records) {
-            let Body::Inline(shapes) = record.body else { return None };
-            for (page, offset, len) in shapes {
-                rows.push(Row::new(
-                    Lsn(lsn),
-                    Write { page, offset, data: data.take(offset, len)? },
-                ));
+            for ((page, offset, len), pushed) in record.body.shapes()? {
+                let write =
+                    Write { page, offset, data: data.take(offset.checked_add(pushed)?, len)? };
+                rows.extend(Row::pushing(Lsn(lsn), write, pushed));
             }
         }
         rows.sort_by_cached_key(|row| row.page);
@@ -166,12 +177,24 @@ impl LogBlock {
 }
 
 impl Body<'_> {
+    /// The page, offset and length of each write that the block holds, and the bytes that it pushes.
+    fn shapes(&self) -> Option<impl Iterator<Item = ((PageNo, u16, u16), u16)> + Clone> {
+        let (shapes, pushed) = match self {
+            Self::Inline(shapes) => (shapes, &[][..]),
+            Self::Shifted(shapes, pushed) => (shapes, &pushed[..]),
+            Self::Paged(_) | Self::Bulk(_) => return None,
+        };
+        Some(shapes.iter().copied().zip(pushed.iter().copied().chain(std::iter::repeat(0))))
+    }
+
     fn decode(self, data: &mut Data) -> Option<(Changes, Option<Box<Paged>>)> {
         let (changes, paged) = match self {
-            Self::Inline(shapes) => {
-                let all = data.take_all(shapes.iter().map(|(.., len)| usize::from(*len)).sum())?;
-                let writes = shapes.iter().scan(&all[..], |rest, &(page, offset, len)| {
-                    Some(WriteRef { page, offset, data: rest.split_off(..usize::from(len))? })
+            Self::Inline(_) | Self::Shifted(..) => {
+                let shapes = self.shapes()?;
+                let all =
+                    data.take_all(shapes.clone().map(|((.., len), _)| usize::from(len)).sum())?;
+                let writes = shapes.scan(&all[..], |rest, ((page, offset, len), pushed)| {
+                    Some(Patch { page, offset, bytes: rest.split_off(..usize::from(len))?, pushed })
                 });
                 (Changes::Inline(Writes::pack(writes).ok()?), None)
             }

@@ -1,7 +1,7 @@
 //! Blocks of writes, sorted by page and LSN. Uploads are made of the same blocks.
 
 use bytes::Bytes;
-use fencepost_core::{Lsn, PAGE_BYTES, PageNo, Result, Write};
+use fencepost_core::{Lsn, PAGE_BYTES, PageNo, Patch, Result, Write, Writes};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Data};
@@ -21,6 +21,12 @@ pub enum Content {
     Bytes {
         offset: u16,
         data: Bytes,
+    },
+    /// Copies `len` bytes of the page further towards its end.
+    Move {
+        from: u16,
+        to: u16,
+        len: u16,
     },
     /// Whatever this block of an upload has for the page.
     Upload {
@@ -42,7 +48,33 @@ impl Row {
         Self { page, lsn, content: Content::Bytes { offset, data } }
     }
 
-    /// The write, unless it is in an upload.
+    /// The rows of a write that first pushes so many bytes along.
+    pub fn pushing(lsn: Lsn, write: Write, len: u16) -> impl Iterator<Item = Self> {
+        let (page, from, to) = (write.page, write.offset, write.span().end as u16);
+        let push =
+            (len > 0).then_some(Self { page, lsn, content: Content::Move { from, to, len } });
+        push.into_iter().chain([Self::new(lsn, write)])
+    }
+
+    /// The rows of one of `writes`.
+    pub fn of(lsn: Lsn, writes: &Writes, patch: Patch) -> impl Iterator<Item = Self> + use<> {
+        Self::pushing(lsn, writes.share(patch.new_bytes()), patch.pushed)
+    }
+
+    /// Changes `page`, unless its bytes are in an upload.
+    pub fn apply(&self, page: &mut [u8]) {
+        match self.content {
+            Content::Bytes { offset, ref data } => {
+                page[offset.into()..][..data.len()].copy_from_slice(data);
+            }
+            Content::Move { from, to, len } => {
+                page.copy_within(usize::from(from)..usize::from(from + len), to.into());
+            }
+            Content::Upload { .. } => {}
+        }
+    }
+
+    /// Its bytes, if it has any.
     pub fn to_write(&self) -> Option<Write> {
         let Content::Bytes { offset, data } = &self.content else { return None };
         Some(Write { page: self.page, offset: *offset, data: data.clone() })
@@ -57,6 +89,7 @@ impl Row {
     pub fn is_whole(&self) -> bool {
         match &self.content {
             Content::Bytes { data, .. } => data.len() == PAGE_BYTES,
+            Content::Move { .. } => false,
             Content::Upload { whole, .. } => *whole,
         }
     }
@@ -107,6 +140,7 @@ struct Columns {
 enum Shape {
     Bytes { offset: u16, len: u16 },
     Upload { block: Box<Extent>, whole: bool },
+    Move { from: u16, by: u16, len: u16 },
 }
 
 impl RowBlock {
@@ -143,6 +177,7 @@ impl RowBlock {
                 Content::Bytes { offset, ref data } => {
                     Shape::Bytes { offset, len: data.len() as u16 }
                 }
+                Content::Move { from, to, len } => Shape::Move { from, by: to - from, len },
                 Content::Upload { block, whole } => Shape::Upload { block: block.into(), whole },
             });
             (page, lsn) = (row.page, row.lsn);
@@ -171,6 +206,10 @@ impl Block for RowBlock {
             let content = match shape {
                 Shape::Bytes { offset, len } => {
                     Content::Bytes { offset, data: data.take(offset, len)? }
+                }
+                Shape::Move { from, by, len } => {
+                    let fits = |to: &u16| usize::from(*to) + usize::from(len) <= PAGE_BYTES;
+                    Content::Move { from, to: from.checked_add(by).filter(fits)?, len }
                 }
                 Shape::Upload { block, whole } => Content::Upload { block: *block, whole },
             };

@@ -1,10 +1,11 @@
 //! Builds a page from its newest row backwards, so that no row is kept once it has been seen.
 
-use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, zero_page};
+use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Write, zero_page};
 
-use crate::format::{Content, Row};
+use crate::format::{Content, Row, fold};
 
 const WORD_BITS: usize = u64::BITS as usize;
+const ROWS_BETWEEN_FOLDS: usize = 256;
 
 /// A page, as far as the newer rows decide it.
 pub struct Canvas {
@@ -15,13 +16,22 @@ pub struct Canvas {
     painted: [u64; PAGE_BYTES / WORD_BITS],
     /// The first row that refers to an upload, and all older ones. They wait for its bytes.
     pub waiting: Vec<Row>,
+    /// The first row that moves bytes, and all older ones, which must be applied in their order.
+    moved: Vec<Row>,
     /// Whether older rows no longer matter.
     pub is_complete: bool,
 }
 
 impl Canvas {
     pub fn new(page: PageNo) -> Self {
-        Self { page, image: Vec::new(), painted: [0; _], waiting: Vec::new(), is_complete: false }
+        Self {
+            page,
+            image: Vec::new(),
+            painted: [0; _],
+            waiting: Vec::new(),
+            moved: Vec::new(),
+            is_complete: false,
+        }
     }
 
     /// Takes one segment's rows, newest first, and when that segment last `cut` the page off.
@@ -40,12 +50,33 @@ impl Canvas {
     }
 
     /// The page, once the rows that waited have been painted.
-    pub fn finish(self) -> Page {
+    pub fn finish(mut self) -> Page {
+        if !self.moved.is_empty() {
+            let mut older = vec![0; PAGE_BYTES];
+            self.moved.drain(..).rev().for_each(|row| row.apply(&mut older));
+            self.paint(&Row::new(Lsn::EMPTY, Write::whole(self.page, older.into())));
+        }
         if self.image.is_empty() { zero_page() } else { self.image.into() }
+    }
+
+    fn set_aside(&mut self, mut row: Row) {
+        if let Content::Bytes { data, .. } = &mut row.content {
+            // A slice would keep its whole block alive.
+            *data = data.to_vec().into();
+        }
+        self.moved.push(row);
+        if self.moved.len().is_multiple_of(ROWS_BETWEEN_FOLDS) {
+            self.moved.reverse();
+            self.moved = fold(&self.moved, None);
+            self.moved.reverse();
+        }
     }
 
     /// Copies those of the row's bytes that no newer row has written.
     pub fn paint(&mut self, row: &Row) {
+        if !self.moved.is_empty() || matches!(row.content, Content::Move { .. }) {
+            return self.set_aside(row.clone());
+        }
         let Content::Bytes { offset, data } = &row.content else { return };
         if self.image.is_empty() && row.is_whole() {
             (self.image, self.painted) = (data.to_vec(), [u64::MAX; _]);

@@ -9,7 +9,7 @@ use fencepost_core::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Reader, Visit};
-use crate::format::{Content, Layout, Row, Section, needed};
+use crate::format::{Layout, Row, Section, needed};
 use crate::{History, Priority, ShardHistory};
 
 /// The pages of a large read that are looked up together.
@@ -73,7 +73,7 @@ impl History {
                 Changes::Inline(writes) => {
                     for &(page, position) in &sorted {
                         for write in writes.iter().within(page..page.saturating_add(1)) {
-                            chains[position].push(Row::new(commit.lsn(), writes.share(write)));
+                            chains[position].extend(Row::of(commit.lsn(), writes, write));
                         }
                     }
                 }
@@ -161,11 +161,7 @@ impl Reader<'_> {
             if buffer.is_empty() {
                 *buffer = image.to_vec();
             }
-            for row in rows {
-                if let Content::Bytes { offset, data } = &row.content {
-                    buffer[usize::from(*offset)..][..data.len()].copy_from_slice(data);
-                }
-            }
+            rows.iter().for_each(|row| row.apply(buffer));
         };
         let pages = images.iter().map(|image| (image.clone(), Vec::new())).collect();
         for ((_, buffer), image) in self.visit(rows, pages, patch).await?.into_iter().zip(images) {

@@ -170,7 +170,7 @@ fn rows(volume: &VolumeName, commits: &[Arc<Commit>]) -> Result<impl Iterator<It
         let lsn = commit.lsn();
         match &commit.changes {
             Changes::Inline(writes) => {
-                inline.extend(writes.shared().map(|write| Row::new(lsn, write)));
+                writes.iter().for_each(|patch| inline.extend(Row::of(lsn, writes, patch)));
             }
             Changes::Bulk(bulk) => {
                 let layout = Layout::of(volume, bulk)?;

@@ -32,6 +32,20 @@ fn a_seed_replays_exactly() {
     assert_eq!(on_virtual_time(run(7, true)), on_virtual_time(run(7, true)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn thousands_of_shifts_of_one_page_read_back_alone_and_among_many_pages() {
+    let mut world = World::new(1, 1, Tuning::default());
+    for _ in 0..11 {
+        (0..300).for_each(|_| world.commit_shifts(0, &[1]));
+        world.compact().await;
+    }
+    for at in (0..=3300).step_by(275) {
+        world.assert_pages(&world.cold(), 0, Lsn(at), &[1]).await;
+        world.assert_pages(&world.cold(), 0, Lsn(at), &Vec::from_iter(0..40)).await;
+    }
+    world.assert_verifies().await;
+}
+
 /// Returns a trace of the run, and how many LSNs expired.
 async fn run(seed: u64, retention: bool) -> (String, u64) {
     println!("seed {seed}");
@@ -90,6 +104,10 @@ async fn commit(world: &mut World) {
             let whole = [0.0, 0.5, 1.0][world.random.random_range(0..3)];
             let writes = writes(world, 20, PAGES, whole);
             world.commit_uploaded(volume, writes).await;
+        }
+        8..=19 => {
+            let pages: PageSet = writes(world, 4, PAGES, 0.0).iter().map(|it| it.page).collect();
+            world.commit_shifts(volume, &Vec::from_iter(pages.iter()));
         }
         kind => {
             let writes = writes(world, if kind == 7 { 20 } else { 4 }, PAGES, 0.04);

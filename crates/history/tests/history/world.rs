@@ -6,7 +6,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use fencepost_bucket::{Store, VirtualHost};
 use fencepost_core::{
-    Changes, Lsn, PAGE_BYTES, PageNo, Proposal, Resize, Shard, Tenure, VolumeName, Write,
+    Changes, Lsn, PAGE_BYTES, PageNo, Patch, Proposal, Resize, Shard, Tenure, VolumeName, Write,
+    Writes,
 };
 use fencepost_history::{Edit, History, Horizon, Priority, ShardHistory, Tuning};
 use futures::{StreamExt, stream};
@@ -86,6 +87,25 @@ impl World {
 
     pub fn commit(&mut self, volume: usize, writes: Vec<Write>, resize: Resize) {
         self.accept(volume, Changes::of(writes.clone()).unwrap(), &writes, resize);
+    }
+
+    /// Inserts some bytes into each page. The model gets the result as plain writes.
+    pub fn commit_shifts(&mut self, volume: usize, pages: &[PageNo]) {
+        let model = &self.volumes[&self.names[volume]];
+        let (mut writes, mut inserted) = (Vec::new(), Vec::new());
+        for (&page, old) in pages.iter().zip(model.pages(model.last().lsn, pages)) {
+            let [offset, count, pushed] =
+                [2000, 40, 2000].map(|end| self.random.random_range(1..end));
+            let data = [&self.bytes(count), &old[offset..][..pushed]].concat().into();
+            writes.push(Write { page, offset: offset as u16, data });
+            inserted.push((count, pushed as u16));
+        }
+        let patches = writes.iter().zip(&inserted).map(|(write, &(count, pushed))| Patch {
+            bytes: &write.data[..count],
+            pushed,
+            ..write.borrowed().into()
+        });
+        self.accept(volume, Changes::Inline(Writes::pack(patches).unwrap()), &writes, Resize::Fit);
     }
 
     pub async fn commit_uploaded(&mut self, volume: usize, writes: Vec<Write>) {

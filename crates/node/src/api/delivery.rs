@@ -1,18 +1,19 @@
 //! Turns a feed's commits into parts of bounded size, at the detail asked for, in batches.
 
 use std::task::{Context, Poll, ready};
-use std::{collections::VecDeque, iter, pin::Pin, sync::Arc};
+use std::{collections::VecDeque, iter, mem, pin::Pin, sync::Arc};
 
-use fencepost_core::{Commit, PAGE_BYTES, PageNo, Result, VolumeName, Write, WriteRef};
+use fencepost_core::{Commit, PAGE_BYTES, PageNo, Patch, Result, VolumeName, Write};
 use fencepost_history::upload_stretches;
 use fencepost_service::{Feed, FeedItem, Service};
 use futures::future::{BoxFuture, Either};
 use futures::stream::MapOk;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 
 use super::Caller;
 use super::feed::{Content, Detail, Part, Step};
 use super::rows::{Item, Merge, RowPart};
+use super::shifts::ShiftedRun;
 use super::streams::{chunks, detached, images};
 use crate::bounds::{Hold, Ticket};
 use crate::observe::Watch;
@@ -36,9 +37,10 @@ enum Planned {
     Ready(Step),
     /// A part with the numbers of the pages whose bytes it needs.
     Unloaded(Part, Vec<PageNo>),
+    Shifted(VolumeName, ShiftedRun),
     /// It counts against the node's buffers, as it waits for the parts before it to be read.
     Loading {
-        part: BoxFuture<'static, Result<Part>>,
+        parts: BoxFuture<'static, Result<Vec<Part>>>,
         _hold: Hold,
     },
 }
@@ -118,7 +120,7 @@ impl Delivery {
             let ahead = if self.detail == Detail::Numbers { 1 } else { PARTS_AHEAD };
             let lacking = ahead.saturating_sub(self.planned.len());
             self.planned.extend(self.unplanned.by_ref().take(lacking));
-            let part = match self.planned.pop_front() {
+            let parts = match self.planned.pop_front() {
                 Some(Planned::Ready(step)) => return Poll::Ready(Some(step)),
                 Some(waiting) => {
                     self.planned.push_front(waiting);
@@ -131,8 +133,12 @@ impl Delivery {
                     continue;
                 }
             };
-            match part {
-                Ok(part) => split(part).rev().for_each(|part| self.planned.push_front(part)),
+            match parts {
+                Ok(parts) => parts
+                    .into_iter()
+                    .flat_map(split)
+                    .rev()
+                    .for_each(|part| self.planned.push_front(part)),
                 Err(error) => {
                     (self.feed, self.planned) = (None, VecDeque::new());
                     self.unplanned = Box::new(iter::empty());
@@ -143,22 +149,26 @@ impl Delivery {
     }
 
     /// Takes the first planned part once it is loaded, and keeps those after it loading.
-    fn poll_load(&mut self, cx: &mut Context<'_>) -> Poll<Result<Part>> {
+    fn poll_load(&mut self, cx: &mut Context<'_>) -> Poll<Result<Vec<Part>>> {
         let client = self.caller.client();
         let ahead = if client.check_room().is_ok() { PARTS_AHEAD } else { 1 };
         for planned in self.planned.iter_mut().take(ahead) {
-            if let Planned::Unloaded(part, pages) = planned {
-                let hold = client.buffer(pages.len().min(PAGES_AT_ONCE) * PAGE_BYTES);
-                let load = load(
-                    self.caller.service().clone(),
-                    self.detail,
-                    part.with(Content::Inline, part.more),
-                    std::mem::take(pages),
-                );
-                *planned = Planned::Loading { part: detached(load).boxed(), _hold: hold };
-            }
+            let service = || self.caller.service().clone();
+            let (bytes, load) = match planned {
+                Planned::Unloaded(part, pages) => {
+                    let bytes = pages.len().min(PAGES_AT_ONCE) * PAGE_BYTES;
+                    let (part, pages) = (part.with(Content::Inline, part.more), mem::take(pages));
+                    (bytes, load(service(), self.detail, part, pages).map_ok(|it| vec![it]).boxed())
+                }
+                Planned::Shifted(volume, run) => {
+                    (run.weight_bytes(), mem::take(run).load(service(), volume.clone()).boxed())
+                }
+                Planned::Ready(_) | Planned::Loading { .. } => continue,
+            };
+            *planned =
+                Planned::Loading { _hold: client.buffer(bytes), parts: detached(load).boxed() };
         }
-        let Some(Planned::Loading { part: first, .. }) = self.planned.front_mut() else {
+        let Some(Planned::Loading { parts: first, .. }) = self.planned.front_mut() else {
             unreachable!("the first part is not ready, so it is loading")
         };
         first.poll_unpin(cx).map(|loaded| {
@@ -194,9 +204,16 @@ impl Delivery {
     }
 
     fn plan_commits(&mut self, volume: VolumeName, commits: Vec<Arc<Commit>>) {
-        let detail = self.detail;
-        let parts = move |commit| plan_commit(volume.clone(), commit, detail);
-        self.unplanned = Box::new(commits.into_iter().flat_map(parts));
+        let (detail, mut commits) = (self.detail, commits.into_iter().peekable());
+        let next = move || {
+            if detail == Detail::Changes
+                && let Some(run) = ShiftedRun::take(&mut commits)
+            {
+                return Some(vec![Planned::Shifted(volume.clone(), run)]);
+            }
+            Some(plan_commit(volume.clone(), commits.next()?, detail))
+        };
+        self.unplanned = Box::new(iter::from_fn(next).flatten());
     }
 
     fn note(&self, step: &Step) {
@@ -218,8 +235,9 @@ impl Part {
 fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Vec<Planned> {
     let whole = Part { volume, commit, content: Content::Inline, rows: None, more: false };
     let changes = &whole.commit.changes;
-    let suits = |write: WriteRef| {
-        detail == Detail::Changes || (detail == Detail::Pages && write.is_whole())
+    let suits = |write: Patch| {
+        (detail == Detail::Changes && !write.is_shift())
+            || (detail == Detail::Pages && write.is_whole())
     };
     if changes.uncarried().is_none() && changes.inline().all(suits) {
         return split(whole).collect();

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Changes, Commit, Cursor, Error, PageNo, Result, VolumeName, Write, WriteRef};
+use fencepost_core::{
+    Changes, Commit, Cursor, Error, PageNo, Patch, Result, VolumeName, Write, WriteRef,
+};
 use fencepost_service::{FeedItem, Follow};
 use futures::{StreamExt, future::Either, stream::BoxStream};
 
@@ -71,7 +73,7 @@ impl Part {
         self.loaded()
             .iter()
             .map(Write::borrowed)
-            .chain(self.carried().into_iter().flat_map(Changes::inline))
+            .chain(self.carried().into_iter().flat_map(Changes::inline).map(Patch::plain))
     }
 
     /// The same, each with a share of its bytes.

@@ -9,6 +9,7 @@ pub mod imports;
 mod jobs;
 mod restore;
 mod rows;
+mod shifts;
 mod streams;
 mod sync;
 

@@ -163,7 +163,7 @@ impl Clients {
         commit: std::sync::Arc<Commit>,
     ) -> Option<Result<Whole>> {
         let writes = match commit.changes.bulk() {
-            None => Ok(commit.changes.inline_shared().collect()),
+            None => Ok(fencepost_check::listed_writes(&commit.changes)),
             Some(bulk) => {
                 let request = node.engine.bulk_writes(volume, commit.lsn(), bulk, &bulk.pages);
                 self.ask(node, ("bulk_writes", &(volume, commit.lsn())), request).await?

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fencepost_check::{Answer, Attempt, Pages};
 use fencepost_core::{
-    Base, Changes, CommitId, Error, Lsn, PAGE_BYTES, PageNo, Proposal, Resize, Result, VolumeName,
-    Write,
+    Base, Changes, CommitId, Error, Lsn, PAGE_BYTES, PageNo, Patch, Proposal, Resize, Result,
+    VolumeName, Write, Writes,
 };
 use fencepost_service::{At, Outcome, Service, Transaction};
 use futures::{StreamExt, stream};
@@ -21,10 +21,20 @@ pub(super) const PAGES: PageNo = 6;
 
 /// A strict commit with a new id, which changes some bytes of page 0.
 pub fn sale(volume: &VolumeName, base: Lsn) -> Proposal {
-    Proposal { reads: None, ..proposal(volume, base.into(), vec![patch(0)]) }
+    Proposal { reads: None, ..plain_proposal(volume, base.into(), vec![patch(0)]) }
 }
 
+/// Half of the patches in a commit that is too small to upload are shifts, which show if they apply twice.
 fn proposal(volume: &VolumeName, base: Base, writes: Vec<Write>) -> Proposal {
+    let (is_small, plain) = (writes.len() <= 2, plain_proposal(volume, base, writes));
+    let patches = plain.changes.inline().map(|patch| {
+        let is_shift = is_small && patch.span().end < PAGE_BYTES / 2 && patch.bytes[0] % 2 == 0;
+        Patch { pushed: if is_shift { 120 } else { 0 }, ..patch }
+    });
+    Proposal { changes: Changes::Inline(Writes::pack(patches).unwrap()), ..plain }
+}
+
+fn plain_proposal(volume: &VolumeName, base: Base, writes: Vec<Write>) -> Proposal {
     Proposal {
         volume: volume.clone(),
         id: format!("{:012x}", dice::any() >> 16).parse::<CommitId>().expect("it is short"),
