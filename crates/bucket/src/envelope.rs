@@ -12,10 +12,12 @@ use bytes::Bytes;
 use fencepost_core::{Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The version of the stored format that this release writes, and the newest that it reads.
-pub const FORMAT_VERSION: u16 = 5;
+pub use crate::format::{FORMAT_VERSION, written_format};
 
 const HEADER_BYTES: usize = 6;
+/// The made-up format of the upgrade test has this after the header.
+#[cfg(feature = "next-release")]
+const NEXT_FORMATS_BYTE: u8 = 0xFF;
 /// In place of the size of an encoding that is not compressed.
 const PLAIN: [u8; 4] = [0; 4];
 /// LZ4 cannot shrink data more than this, so a larger claimed size is damage.
@@ -29,16 +31,25 @@ pub trait Stored: Serialize + DeserializeOwned {
     /// False for a value whose bulk is compressed already.
     const COMPRESSES: bool = true;
 
-    /// The version that it is written with.
-    const VERSION: u16 = FORMAT_VERSION;
+    /// The version that it is always written with, if it is for nodes of any release.
+    const VERSION: Option<u16> = None;
 
     /// The object's content.
     fn seal(&self) -> Bytes {
-        let header = [&Self::KIND[..], &Self::VERSION.to_le_bytes()].concat();
+        self.seal_as(Self::VERSION.unwrap_or_else(written_format))
+    }
+
+    /// The same in a given version of the format.
+    fn seal_as(&self, version: u16) -> Bytes {
+        let header = [&Self::KIND[..], &version.to_le_bytes()].concat();
         let mut bytes = match Self::COMPRESSES {
             true => [header, pack(self)].concat(),
             false => encode(self, [&header[..], &PLAIN].concat()),
         };
+        #[cfg(feature = "next-release")]
+        if version == FORMAT_VERSION {
+            bytes.insert(HEADER_BYTES, NEXT_FORMATS_BYTE);
+        }
         bytes.extend(checksum(&bytes).to_le_bytes());
         bytes.into()
     }
@@ -95,7 +106,14 @@ impl<'a> Envelope<'a> {
         let (header, packed): (&[u8; HEADER_BYTES], _) =
             covered.split_first_chunk().ok_or_else(|| damaged("it is cut short"))?;
         let [kind @ .., v0, v1] = *header;
-        Ok(Self { kind, version: u16::from_le_bytes([v0, v1]), packed })
+        let version = u16::from_le_bytes([v0, v1]);
+        #[cfg(feature = "next-release")]
+        let packed = match (version, packed) {
+            (FORMAT_VERSION, [NEXT_FORMATS_BYTE, rest @ ..]) => rest,
+            (FORMAT_VERSION, _) => return Err(damaged("its header is wrong")),
+            _ => packed,
+        };
+        Ok(Self { kind, version, packed })
     }
 }
 

@@ -5,6 +5,7 @@ use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{Envelope, Stored, check_version};
+use crate::format::{FORMAT_VERSION, raise_written_format};
 use crate::{Condition, Race, Store};
 
 const KEY: &str = "identity";
@@ -50,7 +51,20 @@ impl Identity {
 
     /// Reads the identity, if a node has set the prefix up.
     pub async fn load(store: &Store) -> Result<Option<Self>> {
-        Ok(store.load(KEY).await?.map(|(identity, _)| identity))
+        store.get(KEY).await?.map(|object| Self::adopt(&object.bytes)).transpose()
+    }
+
+    /// Opens the stored identity, and has this process write its format from now on.
+    fn adopt(bytes: &[u8]) -> Result<Self> {
+        let identity = Self::open(KEY, bytes)?;
+        raise_written_format(Envelope::of(KEY, bytes)?.version);
+        Ok(identity)
+    }
+
+    /// Has the store's nodes write this release's format. Earlier releases refuse it from then on.
+    pub async fn raise_format(store: &Store) -> Result<()> {
+        raise_written_format(FORMAT_VERSION);
+        Self::change(store, |_| ()).await.map(drop)
     }
 
     /// The same, but it is damage if a prefix with data has none. A new one would end every token,
@@ -76,17 +90,18 @@ impl Identity {
             secret: std::array::from_fn(|_| random() as u8),
             rotation: Added::default(),
         };
-        match store.create(KEY, fresh.seal()).await? {
-            Race::Won(_) => Ok(fresh),
-            Race::Lost(first) => Self::open(KEY, &first.bytes),
+        let fresh = fresh.seal_as(FORMAT_VERSION);
+        match store.create(KEY, fresh.clone()).await? {
+            Race::Won(_) => Self::adopt(&fresh),
+            Race::Lost(first) => Self::adopt(&first.bytes),
         }
     }
 
     /// Edits the stored identity, and gives the result. After a lost race, `edit` runs again.
     pub async fn change(store: &Store, edit: impl Fn(&mut Self)) -> Result<Self> {
         loop {
-            let found = store.load::<Self>(KEY).await?;
-            let (mut identity, version) = found.ok_or(Error::damaged(KEY, "it is missing"))?;
+            let found = store.get(KEY).await?.ok_or(Error::damaged(KEY, "it is missing"))?;
+            let (mut identity, version) = (Self::adopt(&found.bytes)?, found.version);
             edit(&mut identity);
             if let Race::Won(_) = store.put(KEY, identity.seal(), Condition::Is(version)).await? {
                 return Ok(identity);

@@ -11,6 +11,7 @@ mod clock;
 mod connections;
 mod dns;
 pub mod envelope;
+mod format;
 mod host;
 mod identity;
 mod lateness;

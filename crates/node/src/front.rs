@@ -1,6 +1,6 @@
 //! Sends each request to the face that it is meant for, once it has passed the gate.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::http::{HeaderValue, StatusCode, Uri, header, request};
 use axum::response::{IntoResponse, Response};
@@ -69,6 +69,12 @@ impl Front {
         }
     }
 
+    pub async fn drain(&self, notice: Duration) {
+        self.sql.stop_hosting();
+        self.node.observer.readiness.withdraw(notice).await;
+        self.sql.await_idle().await;
+    }
+
     /// It leaves the `body` of a request that it refuses.
     async fn route(
         &self,
@@ -82,7 +88,7 @@ impl Front {
         let path = head.uri.path();
         // Load balancers have no token, so these give no cause: it would name the store.
         if path == "/readyz"
-            && let Some(why) = self.node.observer.unreadiness().await
+            && let Some(why) = self.node.observer.readiness.objection().await
         {
             return Ok((StatusCode::SERVICE_UNAVAILABLE, why).into_response());
         }

@@ -22,5 +22,5 @@ mod socket;
 
 pub use bounds::Budgets;
 pub use front::Parts;
-pub use peer::{Membership, PeerNetwork};
+pub use peer::{Enrolled, Membership, PeerNetwork};
 pub use server::Server;

@@ -82,6 +82,14 @@ impl Server {
         front.get_or_init(|| Front::new(parts, &pools.budgets, stopping.clone()));
     }
 
+    /// Has load balancers and other nodes send their work elsewhere, and goes on serving until they
+    /// have. A balancer gets `notice` for that.
+    pub async fn drain(&self, notice: Duration) {
+        if let Some(front) = self.shared.front.get() {
+            front.drain(notice).await;
+        }
+    }
+
     /// Closes the port, ends streams, and waits for the requests in flight.
     pub async fn stop(self) {
         self.shared.stopping.cancel();

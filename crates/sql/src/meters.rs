@@ -27,6 +27,11 @@ pub(crate) struct Meters {
     open: Gauge,
 }
 
+/// How many transactions wait for their client's next request.
+pub fn open_transactions() -> i64 {
+    METERS.open.get()
+}
+
 /// Counts as an open transaction until it is dropped.
 pub(crate) struct Open(());
 

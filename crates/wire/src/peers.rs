@@ -54,6 +54,9 @@ pub enum ToLane {
     /// Asks for [`FromLane::Members`].
     Members,
     Order(Order),
+    /// The made-up message of the upgrade test.
+    #[cfg(feature = "next-release")]
+    Novelty,
 }
 
 /// What a node says of itself.
@@ -99,6 +102,9 @@ pub enum FromLane {
     Opened(Vec<(Lane, String)>),
     /// The lane does not run here, or no longer. The node named, if any, should take it.
     Goodbye(Option<String>),
+    /// The made-up message of the upgrade test.
+    #[cfg(feature = "next-release")]
+    Novelty,
 }
 
 /// The state of a lane. Its size does not grow with the cluster.

@@ -19,13 +19,19 @@ pub struct Versions {
 impl Versions {
     /// This release's. A release that raises `newest` goes on speaking the version before, so that
     /// nodes can be upgraded one at a time.
-    pub const SPOKEN: Self = Self { oldest: 5, newest: 5 };
+    pub const SPOKEN: Self = Self { oldest: 5, newest: 5 + cfg!(feature = "next-release") as u32 };
 
     /// Reads the text.
     pub fn parse(text: &str) -> Option<Self> {
         let (oldest, newest) = text.split_once('-').unwrap_or((text, text));
         let (oldest, newest) = (oldest.parse().ok()?, newest.parse().ok()?);
         (oldest <= newest).then_some(Self { oldest, newest })
+    }
+
+    /// Whether a message of this version may be sent to a node that speaks these. Each end of a link
+    /// keeps the other's, from its `Hello` or its `Report`.
+    pub fn allow(self, version: u32) -> bool {
+        Self::SPOKEN.agree(self).is_ok_and(|agreed| version <= agreed)
     }
 
     /// The highest version that both nodes speak. Either comes to the same.

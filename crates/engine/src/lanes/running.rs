@@ -198,6 +198,8 @@ impl Running {
             }
             ToLane::Members => core.roster.send(link, FromLane::Members(core.roster.members())),
             ToLane::Order(order) => self.order(order),
+            #[cfg(feature = "next-release")]
+            ToLane::Novelty => core.roster.send(link, FromLane::Novelty),
         }
     }
 

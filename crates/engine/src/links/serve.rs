@@ -50,6 +50,10 @@ impl Linker {
         let link = Arc::new(Link::new(serial, lane, path, state));
         tracing::debug!(%lane, ?path, sequencer, "linked");
         self.env.check_for_twin(path, &sequencer);
+        #[cfg(feature = "next-release")]
+        if report.versions.allow(crate::transport::Versions::SPOKEN.newest) {
+            link.send(crate::transport::ToLane::Novelty);
+        }
         self.take_report(&link, report);
         let mut direct = pin!(self.clone().direct_way(lane, path, sequencer));
         let mut superseded =
@@ -180,6 +184,8 @@ impl Linker {
                 }
                 FromLane::Reply(Reply::Pong) => link.state.lock().pings.answered(),
                 FromLane::Report(report) => self.take_report(link, report),
+                #[cfg(feature = "next-release")]
+                FromLane::Novelty => tracing::info!("a novelty from {}", link.report().sequencer),
                 FromLane::Members(members) => *self.routes.members.lock() = members,
                 FromLane::Opened(lanes) => self.link_ahead(lanes),
                 FromLane::Made(names) => self.routes.new_volumes.lock().add(names),

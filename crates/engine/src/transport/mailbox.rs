@@ -94,7 +94,7 @@ impl Ring {
 impl Stored for Ring {
     const KIND: [u8; 4] = *b"FPIN";
     /// A sequencer of any release must get past it, as that shows the sender that it lives.
-    const VERSION: u16 = 1;
+    const VERSION: Option<u16> = Some(1);
 }
 
 /// Some frames. A letter with none ends the connection, so that its reader stops polling.

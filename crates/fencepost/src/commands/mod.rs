@@ -20,6 +20,7 @@ mod status;
 mod store;
 mod store_options;
 mod token;
+mod upgrade;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -42,6 +43,8 @@ pub enum Command {
     Backup(backup::Args),
     /// Makes an empty prefix a whole cluster, from a backup.
     Recover(recover::Args),
+    /// Shows each node's release, or finishes an upgrade.
+    Upgrade(upgrade::Args),
     /// Shows or sets how long history is kept.
     Retention(retention::Args),
     /// Show or set how a store's lanes are planned.
@@ -73,6 +76,7 @@ impl Command {
             Self::Dev(args) => dev::run(args),
             Self::Node(args) => node::run(args),
             Self::Token(args) => token::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Recover(args) => recover::run(args),

@@ -10,7 +10,7 @@
 //! | 8 | CRC-64/NVME of all before it |
 
 use bytes::{Buf, BufMut, Bytes};
-use fencepost_bucket::envelope::{FORMAT_VERSION, check_version, checksum};
+use fencepost_bucket::envelope::{FORMAT_VERSION, check_version, checksum, written_format};
 use fencepost_core::Result;
 use serde::Serialize;
 
@@ -47,7 +47,7 @@ pub fn seal<'a, B: Block>(
     let len = HEADER_BYTES + packed.len() + CHECKSUM_BYTES;
     let mut frame = Vec::with_capacity(len);
     frame.put_u8(B::KIND);
-    frame.put_u16_le(FORMAT_VERSION);
+    frame.put_u16_le(written_format());
     frame.put_u32_le(len as u32);
     frame.put_u32_le(plain.len() as u32);
     frame.put_slice(&packed);
@@ -86,7 +86,7 @@ pub fn open<B: Block>(at: Extent, bytes: &[u8]) -> Result<B> {
     let len = check(at.object, bytes)?;
     let (mut header, packed) = bytes[..len - CHECKSUM_BYTES].split_at(HEADER_BYTES);
     let (kind, version) = (header.get_u8(), header.get_u16_le());
-    if version != FORMAT_VERSION {
+    if version > FORMAT_VERSION {
         check_version(&at.object.key(), version)?;
     }
     header.advance(4);

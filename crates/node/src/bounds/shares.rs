@@ -40,6 +40,10 @@ impl Shares {
         Self(Arc::new(Ledger { limit_bytes, taken: Mutex::default() }))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.taken.lock().bytes == 0
+    }
+
     /// Never waits.
     pub fn admit(&self, volume: &VolumeName, bytes: usize) -> Result<Ticket> {
         Ticket::new(Arc::new(Share { ledger: self.0.clone(), volume: volume.clone() }), bytes)

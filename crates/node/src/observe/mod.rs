@@ -5,6 +5,7 @@
 
 mod lag;
 mod metrics;
+mod readiness;
 mod report;
 mod subscribers;
 mod survey;
@@ -12,7 +13,7 @@ mod timeline;
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_bucket::{Identity, Store, Task};
+use fencepost_bucket::{Store, Task};
 use fencepost_consumers::Consumers;
 use fencepost_core::Result;
 use fencepost_service::Service;
@@ -24,6 +25,7 @@ pub(crate) use subscribers::Watch;
 
 use crate::access::Tls;
 use metrics::Meters;
+use readiness::Readiness;
 use subscribers::Subscribers;
 use survey::Survey;
 use timeline::Timeline;
@@ -31,8 +33,6 @@ use timeline::Timeline;
 /// How old a measure of lag may be in a report, and in metrics.
 const REPORT_LAG_AGE_MAX: Duration = Duration::from_secs(5);
 const METRICS_LAG_AGE_MAX: Duration = Duration::from_secs(30);
-/// However often readiness is asked for, the bucket is read at most once in this time.
-const PROBE_AGE_MAX: Duration = Duration::from_secs(1);
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 /// The status page's files: path, content type and text.
@@ -47,7 +47,7 @@ pub(crate) struct Observer {
     service: Arc<dyn Service>,
     store: Store,
     tls: Tls,
-    probe: Survey<()>,
+    pub readiness: Readiness,
     started: Instant,
     meters: Arc<Meters>,
     timeline: Arc<Timeline>,
@@ -72,9 +72,8 @@ impl Observer {
             Survey::new(move || lag::of_subscribers(heads.clone(), listed.clone(), host.now()));
         let (heads, listed) = (service.clone(), consumers.clone());
         let consumer_lag = Survey::new(move || lag::of_consumers(heads.clone(), listed.clone()));
-        let probed = store.clone();
         Self {
-            probe: Survey::new(move || probe(probed.clone())),
+            readiness: Readiness::new(service.clone(), store.clone()),
             tls,
             _sampler: store.host().start(sampler),
             started: Instant::now(),
@@ -115,17 +114,6 @@ impl Observer {
         self.subscribers.watch(name, self.meters.clone())
     }
 
-    /// Why this node should get no traffic, if so. A store that throttles is no reason, as another
-    /// node would do no better. Nor is damage that leaves a lane running: every node sees it, so a
-    /// load balancer would stop that lane's volumes too.
-    pub async fn unreadiness(&self) -> Option<&'static str> {
-        if self.service.status().lanes.iter().all(|lane| lane.damage.is_some()) {
-            return Some("the bucket is damaged; `fencepost status` and the log say how\n");
-        }
-        let reaches = self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok();
-        (!reaches).then_some("this node cannot read its bucket\n")
-    }
-
     /// With up to `samples` seconds of the past. It answers whatever has failed.
     pub async fn report(&self, samples: usize) -> Report {
         let (subscribers, consumers) = tokio::join!(
@@ -162,11 +150,6 @@ impl Observer {
             consumer_lag: consumers,
         })
     }
-}
-
-async fn probe(store: Store) -> Result<()> {
-    let read = Identity::load(&store).await.map(drop);
-    read.inspect_err(|error| tracing::warn!("this node is not ready: {error}"))
 }
 
 async fn sample(

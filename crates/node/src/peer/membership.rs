@@ -18,8 +18,9 @@ use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::roll::{Enrolled, FOLDER};
+
 const CARD_HEADER: &str = "fencepost-peer-card";
-const MARK_TEXT: &str = "A node made this when it started, and deletes it when it stops.\n";
 /// A process keeps the oldest groups that it hears of, so all come to have the same.
 const GROUPS_MAX: usize = 4;
 /// Past this many, the marks that were found are forgotten.
@@ -69,8 +70,8 @@ impl Membership {
     }
 
     /// Leaves this process's mark in the bucket. It may be repeated.
-    pub async fn enter(&self) -> Result<()> {
-        self.store.create(&key(self.mark), MARK_TEXT.into()).await.map(drop)
+    pub async fn enter(&self, address: &str) -> Result<()> {
+        self.store.create(&key(self.mark), Enrolled::own_mark(address)).await.map(drop)
     }
 
     /// Deletes the mark.
@@ -150,5 +151,5 @@ impl Membership {
 }
 
 fn key(mark: Mark) -> String {
-    format!("nodes/{mark:032x}")
+    format!("{FOLDER}{mark:032x}")
 }

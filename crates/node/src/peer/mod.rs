@@ -8,12 +8,14 @@ mod dial;
 mod frames;
 mod idle;
 mod membership;
+mod roll;
 mod saves;
 
 pub use answer::answer;
 pub use calls::patience;
 pub use dial::{PeerNetwork, Unanswered};
 pub use membership::Membership;
+pub use roll::Enrolled;
 pub use saves::Savers;
 
 /// Every route of peers starts with this.

@@ -78,7 +78,7 @@ impl Scripted {
 
 pub fn member_of(store: &Store) -> Arc<Membership> {
     let membership = Membership::new(store.clone());
-    membership.enter().now_or_never().unwrap().unwrap();
+    membership.enter("any").now_or_never().unwrap().unwrap();
     membership
 }
 

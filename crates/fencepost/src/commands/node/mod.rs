@@ -68,12 +68,12 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let store = args.store.open_on(host)?;
     let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
-    let membership = Membership::new(store.clone());
+    let (membership, address) = (Membership::new(store.clone()), args.address(server.address()));
     let (identity, tokens) = tokio::select! {
-        joined = join(&store, &membership) => joined?,
+        joined = join(&store, &membership, &address) => joined?,
         () = &mut stop => return Ok(()),
     };
-    let (keys, address) = (Keys::new(&identity), args.address(server.address()));
+    let keys = Keys::new(&identity);
     let tls = args.tls(&keys)?;
     tokio::spawn(store.clone().follow_clock());
     tokio::spawn(hangups.reload(tls.clone()));
@@ -99,6 +99,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         () = stop => Ok(()),
         outdated = identity::follow(&store, &keys, &gate) => Err(outdated.into()),
     };
+    if ending.is_ok() {
+        server.drain(args.drain).await;
+    }
     tracing::info!("stopping: handing lanes over and finishing the requests in flight");
     engine.stop().await;
     server.stop().await;
@@ -134,7 +137,11 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
 
 /// Waits for the store, however long it is away. It gives up on one that is unfit or too new, or
 /// that refuses this node's keys. Also reads what it says about tokens.
-async fn join(store: &Store, membership: &Membership) -> anyhow::Result<(Identity, Tokens)> {
+async fn join(
+    store: &Store,
+    membership: &Membership,
+    address: &str,
+) -> anyhow::Result<(Identity, Tokens)> {
     let (manifest, mut wait) = (Manifest::key(Lane::FIRST), RETRY_WAIT);
     loop {
         let settle = try_join(Identity::establish(store), Tokens::read(store));
@@ -150,7 +157,7 @@ async fn join(store: &Store, membership: &Membership) -> anyhow::Result<(Identit
         let error = errors.into_iter().flatten().min_by_key(|error| error.is_transient()).cloned();
         // The mark comes last, so that a node which exits here leaves none.
         let error = match error {
-            None => try_join(membership.enter(), store.read_clock()).await.err(),
+            None => try_join(membership.enter(address), store.read_clock()).await.err(),
             error => error,
         };
         match error {

@@ -57,6 +57,12 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_MIN_LANES", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub min_lanes: u8,
 
+    /// How long to go on serving after the signal to stop, while /readyz fails. It applies only if
+    /// something has asked for /readyz in the last minute.
+    #[arg(long, env = "FENCEPOST_DRAIN", default_value = "10s")]
+    #[arg(value_parser = crate::commands::token::lifetime)]
+    pub drain: std::time::Duration,
+
     /// Threads that serve requests [default: one for each core, up to 4].
     #[arg(long, env = "FENCEPOST_THREADS")]
     threads: Option<NonZeroUsize>,

@@ -299,7 +299,7 @@ impl Sql {
             return self.run_for_peer(question).await.into();
         };
         let shortfall = connection_bytes.saturating_sub(connection_bytes_max());
-        if shortfall > connection_bytes / SHORTFALL_SHARE {
+        if !self.hosts() || shortfall > connection_bytes / SHORTFALL_SHARE {
             return Forwarded::NoRoom;
         }
         match self.run_for_peer(question).await {

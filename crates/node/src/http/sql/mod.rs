@@ -2,13 +2,14 @@
 
 mod baton;
 mod cursor;
+mod draining;
 mod forward;
 mod refusal;
 mod requests;
 mod results;
 mod searched;
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, sync::atomic::AtomicBool};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -51,6 +52,7 @@ pub struct Sql {
     address: String,
     keys: Keys,
     network: PeerNetwork,
+    is_draining: AtomicBool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -132,6 +134,7 @@ impl Sql {
             requests: Shares::new(budgets.sql_requests),
             address: address.clone(),
             keys: keys.clone(),
+            is_draining: false.into(),
             network: PeerNetwork::new(
                 address.clone(),
                 keys.clone(),

@@ -1,0 +1,65 @@
+//! `fencepost upgrade`.
+
+use std::io::{Write, stdout};
+
+use anyhow::ensure;
+use clap::builder::BoolishValueParser;
+use fencepost_bucket::Identity;
+use fencepost_bucket::envelope::{FORMAT_VERSION, written_format};
+use fencepost_node::Enrolled;
+
+use super::output::{printable, show_setting};
+use super::store_options::StoreOptions;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    store: StoreOptions,
+
+    /// Have the nodes write this release's format. There is then no way back.
+    #[arg(long, env = "FENCEPOST_UPGRADE_FINISH", value_parser = BoolishValueParser::new())]
+    finish: bool,
+
+    /// Leave out the node that is listed with this address, as it has died and will not come back.
+    #[arg(long, env = "FENCEPOST_UPGRADE_GONE", value_name = "ADDRESS", value_delimiter = ',')]
+    gone: Vec<String>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (store, _) = args.store.open_existing().await?;
+    let mut nodes = Enrolled::list(&store).await?;
+    nodes.retain(|node| args.gone.iter().all(|gone| bare(gone) != bare(&node.address)));
+    for Enrolled { address, release, format } in &nodes {
+        let line = format!("{address}  release {release}  reads up to format {format}");
+        writeln!(stdout(), "{}", printable(&line))?;
+    }
+    let finishes = args.finish && written_format() < FORMAT_VERSION;
+    if finishes {
+        let behind = nodes.iter().filter(|node| node.format < FORMAT_VERSION);
+        let behind = Vec::from_iter(behind.map(|node| node.address.as_str())).join(",");
+        ensure!(
+            behind.is_empty(),
+            "nothing was changed, as these nodes cannot read format {FORMAT_VERSION}: {}; upgrade \
+             them, or name those that have died with --gone",
+            printable(&behind)
+        );
+        Identity::raise_format(&store).await?;
+    }
+    let text = match written_format() {
+        FORMAT_VERSION => {
+            format!("The cluster writes format {FORMAT_VERSION}, this release's own.")
+        }
+        old => format!(
+            "The cluster writes format {old}, so its nodes can still go back. \
+             `fencepost upgrade --finish` goes on to format {FORMAT_VERSION}."
+        ),
+    };
+    show_setting(&text, finishes)
+}
+
+/// An address without its scheme.
+fn bare(address: &str) -> String {
+    let address = address.trim().trim_end_matches('/');
+    address.split_once("://").map_or(address, |(_, rest)| rest).to_lowercase()
+}

@@ -1,0 +1,33 @@
+//! Empties a node of SQL before it stops, as an open transaction cannot move to another.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use fencepost_sql::meters::open_transactions;
+use tokio::time::{sleep, timeout};
+
+use super::Sql;
+
+/// Clients that know only this node never stop beginning transactions.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+const LOOK_GAP: Duration = Duration::from_millis(10);
+
+impl Sql {
+    /// Has other nodes look for another home. Streams that are held here go on.
+    pub fn stop_hosting(&self) {
+        self.is_draining.store(true, Relaxed);
+    }
+
+    pub(super) fn hosts(&self) -> bool {
+        !self.is_draining.load(Relaxed)
+    }
+
+    /// Waits a little for a moment with no request and no open transaction.
+    pub async fn await_idle(&self) {
+        let idle = async {
+            while !self.requests.is_empty() || open_transactions() > 0 {
+                sleep(LOOK_GAP).await;
+            }
+        };
+        _ = timeout(WAIT_MAX, idle).await;
+    }
+}

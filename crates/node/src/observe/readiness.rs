@@ -1,0 +1,76 @@
+//! Whether a load balancer should send this node traffic.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
+
+use fencepost_bucket::{Identity, Store};
+use fencepost_core::Result;
+use fencepost_service::Service;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::survey::Survey;
+
+/// However often readiness is asked for, the bucket is read at most once in this time.
+const PROBE_AGE_MAX: Duration = Duration::from_secs(1);
+/// While a lane changes hands, no node has a link to it. They must not all fail a probe for that.
+const LINK_WAIT_MAX: Duration = Duration::from_secs(2);
+const LINK_LOOK_GAP: Duration = Duration::from_millis(20);
+/// A node that has not been asked for this long is behind no balancer.
+const ASKING_GAP_MAX: Duration = Duration::from_secs(60);
+
+pub struct Readiness {
+    service: Arc<dyn Service>,
+    store: Store,
+    probe: Survey<()>,
+    asked_at: Mutex<Option<Instant>>,
+    is_stopping: AtomicBool,
+}
+
+impl Readiness {
+    pub fn new(service: Arc<dyn Service>, store: Store) -> Self {
+        let (probed, (asked_at, is_stopping)) = (store.clone(), Default::default());
+        let probe = Survey::new(move || probe(probed.clone()));
+        Self { service, store, probe, asked_at, is_stopping }
+    }
+
+    /// Why this node should get no traffic, if so. A store that throttles is no reason, as another
+    /// node would do no better. Nor is a trouble that leaves a lane running: every node may have it,
+    /// and a load balancer would then stop that lane's volumes too.
+    pub async fn objection(&self) -> Option<&'static str> {
+        *self.asked_at.lock() = Some(Instant::now());
+        if self.is_stopping.load(Relaxed) {
+            return Some("this node is stopping\n");
+        }
+        if self.service.status().lanes.iter().all(|lane| lane.damage.is_some()) {
+            return Some("the bucket is damaged; `fencepost status` and the log say how\n");
+        }
+        let reads =
+            async { self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok() };
+        match tokio::join!(reads, timeout(LINK_WAIT_MAX, self.linked())) {
+            (false, _) => Some("this node cannot read its bucket\n"),
+            (_, Err(_)) => Some("this node reaches no sequencer; its log may say why\n"),
+            _ => None,
+        }
+    }
+
+    /// Fails from now on, and waits for `notice` if anyone has been asking.
+    pub async fn withdraw(&self, notice: Duration) {
+        self.is_stopping.store(true, Relaxed);
+        if self.asked_at.lock().is_some_and(|at| at.elapsed() < ASKING_GAP_MAX) {
+            tracing::info!("stopping in {notice:?}: /readyz fails, so that traffic goes elsewhere");
+            sleep(notice).await;
+        }
+    }
+
+    async fn linked(&self) {
+        while self.service.status().lanes.iter().all(|lane| lane.route == "none") {
+            sleep(LINK_LOOK_GAP).await;
+        }
+    }
+}
+
+async fn probe(store: Store) -> Result<()> {
+    let read = Identity::load(&store).await.map(drop);
+    read.inspect_err(|error| tracing::warn!("this node is not ready: {error}"))
+}
