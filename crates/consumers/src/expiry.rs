@@ -6,10 +6,11 @@
 //! A change of the retention meets a pass in the same way.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use fencepost_bucket::{Store, envelope::Stored};
 use fencepost_core::{Error, Lsn, Result, Shard, VolumeName};
+use fencepost_history::Periods;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -57,24 +58,26 @@ impl Expiry {
     }
 }
 
-/// Asks leave to drop a shard's history before `oldest`, which is older than `keep`. On `false` or
+/// Asks leave to drop a shard's history before `oldest`, which has outlived `periods`. On `false` or
 /// an error, all of it must stay.
 pub async fn expire(
     consumers: &Consumers,
     shard: Shard,
     oldest: Oldest,
-    keep: Duration,
+    periods: &Periods,
 ) -> Result<bool> {
     let store = consumers.store();
     let mut cell = Expiry::read(store, shard).await?;
+    let has_not_grown = |now: &Periods, oldest: &Oldest| {
+        oldest.keys().all(|it| now.of(it).zip(periods.of(it)).is_some_and(|(now, was)| now <= was))
+    };
     if cell.value().covers(&oldest) {
-        return Ok(retention(store).await?.is_some_and(|now| now <= keep));
+        return Ok(has_not_grown(&retention(store).await?, &oldest));
     }
     let pass = Pass { nonce: store.host().random(), oldest };
     cell.update(|expiry| expiry.announced = Some(pass.clone())).await?;
     let horizon = horizon(consumers).await?;
-    let is_clear = horizon.before.is_some()
-        && horizon.keep <= keep
+    let is_clear = has_not_grown(&horizon.periods, &pass.oldest)
         && passed(&pass.oldest, &horizon.keep_after).next().is_none();
     let conclude = |expiry: &mut Expiry| {
         if expiry.announced.take_if(|announced| *announced == pass).is_some() && is_clear {

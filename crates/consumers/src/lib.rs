@@ -26,5 +26,5 @@ pub use handover::Peers;
 pub use lanes::LanePlan;
 pub use lineage::{CopyId, mark_copied};
 pub use record::{CURSORS_MAX, CheckedCursors, Cursors, Standing};
-pub use retention::{horizon, retention, set_retention};
+pub use retention::{horizon, retention, set_prefix_retention, set_retention};
 pub use workers::{Heartbeat, LEASE};

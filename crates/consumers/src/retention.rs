@@ -1,10 +1,11 @@
 //! How long history is kept, and so what compaction may drop.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use fencepost_bucket::{Store, envelope::Stored};
 use fencepost_core::{Error, Result, Timestamp};
-use fencepost_history::Horizon;
+use fencepost_history::{Horizon, Period, Periods};
+use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -16,7 +17,7 @@ use crate::{
 const KEY: &str = "retention";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Retention(Option<Duration>);
+struct Retention(Period, Added<BTreeMap<String, Period>>);
 
 impl Stored for Retention {
     const KIND: [u8; 4] = *b"FPRE";
@@ -24,17 +25,32 @@ impl Stored for Retention {
 
 impl Value for Retention {}
 
-/// How long history is kept. `None`, the default, is for ever.
-pub async fn retention(store: &Store) -> Result<Option<Duration>> {
-    Ok(Cell::<Retention>::read(store, KEY.into()).await?.value().0)
+/// How long history is kept.
+pub async fn retention(store: &Store) -> Result<Periods> {
+    let Retention(usual, Added(by_prefix)) = Cell::read(store, KEY.into()).await?.into_value();
+    Ok(Periods { usual, by_prefix })
 }
 
-/// Sets [`retention`] for the whole store, and stops every pass that has not been decided yet.
-pub async fn set_retention(store: &Store, keep: Option<Duration>) -> Result<()> {
-    match Cell::read(store, KEY.into()).await {
-        Err(Error::Damaged { .. }) => Cell::mend(store, KEY, Retention(keep)).await?,
-        cell => cell?.update(|retention| *retention = Retention(keep)).await?,
+/// Sets the usual period, and stops every pass that has not been decided yet.
+///
+/// Only `None` mends a damaged setting, since that may have kept some prefix for longer.
+pub async fn set_retention(store: &Store, keep: Period) -> Result<()> {
+    match Cell::<Retention>::read(store, KEY.into()).await {
+        Err(Error::Damaged { .. }) if keep.is_none() => {
+            Cell::mend(store, KEY, Retention::default()).await?
+        }
+        cell => cell?.update(|retention| retention.0 = keep).await?,
     }
+    cancel_passes(store).await
+}
+
+/// The same for the volumes with a prefix. With `None`, the prefix no longer has a period of its own.
+pub async fn set_prefix_retention(store: &Store, prefix: &str, keep: Option<Period>) -> Result<()> {
+    let set = |Retention(_, Added(by_prefix)): &mut Retention| match keep {
+        Some(keep) => _ = by_prefix.insert(prefix.into(), keep),
+        None => _ = by_prefix.remove(prefix),
+    };
+    Cell::read(store, KEY.into()).await?.update(set).await?;
     cancel_passes(store).await
 }
 
@@ -43,10 +59,11 @@ pub async fn set_retention(store: &Store, keep: Option<Duration>) -> Result<()> 
 /// If any consumer cannot be read this fails, and the caller must let nothing expire.
 pub async fn horizon(consumers: &Consumers) -> Result<Horizon> {
     let store = consumers.store();
-    let Some(keep) = retention(store).await? else { return Ok(Horizon::default()) };
-    let mut horizon = Horizon { keep, ..Horizon::default() };
+    let (periods, now) = (retention(store).await?, store.host().now());
+    let Some(keep) = periods.shortest() else { return Ok(Horizon::default()) };
+    let mut horizon = Horizon { keep, periods, now, ..Horizon::default() };
     let keep_us = u64::try_from(keep.as_micros()).unwrap_or(u64::MAX);
-    horizon.before = Some(Timestamp(store.host().now().0.saturating_sub(keep_us)));
+    horizon.before = Some(Timestamp(now.0.saturating_sub(keep_us)));
     for (_, standing) in consumers.list().await? {
         for (volume, &cursor) in &standing.cursors {
             let lowest = horizon.keep_after.entry(volume.clone()).or_insert(cursor);

@@ -187,6 +187,8 @@ async fn a_damaged_consumer_can_be_removed_and_a_damaged_retention_set() {
     }
     assert_eq!(node.remove("audit").await, Ok(true));
     assert_eq!(node.load("audit").await, Ok(None));
+    assert!(set_retention(&store, Some(DAY)).await.is_err(), "a prefix may have had longer");
+    set_retention(&store, None).await.unwrap();
     set_retention(&store, Some(DAY)).await.unwrap();
     assert_eq!(horizon(&node).await.unwrap().keep, DAY);
 }
@@ -210,7 +212,7 @@ async fn the_horizon_stops_at_the_slowest_cursor() {
     );
 
     set_retention(&store, None).await.unwrap();
-    assert_eq!(retention(&store).await, Ok(None));
+    assert_eq!(retention(&store).await, Ok(Default::default()));
 }
 
 /// A store with a retention.
@@ -224,7 +226,8 @@ async fn retaining() -> Arc<World> {
 async fn pass(world: &Arc<World>, delay_ms: u64, oldest: u64) -> bool {
     sleep(Duration::from_millis(delay_ms)).await;
     let shard = "a".parse::<VolumeName>().unwrap().shard();
-    expire(&world.node(), shard, cursors(&[("a", oldest)]), DAY).await.unwrap()
+    let periods = fencepost_history::Periods { usual: Some(DAY), ..Default::default() };
+    expire(&world.node(), shard, cursors(&[("a", oldest)]), &periods).await.unwrap()
 }
 
 /// After `delay_ms`, saves a cursor in volume `a` through a node that has just started.

@@ -40,7 +40,7 @@ pub use read::{Wanted, upload_stretches};
 pub use tuning::Tuning;
 pub use unlisted::{MIXED_TIMES, Reach, doubt_after_sweep};
 pub use verify::Verified;
-pub use write::Horizon;
+pub use write::{Horizon, Period, Periods};
 
 /// One node's access to compacted history, with its caches and budgets. Clones share them.
 ///

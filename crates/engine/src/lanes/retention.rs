@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use fencepost_bucket::Pacer;
 use fencepost_consumers::{Consumers, expire, horizon};
 use fencepost_core::{Result, Shard, Tenure, Timestamp};
-use fencepost_history::{Edit, Horizon, ShardHistory};
+use fencepost_history::{Edit, Horizon, Periods, ShardHistory};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -41,7 +41,7 @@ impl Retention {
         let merged =
             self.env.history.merge_paced(shard, tenure, history, &horizon, Some(pacer)).await?;
         let Some(edit) = merged else { return Ok(None) };
-        match self.permits(shard, history, &edit, horizon.keep).await {
+        match self.permits(shard, history, &edit, &horizon.periods).await {
             Ok(true) => Ok(Some(edit)),
             refusal => {
                 self.env.history.withdraw(edit);
@@ -57,10 +57,10 @@ impl Retention {
         shard: Shard,
         history: &ShardHistory,
         edit: &Edit,
-        keep: Duration,
+        periods: &Periods,
     ) -> Result<bool> {
         let oldest = self.env.history.expiring(history, edit).await?;
-        Ok(oldest.is_empty() || expire(&self.consumers, shard, oldest, keep).await?)
+        Ok(oldest.is_empty() || expire(&self.consumers, shard, oldest, periods).await?)
     }
 
     /// What the next merge of `history` may drop. Nothing goes by an earlier look, since a cursor
@@ -72,7 +72,8 @@ impl Retention {
             |time: Timestamp, by: Duration| Timestamp(time.0.saturating_add(by.as_micros() as u64));
         // Time has passed since, in which a merge may have joined what was due with later commits.
         let before = horizon.before.map(|before| later(before, began.elapsed()));
-        let expected = Arc::new(Horizon { before, keep: horizon.keep, ..Horizon::default() });
+        let (keep, periods) = (horizon.keep, horizon.periods.clone());
+        let expected = Arc::new(Horizon { before, keep, periods, ..Horizon::default() });
         let soon = later(store_time, began.elapsed() + CLOCK_WAIT);
         if !would_trim(&*self.confirmed(history, (expected, soon)).await?) {
             return Ok(Arc::default());
@@ -93,6 +94,10 @@ impl Retention {
     /// The horizon of a look, as far as the bucket's clock agrees with it.
     async fn confirmed(&self, history: &ShardHistory, look: Look) -> Result<Arc<Horizon>> {
         let (mut horizon, store_time) = look;
+        if !horizon.periods.by_prefix.is_empty() && self.env.history.would_trim(history, &horizon) {
+            let narrowed = self.env.history.narrow(history, &horizon).await?;
+            horizon = Arc::new(Horizon { now: narrowed.now.min(store_time), ..narrowed });
+        }
         if self.env.history.would_trim(history, &horizon) {
             let before = self.env.history.confirm(history, &horizon, store_time).await?;
             if before != horizon.before {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use clap::builder::BoolishValueParser;
-use fencepost_consumers::{retention, set_retention};
+use fencepost_consumers::{retention, set_prefix_retention, set_retention};
+use fencepost_core::VolumeName;
 
 use super::{output::show_setting, store_options::StoreOptions, token::lifetime};
 
@@ -21,45 +22,65 @@ pub struct Args {
     #[arg(value_name = "DURATION|off", value_parser = setting)]
     keep: Option<Setting>,
 
+    /// Set it only for the volumes whose names start with this. The longest prefix decides, and
+    /// `default` takes a prefix's setting away. Note that shop-7 covers shop-70.
+    #[arg(long, env = "FENCEPOST_RETENTION_PREFIX", requires = "keep")]
+    prefix: Option<VolumeName>,
+
     /// Accept less than a day.
     #[arg(long, env = "FENCEPOST_RETENTION_SHORT", value_parser = BoolishValueParser::new())]
     short: bool,
 }
 
-#[derive(Clone)]
-struct Setting(Option<Duration>);
+#[derive(Clone, Copy)]
+enum Setting {
+    Keep(Option<Duration>),
+    Default,
+}
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (store, _) = args.store.open_existing().await?;
-    if let Some(Setting(keep)) = args.keep {
-        if let Some(keep) = keep.filter(|_| !args.short) {
-            ensure!(
-                keep >= USUAL_MIN,
-                "that would delete all history older than {}; months are written `mo`, and less \
-                 than a day needs --short",
-                spelled(keep)?
-            );
-        }
-        set_retention(&store, keep).await?;
+    if let Some(Setting::Keep(Some(keep))) = args.keep {
+        ensure!(
+            args.short || keep >= USUAL_MIN,
+            "that would delete all history older than {}; months are written `mo`, and less than a \
+             day needs --short",
+            spelled(keep)?
+        );
     }
-    let keep = match args.keep {
-        Some(Setting(keep)) => keep,
-        None => retention(&store).await?,
-    };
-    let text = match keep {
+    match (args.keep, args.prefix.as_ref().map(VolumeName::as_str)) {
+        (None, _) => {}
+        (Some(Setting::Keep(keep)), None) => set_retention(&store, keep).await?,
+        (Some(Setting::Keep(keep)), Some(it)) => {
+            set_prefix_retention(&store, it, Some(keep)).await?
+        }
+        (Some(Setting::Default), Some(it)) => set_prefix_retention(&store, it, None).await?,
+        (Some(Setting::Default), None) => {
+            bail!("`default` needs --prefix; `off` keeps all history")
+        }
+    }
+    let periods = retention(&store).await?;
+    let mut text = match periods.usual {
         None => "Retention is off: all history is kept.".into(),
         Some(keep) => format!(
             "History is kept for {}, and for as long as a named consumer has yet to handle it.",
             spelled(keep)?
         ),
     };
+    for (prefix, keep) in periods.by_prefix {
+        let keep = keep.map_or(Ok("ever".into()), spelled)?;
+        text += &format!("\nBut that of {prefix}* is kept for {keep}.");
+    }
     show_setting(&text, args.keep.is_some())
 }
 
 fn setting(text: &str) -> anyhow::Result<Setting> {
-    let is_off = text.trim().eq_ignore_ascii_case("off");
-    Ok(Setting((!is_off).then(|| lifetime(text)).transpose()?))
+    Ok(match &*text.trim().to_lowercase() {
+        "off" => Setting::Keep(None),
+        "default" => Setting::Default,
+        text => Setting::Keep(Some(lifetime(text)?)),
+    })
 }
 
 pub fn spelled(duration: Duration) -> anyhow::Result<String> {

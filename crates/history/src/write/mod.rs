@@ -4,6 +4,7 @@ mod flush;
 mod merge;
 mod part;
 mod patches;
+mod periods;
 mod plan;
 mod quarantine;
 mod retention;
@@ -13,6 +14,7 @@ mod sweep;
 mod upload;
 
 pub(crate) use flush::build_segment;
+pub use periods::{Period, Periods};
 pub use retention::Horizon;
 
 use bytes::Bytes;

@@ -1,14 +1,16 @@
 //! Retention is a merge of the oldest segments that drops what has expired.
 //!
 //! Whole segments expire, so a commit may outlive the horizon, but never the reverse.
+//! A pass goes by the
+//! shortest period of any volume in its shard. A longer one holds its volume back, as a cursor does.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use fencepost_core::{Lsn, Result, Timestamp, VolumeName};
+use fencepost_core::{Error, Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_wire::segments::{Change, Segment, Trim};
 
 use crate::format::{Heads, Ledger};
-use crate::{Edit, History, ShardHistory, Tuning};
+use crate::{Edit, History, Periods, ShardHistory, Tuning};
 
 /// A pass rewrites every live page, so it waits for this share of that, or of the retention.
 const WORTHWHILE_SHARE: u64 = 4;
@@ -22,9 +24,21 @@ pub struct Horizon {
     pub keep: Duration,
     /// Cursors. The state at each, and all later commits, stay whatever their age.
     pub keep_after: BTreeMap<VolumeName, Lsn>,
+    /// The settings, by which some volumes may be kept for longer than `keep`.
+    pub periods: Periods,
+    /// The time from which those longer periods count back.
+    pub now: Timestamp,
 }
 
 impl Horizon {
+    /// For a volume that is kept for longer, the time whose state stays.
+    fn kept_from(&self, volume: &VolumeName) -> Option<Timestamp> {
+        let period = self.periods.of(volume).unwrap_or(Duration::MAX);
+        let period_us = u64::try_from(period.as_micros()).unwrap_or(u64::MAX);
+        (!self.periods.by_prefix.is_empty() && period > self.keep)
+            .then(|| Timestamp(self.now.0.saturating_sub(period_us)))
+    }
+
     /// How many of `segments`, from the first, are due to be trimmed.
     pub(super) fn trim_count(
         &self,
@@ -52,11 +66,28 @@ impl Horizon {
         let passes = |(volume, cursor): (&VolumeName, &Lsn)| {
             planned.oldest(volume).lsn > kept.oldest(volume).lsn.max(*cursor)
         };
-        self.before.is_some_and(|before| pass.time < before) && !self.keep_after.iter().any(passes)
+        let is_early = |(volume, state): (&VolumeName, &Head)| {
+            state.lsn > kept.oldest(volume).lsn
+                && self.kept_from(volume).is_some_and(|time| state.time > time)
+        };
+        self.before.is_some_and(|before| pass.time < before)
+            && !self.keep_after.iter().any(passes)
+            && !planned.oldest.0.iter().any(is_early)
     }
 }
 
 impl History {
+    /// The horizon for the shortest period that any volume of this shard has. So a prefix causes no
+    /// pass in a shard that has none of its volumes.
+    pub async fn narrow(&self, shard: &ShardHistory, horizon: &Horizon) -> Result<Horizon> {
+        let heads = self.heads(&shard.segments).await?;
+        let shortest = heads.0.keys().filter_map(|volume| horizon.periods.of(volume)).min();
+        let Some(keep) = shortest else { return Ok(Horizon::default()) };
+        let longer_us = u64::try_from((keep - horizon.keep).as_micros()).unwrap_or(u64::MAX);
+        let before = horizon.before.map(|before| Timestamp(before.0.saturating_sub(longer_us)));
+        Ok(Horizon { before, keep, ..horizon.clone() })
+    }
+
     /// The horizon's time, or that of an earlier segment that the bucket has not held for the retention.
     /// `store_time` is a past time by the bucket's clock.
     ///
@@ -120,8 +151,22 @@ impl History {
             async move { self.head(shard, &volume, at).await.map(|head| (volume, head)) }
         };
         let states: Vec<_> = held.map(state).collect();
-        let trim = Trim { before: horizon.before.unwrap_or_default(), held: !states.is_empty() };
+        let has_cursors = !states.is_empty();
         oldest.0.extend(super::few_at_once(states).await?);
+        let earlier_state = |(volume, head): (&VolumeName, &Head)| {
+            let time = horizon.kept_from(volume).filter(|time| *time < head.time)?;
+            let (first, volume) = (kept.oldest(volume), volume.clone());
+            Some(async move {
+                match self.head_at_time(shard, &volume, time).await {
+                    Err(Error::Expired { .. }) => Ok((volume, first)),
+                    state => Ok((volume, state?)),
+                }
+            })
+        };
+        let states: Vec<_> = oldest.0.iter().filter_map(earlier_state).collect();
+        let held = has_cursors || !states.is_empty();
+        oldest.0.extend(super::few_at_once(states).await?);
+        let trim = Trim { before: horizon.before.unwrap_or_default(), held };
         Ok((trim, oldest))
     }
 }

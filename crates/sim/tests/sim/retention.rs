@@ -1,6 +1,6 @@
 //! What holds retention back.
 
-use fencepost_consumers::{Consumers, set_retention};
+use fencepost_consumers::{Consumers, set_prefix_retention, set_retention};
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_service::Service;
 use fencepost_sim::world::{Kind, Request, ms};
@@ -153,5 +153,83 @@ fn history_that_expires_between_two_looks_does_not_wait_for_the_next() {
             sleep(ms(300)).await;
         }
         assert!(began.elapsed() < ms(30_000), "{:?}", began.elapsed());
+    });
+}
+
+/// A volume with this prefix that shares the shard of `ledger`.
+fn beside_ledger(prefix: &str) -> VolumeName {
+    let shard = "ledger".parse::<VolumeName>().unwrap().shard();
+    let mut names = (0..).map(|number| format!("{prefix}{number}").parse::<VolumeName>().unwrap());
+    names.find(|name| name.shard() == shard).unwrap()
+}
+
+async fn sell_in_each(clients: &Clients, volumes: &[VolumeName], bases: std::ops::Range<u64>) {
+    let node = clients.cluster.node(0);
+    for (base, volume) in bases.flat_map(|base| volumes.iter().map(move |it| (base, it))) {
+        node.wait(node.engine.commit(sale(volume, Lsn(base)))).await.unwrap().unwrap();
+    }
+}
+
+/// The oldest LSN of each that the bucket has.
+async fn oldest_of(clients: &Clients, volumes: &[VolumeName]) -> Vec<u64> {
+    clients.cluster.restart_cold().await;
+    verify(&clients.cluster).await;
+    let node = clients.cluster.node(0);
+    let oldest = async |it| match node.wait(node.engine.commits(it, Lsn::EMPTY, 1)).await.unwrap() {
+        Err(Error::Expired { oldest }) => oldest.0,
+        commits => commits.unwrap()[0].lsn().0 - 1,
+    };
+    join_all(volumes.iter().map(oldest)).await
+}
+
+#[test]
+fn volumes_of_one_shard_each_keep_the_period_of_their_longest_prefix() {
+    let setup = || looking_every(1000);
+    script(setup, async |clients| {
+        let volumes = ["shop-", "shop-audit-", "other-"].map(beside_ledger);
+        let store = clients.cluster.operator();
+        clients.cluster.start_all().await;
+        sell_in_each(&clients, &volumes, 0..3).await;
+        set_prefix_retention(&store, "shop-audit-", Some(None)).await.unwrap();
+        set_prefix_retention(&store, "shop-", Some(Some(ms(10_000)))).await.unwrap();
+        set_retention(&store, Some(ms(150_000))).await.unwrap();
+        sleep(ms(100_000)).await;
+        assert_eq!(oldest_of(&clients, &volumes).await, [3, 0, 0]);
+        sell_in_each(&clients, &volumes, 3..5).await;
+        sleep(ms(100_000)).await;
+        assert_eq!(oldest_of(&clients, &volumes).await, [5, 0, 3]);
+    });
+}
+
+#[test]
+fn a_prefix_that_is_exempted_in_the_last_step_of_a_pass_loses_nothing() {
+    let setup = || looking_every(1000);
+    script(setup, async |clients| {
+        let (cluster, volumes) = (&clients.cluster, ["audit-", "shop-"].map(beside_ledger));
+        cluster.start_all().await;
+        sell_in_each(&clients, &volumes, 0..3).await;
+        sleep(ms(30_000)).await;
+        let puts = Trap::hold(cluster, |it| it.kind == Kind::Put && it.key.starts_with(SEGMENTS));
+        set_retention(&cluster.operator(), Some(ms(5000))).await.unwrap();
+        puts.sprung().await;
+        set_prefix_retention(&cluster.operator(), "audit-", Some(None)).await.unwrap();
+        puts.release().await;
+        sleep(ms(30_000)).await;
+        assert_eq!(oldest_of(&clients, &volumes).await, [0, 3]);
+    });
+}
+
+#[test]
+fn a_prefix_causes_no_pass_in_a_shard_without_its_volumes() {
+    let setup = || looking_every(1000);
+    script(setup, async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        sell_in_each(&clients, &[beside_ledger("other-")], 0..3).await;
+        sleep(ms(30_000)).await;
+        let segments = cluster.store.keys(SEGMENTS);
+        set_prefix_retention(&cluster.operator(), "erased-", Some(Some(ms(100)))).await.unwrap();
+        sleep(ms(30_000)).await;
+        assert_eq!(cluster.store.keys(SEGMENTS), segments);
     });
 }
