@@ -1,20 +1,54 @@
 """The manual's way to erase one customer."""
 
+import re
 import secrets
 import sqlite3
 import time
-from contextlib import closing
+from contextlib import closing, suppress
+from urllib.error import HTTPError
+
+import pyarrow
+
+import fencepost
+
+ZSTANDARD_MAGIC = re.escape(bytes.fromhex("28b52ffd"))
+BACKUP = "s3://test/vault"
 
 
-def test_an_imported_customer_leaves_the_head_and_the_bucket(start_cluster, tmp_path):
-    cluster, file, address = start_cluster(nodes=1), tmp_path / "shop.db", "erased@example.test"
+def unpacked(content):
+    """The bytes, and those of each Zstandard frame among them. LZ4 leaves random text as it is."""
+    plain = bytearray(content)
+    for start in re.finditer(ZSTANDARD_MAGIC, content):
+        frame = pyarrow.input_stream(memoryview(content)[start.start() :], compression="zstd")
+        with suppress(OSError):
+            while piece := frame.read(64):
+                plain += piece
+    return plain
+
+
+def holders(cluster, store_url, text):
+    """The keys of the objects that have the text."""
+    live_url, cluster.store_url, found = cluster.store_url, store_url, []
+    for key in cluster.keys(""):
+        with suppress(HTTPError):
+            found += [key] * (text.encode() in unpacked(cluster.s3("GET", key)))
+    cluster.store_url = live_url
+    return found
+
+
+def test_a_customer_leaves_the_head_the_bucket_and_the_backup(start_cluster, tmp_path):
+    cluster, file, address = start_cluster(nodes=1), tmp_path / "shop.db", secrets.token_urlsafe()
     with closing(sqlite3.connect(file)) as db, db:
         db.execute("CREATE TABLE customers(email)")
         emails = (address if number == 500 else secrets.token_hex(30) for number in range(30_000))
         db.executemany("INSERT INTO customers VALUES (?)", ((email,) for email in emails))
     cluster.run("import", "shop", file)
-    uploads = {key for key in cluster.keys("shards/") if ".upload" in key}
-    assert uploads
+    cluster.run("sql", "shop", f"INSERT INTO customers VALUES ('{address}'), ('another')")
+    for sql in ("CREATE TABLE audit(entry)", "INSERT INTO audit VALUES (1)"):
+        cluster.run("sql", "other", sql)
+    cluster.run("backup", "--to", BACKUP)
+    for store_url in (cluster.store_url, BACKUP):
+        assert {".upload" in key for key in holders(cluster, store_url, address)} == {True, False}
 
     for sql in (f"DELETE FROM customers WHERE email = '{address}'", "VACUUM"):
         cluster.run("sql", "shop", sql)
@@ -23,12 +57,24 @@ def test_an_imported_customer_leaves_the_head_and_the_bucket(start_cluster, tmp_
 
     # A node that starts looks at the setting at once.
     cluster.nodes[0].stop()
-    cluster.run("retention", "1s", "--short")
+    assert "shop* is kept for 1s" in cluster.run("retention", "--prefix", "shop", "1s", "--short")
     cluster.nodes[0].start()
-    deadline = time.monotonic() + 120
-    while uploads & set(cluster.keys("shards/")):
-        assert time.monotonic() < deadline, "the import's upload stays"
-        # Each flush is followed by a look for what has expired.
+    deadline = time.monotonic() + 180
+    while left := holders(cluster, cluster.store_url, address):
+        assert time.monotonic() < deadline, left
         cluster.run("sql", "shop", "UPDATE customers SET email = random() WHERE rowid = 1")
         time.sleep(0.5)
+    assert "shop*" not in cluster.run("retention", "--prefix", "shop", "default")
     cluster.run("verify")
+
+    for pause_s in (2, 0):
+        cluster.run("backup", "--to", BACKUP, "--keep", "1s")
+        time.sleep(pause_s)
+    assert holders(cluster, BACKUP, address) == []
+    cluster.store_url = "s3://test/second"
+    cluster.run("recover", "--from", BACKUP)
+    cluster.add_node()
+    count = "SELECT count(*) FROM customers"
+    assert "30000" in cluster.run("sql", "--node", cluster.urls[1], "shop", count)
+    with fencepost.Client(cluster.urls[1]) as client:
+        assert [event.lsn for event in client.log("other")] == [1, 2]
