@@ -10,6 +10,8 @@ use fencepost_consumers::Consumers;
 use fencepost_core::{Error, Result};
 use fencepost_proto::status_of;
 use fencepost_service::{Peer, Service};
+use futures::future::join;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
@@ -17,6 +19,9 @@ use crate::access::{Gate, Keys, Tls};
 use crate::api::{Caller, Node};
 use crate::bounds::{Budgets, Client, Starts};
 use crate::{frames, grpc, http, observe::Observer, peer};
+
+/// How long a node that is about to stop waits for open transactions.
+const IDLE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// What a [`Server`](crate::Server) needs in order to serve.
 pub struct Parts {
@@ -72,7 +77,8 @@ impl Front {
     pub async fn drain(&self, notice: Duration) {
         self.sql.stop_hosting();
         self.node.observer.readiness.withdraw(notice).await;
-        self.sql.await_idle().await;
+        self.node.turns.close();
+        _ = timeout(IDLE_WAIT_MAX, join(self.node.turns.wait(), self.sql.await_idle())).await;
     }
 
     /// It leaves the `body` of a request that it refuses.

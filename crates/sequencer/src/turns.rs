@@ -104,8 +104,12 @@ impl Turns {
     /// transactions joined it, it would never drain.
     pub fn are_contended(&self, pages: &PageSet) -> bool {
         let rivals = self.queue.iter().filter(|(wanted, _)| wanted.overlaps(pages));
-        rivals.count() >= WAITERS_CONTENDED.max(self.queue.len() * 3 / 4)
-            || self.held.iter().any(|held| held.pages == PageSet::all())
+        rivals.count() >= WAITERS_CONTENDED.max(self.queue.len() * 3 / 4) || self.lock_the_volume()
+    }
+
+    /// Whether a turn on all pages is held.
+    pub fn lock_the_volume(&self) -> bool {
+        self.held.iter().any(|held| held.pages == PageSet::all())
     }
 
     /// The commits accepted in a turn, while it lives.

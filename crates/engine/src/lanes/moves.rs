@@ -10,7 +10,7 @@ use std::time::Duration;
 use fencepost_core::{Lane, Shard};
 use fencepost_log::{Claim, Content, Fence, FenceKind, Manifest, Slot, give_notice};
 use futures::future::{join, try_join_all};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::compactor::{Compactor, Flushed};
 use super::doubts::close_if_in_doubt;
@@ -21,6 +21,9 @@ use crate::transport::{Call, Order, call};
 const RECEIVE_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a node that is stopping waits for the segments of a lane that no other node takes.
 const LAST_FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a move waits for open SQL transactions, while others wait for their turns.
+const UNLOCK_PATIENCE: Duration = Duration::from_millis(750);
+const UNLOCK_LOOK_GAP: Duration = Duration::from_millis(5);
 /// With this much to compact, a giver does so once before it closes shards, to leave a short tail.
 const TAIL_BYTES_MAX: usize = 4 << 20;
 
@@ -101,6 +104,7 @@ impl Compactor {
             tracing::warn!(lane = %here, "its shards stay for now: {error}");
             return Ok(());
         }
+        self.await_unlocked(moves.keys().copied().collect()).await;
         self.lane.drained(self.close(moves.keys().copied(), None)).await;
         self.start_flush().hurry();
         let written = Flush::written(&mut self.flush).await;
@@ -195,17 +199,30 @@ impl Compactor {
 
     /// Returns `Ok` if the successor is not ready, and the lane goes on here.
     pub(super) async fn hand_over(&mut self, successor: String) -> Result<(), Departure> {
-        let (env, lane) = (&self.lane.env, self.lane.lane);
+        let (env, lane) = (self.lane.env.clone(), self.lane.lane);
         let ready = timeout(
             RECEIVE_PATIENCE,
             call::<Option<u64>>(&*env.network, &successor, Call::Receive(lane)),
         );
         let Ok(Some(Some(nonce))) = ready.await else { return Ok(()) };
+        self.await_unlocked(Shard::all().collect()).await;
         let slots = self.close(Shard::all(), Some(successor));
         let content = Content::Fence(Fence { successor: nonce, kind: FenceKind::HandOver });
         let fence = Slot { position: self.lane.epoch.slot(slots), content };
         drop(join(fence.create(&env.store, lane), self.lane.drained(slots)).await);
         Err(Departure::HandedOver)
+    }
+
+    /// Lets the transactions end that hold a whole volume. Their clients cannot run them again.
+    async fn await_unlocked(&mut self, mut shards: Vec<Shard>) {
+        let deadline = Instant::now() + UNLOCK_PATIENCE;
+        loop {
+            self.lane.with(|core| shards.retain(|shard| core.sequencer.prepare_to_close(*shard)));
+            if shards.is_empty() || Instant::now() >= deadline {
+                return;
+            }
+            sleep(UNLOCK_LOOK_GAP).await;
+        }
     }
 
     /// Stops answering for shards, and returns how many slots hold their last commits.

@@ -9,6 +9,7 @@ use fencepost_core::{
 use fencepost_service::{At, CommitsSince, Outcome, Transaction};
 use futures::future::{BoxFuture, FutureExt};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{Caller, read_bytes, settle};
 use crate::bounds::{SMALL_BYTES_MAX, Ticket};
@@ -23,6 +24,8 @@ const SAVED_POLL: Duration = Duration::from_millis(5);
 pub struct Attempt {
     volume: VolumeName,
     transaction: Box<dyn Transaction>,
+    /// Set if its client asked for a turn, and so may be unable to run it again.
+    _turn: Option<TaskTrackerToken>,
 }
 
 /// How an attempt ended.
@@ -77,11 +80,9 @@ impl Caller {
         first_pages: &[PageNo],
     ) -> Result<Attempt> {
         let first_pages = self.check_begin(&volume, first_pages)?;
-        if turn.is_some() {
-            self.grant().may_write(&volume)?;
-        }
+        let _turn = turn.map(|_| self.admit_turn(&volume)).transpose()?;
         let transaction = self.answer(0, self.service().begin(&volume, turn, first_pages)).await?;
-        Ok(Attempt { volume, transaction })
+        Ok(Attempt { volume, transaction, _turn })
     }
 
     /// [`Caller::begin`] without a turn, unless that would wait.
@@ -92,7 +93,11 @@ impl Caller {
     ) -> Result<Option<Attempt>> {
         let (first_pages, _ticket) = (self.check_begin(volume, first_pages)?, self.admit(0)?);
         let transaction = self.service().begin_now(volume, first_pages)?;
-        Ok(transaction.map(|transaction| Attempt { volume: volume.clone(), transaction }))
+        Ok(transaction.map(|transaction| Attempt {
+            volume: volume.clone(),
+            transaction,
+            _turn: None,
+        }))
     }
 
     /// Gives the pages on which the attempt may get a short turn. A reader gets none.
@@ -110,13 +115,19 @@ impl Caller {
         waiter: NonZeroU64,
         first_pages: &[PageNo],
     ) -> Result<Attempt> {
-        self.grant().may_write(&volume)?;
+        let _turn = self.admit_turn(&volume).map(Some)?;
         read_bytes(first_pages)?;
         let wait = async {
             self.service().begin(&volume, None, &[]).await?.wait_for_turn(hold, waiter).await
         };
         let transaction = self.answer(0, wait).await?;
-        Ok(Attempt { volume, transaction })
+        Ok(Attempt { volume, transaction, _turn })
+    }
+
+    fn admit_turn(&self, volume: &VolumeName) -> Result<TaskTrackerToken> {
+        self.grant().may_write(volume)?;
+        let turns = &self.node().turns;
+        Some(turns.token()).filter(|_| !turns.is_closed()).ok_or_else(super::stopping)
     }
 
     /// Counts a commit that this caller's SQL has made, on this node or another.
@@ -183,7 +194,7 @@ impl Caller {
         retry: Option<Duration>,
         began: Instant,
     ) -> Result<Committing> {
-        let Attempt { volume, transaction } = attempt;
+        let Attempt { volume, transaction, .. } = attempt;
         if proposal.volume != volume {
             return Err(Error::Invalid(format!("this attempt can commit only to {volume}")));
         }
@@ -199,7 +210,7 @@ impl Caller {
         reads: PageSet,
         mut retry: Option<Duration>,
     ) -> Result<Ending> {
-        let Attempt { volume, transaction } = attempt;
+        let Attempt { volume, transaction, .. } = attempt;
         if self.grant().may_write(&volume).is_err() {
             retry = retry.min(Some(READER_TURN_MAX));
         }
@@ -211,6 +222,6 @@ impl Caller {
 fn ending(volume: VolumeName, outcome: Outcome) -> Ending {
     match outcome {
         Outcome::Done(lsn) => Ending::Done(lsn),
-        Outcome::Again(transaction) => Ending::Again(Attempt { volume, transaction }),
+        Outcome::Again(transaction) => Ending::Again(Attempt { volume, transaction, _turn: None }),
     }
 }

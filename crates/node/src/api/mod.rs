@@ -24,7 +24,7 @@ use fencepost_core::{
 use fencepost_service::{At, Service};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, timeout_at};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub use attempt::{Attempt, Committing, Ending};
 pub use compare::Diff;
@@ -70,6 +70,8 @@ pub struct Node {
     restores: jobs::Jobs<Restore, Lsn>,
     decoders: rows::Decoders,
     pub stopping: CancellationToken,
+    /// The attempts that have a turn or wait for one. A node that is about to stop admits no more.
+    pub turns: TaskTracker,
 }
 
 impl Node {
@@ -90,6 +92,7 @@ impl Node {
             restores: Default::default(),
             decoders: rows::Decoders::new(budgets.decoders),
             stopping,
+            turns: TaskTracker::new(),
         }
     }
 }
@@ -311,9 +314,7 @@ impl Caller {
         let withdrawn = self.grant().withdrawn();
         async move {
             tokio::select! {
-                () = stopping.cancelled() => {
-                    Error::Unavailable("this node is stopping; use another".into())
-                }
+                () = stopping.cancelled() => self::stopping(),
                 error = withdrawn => error,
             }
         }
@@ -337,6 +338,10 @@ impl Caller {
         let _tickets = ((bytes > SMALL_BYTES_MAX).then(large).transpose()?, self.admit(bytes)?);
         in_time(call).await
     }
+}
+
+fn stopping() -> Error {
+    Error::Unavailable("this node is stopping; use another".into())
 }
 
 /// The id for a commit that came without one.

@@ -95,7 +95,7 @@ def test_a_node_that_was_taken_for_dead_stops_once_the_upgrade_is_finished(
 
 def test_a_node_that_reads_its_bucket_but_has_no_sequencer_is_not_ready(start_cluster):
     cluster = start_cluster(nodes=0)
-    cluster.set_store_faults({"kind": "outage", "path": "lanes/"})
+    cluster.set_store_faults({"kind": "outage", "path": "lanes/00/0"})
     cluster.add_node()
     with pytest.raises(HTTPError, match="503") as refusal:
         Access().http.open(f"{cluster.urls[0]}/readyz")

@@ -31,7 +31,8 @@ impl Sequencer {
             let why = "other writers hold turns on these pages; nothing was committed";
             self.answer(late, Err(Error::Overloaded(why.into())));
         }
-        while let Some(volume) = self.volume_mut(name)
+        let is_closing = self.shards.get(&name.shard()).is_some_and(|it| it.is_closing);
+        while let Some(volume) = self.volume_mut(name).filter(|_| !is_closing)
             && let Some(waiter) = volume.turns.pop_ready(now, volume.recent.end().lsn)
         {
             match waiter {
@@ -39,7 +40,7 @@ impl Sequencer {
                 Waiter::Node(asker, terms) => self.grant(asker, name, terms.excerpt),
             }
         }
-        // A turn is held for as long as anybody waits.
+        // A turn is held for as long as anybody waits, unless the shard is about to close.
         match self.volume_mut(name).and_then(|volume| volume.turns.lapse_at()) {
             Some(at) => self.lapse_at = Some(self.lapse_at.map_or(at, |earlier| earlier.min(at))),
             None => drop(self.contended.remove(name)),

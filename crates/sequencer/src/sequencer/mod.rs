@@ -59,6 +59,8 @@ struct Carried {
     volumes: Volumes,
     /// Cleared for good when the shard or the lane starts to move.
     open: bool,
+    /// Set while it grants no turns, as it is about to close.
+    is_closing: bool,
     /// If set, the heads are unknown and this is the answer to everything.
     damage: Option<Error>,
     counts: ShardCounts,

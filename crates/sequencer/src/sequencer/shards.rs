@@ -37,6 +37,7 @@ impl Sequencer {
             history,
             volumes,
             open: true,
+            is_closing: false,
             damage,
             counts: ShardCounts::default(),
         };
@@ -75,6 +76,14 @@ impl Sequencer {
     /// The shards that take questions.
     pub fn open_shards(&self) -> impl Iterator<Item = Shard> {
         self.shards.iter().filter(|(_, carried)| carried.open).map(|(shard, _)| *shard)
+    }
+
+    /// Grants no more turns in a shard, which must then be closed. Says whether a volume there is
+    /// still locked, for a transaction in SQL that would fail if it lost its turn.
+    pub fn prepare_to_close(&mut self, shard: Shard) -> bool {
+        self.shards.entry(shard).and_modify(|carried| carried.is_closing = true);
+        let names = Vec::from_iter(self.contended.iter().filter(|it| it.shard() == shard).cloned());
+        names.iter().any(|name| self.volume_mut(name).is_some_and(|it| it.turns.lock_the_volume()))
     }
 
     /// Stops taking questions about a shard. Its queued commits still become durable.

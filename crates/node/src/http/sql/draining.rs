@@ -3,12 +3,10 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use fencepost_sql::meters::open_transactions;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Sql;
 
-/// Clients that know only this node never stop beginning transactions.
-const WAIT_MAX: Duration = Duration::from_secs(2);
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
 impl Sql {
@@ -21,13 +19,10 @@ impl Sql {
         !self.is_draining.load(Relaxed)
     }
 
-    /// Waits a little for a moment with no request and no open transaction.
+    /// Waits for a moment with no request and no open transaction.
     pub async fn await_idle(&self) {
-        let idle = async {
-            while !self.requests.is_empty() || open_transactions() > 0 {
-                sleep(LOOK_GAP).await;
-            }
-        };
-        _ = timeout(WAIT_MAX, idle).await;
+        while !self.requests.is_empty() || open_transactions() > 0 {
+            sleep(LOOK_GAP).await;
+        }
     }
 }
