@@ -43,6 +43,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Shifts: moved bytes are not sent](shifts.md)
 - [How catch-up reads are shared](catch-up-reads.md)
 - [A damaged shard must not hold its lane](quarantine.md)
+- [Upgrades node by node](upgrades.md), and [retention for a prefix](retention-by-prefix.md).
 - [Rotation, subjects and a till's token](keys.md).
 - [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.
 - [A restore uploads before its turn](bugs/stuck-restore-stops-a-shop.md)

@@ -53,7 +53,7 @@ Rejected: protobuf as the buffer, which the gRPC face could pass on unread, sinc
 
 ## The peers' handshake
 
-Up to 0.4 each request named one version, and any other was refused. Postcard has no field tags, so any change broke every message. From protocol 5 on (points 1 to 4 are built, in `wire/src/{versions,encoding}.rs`):
+Up to 0.4 each request named one version, and any other was refused. Postcard has no field tags, so any change broke every message. From protocol 5 on (see `wire/src/{versions,encoding}.rs` and [upgrades](upgrades.md)):
 
 1. **Versions are a range.** The header `fencepost-peer-version` is `5-6`, the oldest and the newest that the node speaks, or `5` for one. The answer's header has the highest that both speak, and a connection keeps it for life. With none, the refusal names both ranges. A call and a `Hello` are encoded in the oldest version of the caller; the other node can read that even if its own range starts later, since versions only append. A release speaks its own version and the one before.
    - A tunnel's ends never see each other's headers, so `Hello` and `Report` name the ranges, and each end works out the choice. A report that named the choice would have to differ by link, and one is shared by all. `Opening::Tunnel` holds the inner opening as bytes, so the node between drops no field.
@@ -62,9 +62,9 @@ Up to 0.4 each request named one version, and any other was refused. Postcard ha
 2. **Each message on a link has its length**, as a varint before it: one byte more up to 127 bytes, and two up to 16 KiB. The decoder ignores bytes that are left in a message. The encoder moves the message up to make room, where asking Postcard for the size would walk it twice. Neither way was timed.
 3. **A message gains a field at its end**, as `Added<T>`, which reads as its default where the message ends early. A byte before the value tells that from a value that is cut short, as Serde gives the same error for both. `Report`, `Presence`, `TurnTerms` and `Question::Commit` are each last in their messages, so all can grow. An old node ignores such a field, so it must be advice, as rows and zones are. It needs no new version.
 4. **A new variant needs a new version**, and is sent only on links that have agreed on it. An unknown one ends the link. Variants are only appended. `wire/tests/protocol.rs` holds the bytes of one message of each kind, for each version that is spoken, and fails for a variant that has none.
-   - With one version, nothing keeps the choice yet. Version 6 must keep what `Versions::agree` returns, in `Running::attach` and `greet`, and for relays and calls pass it on from the headers.
+   - Each end of a link keeps the other's range, and asks `Versions::allow`. Relays and calls keep none, so a new variant there must first be passed on from the headers.
    - The test has only the types of `wire`. It lacks a relay's frames, copies of pages, and the questions of history, SQL and consumers. Those ignore bytes at their ends too.
-5. **Formats wait for the operator.** The bucket names the format that nodes may write, and `fencepost upgrade --finish` raises it once every member's `Presence` says that it reads the new one. A new kind of commit, such as a shift or a fork, is refused until then, so no follower gets one that it cannot read.
+5. **Formats wait for the operator.** The bucket names the format that nodes may write, and `fencepost upgrade --finish` raises it once every node's mark says that it reads the new one. A new kind of commit, such as a shift or a fork, is refused until then, so no follower gets one that it cannot read.
 
 ## The edge machine
 
