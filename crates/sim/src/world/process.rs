@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::{Processor, dice, now, scheduler::detach, trace};
 
 /// Where every wall clock would start if none were skewed: early in 2027.
-const CALENDAR_START_US: u64 = 1_800_000_000_000_000;
+pub(super) const CALENDAR_START_US: u64 = 1_800_000_000_000_000;
 
 #[derive(Default)]
 struct State {

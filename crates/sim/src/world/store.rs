@@ -296,7 +296,8 @@ impl Bucket for Reach {
     ) -> Result<Option<Object>, BucketError> {
         let owned = key.to_owned();
         let get = move |store: &SimStore| {
-            let found = at_once(store.objects.get(&owned, range.clone()));
+            let mut found = at_once(store.objects.get(&owned, range.clone()));
+            found.iter_mut().for_each(|it| it.modified.0 += super::process::CALENDAR_START_US);
             trace::add("store: bytes read", found.as_ref().map_or(0, |o| o.bytes.len() as u64));
             let word = if found.is_some() { "found" } else { "missing" };
             (Ok(found), word)
