@@ -63,3 +63,16 @@ def test_sales_that_have_waited_out_a_stall_take_few_threads(start_cluster):
         assert all(sale.result() == [[], [(9,)]] for sale in sales)
     # Each takes about 2 MiB.
     assert edge.threads() < 100
+
+
+@pytest.mark.parametrize(
+    "deep",
+    [
+        "0" + " + 1" * 900,
+        "abs(" * 300 + "900" + ")" * 300,
+        f"length(json('{'[' * 900}{']' * 900}')) / 2",
+    ],
+    ids=["sum", "calls", "json"],
+)
+def test_deep_sql_is_not_bound_by_the_small_stack_on_which_it_starts(stream, deep):
+    assert stream().one(f"SELECT {deep}") == 900
