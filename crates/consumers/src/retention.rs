@@ -2,32 +2,46 @@
 
 use std::collections::BTreeMap;
 
-use fencepost_bucket::{Store, envelope::Stored};
+use fencepost_bucket::{Store, envelope, envelope::Stored};
 use fencepost_core::{Error, Result, Timestamp};
 use fencepost_history::{Horizon, Period, Periods};
-use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Consumers,
-    cell::{Cell, Value},
+    cell::{Cell, Stamped, Value},
     expiry::cancel_passes,
 };
 
 const KEY: &str = "retention";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Retention(Period, Added<BTreeMap<String, Period>>);
+struct Retention(Period, BTreeMap<String, Period>);
 
 impl Stored for Retention {
     const KIND: [u8; 4] = *b"FPRE";
 }
 
-impl Value for Retention {}
+/// Formats 1 to 4 have no prefixes.
+#[derive(Serialize, Deserialize)]
+struct Plain(Period);
+
+impl Stored for Plain {
+    const KIND: [u8; 4] = Retention::KIND;
+}
+
+impl Value for Retention {
+    fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
+        if envelope::version(key, bytes)? >= 5 {
+            return Stamped::open(key, bytes);
+        }
+        Ok(Stamped::open(key, bytes)?.map(|Plain(usual)| Self(usual, BTreeMap::new())))
+    }
+}
 
 /// How long history is kept.
 pub async fn retention(store: &Store) -> Result<Periods> {
-    let Retention(usual, Added(by_prefix)) = Cell::read(store, KEY.into()).await?.into_value();
+    let Retention(usual, by_prefix) = Cell::read(store, KEY.into()).await?.into_value();
     Ok(Periods { usual, by_prefix })
 }
 
@@ -46,7 +60,7 @@ pub async fn set_retention(store: &Store, keep: Period) -> Result<()> {
 
 /// The same for the volumes with a prefix. With `None`, the prefix no longer has a period of its own.
 pub async fn set_prefix_retention(store: &Store, prefix: &str, keep: Option<Period>) -> Result<()> {
-    let set = |Retention(_, Added(by_prefix)): &mut Retention| match keep {
+    let set = |Retention(_, by_prefix): &mut Retention| match keep {
         Some(keep) => _ = by_prefix.insert(prefix.into(), keep),
         None => _ = by_prefix.remove(prefix),
     };
