@@ -13,6 +13,10 @@ The figures here are of one shard on a bucket in memory, with a flush every 4 s,
 | 4 | | | | | 1,944; 21.9 | **1,022**; 22.0 |
 | all | 8,491; 86 | 6,301; 72 | 2,555; 18 | 2,075; 15 | 10,810; 113 | 8,728; 99 |
 
+With [shifts](shifts.md) too, the day comes to 5,041 bytes and 92 µs. Merges still decode and compress every row at each level, for about 20 µs a sale, and nothing here made that cheaper.
+
+On real nodes, all of these changes together took the bytes put for a sale from 26.6 to 6.2 KB, and the background threads' CPU from 89 to 50 µs. For a page commit they went from 3.8 to 3.3 KB, and from 14 to 11 µs. That was one pair of runs each, of 280 shops for 40 s and of `--scale 0.1` for 50 s, under a load of about 100. Such runs reach level 1 at most, and the newer build had other changes to links and SQL.
+
 ## A flush stores a quiet volume once
 
 Such a volume had one block of the log and a few of rows. Now the index lists the block of the log among the pages too, and a reader sorts its writes. Nothing else in a read changed. The cost is that a cold read of one page decodes up to 512 KiB of each such segment, and not 32. It then has all of the volume's pages there.
