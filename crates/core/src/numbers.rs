@@ -37,7 +37,9 @@ impl fmt::Display for Lsn {
 }
 
 /// One of a fixed number of sets of volumes, by hash of the name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(try_from = "u8")]
 pub struct Shard(u8);
 

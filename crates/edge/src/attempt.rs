@@ -76,6 +76,10 @@ impl Attempt {
         }
     }
 
+    pub fn volume(&self) -> &VolumeName {
+        &self.volume
+    }
+
     pub fn has_ended(&self) -> bool {
         matches!(self.state, State::Ended)
     }
@@ -217,7 +221,7 @@ impl Attempt {
                 self.queue(self.request(PageSet::all(), PageSet::all(), hold), volumes, step)
             }
             // On a detour a turn costs more than the attempt that it would save.
-            Start::Busy(pages) if step.world.hears_directly() => {
+            Start::Busy(pages) if step.world.hears_directly(step.shard) => {
                 match self.peek_from(|| pages.clone(), volumes, step) {
                     Some(after) => {
                         let peek = Question::Peek(
@@ -239,7 +243,7 @@ impl Attempt {
     fn send(&mut self, volumes: &mut Volumes, step: &mut Step) {
         let State::Sending(sending) = &mut self.state else { unreachable!("it has a proposal") };
         let owner = Owner::Attempt(self.id);
-        let Some(link) = step.world.link().filter(|link| link.is_trusted) else {
+        let Some(link) = step.link().filter(|link| link.is_trusted) else {
             return sending.wait = Wait::Link(step.await_link(owner));
         };
         let place = self.seat.filter(|_| self.turn.is_some()).and_then(|turn| {
@@ -314,7 +318,7 @@ impl Attempt {
             turns.peekers - usize::from(self.is_peeker) < PEEKERS_MAX && turns.is_calm(&pages())
         });
         // On a detour a round trip is so long that a peek would lose again.
-        let may = self.peeks < PEEKS_MAX && has_room && step.world.hears_directly();
+        let may = self.peeks < PEEKS_MAX && has_room && step.world.hears_directly(step.shard);
         may.then(|| step.world.replica(&self.volume)).filter(|replica| !replica.is_late)?.head
     }
 

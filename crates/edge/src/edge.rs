@@ -2,22 +2,23 @@
 
 use std::time::Duration;
 
+use fencepost_core::Shard;
 use rustc_hash::FxHashMap;
 
 use crate::step::{Agenda, Owner, Step};
 use crate::{AttemptId, Call, Input, Output, World, attempt::Attempt, volumes::Volumes};
 
-/// The transactions of one shard's volumes on one node.
+/// The transactions of one node.
 #[derive(Default)]
 pub struct Edge {
-    attempts: FxHashMap<AttemptId, Attempt>,
+    attempts: FxHashMap<AttemptId, Box<Attempt>>,
     volumes: Volumes,
     agenda: Agenda,
 }
 
 /// An [`Edge`] while it takes one input.
 struct Handling<'a> {
-    attempts: &'a mut FxHashMap<AttemptId, Attempt>,
+    attempts: &'a mut FxHashMap<AttemptId, Box<Attempt>>,
     volumes: &'a mut Volumes,
     step: Step<'a>,
 }
@@ -25,7 +26,7 @@ struct Handling<'a> {
 impl Edge {
     /// Takes one input. `now` never goes back.
     pub fn handle(&mut self, now: Duration, world: &dyn World, input: Input) {
-        let step = Step { now, world, agenda: &mut self.agenda };
+        let step = Step { now, shard: Shard::default(), world, agenda: &mut self.agenda };
         let mut handling =
             Handling { attempts: &mut self.attempts, volumes: &mut self.volumes, step };
         handling.take(input);
@@ -61,8 +62,9 @@ impl Handling<'_> {
                     Call::Settle(proposal) => Some(&proposal.volume),
                     Call::AwaitTurn { .. } | Call::Commit { .. } | Call::Confirm { .. } => None,
                 };
-                let earlier = starts_on
-                    .and_then(|volume| self.attempts.insert(id, Attempt::new(id, volume.clone())));
+                let earlier = starts_on.and_then(|volume| {
+                    self.attempts.insert(id, Attempt::new(id, volume.clone()).into())
+                });
                 assert!(earlier.is_none(), "a transaction starts once");
                 self.with_attempt(id, |attempt, volumes, step| {
                     attempt.call(call, deadline, volumes, step)
@@ -137,6 +139,7 @@ impl Handling<'_> {
         change: impl FnOnce(&mut Attempt, &mut Volumes, &mut Step),
     ) {
         let attempt = self.attempts.get_mut(&id).expect("an attempt that ends leaves no trace");
+        self.step.shard = attempt.volume().shard();
         let was_due_at = attempt.due_at();
         change(attempt, self.volumes, &mut self.step);
         self.step.move_timer(Owner::Attempt(id), was_due_at, attempt.due_at());

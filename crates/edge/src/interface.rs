@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, Error, Head, Lsn, PageSet, Proposal, Result, VolumeName};
+use fencepost_core::{Commit, Error, Head, Lsn, PageSet, Proposal, Result, Shard, VolumeName};
 use fencepost_wire::peers::Path;
 use fencepost_wire::requests::{Answer, Question, Request};
 
@@ -102,12 +102,12 @@ pub enum Reply {
 pub enum Output {
     /// Answer the transaction's call.
     Reply(AttemptId, Result<Reply>),
-    /// Put this question on the link of [`World::link`].
+    /// Put this question on its shard's [`World::link`].
     Ask(QuestionId, Question),
-    /// Put this request on that link.
-    Send(Request),
+    /// The same for a request.
+    Send(Shard, Request),
     /// Say when the shard has a trusted link.
-    AwaitLink(QuestionId),
+    AwaitLink(QuestionId, Shard),
     /// Its answer is no longer wanted.
     Forget(QuestionId),
     /// Have the sequencer send the volume's commits itself, and not through a relay.
@@ -131,14 +131,14 @@ pub enum Output {
     DiscardUpload(Arc<Proposal>),
 }
 
-/// What the machine may look at. The link must stay the same until the outputs are carried out.
+/// What the machine may look at. A link must stay the same until the outputs are carried out.
 pub trait World {
     /// The link whose sequencer takes questions about the shard.
-    fn link(&self) -> Option<Link>;
+    fn link(&self, shard: Shard) -> Option<Link>;
     /// Whether that link is trusted, lively and on no detour.
-    fn hears_directly(&self) -> bool;
+    fn hears_directly(&self, shard: Shard) -> bool;
     /// What a question on it and its answer take now, if that is known.
-    fn round_trip(&self) -> Option<Duration>;
+    fn round_trip(&self, shard: Shard) -> Option<Duration>;
     /// How the volume's replica stands.
     fn replica(&self, volume: &VolumeName) -> Following;
     /// Whether that replica has this very state.

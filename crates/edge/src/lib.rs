@@ -1,4 +1,4 @@
-//! A node's transactions on one shard, as a state machine.
+//! A node's transactions, as a state machine.
 //!
 //! Nothing here does I/O, reads a clock or draws a random number. The caller gives [`Edge::handle`]
 //! each [`Input`] with the time, carries out every [`Output`] of [`Edge::poll`] in order, and comes

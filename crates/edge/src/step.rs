@@ -3,11 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use fencepost_core::{Result, VolumeName};
+use fencepost_core::{Result, Shard, VolumeName};
 use fencepost_wire::requests::Question;
 use rustc_hash::FxHashMap;
 
-use crate::{AttemptId, Output, QuestionId, View, World};
+use crate::{AttemptId, Link, Output, QuestionId, View, World};
 
 /// The pause before asking again, so that a route that is wrong for a while is not a busy loop.
 pub const ASK_AGAIN: Duration = Duration::from_millis(5);
@@ -33,11 +33,17 @@ pub struct Agenda {
 
 pub struct Step<'a> {
     pub now: Duration,
+    /// That of the attempt or the volume that is being changed.
+    pub shard: Shard,
     pub world: &'a dyn World,
     pub agenda: &'a mut Agenda,
 }
 
 impl Step<'_> {
+    pub fn link(&self) -> Option<Link> {
+        self.world.link(self.shard)
+    }
+
     pub fn output(&mut self, output: Output) {
         self.agenda.outputs.push_back(output);
     }
@@ -50,7 +56,7 @@ impl Step<'_> {
 
     pub fn await_link(&mut self, owner: Owner) -> QuestionId {
         let id = self.expect(owner);
-        self.output(Output::AwaitLink(id));
+        self.output(Output::AwaitLink(id, self.shard));
         id
     }
 

@@ -260,7 +260,7 @@ impl Turns {
             return self.phase = Phase::Resting(step.now + LATE_GAP);
         }
         let look_at = step.now + INTEREST_GAP;
-        let Some(link) = step.world.link().filter(|link| link.is_trusted) else {
+        let Some(link) = step.link().filter(|link| link.is_trusted) else {
             return self.phase =
                 Phase::Asking { question: step.await_link(owner), turn: None, look_at };
         };
@@ -287,7 +287,7 @@ impl Turns {
     /// How long the next turn may go without being renewed.
     fn lapse(&self, link: Link, step: &Step) -> Duration {
         let losses = self.waiters.iter().map(|waiter| waiter.request.losses).max().unwrap_or(0);
-        match step.world.round_trip() {
+        match step.world.round_trip(step.shard) {
             _ if link.path == Path::Inbox => INBOX_LAPSE,
             Some(round_trip) if self.pages != PageSet::all() => {
                 LAPSE.min(2 * round_trip + FIRST_LAPSE * 2_u32.pow(losses.min(4)))
@@ -381,12 +381,12 @@ impl Turns {
 
 impl Turn {
     fn has_its_link(&self, step: &Step) -> bool {
-        step.world.link().is_some_and(|link| link.serial == self.link.serial)
+        step.link().is_some_and(|link| link.serial == self.link.serial)
     }
 
     fn send(&self, request: Request, step: &mut Step) {
         if self.has_its_link(step) {
-            step.output(Output::Send(request));
+            step.output(Output::Send(step.shard, request));
         }
     }
 }

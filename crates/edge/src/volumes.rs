@@ -26,6 +26,7 @@ impl Volumes {
         change: impl FnOnce(&mut Turns, &mut Step) -> T,
     ) -> T {
         let turns = self.0.entry(volume.clone()).or_insert_with(|| Turns::new(volume.clone()));
+        step.shard = volume.shard();
         let was_due_at = turns.due_at();
         let outcome = change(turns, step);
         step.move_timer(Owner::Turns(volume.clone()), was_due_at, turns.due_at());

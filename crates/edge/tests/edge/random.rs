@@ -39,7 +39,7 @@ impl Run {
             match output {
                 Output::Reply(attempt, reply) => self.check_reply(attempt, reply),
                 Output::Ask(id, question) => self.open.push((id, Some(question))),
-                Output::AwaitLink(id) => self.open.push((id, None)),
+                Output::AwaitLink(id, _) => self.open.push((id, None)),
                 Output::Forget(id) => {
                     self.open
                         .iter()

@@ -3,7 +3,7 @@
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Changes, CommitId, Head, PageNo, Proposal, Resize, Result, Tenure, VolumeName, Write,
+    Changes, CommitId, Head, PageNo, Proposal, Resize, Result, Shard, Tenure, VolumeName, Write,
 };
 use fencepost_edge::*;
 use fencepost_wire::peers::Path;
@@ -60,15 +60,15 @@ impl Node {
 }
 
 impl World for Node {
-    fn link(&self) -> Option<Link> {
+    fn link(&self, _: Shard) -> Option<Link> {
         self.link
     }
 
-    fn hears_directly(&self) -> bool {
+    fn hears_directly(&self, _: Shard) -> bool {
         self.link.is_some_and(|link| link.path == Path::Direct)
     }
 
-    fn round_trip(&self) -> Option<Duration> {
+    fn round_trip(&self, _: Shard) -> Option<Duration> {
         None
     }
 
@@ -149,7 +149,7 @@ impl Rig {
 
     fn describe(&mut self, output: Output) -> Option<String> {
         match output {
-            Output::Ask(id, _) | Output::AwaitLink(id) => self.questions.push(id),
+            Output::Ask(id, _) | Output::AwaitLink(id, _) => self.questions.push(id),
             Output::Forget(id) => self.questions.retain(|open| *open != id),
             _ => {}
         }
@@ -172,11 +172,11 @@ impl Rig {
             Output::Ask(_, Question::Commit { peek: Some(_), .. }) => "commit or peek".into(),
             Output::Ask(_, Question::Commit { .. }) => "commit".into(),
             Output::Ask(_, Question::Turn(..)) => "ask for a turn".into(),
-            Output::Send(Request::Widen(..)) => "widen".into(),
-            Output::Send(Request::Renew(..)) => "renew".into(),
-            Output::Send(Request::Release(..)) => "release".into(),
-            Output::AwaitLink(_) => "await a link".into(),
-            other @ (Output::Ask(..) | Output::Send(_)) => format!("{other:?}"),
+            Output::Send(_, Request::Widen(..)) => "widen".into(),
+            Output::Send(_, Request::Renew(..)) => "renew".into(),
+            Output::Send(_, Request::Release(..)) => "release".into(),
+            Output::AwaitLink(..) => "await a link".into(),
+            other @ (Output::Ask(..) | Output::Send(..)) => format!("{other:?}"),
             _ => return None,
         })
     }

@@ -95,7 +95,7 @@ impl Transactions {
         proposal: &Arc<Proposal>,
         deadline: Instant,
     ) -> Result<Option<Lsn>> {
-        let mut entry = self.driver(&proposal.volume).entry();
+        let mut entry = self.driver.entry();
         let Reply::Saved(lsn) = entry.call(Call::Settle(proposal.clone()), deadline).await? else {
             return Ok(None);
         };
@@ -113,7 +113,7 @@ impl Transactions {
                 && let [saved] = &saved[..]
                 && saved.changes.bulk().is_none_or(|bulk| bulk.nonce != nonce)
             {
-                this.driver(&proposal.volume).discard_upload(&proposal);
+                this.driver.discard_upload(&proposal);
             }
         });
     }

@@ -1,6 +1,6 @@
-//! Carries out what one shard's [`Edge`] decides: questions on the link, replies and timers.
+//! Carries out what the [`Edge`] decides: questions on the link, replies and timers.
 
-use std::cell::OnceCell;
+use std::cell::RefCell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -24,7 +24,6 @@ pub struct Driver {
     routes: Arc<Routes>,
     replicas: Arc<Replicas>,
     pages: Arc<Pages>,
-    shard: Shard,
     /// The machine's times count from here.
     started_at: Instant,
     state: Mutex<State>,
@@ -54,7 +53,7 @@ enum Called {
 
 enum Wait {
     EarlierTimer,
-    Link(QuestionId),
+    Link(QuestionId, Shard),
 }
 
 /// A transaction's entry in its machine. Dropping it gives up its place or its seat.
@@ -118,7 +117,6 @@ impl Driver {
         routes: Arc<Routes>,
         replicas: Arc<Replicas>,
         pages: Arc<Pages>,
-        shard: Shard,
     ) -> Arc<Self> {
         let ((waits, queue), (state, attempts_made)) = (unbounded_channel(), Default::default());
         let started_at = Instant::now();
@@ -127,13 +125,12 @@ impl Driver {
             routes,
             replicas,
             pages,
-            shard,
             started_at,
             state,
             waits,
             attempts_made,
         });
-        this.env.host.detach(this.clone().wait(queue));
+        this.env.host.spawn_on_loop(Box::pin(this.clone().wait(queue)));
         this
     }
 
@@ -184,7 +181,7 @@ impl Driver {
 
     fn step_at(self: &Arc<Self>, now: Instant, state: &mut State, input: Input) {
         state.now = state.now.max(now - self.started_at);
-        let (world, now) = (Surroundings { driver: self, link: OnceCell::new() }, state.now);
+        let (world, now) = (Surroundings { driver: self, links: RefCell::default() }, state.now);
         state.edge.handle(now, &world, input);
         while let Some(output) = state.edge.poll() {
             if let Some(unsent) = self.carry_out(state, &world, output) {
@@ -205,7 +202,7 @@ impl Driver {
         world: &Surroundings,
         output: Output,
     ) -> Option<QuestionId> {
-        let link = || world.route().expect("the machine has just seen the link");
+        let link = |shard| world.on_link(shard, Arc::clone).expect("the machine has just seen it");
         match output {
             Output::Reply(attempt, reply) => match state.calls.remove(&attempt) {
                 Some(caller) => drop(caller.send(reply)),
@@ -213,13 +210,14 @@ impl Driver {
             },
             Output::Ask(id, question) => {
                 let recipient: Weak<Self> = Arc::downgrade(self);
-                let Some(outstanding) = link().ask_for(recipient, id.0, question) else {
+                let Some(outstanding) = link(question.shard()).ask_for(recipient, id.0, question)
+                else {
                     return Some(id);
                 };
                 state.questions.insert(id, outstanding);
             }
-            Output::Send(request) => link().request(request),
-            Output::AwaitLink(id) => drop(self.waits.send(Wait::Link(id))),
+            Output::Send(shard, request) => link(shard).request(request),
+            Output::AwaitLink(id, shard) => drop(self.waits.send(Wait::Link(id, shard))),
             Output::Forget(id) => drop(state.questions.remove(&id)),
             Output::FollowDirectly(volume) => {
                 self.replicas.follow_directly(&*self.replicas.get(&volume)?)
@@ -245,9 +243,9 @@ impl Driver {
 
     /// Tells the machine when a timer is due, and when a link has come. It lasts as long as the node.
     async fn wait(self: Arc<Self>, mut waits: UnboundedReceiver<Wait>) {
-        let await_link = async |id| {
+        let await_link = async |id, shard| {
             // The machine asks again if it still cares.
-            let linked = timeout(REQUEST_TIME_MAX, self.routes.link(self.shard)).await;
+            let linked = timeout(REQUEST_TIME_MAX, self.routes.link(shard)).await;
             Input::Linked(id, linked.map_or(Ok(()), |link| link.map(drop)))
         };
         let mut links = FuturesUnordered::new();
@@ -263,7 +261,7 @@ impl Driver {
                 Some(linked) = links.next() => self.handle(linked),
                 Some(wait) = waits.recv() => match wait {
                     Wait::EarlierTimer => {}
-                    Wait::Link(id) => links.push(await_link(id)),
+                    Wait::Link(id, shard) => links.push(await_link(id, shard)),
                 },
             }
         }
@@ -273,32 +271,36 @@ impl Driver {
 /// The node during one step of a machine.
 struct Surroundings<'a> {
     driver: &'a Driver,
-    /// Looked up once, so that the step's requests go on the link that it decided by.
-    link: OnceCell<Option<Arc<Link>>>,
+    /// Each is looked up once, so that the step's requests go on the link that it decided by.
+    links: RefCell<Vec<(Shard, Option<Arc<Link>>)>>,
 }
 
 impl Surroundings<'_> {
-    fn route(&self) -> Option<&Arc<Link>> {
-        self.link.get_or_init(|| self.driver.routes.link_now(self.driver.shard)).as_ref()
+    fn on_link<T>(&self, shard: Shard, look: impl FnOnce(&Arc<Link>) -> T) -> Option<T> {
+        let mut links = self.links.borrow_mut();
+        let place = links.iter().position(|(known, _)| *known == shard).unwrap_or_else(|| {
+            links.push((shard, self.driver.routes.link_now(shard)));
+            links.len() - 1
+        });
+        links[place].1.as_ref().map(look)
     }
 }
 
 impl World for Surroundings<'_> {
-    fn link(&self) -> Option<fencepost_edge::Link> {
-        let link = self.route()?;
-        Some(fencepost_edge::Link {
+    fn link(&self, shard: Shard) -> Option<fencepost_edge::Link> {
+        self.on_link(shard, |link| fencepost_edge::Link {
             serial: link.serial,
             path: link.path,
             is_trusted: link.is_trusted(),
         })
     }
 
-    fn hears_directly(&self) -> bool {
-        self.route().is_some_and(|link| link.hears_directly())
+    fn hears_directly(&self, shard: Shard) -> bool {
+        self.on_link(shard, |link| link.hears_directly()).unwrap_or(false)
     }
 
-    fn round_trip(&self) -> Option<Duration> {
-        self.route()?.round_trip()
+    fn round_trip(&self, shard: Shard) -> Option<Duration> {
+        self.on_link(shard, |link| link.round_trip())?
     }
 
     fn replica(&self, volume: &VolumeName) -> Following {

@@ -47,7 +47,7 @@ impl Transactions {
         if replica.foresight.lock().expects_conflict(first_pages) || !self.routes.admits(volume) {
             return None;
         }
-        let (mut entry, now) = (self.driver(volume).entry(), Instant::now());
+        let (mut entry, now) = (self.driver.entry(), Instant::now());
         let (begin, deadline) =
             (Call::Begin(volume.clone(), head, Start::Durable), now + REQUEST_TIME_MAX);
         let reply = entry.call_now(begin, now, deadline);
@@ -73,7 +73,7 @@ impl Transactions {
             }
             None => Start::Durable,
         };
-        let mut entry = self.driver(volume).entry();
+        let mut entry = self.driver.entry();
         let reply = entry.call(Call::Begin(volume.clone(), head, start), deadline).await?;
         Ok(self.attempt(replica, entry, reply, Instant::now(), deadline))
     }
@@ -243,7 +243,7 @@ impl Transaction for Attempt {
             }
             // The upload may have outlived its tenure. A plain commit makes as many as it takes.
             (Reply::Stale, Some(unuploaded)) => {
-                self.node.driver(&proposal.volume).discard_upload(&proposal);
+                self.node.driver.discard_upload(&proposal);
                 Box::pin(self.node.commit(*unuploaded, deadline)).await.map(Outcome::Done)
             }
             (Reply::Stale, None) => {
