@@ -12,7 +12,7 @@ use prost::Message;
 use tonic::Status;
 
 use crate::bounds::{Client, Hold, Intake, SMALL_BYTES_MAX, Schema};
-use crate::session::{Call, Request};
+use crate::session::Request;
 
 /// The calls that a session starts before it looks at its answers again.
 const CALLS_AT_ONCE: usize = 256;
@@ -130,9 +130,8 @@ impl Inbox {
             true => Bytes::copy_from_slice(call),
             false => self.calls.slice_ref(call),
         };
-        let proto::Call { number, kind } =
-            if admitted.is_ok() { decode(call)? } else { decode::<Outline>(call)?.into() };
-        Ok(Request { number, call: Call::Proto(kind), bytes, admitted })
+        let call = if admitted.is_ok() { decode(call)? } else { decode::<Outline>(call)?.into() };
+        Ok(Request { call, bytes, admitted })
     }
 
     /// Checks a message. If it takes much memory to decode, that and `more_bytes` are a transfer.

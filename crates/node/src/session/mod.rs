@@ -18,8 +18,8 @@ use std::task::{Context, Poll};
 use std::{pin::Pin, sync::Arc, time::Duration};
 
 use fencepost_core::limits::READ_PAGES_MAX;
-use fencepost_core::{Error, PAGE_BYTES, PageNo, Proposal, Result};
-use fencepost_proto::{self as proto, answer, call, finish};
+use fencepost_core::{Error, PAGE_BYTES, Result};
+use fencepost_proto::{self as proto, answer, call::Kind, finish};
 use futures::future::{BoxFuture, FutureExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -42,27 +42,12 @@ const OVERDUE_GAP: Duration = Duration::from_millis(50);
 
 /// One call, as its transport has read it.
 pub struct Request {
-    pub number: u64,
     /// If it is refused, this need only say which kind it was, and which attempt it finishes.
-    pub call: Call,
+    pub call: proto::Call,
     /// Its encoded length.
     pub bytes: usize,
     /// With a hold for a large call.
     pub admitted: Result<Option<Hold>>,
-}
-
-pub enum Call {
-    /// `None` for a kind that this node does not know.
-    Proto(Option<call::Kind>),
-    /// A [`proto::Finish`] whose commit has been put together already.
-    #[allow(dead_code, reason = "for a transport that carries writes as they are")]
-    Finish {
-        attempt: u64,
-        proposal: Proposal,
-        retry_ms: u32,
-        retry_pages: Vec<PageNo>,
-        retry_have: Option<proto::Have>,
-    },
 }
 
 /// What a call keeps until it is answered.
@@ -121,15 +106,20 @@ impl Session {
     }
 
     /// Starts a call, and answers it if it need not wait.
-    pub fn take(&mut self, Request { number, call, bytes, admitted }: Request) {
-        self.begun += u64::from(matches!(call, Call::Proto(Some(call::Kind::Begin(_)))));
-        if let Call::Proto(Some(call::Kind::Abandon(attempt))) = call {
-            return self.attempts.abandon(attempt);
+    pub fn take(
+        &mut self,
+        Request { call: proto::Call { number, kind }, bytes, admitted }: Request,
+    ) {
+        let mut finished = None;
+        match &kind {
+            Some(Kind::Abandon(attempt)) => return self.attempts.abandon(*attempt),
+            Some(Kind::Begin(_)) => self.begun += 1,
+            Some(Kind::Finish(finish)) => finished = Some(finish.attempt),
+            _ => {}
         }
-        let finished = call.finished_attempt();
         let started = admitted.and_then(|_hold| {
-            let ticket = self.budget.admit(bytes + call.pages_wanted() * PAGE_BYTES)?;
-            self.start(Admitted { number, began: Instant::now(), ticket, _hold }, call)
+            let ticket = self.budget.admit(bytes + pages_wanted(kind.as_ref()) * PAGE_BYTES)?;
+            self.start(Admitted { number, began: Instant::now(), ticket, _hold }, kind)
         });
         if let Err(error) = started {
             // Even a refused finish ends its attempt.
@@ -181,15 +171,10 @@ impl Session {
         self.failure.clone()
     }
 
-    fn start(&mut self, call: Admitted, kind: Call) -> Result<()> {
+    fn start(&mut self, call: Admitted, kind: Option<Kind>) -> Result<()> {
         let work = match kind {
-            Call::Proto(Some(call::Kind::Begin(request))) => return self.begin(call, request),
-            Call::Finish { attempt, proposal, retry_ms, retry_pages, retry_have } => {
-                let open = self.attempts.finish(attempt, call.number)?;
-                let retry = Wanted::new(retry_ms, retry_pages, retry_have)?;
-                work::commit(&self.caller, open, proposal, retry, call.began)?
-            }
-            Call::Proto(Some(call::Kind::Finish(request))) => {
+            Some(Kind::Begin(request)) => return self.begin(call, request),
+            Some(Kind::Finish(request)) => {
                 let open = self.attempts.finish(request.attempt, call.number)?;
                 let retry = Wanted::new(request.retry_ms, request.retry_pages, request.retry_have)?;
                 let invalid =
@@ -204,10 +189,10 @@ impl Session {
                     }
                 }
             }
-            Call::Proto(Some(call::Kind::AttemptRead(request))) => {
+            Some(Kind::AttemptRead(request)) => {
                 work::read(self.caller.clone(), self.attempts.get(request.attempt)?, request.pages)
             }
-            Call::Proto(other) => work::without_attempt(self.caller.clone(), other)?,
+            other => work::without_attempt(self.caller.clone(), other)?,
         };
         self.run(call, work);
         Ok(())
@@ -318,26 +303,15 @@ impl Session {
     }
 }
 
-impl Call {
-    fn finished_attempt(&self) -> Option<u64> {
-        match self {
-            Self::Finish { attempt, .. } => Some(*attempt),
-            Self::Proto(Some(call::Kind::Finish(finish))) => Some(finish.attempt),
-            Self::Proto(_) => None,
-        }
-    }
-
-    /// The pages in its answer. A call that asks for too many gets none.
-    fn pages_wanted(&self) -> usize {
-        let pages = match self {
-            Self::Finish { retry_pages, .. } => retry_pages,
-            Self::Proto(Some(call::Kind::Read(read))) => &read.pages,
-            Self::Proto(Some(call::Kind::Sync(sync))) => &sync.pages,
-            Self::Proto(Some(call::Kind::Begin(begin))) => &begin.pages,
-            Self::Proto(Some(call::Kind::AttemptRead(read))) => &read.pages,
-            Self::Proto(Some(call::Kind::Finish(finish))) => &finish.retry_pages,
-            Self::Proto(_) => return 0,
-        };
-        pages.len().min(READ_PAGES_MAX)
-    }
+/// The pages in a call's answer. A call that asks for too many gets none.
+fn pages_wanted(call: Option<&Kind>) -> usize {
+    let pages = match call {
+        Some(Kind::Read(read)) => &read.pages,
+        Some(Kind::Sync(sync)) => &sync.pages,
+        Some(Kind::Begin(begin)) => &begin.pages,
+        Some(Kind::AttemptRead(read)) => &read.pages,
+        Some(Kind::Finish(finish)) => &finish.retry_pages,
+        _ => return 0,
+    };
+    pages.len().min(READ_PAGES_MAX)
 }
