@@ -48,6 +48,13 @@ impl dyn Host {
         Task(handle)
     }
 
+    /// The same on the loop.
+    pub fn start_on_loop(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        let (task, handle) = abortable(task);
+        self.spawn_on_loop(task.map(drop).boxed());
+        Task(handle)
+    }
+
     /// Awaits `work` on a task of its own. What it shares with others, such as a permit or a cache
     /// miss, then moves on even while the caller is not polled.
     pub async fn run<T: Send + 'static>(

@@ -63,7 +63,7 @@ impl Engine {
                 config.tuning.fetch_bytes_max.min(config.cache_bytes / FETCH_SHARE),
             ));
         let host = store.host().clone();
-        let (stopping, mailboxes, twins, lateness) = Default::default();
+        let (stopping, mailboxes, twins, lateness, ticks) = Default::default();
         let env = Arc::new(Env {
             config,
             host,
@@ -75,6 +75,7 @@ impl Engine {
             mailboxes,
             twins,
             lateness,
+            ticks,
         });
         let lanes = Lanes::new(env.clone());
         let replicas = Replicas::start(env.clone(), routes.clone(), image_bytes);

@@ -8,7 +8,7 @@ use fencepost_history::History;
 use fencepost_service::Network;
 
 use crate::transport::{Detector, Path, mailbox::Mailboxes};
-use crate::{config::Config, lateness::Lateness, twins::Twins};
+use crate::{config::Config, lateness::Lateness, ticks::Ticks, twins::Twins};
 
 pub struct Env {
     pub config: Config,
@@ -21,6 +21,7 @@ pub struct Env {
     pub mailboxes: Mailboxes,
     pub twins: Twins,
     pub lateness: Lateness,
+    pub ticks: Ticks,
 }
 
 impl Env {

@@ -28,6 +28,7 @@ mod planning;
 mod readers;
 mod reads;
 mod replicas;
+mod ticks;
 mod transport;
 mod twins;
 mod waiting;

@@ -29,7 +29,8 @@ impl Peer for Engine {
                     lanes.attach(hello, Pipe::over(connection)).await;
                 }
                 Some(Opening::Commits(volume, after)) => {
-                    replicas.relay(&volume, after, connection).await;
+                    let relay = async move { replicas.relay(&volume, after, connection).await };
+                    env.host.spawn_on_loop(Box::pin(relay));
                 }
                 Some(Opening::Tunnel(onward, opening)) => {
                     if let Ok(Some(far)) =

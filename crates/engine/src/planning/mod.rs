@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::lanes::{Lanes, Running};
 use crate::transport::{Call, FromLane, Order, Testimony, ToLane, call};
-use crate::{env::Env, links::Routes};
+use crate::{env::Env, lateness::Threads, links::Routes};
 use stored::StoredPlanner;
 
 const OPEN_PATIENCE: Duration = Duration::from_secs(3);
@@ -27,8 +27,10 @@ const LEFT_OUT_FOR: Duration = Duration::from_secs(60);
 
 pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
     let tuning = &env.config.tuning;
-    let timed = env.clone();
-    env.host.detach(async move { timed.lateness.measure(&timed.detector).await });
+    let measure =
+        |env: Arc<Env>, on| async move { env.lateness.measure(on, env.ticks, &env.detector).await };
+    env.host.detach(measure(env.clone(), Threads::Pool));
+    env.host.spawn_on_loop(Box::pin(measure(env.clone(), Threads::Loop)));
     let mut planner = StoredPlanner::default();
     let mut unreachable = BTreeMap::<String, Instant>::new();
     loop {

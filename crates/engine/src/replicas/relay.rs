@@ -29,8 +29,8 @@ use crate::transport::{Bounded, Opening, ToLane, connect, encode, take};
 
 /// A relay sends a follower at most one frame in this time, as packets cost more than bytes.
 const FRAME_GAP: Duration = Duration::from_millis(40);
-/// The follower asks for each next frame, so a thin link never has more than one waiting on it.
-const FRAME_BYTES: usize = 64 << 10;
+/// What a relay sends before it waits for a receipt, so a thin link never has more waiting on it.
+const WINDOW_BYTES: usize = 64 << 10;
 /// A relay hangs up on a follower that it has sent nothing for this long, which then follows directly.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A relay may be found late this many times in a row while the lane rations. Its own link is
@@ -52,11 +52,13 @@ struct Frame {
     commits: Vec<Arc<Commit>>,
     /// Whether the relay has later ones already.
     has_more: bool,
+    /// Whether it sends no more until the follower has answered, with an empty frame.
+    wants_receipt: bool,
 }
 
 impl Bounded for Frame {
     /// Its last commit may be as large as a proposal.
-    const BYTES_MAX: usize = FRAME_BYTES + ToLane::BYTES_MAX;
+    const BYTES_MAX: usize = WINDOW_BYTES + ToLane::BYTES_MAX;
 }
 
 /// Where a replica's commits come from.
@@ -101,18 +103,25 @@ impl Replicas {
         let Some(replica) = self.get(volume) else { return };
         let alerts = Arc::new(Alerts::default());
         replica.watch(&alerts, 0);
+        let mut sent_bytes = 0;
         let mut send_frame = async || {
             let (commits, is_current) = loop {
-                match replica.after(cursor, usize::MAX, FRAME_BYTES) {
+                match replica.after(cursor, usize::MAX, WINDOW_BYTES - sent_bytes) {
                     After::Commits(commits, _) if commits.is_empty() => alerts.next().await,
                     After::Commits(commits, reaches_head) => break (commits, reaches_head),
                     After::Gap(_) => return None,
                 };
             };
-            let next_at = Instant::now() + FRAME_GAP;
+            let next_at = self.env.ticks.next(FRAME_GAP);
             cursor = commits.last()?.lsn();
-            follower.sink.send(encode(&Frame { commits, has_more: !is_current })).await.ok()?;
-            follower.stream.next().await?;
+            sent_bytes += commits.iter().map(|commit| commit.weight_bytes()).sum::<usize>();
+            let wants_receipt = !is_current || sent_bytes > WINDOW_BYTES / 4 * 3;
+            let frame = Frame { commits, has_more: !is_current, wants_receipt };
+            follower.sink.send(encode(&frame)).await.ok()?;
+            if wants_receipt {
+                follower.stream.next().await?;
+                sent_bytes = 0;
+            }
             if is_current {
                 sleep_until(next_at).await;
             }
@@ -128,7 +137,7 @@ impl Replicas {
         tracing::debug!(%volume, relay, "took a relay");
         // The task ends itself through this lock, so it must find its own handle there.
         let mut source = replica.source.lock();
-        source.relayed = Some(host.start(async move {
+        source.relayed = Some(host.start_on_loop(async move {
             self.receive(&weak, &relay).await;
             if let Some(replica) = weak.upgrade() {
                 tracing::debug!(%volume, relay, "left a relay");
@@ -143,8 +152,10 @@ impl Replicas {
         let opening = |replica: Arc<Replica>| {
             Some(encode(&Opening::Commits(replica.volume.clone(), replica.head()?.lsn)))
         };
-        let connection =
-            stream::once(connect(&*self.env.network, relay, opening(replica.upgrade()?)?));
+        let (network, address) = (self.env.network.clone(), relay.to_owned());
+        let opening = opening(replica.upgrade()?)?;
+        let dial = async move { connect(&*network, &address, opening).await };
+        let connection = stream::once(self.env.host.run(dial));
         let mut frames = Box::pin(connection.filter_map(ready).flat_map(frames));
         let (mut due, mut relay_has_more, mut late_looks) = (Lsn::EMPTY, false, 0);
         // Whether the link to the sequencer has been slow since the relay was last on time.
@@ -157,7 +168,7 @@ impl Replicas {
             tokio::select! {
                 biased;
                 frame = frames.next() => {
-                    let (Frame { commits, has_more }, replica) = (frame?, replica.upgrade()?);
+                    let (Frame { commits, has_more, .. }, replica) = (frame?, replica.upgrade()?);
                     commits.into_iter().for_each(|commit| self.push_to(&replica, commit));
                     (relay_has_more, has_sent) = (has_more, true);
                     suspected.set(Fuse::terminated());
@@ -197,21 +208,24 @@ impl Replicas {
     }
 }
 
-/// Asks a relay for one frame after another, with an empty one.
+/// A relay's frames. It sends the receipts that they want.
 fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
     async_stream::stream! {
-        let (mut is_behind, mut quickest) = (false, Duration::MAX);
+        let (mut is_behind, mut has_asked, mut quickest) = (false, true, Duration::MAX);
         loop {
             let (asked_at, patience) = (Instant::now(), if is_behind { SILENCE_MAX } else { IDLE_MAX });
             let frame = timeout(patience, relay.stream.next()).await.ok().flatten();
             let Some(frame) = frame.as_deref().and_then(take::<Frame>) else { return };
             let (took, was_behind) = (asked_at.elapsed(), is_behind);
-            (is_behind, quickest) = (frame.has_more, quickest.min(took));
+            if mem::replace(&mut has_asked, frame.wants_receipt) {
+                quickest = quickest.min(took);
+            }
+            is_behind = frame.has_more;
             yield frame;
             if was_behind && is_behind {
                 sleep((took - quickest) * REST_FACTOR).await;
             }
-            if relay.sink.send(Bytes::new()).await.is_err() {
+            if has_asked && relay.sink.send(Bytes::new()).await.is_err() {
                 return;
             }
         }

@@ -15,6 +15,8 @@ const FIXED_BYTES: u64 = 512 * MIB;
 /// Freed memory is given back this far below the limit, as more may be taken before the next look.
 const MARGIN_BYTES: u64 = 192 * MIB;
 const LOOK_GAP: Duration = Duration::from_millis(100);
+/// It grows by less than this in that time, so a process with much room is looked at less often.
+const GROWTH_BYTES_MAX: u64 = 512 * MIB;
 /// The allocator cannot use every gap between cached items, so this much of the cache is left to it.
 const GAPS_SHARE: u64 = 8;
 const GAPS_BYTES_MAX: u64 = 256 * MIB;
@@ -108,11 +110,13 @@ impl Plan {
         let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
         let watch = move || {
             loop {
-                thread::sleep(LOOK_GAP);
                 system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
-                if system.process(pid).is_some_and(|this| this.memory() > tight_bytes) {
+                let used_bytes = system.process(pid).map_or(0, |this| this.memory());
+                if used_bytes > tight_bytes {
                     give_back();
                 }
+                let gaps = tight_bytes.saturating_sub(used_bytes) / GROWTH_BYTES_MAX;
+                thread::sleep(LOOK_GAP * gaps.max(1) as u32);
             }
         };
         thread::Builder::new().name("memory".into()).spawn(watch)?;
