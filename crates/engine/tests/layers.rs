@@ -5,6 +5,7 @@ use std::{fs, path::Path};
 /// From the bottom up.
 const LAYERS: &[&str] = &[
     "waiting",
+    "ticks",
     "deadline",
     "cache",
     "disk",

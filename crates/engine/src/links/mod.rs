@@ -23,7 +23,7 @@ use std::{collections::BTreeSet, sync::Arc, sync::atomic::AtomicU64};
 use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::sync::oneshot;
 
 use crate::{env::Env, lanes::Lanes, transport::Placement};
 use hints::Hints;
@@ -62,7 +62,6 @@ pub struct Linker {
     /// The lanes that have a task.
     kept: Mutex<BTreeSet<Lane>>,
     links_made: AtomicU64,
-    started_at: Instant,
 }
 
 impl Linker {
@@ -79,7 +78,6 @@ impl Linker {
             followers,
             kept: Mutex::default(),
             links_made: 0.into(),
-            started_at: Instant::now(),
         })
         .keep_links();
     }

@@ -58,6 +58,7 @@ impl Linker {
         let mut direct = pin!(self.clone().direct_way(lane, path, sequencer));
         let mut superseded =
             pin!(self.superseded(lane, link.report().epoch, crowd(link.report().members)));
+        let gap = if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP };
         let mut tick = pin!(sleep_until(Instant::now()));
         let (mut upkeep, mut better) = (Upkeep::new(&self, isolated), None);
         // A search for a new link runs while this one is in doubt.
@@ -76,7 +77,7 @@ impl Linker {
             tokio::select! {
                 biased;
                 () = &mut tick => {
-                    tick.as_mut().reset(self.next_tick(path));
+                    tick.as_mut().reset(self.env.ticks.next(gap));
                     let is_silent = path != Path::Local && link.state.lock().pings.is_silent();
                     if (is_silent && path != Path::Direct) || link.state.lock().pings.is_hopeless() {
                         break Ending::Silent;
@@ -108,14 +109,6 @@ impl Linker {
         };
         self.routes.remove(&link);
         (better, Hints::after_link(&link.report(), path, ending))
-    }
-
-    /// All of a node's links tick at the same moments, so that it wakes once for them.
-    fn next_tick(&self, path: Path) -> Instant {
-        let gap = if path == Path::Inbox { INBOX_PING_GAP } else { PING_GAP };
-        let now = Instant::now();
-        let past = (now - self.started_at).as_nanos() % gap.as_nanos();
-        now + gap - Duration::from_nanos(past as u64)
     }
 
     /// Searches as if the link had ended. It is kept meanwhile: if it is only full, a new one would
