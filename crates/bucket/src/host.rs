@@ -1,11 +1,13 @@
 //! Tasks, clocks and randomness. Timers are Tokio's, which the simulator can drive.
 
-use std::{cell::Cell, io, sync::Arc, time::Duration, time::SystemTime};
+use std::{io, sync::Arc, time::Duration, time::SystemTime};
 
 use fencepost_core::Timestamp;
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
+
+use crate::event_loop;
 
 /// The process that a node runs in.
 pub trait Host: Send + Sync {
@@ -19,6 +21,13 @@ pub trait Host: Send + Sync {
     /// Every commit waits while such a task runs, so it must leave bulk work to [`Host::spawn`]. That
     /// includes requests to the bucket, whose connections would stay on the loop.
     fn spawn_on_loop(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
+    /// Runs a task that the loop wakes often, and that has bulk work only at times. While its runs
+    /// are brief, and the loop is busy for less than this share of its time, it runs there. That saves
+    /// waking a second thread. Otherwise it runs on the pool.
+    fn spawn_near_loop(&self, _busy_share_max: f64, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
 
@@ -109,10 +118,6 @@ struct Runtimes {
     event_loop: Handle,
 }
 
-thread_local! {
-    static IS_ON_LOOP: Cell<bool> = const { Cell::new(false) };
-}
-
 impl SystemHost {
     /// Offloaded work gets at most this many threads, so that its memory is bounded.
     const BACKGROUND_THREADS_MAX: usize = 8;
@@ -123,20 +128,8 @@ impl SystemHost {
     }
 
     /// The host of a node. The current runtime is its pool, and its loop lasts as long as the process.
-    #[allow(clippy::disallowed_methods, reason = "this is where the real world comes in")]
     pub fn with_loop() -> io::Result<Arc<dyn Host>> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let runtimes = Runtimes { pool: Handle::current(), event_loop: runtime.handle().clone() };
-        std::thread::Builder::new().name("loop".into()).spawn(move || {
-            IS_ON_LOOP.set(true);
-            runtime.block_on(std::future::pending::<()>());
-        })?;
-        Ok(Self::on(Some(runtimes)))
-    }
-
-    /// Whether the calling thread is a node's loop.
-    pub fn is_on_loop() -> bool {
-        IS_ON_LOOP.get()
+        Ok(Self::on(Some(Runtimes { pool: Handle::current(), event_loop: event_loop::start()? })))
     }
 
     fn on(runtimes: Option<Runtimes>) -> Arc<dyn Host> {
@@ -177,6 +170,15 @@ impl Host for SystemHost {
             Some(runtimes) => runtimes.event_loop.spawn(task),
             None => tokio::spawn(task),
         };
+    }
+
+    fn spawn_near_loop(&self, busy_share_max: f64, task: BoxFuture<'static, ()>) {
+        match &self.runtimes {
+            Some(Runtimes { pool, event_loop }) => {
+                event_loop::spawn_near(task, busy_share_max, pool, event_loop)
+            }
+            None => self.spawn(task),
+        }
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {

@@ -11,6 +11,7 @@ mod clock;
 mod connections;
 mod dns;
 pub mod envelope;
+mod event_loop;
 mod format;
 mod host;
 mod identity;
@@ -33,6 +34,7 @@ mod virtual_host;
 
 pub use bucket::{Bucket, BucketError, Condition, Listed, Object, Version};
 pub use connections::{CONNECTIONS_MAX, Urgency};
+pub use event_loop::is_on_loop;
 pub use host::{Host, SystemHost, Task, raise_open_file_limit};
 pub use identity::{FormerSecret, Identity, Rotation, any_data, check_format};
 pub use memory::MemoryBucket;

@@ -4,7 +4,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use fencepost_bucket::SystemHost;
+use fencepost_bucket::is_on_loop;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -23,7 +23,7 @@ impl Socket {
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(stream) = self.stream.take_if(|_| !self.has_moved && SystemHost::is_on_loop()) {
+        if let Some(stream) = self.stream.take_if(|_| !self.has_moved && is_on_loop()) {
             self.has_moved = true;
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
         }

@@ -76,7 +76,7 @@ impl Replicas {
             budget,
             made: 0.into(),
         });
-        this.env.host.detach(tell_feeds(untold));
+        this.env.host.spawn_on_loop(Box::pin(tell_feeds(untold)));
         this.env.host.detach(this.clone().sweep());
         this
     }

@@ -20,6 +20,11 @@ use crate::{api::Caller, session::Session};
 use connection::serve;
 use streams::FeedStream;
 
+/// Feeds leave the loop for the pool once it is this busy, as commits would then wait behind them.
+const FEEDS_LEAVE_AT: f64 = 0.25;
+/// Sessions cost more on the pool, so they leave only a loop that is nearly full.
+const SESSIONS_LEAVE_AT: f64 = 0.8;
+
 pub fn is_asked_for(request: &Parts) -> bool {
     [SESSION.path, FEEDS.path].contains(&request.uri.path())
 }
@@ -34,11 +39,10 @@ pub fn accept(caller: Caller, mut request: Parts, host: Arc<dyn Host>) -> Result
     };
     if request.uri.path() == SESSION.path {
         let serving = serve(Session::new(caller.clone())?, caller, upgrade);
-        host.spawn_on_loop(Box::pin(connections.track_future(serving)));
+        host.spawn_near_loop(SESSIONS_LEAVE_AT, Box::pin(connections.track_future(serving)));
     } else {
-        // Feeds that are behind, and feeds of rows, do bulk work, for which no commit should wait.
         let serving = serve(FeedStream::new(caller.clone())?, caller, upgrade);
-        host.spawn(Box::pin(connections.track_future(serving)));
+        host.spawn_near_loop(FEEDS_LEAVE_AT, Box::pin(connections.track_future(serving)));
     }
     let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
     Ok((StatusCode::SWITCHING_PROTOCOLS, headers).into_response())
