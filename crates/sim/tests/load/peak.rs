@@ -126,11 +126,14 @@ fn power_loss_in_full() {
 #[test]
 #[should_panic(expected = "the known miss")]
 fn partition_with_nearly_full_hubs() {
-    let report = run("partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4");
-    let misses = report.misses();
-    assert!(report.share_failed() < 0.15, "{:.2} of the sales failed", report.share_failed());
-    assert!(!misses.iter().any(|miss| miss.starts_with("store reads")), "{misses:?}");
-    assert!(misses.is_empty(), "the known miss: {misses:?}");
+    let partition = "partition --min-lanes 4 --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 4";
+    for seed in 0..24 {
+        let report = run(&format!("{partition} --seed {seed}"));
+        let misses = report.misses();
+        assert!(report.share_failed() < 0.15, "{:.2} of the sales failed", report.share_failed());
+        assert!(!misses.iter().any(|miss| miss.starts_with("store reads")), "{misses:?}");
+        assert!(misses.is_empty(), "the known miss: {misses:?}");
+    }
 }
 
 #[test]
