@@ -1,6 +1,6 @@
 # The path of a commit
 
-A commit cost the nodes 270 µs in 0.1 and in 0.4. A plain epoll loop that carries the same traffic costs 38. Tuning gave a factor of 1.5, twice. The rest is the path's shape: in 0.4 a commit took 12 locks 26 times, crossed seven tasks, allocated 107 times and was decoded and encoded again in every layer. The aim is 80 µs. This entry fixes what the steps share, and ends with [their order](#the-steps) and [what each has gained](#measurements).
+A commit cost the nodes 270 µs in 0.1 and in 0.4. A plain epoll loop that carries the same traffic costs 38. Tuning gave a factor of 1.5, twice. The rest is the path's shape: in 0.4 a commit took 12 locks 26 times, crossed seven tasks, allocated 107 times and was decoded and encoded again in every layer. The aim is 80 µs. This entry has the design, [what each step has gained](#measurements) and [what is left](#what-is-left).
 
 ## Who owns what
 
@@ -8,8 +8,10 @@ A commit cost the nodes 270 µs in 0.1 and in 0.4. A plain epoll loop that carri
 |---|---|
 | `crates/wire` | Messages, and the list of a shard's segments. No Tokio. |
 | `crates/sequencer` | One lane's decisions. No Tokio. |
-| `crates/edge` | One shard's attempts, turns and commits in doubt. No Tokio. |
-| `engine/src/edge/` | The driver of those machines, an attempt's reads, and uploads. |
+| `crates/edge` | A node's attempts, turns and commits in doubt. No Tokio. |
+| `bucket/src/event_loop.rs` | The loop's thread. |
+| `node/src/session/` | A client's calls and open attempts, whatever carries them. |
+| `engine/src/edge/` | That machine's driver, an attempt's reads, and uploads. |
 | `engine/src/{links,lanes,transport}/` | Connections, takeovers, puts and compaction. |
 | `engine/src/replicas/` | Each followed volume's window and cached pages, and relays. |
 | `engine/src/reads/` | Heads, listings and commits that a window lacks. |
@@ -77,59 +79,33 @@ Up to 0.4 each request named one version, and any other was refused. Postcard ha
 | An attempt | `Running`, `Peeking`, `Queued`, `Sending`. A sending waits for a link, an answer or a pause, and is in doubt or not. |
 | A volume's turn | `Idle`, `Resting`, `Asking`, `Holding`. A quiet volume has no entry. |
 
-It reads the link and the replicas through the trait `World`, and changes them only through outputs. That let it land before it owns them. There is one machine for each shard, under one lock, until the loop owns all 64.
+It reads the links and the replicas through the trait `World`, and changes them only through outputs.
 
-What it has yet to take in, each as a state with the attempt's one deadline:
+**A node has one edge.** It began with one for each shard, to spread the lock. But the pages that a node sends flush a core's 1 MiB of cache about every 15 commits, so each shard's five tables were cold at every step, and each had a task and a timer.
 
-| state | replaces | input that ends it |
-|---|---|---|
-| `Admitting` | `Routes::admit` and its sleeps | `Tick`, `Terms`, `Linked` |
-| `Opening` | `Reads::replica` | `Following` |
-| `Fetching` | the await in `Attempt::read`; the output `Fetch` goes to `pages/` | `Fetched` |
-
-`Begin` then names its first pages and the state that the client has, and `Reply::Run` brings both. `Call::Read` joins the calls. A cached begin is then one step with no await.
+**Admission, opening a replica and misses did not become states**, as was planned. `Service::begin_now` and `Transaction::read_now` do the cached case in one step, and give `None` if they would wait. The caller then uses `begin` or `read`, which share those steps. So the machine did not grow, and waits stay plain `await`s. Every start passes `Routes::admits` or `Routes::admit`, which is where a rule of admission goes.
 
 ## The loop
 
-The loop is one future, `Core::run`, alone on a current-thread Tokio runtime with a thread of its own. It uses Tokio for epoll, timers and TLS only, through `poll_read` and `poll_write`. So `Host` and `Network` stay as they are, and the simulator runs the same future. A loop of our own on epoll would save little, and would need a second driver for the simulator.
+The loop is one thread with Tokio's scheduler for a single thread. Each link's end, each relay's end, each lane's timer and the edge's timer is one task there. A task reads once, steps a machine for each message, and writes once. Tasks run in the order in which they were woken, so one that has been given output runs behind all the sockets that were ready, and that output leaves in one write.
 
-It owns the 64 edges, the routes, each link's state, each running lane's `Core`, and the sockets of links and framed clients. Each socket has a waker that puts its number on a ready list. A round:
+**The plan was one future that owns everything, without locks.** It would have needed its own ready list, wakers and mailbox, which is what that scheduler is. It was dropped for three reasons:
 
-1. Reads the clock once.
-2. Takes the mailbox: calls from gRPC, HTTP and SQL, finished puts, fetched pages, new sockets. It is one `Mutex<Vec<Event>>` that is swapped out, and only a push to an empty one wakes the loop.
-3. Reads each ready socket once, up to 256 KiB, and steps a machine for each message. A local link is a function call.
-4. Ticks the machines that are due.
-5. Writes each socket that has output, once. A socket that is full keeps its bytes, and its peer gets no more credit.
-6. Gives each gRPC session its answers as one batch.
+- An uncontended lock costs next to nothing. No lock is among the profile's first hundred functions. What cost was waking other threads.
+- SQL and HTTP run on other threads. With a lock they begin and read without a hop, and with a mailbox each would wake two threads.
+- A full loop can shed its clients' sessions to the pool, so it needs no second loop.
 
-Nothing on it may take over 200 µs: no compression, no listing, no dropping of a large batch. Dialling, searching for a sequencer, puts, compaction, misses and feeds that are behind stay tasks on the other runtime, and hand the loop their results.
+So each machine has one lock and one driver, as in quinn. That future was not built, so the two were not timed against each other.
 
-**Replicas keep their lock for now.** The loop is their only writer, and SQL and misses read under it for a few microseconds. Snapshots without a lock would make each commit copy every page that it patches while a reader is open, which on a busy shop is always. If the profile shows the loop waiting there, publish `Arc`s of 64-page chunks for that volume only. No thread of low priority may take the lock.
+**Clients' connections run near the loop.** Such a task runs on the loop while its last run was brief and the loop has time, and otherwise on the pool. So a quiet node wakes one thread for a commit and its feeds, and a feed that catches up holds no commit back.
 
-## The steps
+**A busy loop pauses**, so that its rounds begin at least 400 µs apart. More messages then share each sleep, read and write. A commit passes about five rounds, so it should wait about 1 ms longer. The pause follows only a round of 100 µs or more, since one client that reads page by page also keeps the loop busy.
 
-Each lands alone, deletes what it replaces, and passes the simulator, the planted faults that it touches and the fault tests. Time it against the commit before, dense and thin.
-
-| | step | files | deletes | after |
-|---|---|---|---|---|
-| E1 | Attempts, turns and doubts as a machine. **Done.** | `crates/edge`, `engine/src/edge/` | four locks of a replica, a task for each turn, requests sent by `Drop` | |
-| B1 | `Writes`. **Done.** | `core/src/writes.rs`, and all who read writes | `Vec<Write>` in commits, repeated checks and hashes | |
-| B2 | The stamp for the proposer | `sequencer/src/loans.rs`, `links/serve.rs`, `wire` | the echo | B1 |
-| B3 | The handshake, points 1 to 4. **Done.** | `wire`, `transport/{pipe,bounds,mailbox}.rs`, `node/src/peer/` | the single version | |
-| E2 | `Admitting`, `Opening`, `Fetching`; begin and read without an await | `crates/edge`, `engine/src/edge/`, `links/admission.rs` | `in_time` and the oneshot on a cached call; `foresight.rs`, if a run without it agrees | |
-| E3 | Sessions pass batches: `Service::calls(batch, sink)` | `node/src/grpc/{session,attempts}.rs`, `node/src/api/attempt.rs`, `service` | a boxed future, a lock and two timers for each call | E2 |
-| L1 | A link's state as a machine: questions, pings, receipts, loans | `links/{link,pings,serve,upkeep}.rs` | five locks of `Link`, `Recipient`; a tick for each link becomes one for each node | |
-| L2 | One task reads, steps and writes a link, at both ends | `transport/pipe.rs`, `lanes/{running,roster,drive}.rs`, `node/src/peer/frames.rs` | the writer tasks and their channels | L1 |
-| L3 | The loop owns L1, L2 and the edges | new `engine/src/core/`, `edge/drive.rs`, `lanes/drive.rs` | both drivers' locks and timer tasks, `Pipe::pair` | E3, L2 |
-| F1 | An event is encoded once, straight from the commit | `node/src/grpc/{feed,feeds}.rs`, `node/src/api/delivery.rs`, `proto/src/event.rs` | the `Event` built for each stream | B1 |
-| F2 | A feed that is current is a cursor in its connection's table | `feeds/`, `replicas/alerts.rs` | a stream and an alert queue for each feed | F1 |
-| C1 | Plain frames for the Rust client, with `Writes` as they are | `crates/client`, new `node/src/frames/` | HTTP/2 on its calls | E3, B1 |
-| C2 | The loop owns framed sockets | `engine/src/core/`, `node/src/frames/` | C1's task for each connection | C1, L3 |
-| P1 | The gap between puts follows the put's time, under a budget | `sequencer/src/pipeline.rs`, `plan/` | the hot gap, the fixed bounds | |
-
-The letters are tracks that share no files, and run side by side once B1 is in. B2 and B3 belong to the owner of L. Loading by shard (`pages/`, `history/src/{fetch,read}/`) and SQL (`crates/sql`, `homes.rs`) run beside them all. L3 is where E and L meet, so one person does it. Look again after E3: if calls and attempts still take over 15 µs, the loop will not mend that.
+**Replicas keep their lock.** Snapshots without one would make each commit copy every page that it patches while a reader is open, which on a busy shop is always.
 
 ## Measurements
+
+### The machine (E1) and the buffer (B1)
 
 Builds ran side by side, each pinned to four cores of one 32-core machine, as release builds without link-time optimisation. *Dense* is `fencepost bench --scale 0.06 --nodes 2` on two lanes, and *thin* is `--scale 0.03 --nodes 12 --threads 2`, for 7 s after 8 s of warming. The figure is the nodes' CPU time for a commit, from `schedstat`. The cores were rotated between the dense runs.
 
@@ -148,8 +124,55 @@ Builds ran side by side, each pinned to four cores of one 32-core machine, as re
 
 The move to a machine shifted the simulator's random draws, as any change to the engine does. Four old weaknesses showed that way, each with a note in `bugs/`. Expect more, and budget for them. Seed 2022 still passes only narrowly, so a planted fault can seem caught by it.
 
-### B2 was tried and is not in
+### The stamp
 
-It took about 60 lines, and is commit 6dc0b518, which the next one undoes. `Reply::Stamped { question, head, page_count_before }` goes in `wire/src/requests.rs`. `Loans` notes a queued commit's proposer and question (`sequencer/commits.rs`), and `flow.rs` sends the stamp where it would send that commit. `lanes/running.rs` turns this on for links that are not the node's own. `Link` keeps each proposal by its question's number, and `serve.rs` makes the commit from the two.
+It was first tried as commit 6dc0b518, and taken out because one seed of the simulated power loss just missed its bound. Over six seeds that p99 was 92 to 119 ms with it and 98 to 115 without. It is in now.
 
-It passed the simulator's tests, 3,000 fresh seeds and the fault tests. But `peak::power_loss` in `cargo test -p fencepost-sim --test load` failed, beyond its known miss of store reads: on seed 1, the p99 after the fault just missed the bound, both printed as 119 ms. Over seeds 1 to 6 that figure was 92 to 119 ms with the stamp and 98 to 115 without, which suggests chance and does not prove it. Find what that tail waits for before trying again. The gain in bytes and CPU is not measured: the two builds that were compared counted differently.
+### Calls and the loop
+
+**The aim is missed by far: these steps have saved about a fifth.** Two builds ran at once on the same eight cores, without link-time optimisation, which saves 7% more. *Dense* is `--scale 0.12 --nodes 2`, and *thin* is `--scale 0.03 --nodes 24` with two threads each, both on two lanes. Each pair ran once, and no answer was wrong.
+
+The machine's load was 30 to 130. A node that waits for a core gathers its messages by itself, which hides much of what fewer wake-ups gain. Only the two figures of a pair compare, and no latency does.
+
+| change | dense, µs a commit | thin | remarks |
+|---|---|---|---|
+| A cached begin in one step; one timer for a session | no gain shown | no gain shown | Those pairs ran on different cores, and their generators differed as much as their nodes. |
+| Those, one edge, plain frames, links and relays on the loop | 216 to 170 | 929 to 792 | The plain epoll loop took 67 and 168 beside them. |
+| Feeds near the loop | | 945 to 846 | The pool's sleeps fell from 2.5 to 1.0 a commit. |
+| Memory is looked at less often while there is room | | 22 to 6 | That thread alone. |
+| Pauses of 400, 500 and 1,000 µs, on three nodes | 145 to 141; 136 to 131; 140 to 145 | | Not shown. The loop hardly slept anyway. On the plain loop they gave 38 to 29. |
+| Sessions leave a full loop, on one node | 90 to 93 | | The loop's own part fell from 42 to 33. No core was free to show a higher peak. |
+| All, with the stamp and the allocator's stacks, at a load of 130 | 166 to 130 | 839 to 718 | |
+
+A relay's follower now answers once in 48 KiB, and not every frame. Relays, links and the look at lateness share their timers' moments. Neither those nor the single edge were timed alone.
+
+Tried and dropped:
+
+- **No foresight.** The nodes' CPU stayed at 218 against 216 µs. Attempts rose from 1.09 to 1.29 a commit, the generator's CPU by 5%, and the contended volumes' p99 from 107 to 138 ms.
+- **Prefetching** a batch's replicas, pages and commits, with tables that keep questions of one age side by side. Applying commits fell from 10.1 to 9.3 µs. That did not pay for its unsafe code.
+
+The wrong guess was that the layers of futures and timers were most of what calls cost. Calls and attempts still take about 30 µs, against an aim of 15, and no function of theirs has 1% of the profile. Decoding a sale's two small messages alone takes 3 µs. So the code itself is probably cold, or shares its core. This machine has no counters to tell.
+
+### Three load tests moved with the simulator's draws
+
+- **`cut_off`, seed 1.** Four seconds after the cut healed, the planner moved 63 shards at 754 commits a second. It probably took the node's catching up for a bulk load. That rule has gone, and the test passes.
+- **`rush_on_thin_hubs`** allows the worst second a p99 of 1,000 ms on 24 seeds. With the planner that learned capacities they gave 675, 559, 483, 422, 406, 550, 535, 349, 923, 585, 376, 805, 287, 417, 935, 545, 701, 359, 725, 593, 473, 464, 654 and 1,155. With the present one they give 588, 530, 231, 257, 442, 754, 379, 422, 335, 334, 272, 577, 390, 226, 263, 647, 272, 416, 393, 273, 759, 247, 427 and 281.
+- **`partition_with_nearly_full_hubs`** expects a known miss, which seed 0 stopped showing. Seeds 1 to 8 all show it, so the test now goes on to further seeds, under the same ceilings.
+
+## What is left
+
+| dense, at `--scale 1 --pages 32`, before the stamp and the feeds' table | share |
+|---|---|
+| The loop's reads and writes | about 12% |
+| Calls, attempts and their answers | 22% |
+| Copying pages to the socket's buffer | 3% |
+| Replicas | 11% |
+| Encoding and decoding on links | 6% |
+| Sequencers | 6% |
+| Feeds | 9% |
+| Puts | 8% |
+| Compaction | 14% |
+
+A thin node sleeps about six times and writes six packets for each commit, at over 100 µs each. The plain loop does so five times, at 35.
+
+Not tried: a profile-guided build, which gave a prototype 10 to 13%; one unit of code generation; writing pages to the socket from where they lie; and holding a quiet volume's proposal until just before its lane's next put.
