@@ -9,7 +9,7 @@ use fencepost_bucket::{Store, Urgency};
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
     Attributes, Bulk, Changes, Commit, Have, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal,
-    Result, Share, VolumeName, Write,
+    Result, Share, Tenure, VolumeName, Write,
 };
 use fencepost_history::{FetchQueue, History};
 use fencepost_service::{
@@ -240,6 +240,14 @@ impl Service for Engine {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
         self.transactions.begin(volume, turn, first_pages).await
+    }
+
+    fn begin_optimistic(
+        &self,
+        volume: &VolumeName,
+        tenure: Option<Tenure>,
+    ) -> Option<Box<dyn Transaction>> {
+        self.transactions.begin_optimistic(volume, tenure)
     }
 
     fn begin_now(

@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use fencepost_core::{
     Attributes, Base, Bulk, Changes, Commit, Cursor, Have, Head, Lsn, Page, PageNo, PageSet,
-    Proposal, Result, Timestamp, VolumeName, Write,
+    Proposal, Result, Tenure, Timestamp, VolumeName, Write,
 };
 use futures::stream::BoxStream;
 
@@ -137,6 +137,17 @@ pub trait Service: Send + Sync {
         _first_pages: &[PageNo],
     ) -> Result<Option<Box<dyn Transaction>>> {
         Ok(None)
+    }
+
+    /// Starts a transaction on this node's latest state, for a writer that expects no rival and will
+    /// take a turn if it meets one. Its commit waits for nobody's turn: it conflicts at once. With a
+    /// `tenure`, it conflicts in any other. `None` if this node is not in close touch with the sequencer.
+    fn begin_optimistic(
+        &self,
+        _volume: &VolumeName,
+        _tenure: Option<Tenure>,
+    ) -> Option<Box<dyn Transaction>> {
+        None
     }
 
     /// For a client that waits for a turn: the commits from the state that it has to a recent tip,

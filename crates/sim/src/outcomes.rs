@@ -1,7 +1,7 @@
 //! Sales that run on another node than the one that answers for them, as in SQL, under every fault.
 //!
 //! The machines of [`fencepost_outcome`], the choice of homes, inquiries, bans and sequencers are the
-//! real ones. This module stands in for HTTP and SQLite: a run takes a turn on the whole volume, and
+//! real ones. This module stands in for HTTP and SQLite: a run takes a turn or does without one, and
 //! commits a note with its sale's number. A run may stall at any point, for longer than anyone waits.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
@@ -9,7 +9,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use fencepost_core::{Attributes, CommitId, Error, Have, Lsn, Proposal, Tenure, VolumeName};
 use fencepost_outcome::forwarding::{End, Event, Step};
 use fencepost_outcome::{BanWatch, Forwarding, Inquiry, Permit, Verdict};
-use fencepost_service::{Homes, Outcome, Service};
+use fencepost_service::{Homes, Outcome, Service, Transaction};
 use futures::future::{RemoteHandle, join_all};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -157,7 +157,24 @@ impl Shop {
     }
 
     async fn run(&self, node: &Node, run: &Run) -> Option<Verdict> {
+        let optimistic = match run.terms {
+            Terms::Any if dice::chance(0.5) => node.engine.begin_optimistic(&self.volume, None),
+            Terms::Within(permit) if dice::chance(0.5) => {
+                node.engine.begin_optimistic(&self.volume, Some(permit.tenure))
+            }
+            _ => None,
+        };
+        if let Some(attempt) = optimistic
+            && let saved @ Verdict::Saved(_) = self.run_in(attempt, node, run).await?
+        {
+            trace::count("run: saved without a turn");
+            return Some(saved);
+        }
         let turn = node.engine.begin(&self.volume, Some(ms(5000)), &[]).await.ok()?;
+        self.run_in(turn, node, run).await
+    }
+
+    async fn run_in(&self, turn: Box<dyn Transaction>, node: &Node, run: &Run) -> Option<Verdict> {
         let since = turn.commits_since(Have::default()).await.ok()?;
         let (base, state) =
             (turn.base(), since.commits.last().map_or(since.from.lsn, |it| it.lsn()));

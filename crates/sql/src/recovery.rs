@@ -85,6 +85,17 @@ impl Terms {
         Ok(source)
     }
 
+    /// Stands in for a turn, on the node's latest state. That may be behind, so nothing that a run
+    /// on it comes to is true until the sequencer has accepted its commit.
+    pub(crate) async fn optimistic(&self, remote: &Remote) -> Option<Source> {
+        let tenure = match self {
+            Self::Any => None,
+            Self::Within(permit) => Some(permit.tenure),
+            Self::Reading | Self::Replay(_) => return None,
+        };
+        Source::in_turn(remote.service.begin_optimistic(&remote.volume, tenure)?).await.ok()
+    }
+
     /// Must come before each commit is sent.
     pub(crate) fn check(&self, turn: &Turn) -> Result<(), Failure> {
         let permit = match self {

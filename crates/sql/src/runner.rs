@@ -1,4 +1,7 @@
 //! Takes a request through its turn, its run and its commit.
+//!
+//! A brief writer with no sign of a rival first runs *optimistically*: it asks for no turn, so its
+//! commit is its only message to the sequencer. Unless that run is saved, it runs again in a turn.
 
 mod prefetch;
 mod settling;
@@ -41,7 +44,8 @@ const THREADS_MAX: usize = 512;
 const THREAD_BYTES: usize = 2 << 20;
 /// A brief run that neither loops nor allocates is stopped at the watchdog's first look after this.
 const BRIEF_TIME_MAX: Duration = Duration::from_millis(100);
-/// After a run that was not brief, its volume's requests of that kind run apart for this long.
+/// After a run that was not brief, its volume's requests of that kind run apart for this long. After
+/// an optimistic one that lost, they take turns for as long.
 const VOLUME_BACKOFF: Duration = Duration::from_secs(1);
 /// And all volumes' do for this many times its length, which bounds the share of such runs.
 const NODE_BACKOFF_TIMES: u32 = 10;
@@ -128,6 +132,8 @@ struct Attempt {
     may_inherit: bool,
     /// Whether it can start again, and is not known to be long.
     may_be_brief: bool,
+    /// Whether it may do without a turn, if it is brief.
+    may_be_optimistic: bool,
 }
 
 /// What a run does about a page that the node lacks.
@@ -224,10 +230,12 @@ impl Runner {
             timeout_at(deadline, ticket.renew(&remote)).await.map_err(|_| Failure::late())??;
         }
         let (mut writes, mut prefetch_runs, mut may_inherit) = (request.will_write, 0, true);
+        let volume = self.volumes.get(&request.volume);
+        let writer = (writes || is_in_turn).then(|| volume.add_writer());
         let next = |open, misses| Attempt {
             request: request.clone(),
             remote: remote.clone(),
-            volume: self.volumes.get(&request.volume),
+            volume: volume.clone(),
             streams: self.streams.clone(),
             stream: stream.clone(),
             open,
@@ -235,6 +243,7 @@ impl Runner {
             misses,
             may_inherit: true,
             may_be_brief: false,
+            may_be_optimistic: false,
         };
         if open.is_some() {
             // Its client has seen some results already, and must decide afresh if it is lost.
@@ -242,10 +251,14 @@ impl Runner {
         }
         // An open transaction keeps the pages that it has read, and goes on apart.
         let mut may_be_brief = !leave_open(&request.requests);
+        // A held stream must know its commit's tenure, or look for a ban.
+        let mut is_alone = stream.ticket.is_none() && writer.as_ref().is_some_and(|it| it.is_alone);
         loop {
             let misses =
                 if prefetch_runs < PREFETCH_RUNS_MAX { Misses::GiveWay } else { Misses::Wait };
-            let attempt = Attempt { may_inherit, may_be_brief, ..next(None, misses) };
+            let may_be_optimistic = std::mem::take(&mut is_alone) && may_be_brief;
+            let attempt =
+                Attempt { may_inherit, may_be_brief, may_be_optimistic, ..next(None, misses) };
             match self.attempt(attempt, writes).await {
                 Err(failure) if failure.is_long() => {
                     METERS.count_rerun("long");
@@ -257,6 +270,10 @@ impl Runner {
                     let prefetch = Box::pin(self.prefetch(next(None, Misses::Prefetch)));
                     timeout_at(deadline, prefetch).await.map_err(|_| Failure::late())??;
                     (writes, prefetch_runs) = (true, prefetch_runs + 1);
+                }
+                Err(failure) if failure.is_lost() && may_be_optimistic => {
+                    METERS.count_rerun("no_turn");
+                    volume.contention.start(VOLUME_BACKOFF);
                 }
                 Err(failure) if failure.is_lost() && Instant::now() < deadline => {
                     METERS.count_rerun(if writes { "conflict" } else { "unforeseen_write" });
@@ -324,7 +341,14 @@ impl Runner {
             [&self.backoffs, &volume.backoffs].map(|both| &both[usize::from(in_new_turn)]);
         let is_brief =
             |now| attempt.may_be_brief && of_node.has_ended(now) && of_volume.has_ended(now);
-        let source = if in_new_turn {
+        let mut optimistic = None;
+        if attempt.may_be_optimistic && is_brief(asked_at) {
+            optimistic = attempt.request.terms.optimistic(&attempt.remote).await;
+        }
+        let is_optimistic = optimistic.is_some();
+        let source = if is_optimistic {
+            optimistic
+        } else if in_new_turn {
             let turn = attempt.request.terms.turn(&attempt.remote).await?;
             METERS.got_turn(asked_at);
             turn.turn.iter().for_each(|turn| volume.note_turn(turn));
@@ -335,13 +359,13 @@ impl Runner {
             None
         };
         let began = Instant::now();
-        if source.is_some() && is_brief(began) {
+        if is_optimistic || (source.is_some() && is_brief(began)) {
             let ran = attempt.run(source, Pace::Brief);
             if ran.as_ref().is_err_and(Failure::is_long) {
                 of_node.start(NODE_BACKOFF_TIMES * began.elapsed().min(BRIEF_TIME_MAX));
                 of_volume.start(VOLUME_BACKOFF);
             }
-            ran
+            if is_optimistic { doubt(ran) } else { ran }
         } else if in_new_turn {
             Box::pin(self.writer_threads.run(|| attempt.run(source, Pace::Apart))).await?
         } else {
@@ -369,6 +393,16 @@ impl Runner {
         let writes = is_in_turn || attempt.request.will_write;
         let threads = if writes { &self.writer_threads } else { &readers.threads };
         threads.run(move || (attempt.run(snapshot, Pace::Apart), permit).0).await?
+    }
+}
+
+/// Counts an optimistic run as lost, unless it commits or runs again anyway. Only a commit proves that
+/// its state was the tip: a check of its reads would pass over a commit with an id and no writes.
+fn doubt(ran: Result<Ran, Failure>) -> Result<Ran, Failure> {
+    match ran {
+        Ok(Ran { commits: true, open: None, .. }) => ran,
+        Err(ref failure) if failure.is_long() || failure.is_cold() || failure.is_worn() => ran,
+        _ => Err(Failure::lost(Lsn::EMPTY)),
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Source {
     pub turn: Option<Turn>,
 }
 
-/// A turn on the whole volume. Dropping it lets the next writer run.
+/// A turn on the whole volume, or what stands in for one. Dropping it lets the next writer run.
 pub struct Turn {
     pub transaction: Box<dyn Transaction>,
     /// The state at which it began.

@@ -1,5 +1,6 @@
 //! What a node keeps for each volume that has had SQL lately, such as idle connections.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::limits::node_bytes_max;
 use crate::runner::{Backoff, Prefetching, WriteQueue};
@@ -46,8 +47,25 @@ pub struct Volume {
     /// For the one writer that waits for a turn on its own task. Others join the `write_queue`.
     pub first_in_line: Semaphore,
     pub write_queue: WriteQueue,
+    /// Until when its writers take turns, as one that took none has lost.
+    pub contention: Backoff,
+    /// The requests on this node that will write to it, and have no answer yet.
+    writers: AtomicUsize,
     pub prefetching: Prefetching,
     state: Mutex<State>,
+}
+
+/// Counts among its volume's writers until it is dropped.
+pub struct Writer<'a> {
+    volume: &'a Volume,
+    /// Whether it came with no sign of a rival, on this node or another.
+    pub is_alone: bool,
+}
+
+impl Drop for Writer<'_> {
+    fn drop(&mut self) {
+        self.volume.writers.fetch_sub(1, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -72,6 +90,8 @@ impl Volumes {
             readers: ByRights::new(|| Semaphore::new(READERS_MAX).into()),
             framers: Semaphore::new(READERS_MAX).into(),
             backoffs: Default::default(),
+            contention: Backoff::default(),
+            writers: AtomicUsize::new(0),
             first_in_line: Semaphore::new(1),
             write_queue: WriteQueue::default(),
             prefetching: Prefetching::default(),
@@ -94,6 +114,11 @@ async fn sweep(volumes: Weak<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>) {
 }
 
 impl Volume {
+    pub fn add_writer(&self) -> Writer<'_> {
+        let is_first = self.writers.fetch_add(1, Relaxed) == 0;
+        Writer { volume: self, is_alone: is_first && self.contention.has_ended(Instant::now()) }
+    }
+
     /// A permit as of the last turn that this node has had.
     pub fn permit(&self) -> Permit {
         self.state.lock().permit

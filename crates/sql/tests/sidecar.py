@@ -2,17 +2,20 @@
 
 import socket
 import threading
+import time
 from contextlib import ExitStack, suppress
 
 BEAT, ANSWER = b"\0", b"\1"
 
 
 class Sidecar(ExitStack):
-    """Passes bytes on to the cluster's last node. While it has a `status`, it gives that in the
-    place of the node's answer to SQL that another node has passed on."""
+    """Passes bytes on to one of a cluster's nodes. While it has a `status`, it gives that in the
+    place of the node's answer to SQL that another node has passed on. The node's bytes
+    wait for `delay` seconds."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, node=-1):
         super().__init__()
+        self.node, self.delay = node, 0
         self.cluster, self.status, self.replaced = cluster, None, 0
         self.listener = self.enter_context(socket.create_server(("127.0.0.1", 0)))
         self.callback(self.listener.shutdown, socket.SHUT_RDWR)
@@ -24,7 +27,7 @@ class Sidecar(ExitStack):
             while True:
                 near = self.enter_context(self.listener.accept()[0])
                 far, has_sql = self.enter_context(socket.socket()), threading.Event()
-                far.connect_ex(("127.0.0.1", self.cluster.nodes[-1].port))
+                far.connect_ex(("127.0.0.1", self.cluster.nodes[self.node].port))
                 for way in (near, far, has_sql, False), (far, near, has_sql, True):
                     threading.Thread(target=self.pump, args=way, daemon=True).start()
 
@@ -38,6 +41,7 @@ class Sidecar(ExitStack):
                     self.replaced += 1
                     target.sendall(b"HTTP/1.1 %d No\r\nContent-Length: 0\r\n\r\n" % self.status)
                     break
+                time.sleep(self.delay * is_from_node)
                 target.sendall(data)
         with suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)

@@ -111,7 +111,7 @@ def test_metrics_count_what_clients_did(url):
     }
     assert seen['replays_total{outcome="same"}'] == seen['replays_total{outcome="changed"}'] == 1
     assert seen['reruns_total{cause="unforeseen_write"}'] == seen["gave_way_total"] == 1
-    assert seen["turn_wait_seconds_count"] >= 5 and seen["turn_wait_seconds_sum"] > 0
+    assert seen["turn_wait_seconds_count"] >= 4 and seen["turn_wait_seconds_sum"] > 0
     assert seen["run_seconds_count"] >= 7 and seen["open_transactions"] == 0
     assert 0 < seen["memory_bytes"] < seen["memory_limit_bytes"]
     till.run("BEGIN IMMEDIATE")

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
     Base, Changes, Commit, CommitId, Error, Have, Head, Page, PageNo, PageSet, Proposal, Resize,
-    Result, VolumeName,
+    Result, Tenure, Tip, VolumeName,
 };
 use fencepost_edge::{Call, Reply, Start, View};
 use fencepost_history::Priority;
@@ -33,6 +33,8 @@ struct Attempt {
     began: Instant,
     /// By when the call that began it must be answered.
     deadline: Instant,
+    /// Whether its writer would rather hear of a conflict than wait for another's turn.
+    is_optimistic: bool,
 }
 
 impl Transactions {
@@ -42,6 +44,29 @@ impl Transactions {
         volume: &VolumeName,
         first_pages: &[PageNo],
     ) -> Option<Result<Box<dyn Transaction>>> {
+        Some(self.begin_on_head(volume, first_pages)?.map(|attempt| attempt as _))
+    }
+
+    pub fn begin_optimistic(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        tenure: Option<Tenure>,
+    ) -> Option<Box<dyn Transaction>> {
+        // On a silent link a commit would be left in doubt, where a request for a turn just fails.
+        self.routes.link_now(volume.shard()).filter(|link| link.hears_directly())?;
+        let mut attempt = self.begin_on_head(volume, &[])?.ok()?;
+        // As after a peek, the base names a tenure, and a turn that nobody holds.
+        attempt.view.base.tip =
+            tenure.map(|tenure| Tip { tenure, turn: self.env.host.random(), position: 0 });
+        attempt.is_optimistic = true;
+        Some(attempt)
+    }
+
+    fn begin_on_head(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        first_pages: &[PageNo],
+    ) -> Option<Result<Box<Attempt>>> {
         let replica = self.replicas.get(volume)?;
         let head = replica.used()?;
         if replica.foresight.lock().expects_conflict(first_pages) || !self.routes.admits(volume) {
@@ -90,9 +115,18 @@ impl Transactions {
         reply: Reply,
         began: Instant,
         deadline: Instant,
-    ) -> Box<dyn Transaction> {
+    ) -> Box<Attempt> {
         let (node, view, whole) = (self.clone(), view_of(reply), OnceCell::new());
-        Box::new(Attempt { node, replica, entry, view, whole, began, deadline })
+        Box::new(Attempt {
+            node,
+            replica,
+            entry,
+            view,
+            whole,
+            began,
+            deadline,
+            is_optimistic: false,
+        })
     }
 }
 
@@ -245,6 +279,10 @@ impl Transaction for Attempt {
             (Reply::Stale, Some(unuploaded)) => {
                 self.node.driver.discard_upload(&proposal);
                 Box::pin(self.node.commit(*unuploaded, deadline)).await.map(Outcome::Done)
+            }
+            // Its only copy is refused, so that is final.
+            (Reply::Stale, None) if self.is_optimistic => {
+                Err(Error::Conflict { head: self.view.durable.lsn })
             }
             (Reply::Stale, None) => {
                 Box::pin(self.node.settle(&proposal, deadline)).await.map(Outcome::Done)

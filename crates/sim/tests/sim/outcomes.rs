@@ -5,7 +5,7 @@ use fencepost_sim::outcomes::run_seed;
 const SEEDS: u64 = 100;
 
 /// What a tenth of the runs must get to, or else they prove little about it.
-const DEPTHS: [&str; 7] = [
+const DEPTHS: [&str; 8] = [
     "sale: saved",
     "recall: saved",
     "recall: not saved",
@@ -13,6 +13,7 @@ const DEPTHS: [&str; 7] = [
     "cancel: not saved",
     "run: outside its permit",
     "run: banned",
+    "run: saved without a turn",
 ];
 
 #[test]
