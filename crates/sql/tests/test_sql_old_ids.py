@@ -76,7 +76,8 @@ def long_history(start_cluster):
     till = Stream(url, "shop").script(f"{SHOP}; CREATE TABLE t AS SELECT 0 n")
     till.run(*sale("a", base=1))
     with ThreadPoolExecutor(16) as pool:
-        visit = "UPDATE t SET n = n + 1"
+        # A log of one block also serves as its pages, so reading those would cache it.
+        visit = "UPDATE t SET n = randomblob(500)"
         list(pool.map(lambda _: Stream(url, "shop").run(visit), range(LONG_COMMITS)))
     restart_cold(cluster)
     till.run(SELL)
