@@ -4,7 +4,7 @@
 use bytes::BytesMut;
 use fencepost_core::{CommitId, PAGE_BYTES, Writes};
 use fencepost_proto::frames::{Frame, split_frame};
-use fencepost_proto::{Answers, Calls, answer, call};
+use fencepost_proto::{Answers, Calls, FeedBatch, FeedEvent, answer, call};
 use prost::Message;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -19,6 +19,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 && let Ok(proposal) = commit.into_proposal(|| CommitId::stand_in(0))
             {
                 proposal.changes.inline().for_each(|write| write.apply(&mut [0; PAGE_BYTES]));
+            }
+        }
+        for event in FeedBatch::decode(message.clone()).unwrap_or_default().events {
+            if let Ok(FeedEvent::Part(part)) = FeedEvent::decode(event) {
+                part.writes.iter().for_each(|write| write.apply(&mut [0; PAGE_BYTES]));
             }
         }
         for answer in Answers::decode(message.clone()).unwrap_or_default().answers {

@@ -92,10 +92,8 @@ impl Cursors {
     }
 
     /// Takes a report of trouble, and returns it unless nothing of the volume came since the last.
-    pub fn note_trouble(&mut self, report: proto::Event) -> Result<Option<Trouble>, ErrorKind> {
-        let volume: VolumeName = report.volume.parse()?;
+    pub fn note_trouble(&mut self, volume: VolumeName, cause: ErrorKind) -> Option<Trouble> {
         let after = self.volumes.get(&volume).map_or(Lsn::EMPTY, |cursor| cursor.after.lsn);
-        let cause = report.trouble.unwrap_or_default().into();
         let trouble = Trouble { volume: volume.clone(), after, cause };
         self.unfinished.remove(&volume);
         // The consumer discards the parts that it has, so all of them are due again.
@@ -104,7 +102,7 @@ impl Cursors {
             let snapshot = snapshot.map(|_| Lsn::EMPTY);
             *progress = Progress { after, seen_alive, snapshot, ..Progress::default() };
         }
-        Ok(self.troubles.insert(volume, trouble.clone()).is_none().then_some(trouble))
+        self.troubles.insert(volume, trouble.clone()).is_none().then_some(trouble)
     }
 
     /// Whether a node may rightly end the feed now.
@@ -113,16 +111,15 @@ impl Cursors {
     }
 
     /// Moves the cursor past an event, and returns what is new in it.
-    pub fn deliver(&mut self, event: proto::Event) -> Result<Option<Event>, ErrorKind> {
-        let volume = match self.volumes.get_key_value(event.volume.as_str()) {
-            Some((volume, _)) => volume.clone(),
-            None if self.prefix.as_ref().is_some_and(|prefix| event.volume.starts_with(prefix)) => {
-                event.volume.parse()?
+    pub fn deliver(&mut self, mut event: Event) -> Result<Option<Event>, ErrorKind> {
+        let has_prefix = |prefix: &String| event.volume.as_str().starts_with(prefix);
+        let cursor = match self.volumes.get_mut(&event.volume) {
+            Some(cursor) => cursor,
+            None if self.prefix.as_ref().is_some_and(has_prefix) => {
+                self.volumes.entry(event.volume.clone()).or_default()
             }
             None => return Err(ErrorKind::Unavailable("the feed has a stray volume".into())),
         };
-        let cursor = self.volumes.entry(volume.clone()).or_default();
-        let mut event = Event::decode(volume, event)?;
         let is_snapshot = event.rows.origin == Some(crate::Origin::Snapshot);
         let is_due = match cursor.snapshot {
             Some(lsn) if is_snapshot => lsn == Lsn::EMPTY || lsn == event.head.lsn,
@@ -186,6 +183,12 @@ mod tests {
     use super::*;
     use crate::Head;
 
+    impl Cursors {
+        fn receive(&mut self, event: proto::Event) -> Result<Option<Event>, ErrorKind> {
+            self.deliver(Event::decode(event.volume.parse()?, event)?)
+        }
+    }
+
     fn started(prefix: Option<&str>) -> Cursors {
         let mut cursors = Cursors::new(prefix.map(Into::into));
         cursors.start(vec![at("a", 4)], true).unwrap();
@@ -205,10 +208,10 @@ mod tests {
     fn a_skipped_repeated_or_stray_commit_is_not_delivered() {
         let mut cursors = started(Some("b"));
         for (volume, lsn) in [("a", 4), ("a", 6), ("b", 2), ("c", 1)] {
-            assert!(cursors.deliver(event(volume, lsn)).is_err(), "{volume} {lsn}");
+            assert!(cursors.receive(event(volume, lsn)).is_err(), "{volume} {lsn}");
         }
         for (volume, lsn) in [("a", 5), ("b", 1), ("a", 6)] {
-            assert!(cursors.deliver(event(volume, lsn)).unwrap().is_some());
+            assert!(cursors.receive(event(volume, lsn)).unwrap().is_some());
         }
     }
 
@@ -231,7 +234,7 @@ mod tests {
             ..event("a", 5)
         };
         let mut cursors = started(None);
-        let sent = [0..2, 0..1, 1..4, 0..5].map(|range| cursors.deliver(part(range)).unwrap());
+        let sent = [0..2, 0..1, 1..4, 0..5].map(|range| cursors.receive(part(range)).unwrap());
         assert_eq!(sent[1], None);
         let got = sent.into_iter().flatten().flat_map(|event| event.writes);
         assert_eq!(Vec::from_iter(got.map(|write| (write.page, write.offset.into()))), spots);
@@ -255,7 +258,7 @@ mod tests {
         for stream in [vec![0..2, 2..3], vec![0..1, 1..2], vec![0..4, 4..6]] {
             cursors.start(vec![at("a", 4)], false).unwrap();
             got.extend(
-                stream.into_iter().filter_map(|range| cursors.deliver(part(range)).unwrap()),
+                stream.into_iter().filter_map(|range| cursors.receive(part(range)).unwrap()),
             );
         }
         let tables = got.iter().flat_map(|event| &event.rows.rows).map(|row| &*row.table);
@@ -273,11 +276,15 @@ mod tests {
         };
         let mut cursors = started(None);
         for _ in 0..2 {
-            assert!(cursors.deliver(part(2, true)).unwrap().is_some());
-            assert!(cursors.note_trouble(event("a", 0)).unwrap().is_some());
+            assert!(cursors.receive(part(2, true)).unwrap().is_some());
+            assert!(
+                cursors
+                    .note_trouble("a".parse().unwrap(), ErrorKind::TooLarge("a row".into()))
+                    .is_some()
+            );
             cursors.start(vec![at("a", 4)], false).unwrap();
         }
-        assert_eq!(cursors.deliver(part(3, false)).unwrap().unwrap().rows.rows.len(), 3);
+        assert_eq!(cursors.receive(part(3, false)).unwrap().unwrap().rows.rows.len(), 3);
     }
 
     #[test]
@@ -291,9 +298,9 @@ mod tests {
             ..event("a", 5)
         };
         let mut cursors = started(None);
-        cursors.deliver(part(3, 1)).unwrap();
+        cursors.receive(part(3, 1)).unwrap();
         assert!(matches!(
-            cursors.deliver(part(5, 2)),
+            cursors.receive(part(5, 2)),
             Err(ErrorKind::Diverged { lsn: Lsn(5), .. })
         ));
     }
@@ -306,8 +313,8 @@ mod tests {
             ..event("a", 5)
         };
         let mut cursors = started(None);
-        cursors.deliver(part(3, true)).unwrap();
-        let rest = cursors.deliver(part(5, false)).unwrap().unwrap();
+        cursors.receive(part(3, true)).unwrap();
+        let rest = cursors.receive(part(5, false)).unwrap().unwrap();
         assert_eq!(Vec::from_iter(rest.pages.iter()), [3, 4]);
     }
 }

@@ -1,19 +1,12 @@
 //! A subscription that outlives its connections.
 
-use std::{pin::Pin, time::Duration};
-
-use fencepost_proto::{self as proto, FollowRequest};
+use fencepost_proto::{self as proto, FeedEvent, FollowRequest};
 use futures::future::BoxFuture;
-use prost::Message;
-use tokio::time::{Instant, Sleep};
 
+use crate::feeds::{Step, Subscription};
 use crate::route::{Nodes, Tries, Try};
-use crate::{Bytes, Client, Cursor, ErrorKind, Event, Lsn, Result, Trouble, VolumeName};
-use crate::{cursors::Cursors, error::Fault};
-use crate::{feeds::Subscription, node::silence};
-
-/// A node sends a heartbeat about every 2 s. After this long without one, the feed moves on.
-const SILENCE_MAX: Duration = Duration::from_secs(7);
+use crate::{Client, Cursor, ErrorKind, Event, Lsn, Result, Trouble, VolumeName};
+use crate::{cursors::Cursors, error::Fault, node::silence};
 
 /// How much of each commit a feed carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -150,7 +143,7 @@ pub struct Feed {
 }
 
 enum State {
-    Open(Box<Stream>),
+    Open(Stream),
     /// Kept here, so that a caller who gives up waiting does not start it over.
     Opening(BoxFuture<'static, Result<(Stream, Tries), ErrorKind>>),
     Broken,
@@ -162,12 +155,8 @@ struct Stream {
     node: usize,
     subscription: Subscription,
     started: Vec<proto::Cursor>,
-    events: std::vec::IntoIter<Bytes>,
     /// Whether events were dropped, which only another stream can bring.
     has_passed_over: bool,
-    heard_at: Instant,
-    /// Set again only when it rings, which is cheaper than for each message.
-    alarm: Pin<Box<Sleep>>,
 }
 
 impl Client {
@@ -187,7 +176,7 @@ impl Client {
         for named in &request.cursors {
             named.snapshot.inspect(|&lsn| cursors.await_snapshot(&named.volume, Lsn(lsn)));
         }
-        let state = State::Open(Box::new(stream));
+        let state = State::Open(stream);
         Ok(Feed { client: self.clone(), request, cursors, state, tries: None })
     }
 }
@@ -213,50 +202,10 @@ impl Feed {
                     self.reopen(None);
                 }
                 State::Open(stream) => {
-                    let node = stream.node;
-                    let mut event = stream.events.next().map(decode);
-                    if let Some(Ok(proto::Event { volume, trouble: Some(damage), .. })) = &event
-                        && volume.is_empty()
-                    {
-                        return Err(crate::Error::partial(damage.clone().into()));
+                    let step = stream.subscription.next().await;
+                    if let Some(event) = self.take(step)? {
+                        return Ok(Some(event));
                     }
-                    // A new stream does not know that a commit is open, and may begin with others.
-                    if let Some(Ok(event)) = &event
-                        && self.request.rows.as_ref().is_some_and(|rows| !rows.interleave)
-                        && self.cursors.is_inside_commit_of_another(&event.volume)
-                    {
-                        stream.has_passed_over = true;
-                        continue;
-                    }
-                    if let Some(Ok(report)) =
-                        event.take_if(|e| e.as_ref().is_ok_and(|e| e.trouble.is_some()))
-                    {
-                        match self.cursors.note_trouble(report)? {
-                            Some(trouble) => return Err(trouble.into()),
-                            None => continue,
-                        }
-                    }
-                    let fault = match event.map(|event| self.cursors.deliver(event?)) {
-                        Some(Ok(Some(event))) => {
-                            self.tries = None;
-                            return Ok(Some(event));
-                        }
-                        Some(Ok(None)) => continue,
-                        Some(Err(error)) => error.into(),
-                        None => match stream.receive(&self.client.nodes.get(node).url).await {
-                            Ok(true) => {
-                                self.tries.take_if(|_| stream.events.len() == 0);
-                                continue;
-                            }
-                            Ok(false) if self.cursors.may_end() && self.request.share.is_none() => {
-                                self.state = State::Ended;
-                                continue;
-                            }
-                            Ok(false) => Fault::Lost("the node ended the feed".into()),
-                            Err(fault) => fault,
-                        },
-                    };
-                    self.reopen(Some((node, fault)));
                 }
                 State::Opening(opening) => {
                     let opened = opening.await;
@@ -264,7 +213,7 @@ impl Feed {
                     let (mut stream, tries) = opened?;
                     self.tries = Some(tries);
                     match self.cursors.start(std::mem::take(&mut stream.started), false) {
-                        Ok(()) => self.state = State::Open(Box::new(stream)),
+                        Ok(()) => self.state = State::Open(stream),
                         Err(error) => self.reopen(Some((stream.node, error.into()))),
                     }
                 }
@@ -319,6 +268,53 @@ impl Feed {
         self.request.share
     }
 
+    /// Handles the open stream's next step, and gives its event if that is to be delivered.
+    fn take(&mut self, step: Result<Option<Step>, Fault>) -> Result<Option<Event>> {
+        let State::Open(stream) = &mut self.state else { unreachable!("only a stream has steps") };
+        let fault = match step {
+            Ok(Some(Step::Event(event))) => match &*event {
+                FeedEvent::Trouble(None, damage) => {
+                    return Err(crate::Error::partial(damage.clone()));
+                }
+                // A new stream does not know that a commit is open, and may begin with others.
+                FeedEvent::Trouble(Some(volume), _)
+                | FeedEvent::Part(proto::EventPart { volume, .. })
+                    if self.cursors.is_inside_commit_of_another(volume.as_str())
+                        && self.request.rows.as_ref().is_some_and(|rows| !rows.interleave) =>
+                {
+                    stream.has_passed_over = true;
+                    return Ok(None);
+                }
+                FeedEvent::Trouble(Some(volume), cause) => {
+                    let trouble = self.cursors.note_trouble(volume.clone(), cause.clone());
+                    return trouble.map_or(Ok(None), |trouble| Err(trouble.into()));
+                }
+                FeedEvent::Part(part) => {
+                    match Event::of(part).and_then(|it| self.cursors.deliver(it)) {
+                        Ok(event) => {
+                            self.tries.take_if(|_| event.is_some());
+                            return Ok(event);
+                        }
+                        Err(error) => error.into(),
+                    }
+                }
+            },
+            Ok(Some(Step::Heartbeat | Step::Started(_))) => {
+                self.tries = None;
+                return Ok(None);
+            }
+            Ok(None) if self.cursors.may_end() && self.request.share.is_none() => {
+                self.state = State::Ended;
+                return Ok(None);
+            }
+            Ok(None) => Fault::Lost("the node ended the feed".into()),
+            Err(fault) => fault,
+        };
+        let failure = (stream.node, fault);
+        self.reopen(Some(failure));
+        Ok(None)
+    }
+
     fn reopen(&mut self, mut failure: Option<(usize, Fault)>) {
         // "From now" was fixed by the first answer. A volume that it did not name is newer.
         let request = FollowRequest {
@@ -331,6 +327,7 @@ impl Feed {
             start_at_head: false,
             share: self.request.share,
             partial: true,
+            ..FollowRequest::default()
         };
         let nodes = self.client.nodes.clone();
         let mut tries = self.tries.take().unwrap_or_else(|| tries_for(&nodes, &request));
@@ -349,10 +346,6 @@ impl Feed {
     }
 }
 
-fn decode(event: Bytes) -> Result<proto::Event, ErrorKind> {
-    proto::Event::decode(event).map_err(|_| Fault::misfit().into_kind())
-}
-
 /// A feed goes where its first volume does.
 fn tries_for(nodes: &Nodes, request: &FollowRequest) -> Tries {
     let first = request.cursors.first().and_then(|cursor| cursor.volume.parse().ok());
@@ -366,37 +359,7 @@ impl Stream {
             subscription.suspect_stream();
             return Err(silence(&this.node.url));
         };
-        let first = first?.ok_or_else(Fault::misfit)?;
-        Ok(Self {
-            node: this.index,
-            subscription,
-            started: first.started,
-            events: first.events.into_iter(),
-            has_passed_over: false,
-            heard_at: Instant::now(),
-            alarm: Box::pin(tokio::time::sleep(SILENCE_MAX)),
-        })
-    }
-
-    /// Waits for the next message, and says whether there was one.
-    async fn receive(&mut self, url: &str) -> Result<bool, Fault> {
-        loop {
-            tokio::select! {
-                biased;
-                share = self.subscription.next() => {
-                    let Some(share) = share? else { return Ok(false) };
-                    self.heard_at = Instant::now();
-                    self.events = share.events.into_iter();
-                    return Ok(true);
-                }
-                () = &mut self.alarm => match self.heard_at + SILENCE_MAX {
-                    due if due <= Instant::now() => {
-                        self.subscription.suspect_stream();
-                        return Err(silence(url));
-                    }
-                    due => self.alarm.as_mut().reset(due),
-                },
-            }
-        }
+        let Some(Step::Started(started)) = first? else { return Err(Fault::misfit()) };
+        Ok(Self { node: this.index, subscription, started, has_passed_over: false })
     }
 }

@@ -1,21 +1,21 @@
-//! All of a client's feeds from one node, in one stream.
+//! All of a client's feeds from one node, on one connection.
 //!
-//! A task reads the stream without a pause, and queues each feed's share. A feed gives the node
-//! credit as it takes from its queue, which bounds the queue.
+//! Its task reads without a pause, decodes each event once, and queues it for each feed that delivers
+//! it. A feed gives the node credit as it takes from its queue, which bounds the queue.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+use std::{collections::VecDeque, future::poll_fn, mem, sync::Arc, time::Duration};
 
 use fencepost_core::limits::REQUEST_BYTES_MAX;
-use fencepost_proto::{self as proto, FeedBatch, FeedCall, FollowRequest, feed_call::Kind};
+use fencepost_proto::{self as proto, FeedBatch, FeedCall, FeedEvent, FeedShare, FollowRequest};
+use fencepost_proto::{feed_call::Kind, frames};
 use parking_lot::Mutex;
 use prost::Message;
 use rustc_hash::FxHashMap;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, FEEDS, Outbox};
-use crate::node::Address;
+use crate::node::{Address, silence};
 use crate::{Bytes, ErrorKind, error::Fault};
 
 /// What a feed that nobody reads can hold in memory, beside one event.
@@ -24,39 +24,48 @@ const CREDIT_BYTES: u32 = 4 << 20;
 const CREDIT_STEP_BYTES: u64 = 512 << 10;
 /// What a call adds to its request.
 const CALL_BYTES: usize = 32;
+/// A node sends each feed a heartbeat about every 2 s. After this long without one, the feed moves on.
+const SILENT_SECONDS_MAX: u32 = 7;
 
-/// What one message had for one feed. With neither cursors nor events, it is a heartbeat.
-pub struct Share {
-    pub started: Vec<proto::Cursor>,
-    /// Each an encoded [`proto::Event`].
-    pub events: Vec<Bytes>,
-    bytes: u64,
+/// One step of a feed.
+pub enum Step {
+    /// The first: the cursors from which delivery starts.
+    Started(Vec<proto::Cursor>),
+    Event(Arc<FeedEvent>),
+    Heartbeat,
 }
 
-/// `None` is the end of the feed.
-type Queued = Result<Option<Share>, Fault>;
-
-/// The stream ends when its last feed is dropped.
+/// The connection ends when its last feed is dropped.
 pub struct Feeds {
     outbox: Arc<Outbox>,
     queues: Arc<Mutex<Queues>>,
-    /// Set once a feed has waited in vain. Pings do not show that, as a proxy may answer them.
-    is_suspect: AtomicBool,
     _router: AbortOnDropHandle<()>,
 }
 
 #[derive(Default)]
 struct Queues {
     last_number: u64,
-    open: FxHashMap<u64, UnboundedSender<Queued>>,
+    open: FxHashMap<u64, Queue>,
+    /// Set once a feed has waited in vain. Pings do not show that, as a proxy may answer them.
+    is_suspect: bool,
     ended: Option<Fault>,
 }
 
-/// One feed of the stream. Dropping it closes it.
+#[derive(Default)]
+struct Queue {
+    /// Each with the credit that taking it frees.
+    steps: VecDeque<(Step, u64)>,
+    /// What follows them.
+    end: Option<Box<Result<(), Fault>>>,
+    reader: Option<Waker>,
+    /// `None` until the feed has started.
+    silent_seconds: Option<u32>,
+}
+
+/// One feed of the connection. Dropping it closes it.
 pub struct Subscription {
     feeds: Arc<Feeds>,
     number: u64,
-    queue: UnboundedReceiver<Queued>,
     /// Taken from the queue since credit was last given.
     taken_bytes: u64,
 }
@@ -66,13 +75,13 @@ impl Feeds {
         let (outbox, queues) = (Arc::<Outbox>::default(), Arc::<Mutex<Queues>>::default());
         let fault = Fault::Lost(format!("{} ended the stream of feeds", to.url));
         let router = tokio::spawn(Router { queues: queues.clone(), fault }.run(to, outbox.clone()));
-        let (is_suspect, _router) = (AtomicBool::new(false), AbortOnDropHandle::new(router));
-        Arc::new(Self { outbox, queues, is_suspect, _router })
+        Arc::new(Self { outbox, queues, _router: AbortOnDropHandle::new(router) })
     }
 
     /// Whether new feeds should come here.
     pub fn is_open(&self) -> bool {
-        !self.is_suspect.load(Relaxed) && self.queues.lock().ended.is_none()
+        let queues = self.queues.lock();
+        !queues.is_suspect && queues.ended.is_none()
     }
 
     pub fn subscribe(self: Arc<Self>, request: FollowRequest) -> Result<Subscription, Fault> {
@@ -81,48 +90,79 @@ impl Feeds {
             let why = format!("a request to follow is at most {REQUEST_BYTES_MAX} bytes");
             return Err(ErrorKind::TooLarge(why).into());
         }
-        let ((sender, queue), mut queues) = (unbounded_channel(), self.queues.lock());
+        let mut queues = self.queues.lock();
         queues.ended.clone().map_or(Ok(()), Err)?;
         queues.last_number += 1;
         let number = queues.last_number;
-        queues.open.insert(number, sender);
+        queues.open.insert(number, Queue::default());
         // Under the lock, as the numbers must arrive in order.
-        self.call(number, Kind::Open(request));
+        self.call(number, Kind::Open(FollowRequest { packed_writes: true, ..request }));
         self.call(number, Kind::Credit(CREDIT_BYTES));
         drop(queues);
-        Ok(Subscription { feeds: self, number, queue, taken_bytes: 0 })
+        Ok(Subscription { feeds: self, number, taken_bytes: 0 })
     }
 
     fn call(&self, number: u64, kind: Kind) {
         // If the stream has ended, the router has told each feed.
         let call = FeedCall { number, kind: Some(kind) };
-        self.outbox.put(|output| proto::frames::put_message(output, &call));
+        self.outbox.put(|output| frames::put_message(output, &call));
     }
 }
 
 impl Subscription {
-    /// The next share, or `None` at the feed's end. It is safe to cancel.
-    pub async fn next(&mut self) -> Queued {
-        let share = self.queue.recv().await.unwrap_or_else(|| Err(Fault::misfit()))?;
-        self.taken_bytes += share.as_ref().map_or(0, |share| share.bytes);
-        if self.taken_bytes >= CREDIT_STEP_BYTES {
-            let credit = std::mem::take(&mut self.taken_bytes).try_into().unwrap_or(u32::MAX);
-            self.feeds.call(self.number, Kind::Credit(credit));
-        }
-        Ok(share)
+    /// The next step, or `None` at the feed's end. It is safe to cancel.
+    pub fn next(&mut self) -> impl Future<Output = Result<Option<Step>, Fault>> {
+        poll_fn(|cx| self.poll_next(cx))
     }
 
-    /// Has new feeds use a new stream.
+    fn poll_next(&mut self, cx: &Context<'_>) -> Poll<Result<Option<Step>, Fault>> {
+        let mut queues = self.feeds.queues.lock();
+        let queue = queues.open.get_mut(&self.number).expect("only its feed removes a queue");
+        let Some((step, bytes)) = queue.steps.pop_front() else {
+            queue.reader = Some(cx.waker().clone());
+            return queue.end.clone().map_or(Poll::Pending, |end| Poll::Ready(end.map(|()| None)));
+        };
+        drop(queues);
+        self.taken_bytes = self.taken_bytes.saturating_add(bytes);
+        if self.taken_bytes >= CREDIT_STEP_BYTES {
+            let credit = mem::take(&mut self.taken_bytes).try_into().unwrap_or(u32::MAX);
+            self.feeds.call(self.number, Kind::Credit(credit));
+        }
+        Poll::Ready(Ok(Some(step)))
+    }
+
+    /// Has new feeds use a new connection.
     pub fn suspect_stream(&self) {
-        self.feeds.is_suspect.store(true, Relaxed);
+        self.feeds.queues.lock().is_suspect = true;
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        if self.feeds.queues.lock().open.remove(&self.number).is_some() {
-            self.feeds.call(self.number, Kind::Close(proto::Empty {}));
+        self.feeds.queues.lock().open.remove(&self.number);
+        self.feeds.call(self.number, Kind::Close(proto::Empty {}));
+    }
+}
+
+impl Queue {
+    fn add(&mut self, share: FeedShare, events: &[Arc<FeedEvent>]) -> Result<(), Fault> {
+        let FeedShare { started, events: places, mut bytes, .. } = share;
+        let mut push = |step| self.steps.push_back((step, mem::take(&mut bytes)));
+        match self.silent_seconds.replace(0) {
+            None => push(Step::Started(started)),
+            Some(_) if places.is_empty() => push(Step::Heartbeat),
+            Some(_) => {}
         }
+        for place in places {
+            push(Step::Event(events.get(place as usize).ok_or_else(Fault::misfit)?.clone()));
+        }
+        self.reader.take().into_iter().for_each(Waker::wake);
+        Ok(())
+    }
+
+    fn end(&mut self, end: Result<(), Fault>) {
+        self.end.get_or_insert(end.into());
+        self.reader.take().into_iter().for_each(Waker::wake);
     }
 }
 
@@ -135,36 +175,53 @@ struct Router {
 impl Router {
     async fn run(mut self, to: Arc<Address>, outbox: Arc<Outbox>) {
         self.fault = match Connection::open(&to, &FEEDS, outbox).await {
-            Ok(connection) => connection.run(|message| self.route(message)).await,
+            Ok(connection) => tokio::select! {
+                biased;
+                fault = connection.run(|message| self.route(message)) => fault,
+                never = self.end_silent_feeds(&to.url) => never,
+            },
             Err(fault) => fault,
         };
     }
 
     fn route(&self, message: Bytes) -> Result<(), Fault> {
-        let FeedBatch { mut events, shares } =
-            FeedBatch::decode(message).map_err(|_| Fault::misfit())?;
-        // Copies, or an event that waits would keep its whole message in memory.
-        events.iter_mut().for_each(|event| *event = Bytes::copy_from_slice(event));
+        let batch = FeedBatch::decode(message).map_err(|_| Fault::misfit())?;
+        let events = batch.events.into_iter().map(|event| FeedEvent::decode(event).map(Arc::new));
+        let events = events.collect::<Result<Vec<_>, _>>().map_err(|_| Fault::misfit())?;
         let open = &mut self.queues.lock().open;
-        for proto::FeedShare { number, started, events: places, bytes, ended, failure } in shares {
-            if ended {
-                let last = failure.map_or(Ok(None), |why| Err(Fault::Answered(why.into())));
-                open.remove(&number).map(|queue| queue.send(last));
-            } else if let Some(queue) = open.get(&number) {
-                let event = |place: &u32| events.get(*place as usize).cloned();
-                let events = places.iter().map(event).collect::<Option<_>>();
-                let events = events.ok_or_else(Fault::misfit)?;
-                drop(queue.send(Ok(Some(Share { started, events, bytes }))));
+        for share in batch.shares {
+            match open.get_mut(&share.number).filter(|queue| queue.end.is_none()) {
+                Some(queue) if share.ended => {
+                    queue.end(share.failure.map_or(Ok(()), |why| Err(Fault::Answered(why.into()))));
+                }
+                Some(queue) => queue.add(share, &events)?,
+                None => {}
             }
         }
         Ok(())
+    }
+
+    /// It counts its own pauses, so time in which this process stood still is not held against a node.
+    async fn end_silent_feeds(&self, url: &str) -> Fault {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let Queues { open, is_suspect, .. } = &mut *self.queues.lock();
+            // One that is not read may have no credit for a heartbeat.
+            for queue in open.values_mut().filter(|it| it.steps.is_empty() && it.end.is_none()) {
+                queue.silent_seconds = queue.silent_seconds.map(|seconds| seconds + 1);
+                if queue.silent_seconds > Some(SILENT_SECONDS_MAX) {
+                    queue.end(Err(silence(url)));
+                    *is_suspect = true;
+                }
+            }
+        }
     }
 }
 
 impl Drop for Router {
     fn drop(&mut self) {
         let mut queues = self.queues.lock();
-        queues.open.drain().for_each(|(_, queue)| drop(queue.send(Err(self.fault.clone()))));
+        queues.open.values_mut().for_each(|queue| queue.end(Err(self.fault.clone())));
         queues.ended = Some(self.fault.clone());
     }
 }

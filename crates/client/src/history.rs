@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use fencepost_core::Resize;
 use fencepost_proto::{self as proto, DiffRequest, ListRequest, LogRequest, RestoreRequest};
+use prost::Message;
 
 use crate::{
     At, Client, Commit, Cursor, Error, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName,
     Write,
 };
-use crate::{commit::random_id, route::Tries};
+use crate::{commit::random_id, error::Fault, route::Tries};
 
 /// Volumes that one request asks for.
 const LIST_VOLUMES_MAX: u32 = 1000;
@@ -40,6 +41,26 @@ pub struct Event {
 }
 
 impl Event {
+    /// One feed's copy. The bytes of its writes are shared.
+    pub(crate) fn of(part: &proto::EventPart) -> Result<Self, ErrorKind> {
+        let malformed = |_| Fault::misfit().into_kind();
+        let rows = match &part.rows[..] {
+            [] => crate::Rows::default(),
+            rows => proto::Rows::decode(rows).map_err(malformed)?.try_into()?,
+        };
+        Ok(Self {
+            volume: part.volume.clone(),
+            head: part.head,
+            id: part.id.clone(),
+            note: part.note.clone(),
+            author: Some(part.author.clone()).filter(|author| !author.is_empty()),
+            pages: part.pages.clone(),
+            writes: part.writes.shared().collect(),
+            rows,
+            more: part.more,
+        })
+    }
+
     pub(crate) fn decode(volume: VolumeName, event: proto::Event) -> Result<Self, ErrorKind> {
         Ok(Self {
             volume,

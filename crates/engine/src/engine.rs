@@ -263,7 +263,11 @@ impl Service for Engine {
     }
 
     async fn follow(&self, request: Follow) -> Result<Feed> {
-        in_time(self.feeds.follow_partly(request)).await
+        in_time(self.feeds.follow_partly(request, None)).await
+    }
+
+    fn cursor_table(&self) -> Option<Arc<dyn fencepost_service::CursorTable>> {
+        Some(crate::feeds::Table::new(self.feeds.clone()))
     }
 
     fn homes(&self) -> Option<&dyn Homes> {

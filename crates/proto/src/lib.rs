@@ -5,6 +5,7 @@
 mod commit;
 mod event;
 mod failure;
+mod feed_event;
 pub mod frames;
 mod rows;
 mod update;
@@ -17,6 +18,7 @@ mod generated {
 pub use commit::{base, owned_writes, writes};
 pub use event::{checksum, checksum_bytes, page_runs, page_set, state};
 pub use failure::{FAILURE_TRAILER, error_of, status_of};
+pub use feed_event::{EventEncoder, EventPart, FeedEvent};
 pub use generated::*;
 pub use update::fitting;
 

@@ -1,9 +1,11 @@
 //! Frames and the commits in them, against bytes that are cut up or garbled.
 
 use bytes::BytesMut;
-use fencepost_core::{Changes, CommitId, Error, Proposal, Write, check_writes};
+use fencepost_core::{
+    Attributes, Changes, CommitId, Error, Proposal, Timestamp, Write, check_writes,
+};
 use fencepost_proto::frames::{self, Frame};
-use fencepost_proto::{Call, Calls, CommitRequest, call::Kind};
+use fencepost_proto::{Call, Calls, CommitRequest, Event, EventEncoder, FeedEvent, call::Kind};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -59,6 +61,30 @@ proptest! {
         prop_assert_eq!((arrived.pop(), input.len()), (Some(Frame::End(why)), 0));
         let read = |frame| commit_in(frame).unwrap().into_proposal(|| unreachable!()).unwrap();
         prop_assert_eq!(Vec::from_iter(arrived.into_iter().map(read)), sent);
+    }
+
+    #[test]
+    fn an_event_made_straight_from_its_commit_is_the_contracts(
+        proposal in proposal(),
+        (lsn, time, more, deleted) in any::<(u64, u64, bool, bool)>(),
+        note in ".{0,200}",
+    ) {
+        let (volume, attributes) = (proposal.volume.clone(), Attributes::with_note(note));
+        let proposal = Proposal { attributes, ..proposal };
+        let mut commit = proposal.into_commit(&Default::default(), Timestamp(time));
+        (commit.head.lsn.0, commit.head.deleted) = (lsn, deleted);
+        let Changes::Inline(writes) = &commit.changes else { unreachable!() };
+        let [mut listed, mut packed] = [(); 2].map(|()| {
+            let mut event = EventEncoder::new(&volume, &commit, more, 0);
+            event.put_pages(&commit.changes.pages());
+            event
+        });
+        writes.shared().for_each(|write| listed.put_write(write.borrowed()));
+        packed.put_packed(writes);
+        let (listed, writes) = (listed.finish(&[]), writes.shared().map(Into::into).collect());
+        let expected = Event { writes, more, ..Event::numbers(&volume, &commit) };
+        prop_assert_eq!(Event::decode(listed.clone()).unwrap(), expected);
+        prop_assert_eq!(FeedEvent::decode(listed)?, FeedEvent::decode(packed.finish(&[]))?);
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod network;
 mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::task::{Context, Poll};
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -157,6 +158,11 @@ pub trait Service: Send + Sync {
     /// Follows volumes from their cursors. The first item is [`FeedItem::Started`].
     async fn follow(&self, request: Follow) -> Result<Feed>;
 
+    /// An empty table for the feeds of one connection. With `None`, each feed delivers all by itself.
+    fn cursor_table(&self) -> Option<Arc<dyn CursorTable>> {
+        None
+    }
+
     /// Where volumes' SQL runs. With `None`, all of it runs here.
     fn homes(&self) -> Option<&dyn Homes> {
         None
@@ -276,6 +282,29 @@ pub trait Brake: Send + Sync + std::fmt::Debug {
 ///
 /// A feed without a prefix ends once each of its volumes has delivered a deletion as its head.
 pub type Feed = BoxStream<'static, Result<FeedItem>>;
+
+/// Keeps the cursors of a connection's feeds while they are current, so that a new commit is looked up
+/// once for all of them, and wakes none.
+#[async_trait]
+pub trait CursorTable: Send + Sync {
+    /// [`Service::follow`], for a feed without portions that has a number of its own. When it is polled
+    /// and has nothing more of a volume, it may leave that volume's next commits to the table.
+    async fn follow(self: Arc<Self>, feed: u64, request: Follow) -> Result<Feed>;
+
+    /// Offers one volume's new commits to each feed that has left it to the table. `take` says how many
+    /// of them it has delivered. The rest come through the feed itself.
+    fn poll_offer(&self, cx: &mut Context<'_>, take: &mut dyn FnMut(Offer) -> usize) -> Poll<()>;
+}
+
+/// The next commits of one volume in one feed.
+pub struct Offer<'a> {
+    /// The feed's number.
+    pub feed: u64,
+    /// Their volume.
+    pub volume: &'a VolumeName,
+    /// In order. There may be none.
+    pub commits: &'a [Arc<Commit>],
+}
 
 /// One step of a feed.
 #[derive(Clone, Debug)]

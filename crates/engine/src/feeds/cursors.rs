@@ -15,7 +15,7 @@ use futures::{
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
 use super::portions::{Brake, FETCH_BYTES, Lent};
-use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery};
+use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery, table::Membership};
 use crate::deadline::{in_time, out_of_time};
 use crate::replicas::{After, Alerts, Replica};
 
@@ -42,12 +42,21 @@ const KEPT_MIN: Duration = Duration::from_secs(1);
 struct Followed {
     replica: Arc<Replica>,
     cursor: Cursor,
-    /// Whether it waits for the archive.
-    is_behind: bool,
+    progress: Progress,
     /// Whether its cursor is at a deletion, which may be its head.
     is_deleted: bool,
     /// Alive while the reader has a portion of it.
     brake: Weak<Brake>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    /// The feed looks at the replica whenever that alerts it.
+    Watching,
+    /// It waits for the archive.
+    Behind,
+    /// The connection's table has the cursor, and the feed's own is out of date.
+    InTable,
 }
 
 /// Where a volume starts, and whether that is at a deletion.
@@ -61,6 +70,7 @@ struct Cursors {
     names: BTreeSet<VolumeName>,
     shards: BTreeSet<Shard>,
     alerts: Arc<Alerts>,
+    table: Option<Membership>,
     /// Volumes that wait for their turn to read the archive.
     behind: VecDeque<usize>,
     fetches: FuturesUnordered<BoxFuture<'static, Fetched>>,
@@ -77,7 +87,11 @@ struct Cursors {
 }
 
 impl Feeds {
-    pub async fn follow(self: &Arc<Self>, request: Follow) -> Result<Feed> {
+    pub async fn follow(
+        self: &Arc<Self>,
+        request: Follow,
+        table: Option<Membership>,
+    ) -> Result<Feed> {
         let now = Instant::now();
         let gap = if request.prefix.is_some() { DISCOVERY_GAP } else { HEARTBEAT_GAP };
         let mut ticks = interval_at(now + gap, gap);
@@ -88,6 +102,7 @@ impl Feeds {
             names: BTreeSet::new(),
             shards: BTreeSet::new(),
             alerts: Arc::default(),
+            table,
             behind: VecDeque::new(),
             fetches: FuturesUnordered::new(),
             discovery: None,
@@ -184,8 +199,8 @@ impl Cursors {
         self.alerts.raise(self.volumes.len());
         self.shards.insert(replica.volume.shard());
         self.deleted += usize::from(is_deleted);
-        let brake = Weak::new();
-        self.volumes.push(Followed { replica, cursor, is_behind: false, is_deleted, brake });
+        let (progress, brake) = (Progress::Watching, Weak::new());
+        self.volumes.push(Followed { replica, cursor, progress, is_deleted, brake });
     }
 
     /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
@@ -226,7 +241,7 @@ impl Cursors {
                 biased;
                 _ = self.ticks.tick() => Box::pin(self.tick()).await?,
                 Some((number, fetched)) = self.fetches.next() => {
-                    self.volumes[number].is_behind = false;
+                    self.volumes[number].progress = Progress::Watching;
                     match fetched {
                         // It has waited its time, and gives way once more.
                         None | Some(Err(Error::Overloaded(_))) => self.look(number)?,
@@ -272,7 +287,13 @@ impl Cursors {
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
         let volume = &mut self.volumes[number];
-        if volume.is_behind || volume.brake.strong_count() > 0 {
+        if volume.progress == Progress::InTable
+            && let Some(cursor) = self.table.as_ref().and_then(|table| table.take_back(number))
+        {
+            (volume.cursor, volume.progress) = (cursor, Progress::Watching);
+            volume.replica.watch(&self.alerts, number);
+        }
+        if volume.progress != Progress::Watching || volume.brake.strong_count() > 0 {
             return Ok(None);
         }
         match volume.replica.after_for_feed(
@@ -281,13 +302,22 @@ impl Cursors {
             ITEM_COMMITS_MAX,
             ITEM_BYTES_MAX,
         ) {
-            After::Commits(commits, _) if commits.is_empty() => Ok(None),
+            After::Commits(commits, reaches_head) if commits.is_empty() => {
+                let table = self.table.as_ref().filter(|_| reaches_head && !volume.is_deleted);
+                if table
+                    .is_some_and(|it| it.join(number, &volume.replica, volume.cursor, &self.alerts))
+                {
+                    volume.progress = Progress::InTable;
+                    volume.replica.unwatch(&self.alerts);
+                }
+                Ok(None)
+            }
             After::Commits(commits, reaches_head) => {
                 self.advance(number, &commits, reaches_head)?;
                 self.item(number, Ok(commits), 0).map(Some)
             }
             After::Gap(_) => {
-                volume.is_behind = true;
+                volume.progress = Progress::Behind;
                 self.behind.push_back(number);
                 Ok(None)
             }
@@ -330,7 +360,6 @@ impl Cursors {
         Ok(FeedItem::Portion(Portion { volume, commits, brake }))
     }
 
-    /// The one place that moves a cursor.
     fn advance(
         &mut self,
         number: usize,
@@ -338,24 +367,13 @@ impl Cursors {
         reaches_head: bool,
     ) -> Result<()> {
         let volume = &mut self.volumes[number];
-        let name = volume.replica.volume.clone();
-        let follows_on = commits
-            .iter()
-            .zip(volume.cursor.lsn.next().0..)
-            .all(|(commit, lsn)| commit.lsn().0 == lsn);
-        let Some(last) = commits.last().filter(|_| follows_on) else {
-            let reason = format!("its segments lack LSN {} of {name}", volume.cursor.lsn.next());
-            return Err(Error::damaged(format!("shards/{}/", name.shard()), reason));
-        };
-        match volume.replica.state_at(volume.cursor.lsn) {
-            Some(state) => volume.cursor.check(&name, &state)?,
-            None => volume.cursor.check_next(&name, &commits[0])?,
-        }
-        volume.cursor = last.head.into();
-        let is_deleted = last.head.deleted;
+        let last = check_follow_on(&volume.replica, volume.cursor, commits)?;
+        volume.cursor = last.into();
+        let is_deleted = last.deleted;
         self.deleted = self.deleted + usize::from(is_deleted) - usize::from(volume.is_deleted);
         volume.is_deleted = is_deleted;
-        if !reaches_head {
+        // It joins the table only at its next look, when its reader has these commits.
+        if !reaches_head || self.table.is_some() {
             self.alerts.raise(number);
         }
         Ok(())
@@ -413,8 +431,7 @@ impl Cursors {
                 self.fresh_heads(by_shard.into_values().collect()).await?;
             }
             self.heartbeat_at = Instant::now();
-            let is_current = |volume: &Followed| volume.replica.ends_by(volume.cursor.lsn);
-            Ok(Some(if self.volumes.iter().all(is_current) {
+            Ok(Some(if (0..self.volumes.len()).all(|number| self.is_current(number)) {
                 FeedItem::Heartbeat
             } else {
                 FeedItem::CatchingUp
@@ -427,6 +444,39 @@ impl Cursors {
             Ok(None)
         }
     }
+
+    fn is_current(&self, number: usize) -> bool {
+        let Followed { replica, cursor, progress, .. } = &self.volumes[number];
+        let table = self.table.as_ref().filter(|_| *progress == Progress::InTable);
+        replica.ends_by(table.map_or(cursor.lsn, |table| table.lsn(number, &replica.volume)))
+    }
+}
+
+impl Drop for Cursors {
+    fn drop(&mut self) {
+        let Some(table) = &self.table else { return };
+        for (number, volume) in self.volumes.iter().enumerate() {
+            if volume.progress == Progress::InTable {
+                table.leave(number, &volume.replica.volume);
+            }
+        }
+    }
+}
+
+/// Checks that these commits are the ones after a cursor, and gives the state after them.
+pub fn check_follow_on(replica: &Replica, cursor: Cursor, commits: &[Arc<Commit>]) -> Result<Head> {
+    let name = &replica.volume;
+    let follows_on =
+        commits.iter().zip(cursor.lsn.next().0..).all(|(commit, lsn)| commit.lsn().0 == lsn);
+    let Some(last) = commits.last().filter(|_| follows_on) else {
+        let reason = format!("its segments lack LSN {} of {name}", cursor.lsn.next());
+        return Err(Error::damaged(format!("shards/{}/", name.shard()), reason));
+    };
+    match replica.state_at(cursor.lsn) {
+        Some(state) => cursor.check(name, &state)?,
+        None => cursor.check_next(name, &commits[0])?,
+    }
+    Ok(last.head)
 }
 
 /// Awaits the answers on a task of its own, as a feed's pause would otherwise use up their time.

@@ -1,12 +1,14 @@
 //! Delivers each volume's commits in order: from its replica's window, or else from segments.
 //!
 //! [`cursors`] is one feed. [`catalog`] finds the new volumes of a prefix, [`portions`] lets each
-//! volume go at its own pace, and [`partial`] leaves damaged shards out.
+//! volume go at its own pace, and [`partial`] leaves damaged shards out. A connection's [`table`] delivers
+//! for those of its feeds that are current.
 
 mod catalog;
 mod cursors;
 mod partial;
 mod portions;
+mod table;
 
 use std::sync::{Arc, atomic::AtomicUsize};
 
@@ -14,6 +16,7 @@ use fencepost_core::Shard;
 use tokio::sync::Semaphore;
 
 use crate::{env::Env, links::Routes, reads::Reads, replicas::Replicas};
+pub use table::Table;
 
 /// The volumes of one feed that may be asking their sequencers where to start.
 const STARTS_AT_ONCE: usize = 1024;

@@ -9,16 +9,20 @@ use fencepost_core::{Error, Result, Shard, Share};
 use fencepost_service::{Feed, FeedItem, Follow};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
-use super::Feeds;
+use super::{Feeds, table::Membership};
 use crate::deadline::in_time;
 
 impl Feeds {
-    pub async fn follow_partly(self: &Arc<Self>, mut request: Follow) -> Result<Feed> {
+    pub async fn follow_partly(
+        self: &Arc<Self>,
+        mut request: Follow,
+        table: Option<Membership>,
+    ) -> Result<Feed> {
         if !request.partial || request.prefix.is_none() {
-            return self.follow(request).await;
+            return self.follow(request, table).await;
         }
         let wanted = request.share.unwrap_or(Share::ALL);
-        let damage = match self.follow(request.clone()).await {
+        let damage = match self.follow(request.clone(), table.clone()).await {
             // A damaged shard cannot say where "now" is.
             Err(damage @ Error::Damaged { .. }) if !request.prefix_from_head => damage,
             whole => return Ok(self.until_damage_changes(whole?, wanted, Share(0))),
@@ -31,7 +35,7 @@ impl Feeds {
             return Err(damage);
         };
         request.share = Some(Share(wanted.0 & !damaged.0));
-        let mut feed = self.follow(request).await?;
+        let mut feed = self.follow(request, table).await?;
         let Some(FeedItem::Started(mut cursors)) = feed.try_next().await? else {
             unreachable!("a feed begins with its cursors")
         };

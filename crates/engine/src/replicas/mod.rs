@@ -283,10 +283,15 @@ fn follow_from_head(replica: &Replica) -> Request {
     Request::Follow(replica.volume.clone(), replica.head().map(|head| head.lsn))
 }
 
+/// It sets a timer only if news comes within the gap, as on a quiet node each wake-up is dear.
 async fn tell_feeds(mut untold: UnboundedReceiver<Arc<Replica>>) {
-    let mut replicas = Vec::new();
-    while untold.recv_many(&mut replicas, usize::MAX).await > 0 {
-        replicas.drain(..).for_each(|replica| replica.alert());
-        tokio::time::sleep(NEWS_GAP).await;
+    let mut due = tokio::time::Instant::now();
+    while let Some(first) = untold.recv().await {
+        if tokio::time::Instant::now() < due {
+            tokio::time::sleep_until(due).await;
+        }
+        first.alert();
+        std::iter::from_fn(|| untold.try_recv().ok()).for_each(|replica| replica.alert());
+        due = tokio::time::Instant::now() + NEWS_GAP;
     }
 }

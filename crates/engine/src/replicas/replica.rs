@@ -263,6 +263,10 @@ impl Replica {
         self.state.lock().watchers.push((Arc::downgrade(alerts), number));
     }
 
+    pub fn unwatch(&self, alerts: &Arc<Alerts>) {
+        self.state.lock().watchers.retain(|(other, _)| other.as_ptr() != Arc::as_ptr(alerts));
+    }
+
     pub fn alert(&self) {
         self.state.lock().alert();
     }

@@ -1,6 +1,6 @@
 //! Feeds, above all across reconnections.
 
-use fencepost::{Commit, Detail, ErrorKind, Follow};
+use fencepost::{Commit, Detail, ErrorKind, Follow, Write};
 use futures::future::join_all;
 
 use super::wire::{State, Wire};
@@ -272,4 +272,53 @@ async fn a_worker_saves_its_marks_before_it_regains_their_volume() {
     worker.ack(&first);
     wire.set(crate::wire::State::Open);
     assert_eq!(patiently(worker.next()).await.unwrap().head.lsn, Lsn(2));
+}
+
+/// Feeds that are current share one cursor in the node. Each of these takes its own back at other
+/// moments: for its detail, for want of credit, at a large commit and at a deletion.
+#[tokio::test]
+async fn feeds_that_fall_behind_and_catch_up_again_and_again_each_get_every_commit() {
+    const COMMITS: u64 = 200;
+    let cluster = start(StoreKind::Memory, 1).await;
+    let client = &client(&cluster, 0);
+    bump(client, "shop", 1).await;
+    let write = async {
+        for lsn in 2..=COMMITS {
+            let pages = |count| (0..count).map(|page| Write::whole(page, filled(lsn as u8)));
+            let commit = Commit::new("shop", Lsn(lsn - 1)).unwrap();
+            let saved = match lsn {
+                100 => client.delete("shop").await,
+                _ if lsn % 40 == 0 => client.commit(commit.writes(pages(300))).await,
+                _ if lsn % 2 == 0 => client.commit(commit.writes(pages(30))).await,
+                _ => client.commit(commit.patch(0, 9, vec![lsn as u8])).await,
+            };
+            assert_eq!(saved.unwrap(), Lsn(lsn));
+        }
+    };
+    let read = async |(detail, pauses_at)| {
+        let mut feed = client.follow(Follow::new().prefix("shop").detail(detail)).await.unwrap();
+        for lsn in 1..=COMMITS {
+            if lsn == pauses_at {
+                until(async || client.latest("shop").await.unwrap().lsn >= Lsn(lsn + 90)).await;
+            }
+            let (mut pages, mut more) = (0, true);
+            while more {
+                let event = next(&mut feed).await;
+                assert_eq!((event.head.lsn, event.head.deleted), (Lsn(lsn), lsn == 100));
+                let byte = |write: &Write| write.data[9 - usize::from(write.offset)];
+                assert!(lsn == 1 || event.writes.iter().all(|write| byte(write) == lsn as u8));
+                (pages, more) = (pages + event.writes.len() + event.pages.len(), event.more);
+            }
+            let sizes = [(lsn == 100, 0), (lsn % 40 == 0, 300), (lsn % 2 == 0, 30), (true, 1)];
+            assert_eq!(pages, sizes.iter().find(|(is, _)| *is).unwrap().1, "at LSN {lsn}");
+        }
+    };
+    let details = [Detail::Numbers, Detail::Changes, Detail::Pages];
+    let readers = details.into_iter().flat_map(|detail| [0, 5, 105].map(|at| (detail, at)));
+    tokio::join!(write, futures::future::join_all(readers.map(read)));
+    // The client would hide a gap or a repeat by following anew.
+    let metrics = reqwest::Client::builder().no_proxy().build().unwrap();
+    let metrics = metrics.get(format!("{}/metrics", cluster.node(0).url())).send().await.unwrap();
+    let sent = format!("feed_commits_total {}\n", 9 * COMMITS);
+    assert!(metrics.text().await.unwrap().contains(&sent));
 }

@@ -3,7 +3,7 @@
 use std::task::{Context, Poll, ready};
 use std::{collections::VecDeque, iter, mem, pin::Pin, sync::Arc};
 
-use fencepost_core::{Commit, PAGE_BYTES, PageNo, Patch, Result, VolumeName, Write};
+use fencepost_core::{Changes, Commit, PAGE_BYTES, PageNo, Patch, Result, VolumeName, Write};
 use fencepost_history::upload_stretches;
 use fencepost_service::{Feed, FeedItem, Service};
 use futures::future::{BoxFuture, Either};
@@ -56,7 +56,7 @@ pub struct Delivery {
     unplanned: Box<dyn Iterator<Item = Planned> + Send>,
     /// They leave with the next part.
     rows: Option<Arc<RowPart>>,
-    watch: Watch,
+    pub watch: Arc<Watch>,
     _ticket: Ticket,
 }
 
@@ -99,7 +99,7 @@ impl Delivery {
             planned: VecDeque::new(),
             unplanned: Box::new(iter::empty()),
             rows: None,
-            watch,
+            watch: watch.into(),
             _ticket: ticket,
         };
         delivery.plan(first.map(Item::Plain).map(Ok));
@@ -219,7 +219,7 @@ impl Delivery {
     fn note(&self, step: &Step) {
         match step {
             Step::Started(cursors) => self.watch.started(cursors),
-            Step::Part(part) if !part.more => self.watch.sent(&part.volume, part.commit.lsn()),
+            Step::Part(part) if !part.more => self.watch.sent(&part.volume, part.commit.lsn(), 1),
             Step::Failed(error) => self.watch.failed(error.code()),
             Step::Part(_) | Step::Trouble(..) | Step::Heartbeat => {}
         }
@@ -227,19 +227,40 @@ impl Delivery {
 }
 
 impl Part {
+    /// A commit as one part, unless it is too large for that or has pages to load.
+    pub fn whole(volume: &VolumeName, commit: &Arc<Commit>, detail: Detail) -> Option<Self> {
+        let (changes, writes) = (&commit.changes, commit.changes.inline().len());
+        let (content, fits) = match detail {
+            Detail::Numbers => {
+                (Content::AllNumbers, changes.uncarried().is_none() && writes <= NUMBERS_AT_ONCE)
+            }
+            _ => (Content::Inline, carries(changes, detail) && writes <= WRITES_AT_ONCE),
+        };
+        let (volume, commit) = (volume.clone(), commit.clone());
+        fits.then_some(Self { volume, commit, content, rows: None, more: false })
+    }
+
     fn with(&self, content: Content, more: bool) -> Self {
         Self { volume: self.volume.clone(), commit: self.commit.clone(), content, rows: None, more }
     }
 }
 
-fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Vec<Planned> {
-    let whole = Part { volume, commit, content: Content::Inline, rows: None, more: false };
-    let changes = &whole.commit.changes;
+/// Whether a commit's own writes are all that a feed with this detail needs.
+fn carries(changes: &Changes, detail: Detail) -> bool {
     let suits = |write: Patch| {
         (detail == Detail::Changes && !write.is_shift())
             || (detail == Detail::Pages && write.is_whole())
     };
-    if changes.uncarried().is_none() && changes.inline().all(suits) {
+    changes.uncarried().is_none() && changes.inline().all(suits)
+}
+
+fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Vec<Planned> {
+    if let Some(part) = Part::whole(&volume, &commit, detail) {
+        return vec![Planned::Ready(Step::Part(part))];
+    }
+    let whole = Part { volume, commit, content: Content::Inline, rows: None, more: false };
+    let changes = &whole.commit.changes;
+    if carries(changes, detail) {
         return split(whole).collect();
     }
     let mut chunks = match (detail, changes.bulk()) {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use fencepost_core::{
-    Changes, Commit, Cursor, Error, PageNo, Patch, Result, VolumeName, Write, WriteRef,
+    Changes, Commit, Cursor, Error, PageNo, PageSet, Patch, Result, VolumeName, Write, WriteRef,
 };
-use fencepost_service::{FeedItem, Follow};
+use fencepost_service::{CursorTable, FeedItem, Follow};
 use futures::{StreamExt, future::Either, stream::BoxStream};
 
 use super::rows::{Merge, RowOptions, take_snapshots};
@@ -16,7 +16,7 @@ use crate::bounds::check_name_part;
 const FEED_BYTES: usize = 24 << 10;
 
 /// How much of each commit a feed carries.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub enum Detail {
     #[default]
     Numbers,
@@ -57,15 +57,17 @@ pub struct Part {
 
 pub(super) enum Content {
     Numbers(Vec<PageNo>),
+    /// Those of every page that the commit wrote.
+    AllNumbers,
     Writes(Vec<Write>),
     /// The writes that the commit itself carries.
     Inline,
 }
 
 impl Part {
-    /// Whether it is the commit as it stands, and so the same for every feed.
+    /// Whether it is the commit as it stands, and so the same for every feed with its detail.
     pub fn is_whole_commit(&self) -> bool {
-        matches!(self.content, Content::Inline) && !self.more
+        matches!(self.content, Content::Inline | Content::AllNumbers) && !self.more
     }
 
     /// Empty if the detail is [`Detail::Numbers`].
@@ -92,15 +94,17 @@ impl Part {
         if let Content::Writes(writes) = &self.content { writes } else { &[] }
     }
 
-    fn carried(&self) -> Option<&Changes> {
+    /// The commit's own changes, if they are this part's writes.
+    pub fn carried(&self) -> Option<&Changes> {
         matches!(self.content, Content::Inline).then_some(&self.commit.changes)
     }
 
     /// Empty unless the detail is [`Detail::Numbers`].
-    pub fn numbers(&self) -> &[PageNo] {
+    pub fn numbers(&self) -> PageSet {
         match &self.content {
-            Content::Numbers(pages) => pages,
-            Content::Writes(_) | Content::Inline => &[],
+            Content::Numbers(pages) => pages.iter().copied().collect(),
+            Content::AllNumbers => self.commit.changes.pages(),
+            Content::Writes(_) | Content::Inline => PageSet::default(),
         }
     }
 }
@@ -113,16 +117,22 @@ impl Caller {
         consumer: Option<&str>,
         wanted: Wanted,
     ) -> Result<BoxStream<'static, Vec<Step>>> {
-        let delivery = self.open_feed(request, consumer, wanted).await?;
+        let delivery = self.open_feed(request, consumer, wanted, None).await?;
         Ok(self.while_allowed(delivery, |error| vec![Step::Failed(error)]))
     }
 
-    /// The same for a stream that ends by itself when this caller's streams must.
+    pub fn cursor_table(&self) -> Option<Arc<dyn CursorTable>> {
+        self.service().cursor_table()
+    }
+
+    /// [`Caller::follow`] for a stream that ends by itself when this caller's streams must. With a
+    /// `table` and its number there, a feed without rows leaves its current volumes to that.
     pub async fn open_feed(
         &self,
         mut request: Follow,
         consumer: Option<&str>,
         Wanted { detail, mut rows }: Wanted,
+        table: Option<(Arc<dyn CursorTable>, u64)>,
     ) -> Result<Delivery> {
         if let Some(prefix) = &mut request.prefix {
             check_name_part("prefix", prefix)?;
@@ -138,7 +148,10 @@ impl Caller {
             self.resume(consumer, &mut request).await?;
             check_cursors(&request)?;
             let Some(mut options) = rows.take() else {
-                let mut feed = self.service().follow(request).await?;
+                let mut feed = match table {
+                    Some((table, number)) => table.follow(number, request).await?,
+                    None => self.service().follow(request).await?,
+                };
                 return Ok((feed.next().await.transpose()?, Either::Left(feed)));
             };
             let is_single =

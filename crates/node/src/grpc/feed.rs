@@ -1,7 +1,8 @@
 //! Feeds as gRPC messages.
 
-use fencepost_core::{Cursor, Error, Lsn, Result, Share, VolumeName};
-use fencepost_proto::{self as proto, FeedMessage, status_of};
+use bytes::Bytes;
+use fencepost_core::{Changes, Cursor, Error, Lsn, Result, Share, VolumeName};
+use fencepost_proto::{self as proto, EventEncoder, FeedMessage, status_of};
 use fencepost_rows::{Steps, Tables};
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
@@ -11,6 +12,9 @@ use tonic::Status;
 use super::Replies;
 use crate::api::{Caller, Detail, Part, RowOptions, Snapshots, Step, Wanted};
 
+/// What a write takes in an event at most, beside its data.
+const WRITE_BYTES: usize = 13;
+
 pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Replies<FeedMessage>> {
     let (follow, consumer, wanted) = parse(&request)?;
     let batches = caller.follow(follow, consumer, wanted).await?;
@@ -19,12 +23,7 @@ pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Rep
 
 /// What to follow, as which consumer, and in what detail.
 pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wanted)> {
-    let detail = match request.detail.try_into() {
-        Ok(proto::Detail::Numbers) => Detail::Numbers,
-        Ok(proto::Detail::Changes) => Detail::Changes,
-        Ok(proto::Detail::Pages) => Detail::Pages,
-        Err(_) => return Err(Error::Invalid(format!("there is no detail {}", request.detail))),
-    };
+    let detail = detail(request)?;
     let follow = Follow {
         cursors: request.cursors.iter().map(proto::Cursor::parse).collect::<Result<_>>()?,
         prefix: request.prefix.clone(),
@@ -54,6 +53,15 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
         }
     });
     Ok((follow, consumer, Wanted { detail, rows }))
+}
+
+pub fn detail(request: &proto::FollowRequest) -> Result<Detail> {
+    match request.detail.try_into() {
+        Ok(proto::Detail::Numbers) => Ok(Detail::Numbers),
+        Ok(proto::Detail::Changes) => Ok(Detail::Changes),
+        Ok(proto::Detail::Pages) => Ok(Detail::Pages),
+        Err(_) => Err(Error::Invalid(format!("there is no detail {}", request.detail))),
+    }
 }
 
 pub fn cursors(started: Vec<(VolumeName, Cursor)>) -> Vec<proto::Cursor> {
@@ -86,13 +94,20 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
 }
 
 /// An event, encoded. Messages may be joined, so its rows are encoded once for all feeds.
-pub fn encoded_event(part: &Part) -> Vec<u8> {
-    let mut event = without_rows(part).encode_to_vec();
-    if let Some(part) = &part.rows {
+pub fn encoded_event(part: &Part, is_packed: bool) -> Bytes {
+    let rows = part.rows.as_ref().map_or(&[][..], |part| {
         let rows = || proto::Event { rows: Some((&part.rows).into()), ..Default::default() };
-        event.extend_from_slice(part.protobuf.get_or_init(|| rows().encode_to_vec().into()));
+        part.protobuf.get_or_init(|| rows().encode_to_vec().into())
+    });
+    let writes_bytes: usize = part.writes().map(|write| WRITE_BYTES + write.data.len()).sum();
+    let mut event =
+        EventEncoder::new(&part.volume, &part.commit, part.more, writes_bytes + rows.len());
+    event.put_pages(&part.numbers());
+    match part.carried() {
+        Some(Changes::Inline(writes)) if is_packed => event.put_packed(writes),
+        _ => part.writes().for_each(|write| event.put_write(write)),
     }
-    event
+    event.finish(rows)
 }
 
 pub fn trouble(volume: Option<VolumeName>, error: Error) -> proto::Event {
@@ -104,7 +119,7 @@ fn without_rows(part: &Part) -> proto::Event {
     let mut writes = Vec::with_capacity(part.write_count());
     writes.extend(part.shared_writes().map(proto::Write::from));
     proto::Event {
-        pages: proto::page_runs(&part.numbers().iter().copied().collect()),
+        pages: proto::page_runs(&part.numbers()),
         writes,
         more: part.more,
         ..proto::Event::bare(&part.volume, &part.commit)

@@ -222,8 +222,8 @@ impl Encoder {
             self.open(&part);
         }
         part.rows.as_deref().inspect(|rows| self.rows(rows));
-        for page in part.numbers() {
-            self.entry(*page);
+        for page in part.numbers().iter() {
+            self.entry(page);
             self.text.push('}');
         }
         for write in part.writes() {

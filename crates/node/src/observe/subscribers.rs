@@ -49,8 +49,9 @@ impl Watch {
         self.subscriber.cursors.lock().extend(lsns);
     }
 
-    pub fn sent(&self, volume: &VolumeName, lsn: Lsn) {
-        self.meters.feed_commits.inc();
+    /// Notes so many commits, up to `lsn`.
+    pub fn sent(&self, volume: &VolumeName, lsn: Lsn, commits: usize) {
+        self.meters.feed_commits.inc_by(commits as u64);
         let mut cursors = self.subscriber.cursors.lock();
         match cursors.get_mut(volume) {
             Some(cursor) => *cursor = lsn,

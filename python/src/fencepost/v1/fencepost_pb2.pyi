@@ -385,7 +385,7 @@ class Cursor(_message.Message):
     def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., checksum: _Optional[bytes] = ..., snapshot: _Optional[int] = ...) -> None: ...
 
 class FollowRequest(_message.Message):
-    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "rows", "consumer", "start_at_head", "share", "partial")
+    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "rows", "consumer", "start_at_head", "share", "partial", "packed_writes")
     CURSORS_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FROM_HEAD_FIELD_NUMBER: _ClassVar[int]
@@ -395,6 +395,7 @@ class FollowRequest(_message.Message):
     START_AT_HEAD_FIELD_NUMBER: _ClassVar[int]
     SHARE_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
+    PACKED_WRITES_FIELD_NUMBER: _ClassVar[int]
     cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
     prefix: str
     prefix_from_head: bool
@@ -404,10 +405,11 @@ class FollowRequest(_message.Message):
     start_at_head: bool
     share: int
     partial: bool
-    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ..., partial: bool = ...) -> None: ...
+    packed_writes: bool
+    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ..., partial: bool = ..., packed_writes: bool = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows", "trouble", "author")
+    __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows", "trouble", "author", "packed_writes")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
@@ -418,6 +420,7 @@ class Event(_message.Message):
     ROWS_FIELD_NUMBER: _ClassVar[int]
     TROUBLE_FIELD_NUMBER: _ClassVar[int]
     AUTHOR_FIELD_NUMBER: _ClassVar[int]
+    PACKED_WRITES_FIELD_NUMBER: _ClassVar[int]
     volume: str
     state: VolumeState
     id: str
@@ -428,7 +431,8 @@ class Event(_message.Message):
     rows: Rows
     trouble: Failure
     author: str
-    def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., trouble: _Optional[_Union[Failure, _Mapping]] = ..., author: _Optional[str] = ...) -> None: ...
+    packed_writes: bytes
+    def __init__(self, volume: _Optional[str] = ..., state: _Optional[_Union[VolumeState, _Mapping]] = ..., id: _Optional[str] = ..., note: _Optional[str] = ..., pages: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., more: bool = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., trouble: _Optional[_Union[Failure, _Mapping]] = ..., author: _Optional[str] = ..., packed_writes: _Optional[bytes] = ...) -> None: ...
 
 class RowFilter(_message.Message):
     __slots__ = ("tables", "report_troubles", "interleave", "snapshot", "restate")
