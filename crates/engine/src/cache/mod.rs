@@ -24,7 +24,7 @@ use std::{ops::Range, sync::Arc};
 use fencepost_core::{Commit, Head, Page, PageNo, WriteRun};
 
 pub use ages::Ages;
-pub use budget::Budget;
+pub use budget::{Budget, Charge};
 pub use images::{Images, Queue};
 pub use index::{Index, Owner};
 pub use stored::{Listing, Stored, hash};

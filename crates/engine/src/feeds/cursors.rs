@@ -177,7 +177,7 @@ impl Feeds {
 
 impl Cursors {
     async fn add(&mut self, cursors: Vec<(VolumeName, Option<Cursor>)>) -> Result<()> {
-        let mut starts = stream::iter(self.starts(cursors)).buffered(STARTS_AT_ONCE);
+        let mut starts = stream::iter(self.starts(cursors)?).buffered(STARTS_AT_ONCE);
         while let Some(start) = starts.try_next().await? {
             self.watch(start);
         }
@@ -188,10 +188,15 @@ impl Cursors {
     fn starts(
         &mut self,
         mut cursors: Vec<(VolumeName, Option<Cursor>)>,
-    ) -> Vec<impl Future<Output = Result<Start>> + use<>> {
+    ) -> Result<Vec<impl Future<Output = Result<Start>> + use<>>> {
         cursors.retain(|(volume, _)| self.share.is_none_or(|share| share.covers(volume)));
+        let own = self.names.len();
         cursors.retain(|(volume, _)| self.names.insert(volume.clone()));
-        cursors.into_iter().map(|(v, c)| self.feeds.clone().start_cursor(v, c)).collect()
+        if let Err(refusal) = self.feeds.held.add(cursors.iter().map(|(volume, _)| volume), own) {
+            cursors.iter().for_each(|(volume, _)| _ = self.names.remove(volume));
+            return Err(refusal);
+        }
+        Ok(cursors.into_iter().map(|(v, c)| self.feeds.clone().start_cursor(v, c)).collect())
     }
 
     fn watch(&mut self, (replica, cursor, is_deleted): Start) {
@@ -207,7 +212,9 @@ impl Cursors {
     async fn add_prefix(&mut self, prefix: &str, from_head: bool) -> Result<()> {
         let share = self.share.unwrap_or(Share::ALL);
         self.discovery = Some(self.feeds.catalogs.join(&self.feeds, prefix, share));
-        let listed = self.feeds.reads.list(share, prefix, "", usize::MAX, true).await?;
+        // One more than can be held shows that they are too many.
+        let limit = self.feeds.held.volumes_max + 1;
+        let listed = self.feeds.reads.list(share, prefix, "", limit, true).await?;
         let start = |(volume, head): (_, Head)| {
             (volume, Some(if from_head { head.into() } else { Cursor::default() }))
         };
@@ -405,7 +412,7 @@ impl Cursors {
         if let Some(discovery) = &mut self.discovery {
             let made = discovery.new_volumes(&self.feeds).await?;
             let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
-            let starts = self.starts(cursors.collect());
+            let starts = self.starts(cursors.collect())?;
             if !starts.is_empty() {
                 ask_all(self.feeds.clone(), starts)
                     .await?
@@ -454,6 +461,7 @@ impl Cursors {
 
 impl Drop for Cursors {
     fn drop(&mut self) {
+        self.feeds.held.remove(self.names.iter());
         let Some(table) = &self.table else { return };
         for (number, volume) in self.volumes.iter().enumerate() {
             if volume.progress == Progress::InTable {

@@ -6,6 +6,7 @@
 
 mod catalog;
 mod cursors;
+mod held;
 mod partial;
 mod portions;
 mod table;
@@ -29,6 +30,7 @@ pub struct Feeds {
     replicas: Arc<Replicas>,
     reads: Arc<Reads>,
     catalogs: catalog::Catalogs,
+    held: held::Held,
     /// By shard, the volumes whose sequencer feeds may ask where to start.
     starting: [Semaphore; Shard::COUNT],
     /// What all feeds of portions hold of the archive.
@@ -44,6 +46,7 @@ impl Feeds {
     ) -> Arc<Self> {
         let starting = std::array::from_fn(|_| Semaphore::new(SHARD_STARTS_MAX));
         let (catalogs, lent_bytes) = Default::default();
-        Arc::new(Self { env, routes, replicas, reads, catalogs, starting, lent_bytes })
+        let held = held::Held::new(replicas.budget.clone());
+        Arc::new(Self { env, routes, replicas, reads, catalogs, held, starting, lent_bytes })
     }
 }

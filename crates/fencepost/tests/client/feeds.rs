@@ -322,3 +322,24 @@ async fn feeds_that_fall_behind_and_catch_up_again_and_again_each_get_every_comm
     let sent = format!("feed_commits_total {}\n", 9 * COMMITS);
     assert!(metrics.text().await.unwrap().contains(&sent));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn feeds_hold_no_more_volumes_than_their_node_has_memory_for() {
+    use futures::{StreamExt, stream};
+    let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), 1);
+    let node_args = vec!["--cache-size=1MiB".into()];
+    let cluster = Cluster::start(Options { node_args, ..options }).await.unwrap();
+    let client = &client(&cluster, 0);
+    let create = async |number: u32| {
+        let name = format!("shop-{}-{number}", number % 2);
+        client.commit(Commit::new(&name, Lsn(0)).unwrap()).await.unwrap();
+    };
+    stream::iter(0..17_000).for_each_concurrent(1000, create).await;
+    let follow = async |client: &Client, prefix| client.follow(Follow::new().prefix(prefix)).await;
+    assert_eq!(follow(client, "shop-").await.err().unwrap().code(), "too_large");
+    let even = [follow(client, "shop-0").await.unwrap(), follow(client, "shop-0").await.unwrap()];
+    let odd = follow(&impatient(&cluster.node(0).url()), "shop-1").await;
+    assert!(odd.err().unwrap().kind().is_transient());
+    drop(even);
+    follow(client, "shop-1").await.unwrap();
+}

@@ -54,7 +54,7 @@ const ENTRY_BYTES: usize = 2 << 10;
 /// What a request counts as whose volumes are not known until they are looked up.
 const LOOKUP_BYTES: usize = 1 << 20;
 /// What a feed or a consumer counts as for each of its volumes.
-const CURSOR_BYTES: usize = 230;
+const CURSOR_BYTES: usize = 400;
 /// What an upload counts as, whatever its size.
 const UPLOAD_BYTES: usize = 16 << 20;
 
