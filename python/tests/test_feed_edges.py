@@ -57,15 +57,18 @@ def test_a_snapshot_that_is_cut_short_leaves_the_cursor_at_0(cluster, volume, tm
     assert next(it for it in feed if it["event"] == "aborted")["id"] == f"{volume}-b:0"
 
 
-def test_a_client_that_knows_no_steps_gets_the_rows_of_an_altered_table(cluster, client, volume):
-    cluster.run("sql", volume, "CREATE TABLE t(x); INSERT INTO t VALUES (1), (2)")
-    head = client.head(volume).lsn
-    cluster.run("sql", volume, "ALTER TABLE t ADD COLUMN y")
-    for options, rows in [({}, 2), ({"report_troubles": True}, 0)]:
-        cursors = [pb.Cursor(volume=volume, after=head)]
-        request = pb.FollowRequest(cursors=cursors, rows=pb.RowFilter(**options))
+def test_a_client_that_knows_no_steps_is_told_to_upgrade(cluster, client, volume):
+    cluster.run("sql", volume, "CREATE TABLE t AS SELECT 1 AS x")
+
+    def first_rows(**options):
+        cursors = [pb.Cursor(volume=volume, after=0)]
+        request = pb.FollowRequest(cursors=cursors, rows=pb.RowFilter(tables=["t"], **options))
         with closing(client._nodes.current.stream("Follow", [request], pb.FeedMessage)) as feed:
-            assert len(next(it for it in feed if it.events).events[0].rows.rows) == rows
+            return next(it for it in feed if it.events).events[0].rows.rows
+
+    with pytest.raises(fencepost.Invalid, match="upgrade the client"):
+        first_rows()
+    assert len(first_rows(restate=True)) == len(first_rows(report_troubles=True)) == 1
 
 
 def test_a_row_whose_json_is_larger_than_the_nodes_buffers_arrives(small, tmp_path):
@@ -79,7 +82,9 @@ def test_a_feeds_list_of_tables_counts_as_its_memory(small):
     small.run("sql", "shop", "CREATE TABLE t(x)")
     tables = [f"{number:01000}" for number in range(500)]
     with fencepost.Client(small.urls) as client, ExitStack() as feeds:
-        request = pb.FollowRequest(cursors=[pb.Cursor(volume="shop")], rows={"tables": tables})
+        request = pb.FollowRequest(
+            cursors=[pb.Cursor(volume="shop")], rows={"tables": tables, "restate": True}
+        )
         with pytest.raises(fencepost.Overloaded):
             for _ in range(300):
                 feed = client._nodes.current.stream("Follow", [request], pb.FeedMessage)

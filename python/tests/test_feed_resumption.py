@@ -69,7 +69,7 @@ def trouble(volume):
 
 
 def follow(script, on_trouble=None, **worker):
-    rows = pb.RowFilter(snapshot=bool(worker))
+    rows = pb.RowFilter(snapshot=bool(worker), report_troubles=True)
     return Feed(script, pb.FollowRequest(prefix="", rows=rows, **worker), 30, on_trouble)
 
 

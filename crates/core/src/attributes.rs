@@ -10,8 +10,6 @@ const SEPARATOR: u8 = 0xFF;
 const AUTHOR: u8 = b'a';
 const ORIGIN: u8 = b'o';
 const TRANSACTION: u8 = b't';
-/// In the place of an origin.
-const UNSTATED: &str = "?";
 
 /// A commit's note and its optional attributes, as they are stored: the note's text, and then for
 /// each attribute a separator, a letter and its text.
@@ -35,16 +33,10 @@ impl Attributes {
         }
     }
 
-    /// Records that the writer may have had no way to state an origin, so that readers infer one.
-    #[must_use]
-    pub fn and_unstated_origin(self) -> Self {
-        self.and(ORIGIN, UNSTATED)
-    }
-
-    /// Records that the commit is an ordinary transaction, unless something else is recorded.
+    /// Records that the commit is an ordinary transaction, unless it has an origin.
     #[must_use]
     pub(crate) fn or_ordinary(self) -> Self {
-        if self.get(ORIGIN).is_some() { self } else { self.and(ORIGIN, "") }
+        if self.has_origin() { self } else { self.and(ORIGIN, "") }
     }
 
     /// Records the id that a client gave to the SQL transaction that made the commit.
@@ -82,12 +74,7 @@ impl Attributes {
 
     /// Whether an origin is recorded, be it that of an ordinary transaction.
     pub fn has_origin(&self) -> bool {
-        self.get(ORIGIN).is_some_and(|origin| origin != UNSTATED)
-    }
-
-    /// See [`Attributes::and_unstated_origin`].
-    pub(crate) fn has_unstated_origin(&self) -> bool {
-        self.get(ORIGIN) == Some(UNSTATED)
+        self.get(ORIGIN).is_some()
     }
 
     /// The id of its SQL transaction, if the client gave one.

@@ -295,12 +295,6 @@ impl Commit {
     /// Whether it has the shape of an import, which is all that tells one with a note of its own in
     /// formats 1 and 2. A small first commit looks the same whoever made it.
     pub fn replaces_every_page(&self) -> bool {
-        // The old client that gives an import a note sends all its pages. Others make transactions.
-        if self.attributes.has_unstated_origin()
-            && self.changes.pages().len() < self.head.page_count as usize
-        {
-            return false;
-        }
         let kept = self.page_count_before.min(self.head.page_count) as usize;
         match &self.changes {
             Changes::Inline(writes) => {

@@ -119,26 +119,6 @@ impl CommitRequest {
         }
     }
 
-    /// [`CommitRequest::into_proposal`] for a streamed commit.
-    ///
-    /// Clients of 0.2 know no `origin`, and begin an import with a size and no reads. With their usual
-    /// note it is one. With another, it is judged as their nodes judged it: by what it writes.
-    pub fn into_streamed_proposal(self, new_id: impl FnOnce() -> CommitId) -> Result<Proposal> {
-        let is_blind = self.reads.is_none() && self.tip.is_none();
-        let may_import = is_blind && self.page_count.is_some() && self.origin == 0;
-        let proposal = self.into_proposal(new_id)?;
-        let attributes = match proposal.attributes.note() {
-            note if !may_import || note.starts_with(core::rows::Origin::RESTORE_NOTE) => {
-                proposal.attributes
-            }
-            core::rows::Origin::IMPORT_NOTE => {
-                proposal.attributes.and_origin(Some(core::rows::Origin::Import))
-            }
-            _ => proposal.attributes.and_unstated_origin(),
-        };
-        Ok(Proposal { attributes, ..proposal })
-    }
-
     /// The proposal, which has yet to pass [`Proposal::checked`]. `new_id` supplies a missing id.
     pub fn into_proposal(self, new_id: impl FnOnce() -> CommitId) -> Result<Proposal> {
         let changes = match (&self.packed_writes[..], self.writes.is_empty()) {

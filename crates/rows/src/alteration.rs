@@ -9,7 +9,6 @@ use std::sync::Arc;
 use fencepost_core::rows::{Column, SchemaChange, Value};
 
 use crate::pages::Pages;
-use crate::reader::Steps;
 use crate::schema::{Schema, Table};
 
 /// A table before and after a commit. The old one is as the consumer has it after the schema's change.
@@ -20,15 +19,14 @@ pub fn compare(
     old: &Schema,
     new: &Schema,
     pages: &Pages<'_>,
-    steps: Steps,
+    restates: bool,
 ) -> (Vec<Pair>, Vec<SchemaChange>) {
     let gone = old.tables.values().filter(|old| !new.tables.contains_key(&old.name));
     let mut gone = Vec::from_iter(gone);
     let mut kept = Vec::new();
     for new in new.tables.values() {
         let renamed = || {
-            let place =
-                gone.iter().position(|old| steps == Steps::All && is_renamed(old, new, pages))?;
+            let place = gone.iter().position(|old| !restates && is_renamed(old, new, pages))?;
             Some(gone.remove(place))
         };
         kept.push([old.tables.get(&new.name).or_else(renamed), Some(new)]);
@@ -42,7 +40,7 @@ pub fn compare(
             let [before, after] = [before, after].map(|sql| sql.map(|sql| sql.to_string()));
             let mut change = SchemaChange { table, before, after, ..SchemaChange::default() };
             if let Some((altered, told)) = old.zip(new).and_then(|(a, b)| alter(a, b, &change))
-                && (steps == Steps::All || (steps == Steps::AddedNulls && only_adds_nulls(&told)))
+                && (!restates || only_adds_nulls(&told))
             {
                 (pair[0], change) = (Some(altered), told);
             }

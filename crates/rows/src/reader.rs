@@ -20,19 +20,7 @@ const PART_BYTES: usize = 256 << 10;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tables {
     names: Arc<[String]>,
-    steps: Steps,
-}
-
-/// Which changes to a table are told as steps, in place of the rows that they change.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Steps {
-    /// All that keep its keys.
-    #[default]
-    All,
-    /// Only columns that are added as NULL.
-    AddedNulls,
-    /// None, for a consumer that knows of no steps.
-    None,
+    restates: bool,
 }
 
 impl Tables {
@@ -43,19 +31,13 @@ impl Tables {
         );
         names.sort_unstable();
         names.dedup();
-        Self { names: names.into(), steps: Steps::All }
+        Self { names: names.into(), restates: false }
     }
 
     /// With `restates`, every row comes again when its table is altered, unless it only gains NULLs.
     #[must_use]
     pub fn restating(self, restates: bool) -> Self {
-        self.telling(if restates { Steps::AddedNulls } else { Steps::All })
-    }
-
-    /// Every row comes again when its table is altered in any other way.
-    #[must_use]
-    pub fn telling(self, steps: Steps) -> Self {
-        Self { steps, ..self }
+        Self { restates, ..self }
     }
 
     /// The memory that the names take.
@@ -156,7 +138,7 @@ impl Reader {
             let new = Schema::read(&mut pages, Side::New, &self.tables, &old).await?;
             let (altered, schema) = match Arc::ptr_eq(&old, &new) {
                 true => Default::default(),
-                false => alteration::compare(&old, &new, &pages, self.tables.steps),
+                false => alteration::compare(&old, &new, &pages, self.tables.restates),
             };
             let same = new.tables.values().filter(|_| altered.is_empty()).map(|table| [Some(table); 2]);
             let pairs = altered.iter().map(|pair| pair.each_ref().map(Option::as_ref)).chain(same);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fencepost_core::{Changes, Cursor, Error, Lsn, Result, Share, VolumeName};
 use fencepost_proto::{self as proto, EventEncoder, FeedMessage, status_of};
-use fencepost_rows::{Steps, Tables};
+use fencepost_rows::Tables;
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
 use prost::Message;
@@ -23,6 +23,7 @@ pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Rep
 
 /// What to follow, as which consumer, and in what detail.
 pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wanted)> {
+    super::old_clients::refuse_rows(request)?;
     let detail = detail(request)?;
     let follow = Follow {
         cursors: request.cursors.iter().map(proto::Cursor::parse).collect::<Result<_>>()?,
@@ -38,15 +39,8 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
     let named = snapshots.filter_map(|(at, (volume, _))| Some((volume.clone(), Lsn(at.snapshot?))));
     let rows = request.rows.as_ref().map(|filter| {
         let snapshots = Snapshots { of_all: filter.snapshot, named: named.collect() };
-        let options = [filter.report_troubles, filter.interleave, filter.snapshot];
-        // Clients of 0.2 have none of the options, and would drop steps as unknown fields.
-        let steps = match options.contains(&true) || !snapshots.named.is_empty() {
-            _ if filter.restate => Steps::AddedNulls,
-            true => Steps::All,
-            false => Steps::None,
-        };
         RowOptions {
-            tables: Tables::named(&filter.tables).telling(steps),
+            tables: Tables::named(&filter.tables).restating(filter.restate),
             reports_troubles: filter.report_troubles,
             interleaves: filter.interleave,
             snapshots,

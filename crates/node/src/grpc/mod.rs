@@ -4,6 +4,7 @@ mod feed;
 pub mod feeds;
 pub mod inbox;
 mod messages;
+mod old_clients;
 mod session;
 
 use std::{sync::Arc, time::Duration};
@@ -154,9 +155,9 @@ impl Fencepost for Face {
             let mut commit =
                 commit.ok_or_else(|| Error::Invalid("the first part needs the commit".into()))?;
             first.writes.splice(..0, std::mem::take(&mut commit.writes));
-            let (checked_with, proposal) =
-                (commit.checked_with, commit.into_streamed_proposal(new_id)?);
-            let lsn = caller.commit_stream(proposal, checked_with, writes(first, parts)).await?;
+            let (checked_with, proposal) = (commit.checked_with, commit.into_proposal(new_id)?);
+            let writes = old_clients::refuse_import(&proposal, writes(first, parts));
+            let lsn = caller.commit_stream(proposal, checked_with, writes).await?;
             Ok(proto::CommitReply { lsn: lsn.0 })
         })
         .await
