@@ -16,7 +16,7 @@ pub struct Options {
     /// The certificates, in PEM form, that `https` nodes are checked against. By default the
     /// system's.
     pub ca_file: Option<PathBuf>,
-    /// How long a call keeps trying. By default 30 s.
+    /// How long a call may take, without the time of its own closure. By default 30 s.
     pub timeout: Duration,
 }
 
@@ -90,7 +90,7 @@ impl Client {
 
     /// The URL of the first node or, while that one fails, of one that stands in for it.
     pub fn node(&self) -> &str {
-        &self.nodes.get(self.nodes.current()).url
+        &self.nodes.current().url
     }
 }
 

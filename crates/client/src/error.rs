@@ -171,7 +171,9 @@ pub(crate) enum Fault {
     Lost(String),
     /// The node ran out of time to answer in, and goes on with the work.
     Working(ErrorKind),
-    /// A start waited too long behind others. Trying again would only lengthen the queue.
+    /// A start was still waiting behind others when its try ended.
+    Queued,
+    /// A start has met a lasting overload. Trying again would only lengthen the queue.
     Shed,
 }
 
@@ -182,7 +184,7 @@ impl Fault {
             Self::Answered(kind) | Self::Working(kind) => {
                 matches!(kind, ErrorKind::OutcomeUnknown { .. })
             }
-            Self::Unsent(_) | Self::Shed => false,
+            Self::Unsent(_) | Self::Queued | Self::Shed => false,
             Self::Lost(_) => true,
         }
     }
@@ -207,6 +209,9 @@ impl Fault {
         match self {
             Self::Answered(kind) | Self::Working(kind) => kind,
             Self::Unsent(why) | Self::Lost(why) => ErrorKind::Unavailable(why),
+            Self::Queued => ErrorKind::Unavailable(
+                "this transaction has not begun, as earlier ones still wait for the node".into(),
+            ),
             Self::Shed => ErrorKind::Overloaded(
                 "this client starts transactions faster than its node answers them".into(),
             ),

@@ -4,9 +4,9 @@ use fencepost_proto::{self as proto, FeedEvent, FollowRequest};
 use futures::future::BoxFuture;
 
 use crate::feeds::{Step, Subscription};
-use crate::route::{Nodes, Tries, Try};
+use crate::route::{Nodes, Try};
 use crate::{Client, Cursor, ErrorKind, Event, Lsn, Result, Trouble, VolumeName};
-use crate::{cursors::Cursors, error::Fault, node::silence};
+use crate::{cursors::Cursors, error::Fault, node::silence, retries::Tries};
 
 /// How much of each commit a feed carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -330,13 +330,14 @@ impl Feed {
             ..FollowRequest::default()
         };
         let nodes = self.client.nodes.clone();
-        let mut tries = self.tries.take().unwrap_or_else(|| tries_for(&nodes, &request));
+        let earlier = self.tries.take().filter(|_| failure.is_some());
+        let mut tries = earlier.unwrap_or_else(|| tries_for(&nodes, &request));
         self.state = State::Opening(Box::pin(async move {
             loop {
                 if let Some((node, fault)) = failure {
-                    tries.failed(&nodes, node, fault).await?;
+                    nodes.failed(&mut tries, node, fault).await?;
                 }
-                let this = tries.next(&nodes);
+                let this = nodes.next(&tries);
                 match Stream::open(this, request.clone()).await {
                     Ok(stream) => return Ok((stream, tries)),
                     Err(fault) => failure = Some((this.index, fault)),
@@ -349,7 +350,7 @@ impl Feed {
 /// A feed goes where its first volume does.
 fn tries_for(nodes: &Nodes, request: &FollowRequest) -> Tries {
     let first = request.cursors.first().and_then(|cursor| cursor.volume.parse().ok());
-    first.map_or_else(|| Tries::new(nodes.timeout), |volume| nodes.tries_on(&volume))
+    first.map_or_else(|| nodes.tries(), |volume| nodes.tries_on(&volume))
 }
 
 impl Stream {

@@ -10,7 +10,7 @@ use crate::{
     At, Client, Commit, Cursor, Error, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName,
     Write,
 };
-use crate::{commit::random_id, error::Fault, route::Tries};
+use crate::{commit::random_id, error::Fault};
 
 /// Volumes that one request asks for.
 const LIST_VOLUMES_MAX: u32 = 1000;
@@ -198,7 +198,7 @@ impl Client {
             tip: None,
         };
         let name = volume.parse()?;
-        let restored = self.until_known(&name, false, |this| async move {
+        let restored = self.until_known(self.nodes.tries_on(&name), false, |this| async move {
             // A node that cannot be reached at all leaves no doubt.
             this.node.session(this.by).await?;
             let restore = async |mut rpc: crate::node::Rpc| rpc.restore(request.clone()).await;
@@ -211,16 +211,16 @@ impl Client {
     ///
     /// If the bucket is put back from a copy meanwhile, that is [`ErrorKind::Conflict`].
     pub async fn delete(&self, volume: &str) -> Result<Lsn> {
-        let (seen, mut tries) = (self.head(volume).await?, Tries::new(self.nodes.timeout));
+        let (seen, mut tries) = (self.head(volume).await?, self.nodes.tries());
         loop {
             match self.delete_once(volume, seen).await {
                 Ok(Some(lsn)) => return Ok(lsn),
                 Ok(None) => {
                     return Err(ErrorKind::Conflict { head: self.latest(volume).await?.lsn }.into());
                 }
-                Err(error) if error.is_conflict() && !tries.is_over() => {}
+                Err(error) if error.is_conflict() && !tries.deadline.is_over() => {}
                 Err(error) if error.is_refusal() => {
-                    tries.pause(&self.nodes, error.into_kind()).await?
+                    self.nodes.pause(&mut tries, error.into_kind()).await?
                 }
                 Err(error) => return Err(error),
             }

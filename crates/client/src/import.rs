@@ -7,9 +7,7 @@ use tokio::time::Instant;
 
 use crate::rewind::Rewind;
 use crate::settle::{PART_BYTES, Unsaved, send_streamed};
-use crate::{
-    Client, Commit, ErrorKind, Head, Lsn, Origin, PAGE_BYTES, PageNo, Result, route::Tries,
-};
+use crate::{Client, Commit, ErrorKind, Head, Lsn, Origin, PAGE_BYTES, PageNo, Result};
 
 /// The time of this many failed sendings does not count against the timeout, so that an import which
 /// takes longer than that outlives a node.
@@ -84,7 +82,7 @@ impl Client {
         let request = proto::CommitRequest { checked_with, ..commit.request()? };
         let (mut tries, mut sends) = (self.nodes.tries_on(&volume), 0);
         let (this, fault) = loop {
-            let (this, began) = (tries.next(&self.nodes), Instant::now());
+            let (this, began) = (self.nodes.next(&tries), Instant::now());
             let parts = parts(&mut from, page_count, before);
             let fault = match send_streamed(this, request.clone(), parts).await {
                 Ok(lsn) => return Ok(lsn),
@@ -95,12 +93,13 @@ impl Client {
             }
             sends += 1;
             if sends <= FREE_SENDS_MAX {
-                tries.backoff.extend(began.elapsed());
+                tries.deadline = tries.deadline.extended(began.elapsed());
             }
-            tries.failed(&self.nodes, this.index, fault).await?;
+            self.nodes.failed(&mut tries, this.index, fault).await?;
         };
-        self.nodes.blame(this.index, volume.shard().index(), &fault);
-        let unsaved = Unsaved { in_doubt: fault.leaves_doubt(), last_failure: fault.into_kind() };
+        let in_doubt = fault.leaves_doubt();
+        let unsaved =
+            Unsaved { in_doubt, last_failure: self.nodes.blame(this.index, Some(&volume), fault) };
         if unsaved.in_doubt
             && let Some(outcome) = self.outcome_in_log(&commit).await
         {
@@ -111,7 +110,7 @@ impl Client {
 
     /// A commit that demands the head as its base can only be the very next one.
     async fn outcome_in_log(&self, commit: &Commit) -> Option<Result<Lsn>> {
-        let mut tries = Tries::new(self.nodes.timeout);
+        let mut tries = self.nodes.tries();
         loop {
             let log = self.log(commit.volume.as_str(), commit.base.lsn, 1).await;
             match log.as_deref() {
@@ -121,7 +120,7 @@ impl Client {
                 }
                 _ => {
                     let unknown = ErrorKind::OutcomeUnknown { id: commit.id.clone() };
-                    tries.pause(&self.nodes, unknown).await.ok()?;
+                    self.nodes.pause(&mut tries, unknown).await.ok()?;
                 }
             }
         }

@@ -4,12 +4,12 @@
 //! ways: an LSN, [`ErrorKind::OutcomeUnknown`], or another error, which means that it was not saved.
 
 mod attempt;
-mod choice;
 mod client;
 mod commit;
 mod connection;
 mod consumers;
 mod cursors;
+mod deadline;
 mod draft;
 mod error;
 mod feed;
@@ -37,10 +37,9 @@ mod worker;
 /// in any release.
 #[doc(hidden)]
 pub mod policy {
-    pub use crate::choice::{Choice, PROBE_EVERY, PROBE_TIME_MAX, RETURN_GAP};
-    pub use crate::retries::{Backoff, Reach, RetryBudget, Run};
-    pub use crate::session::COMMITTING_FOR;
-    pub use crate::starts::{Next, Starts};
+    pub use crate::deadline::Deadline;
+    pub use crate::retries::{Probe, Retries, Tries};
+    pub use crate::starts::{Ending, Next, Starts};
 }
 
 pub use attempt::{Attempt, Outcome, Retry};

@@ -157,11 +157,6 @@ impl Node {
         within(&self.url, by, opened).await.map_err(Fault::before_sending)
     }
 
-    /// See [`Session::is_committing`].
-    pub fn is_committing(&self) -> bool {
-        matches!(self.session.lock().get(), Some(Ok(session)) if session.is_committing())
-    }
-
     /// The stream that new feeds join.
     pub fn feeds(&self) -> Arc<Feeds> {
         let mut current = self.feeds.lock();

@@ -1,164 +1,446 @@
-//! Decides whether a call is tried again, and when. No I/O.
+//! Decides where each try of a call goes, and when. No I/O.
+//!
+//! There is one signal: how the client's calls on each shard have ended lately.
+//!
+//! | a shard's calls | what the client does |
+//! |---|---|
+//! | fail at one node | It moves the shard to the next node, and tries there at once. |
+//! | fail at all, or are refused | Each call pauses, twice as long each time. |
+//! | keep being refused, while commits are saved | It is *overloaded*: a refusal ends a transaction. |
+//! | keep failing, and nothing is saved | It is *down*: starts and retries wait, and send nothing. |
+//!
+//! No sale is risked to learn that things have mended. A probe does that, for a shard that is down and
+//! for a first node that the client has left.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use tokio::time::Instant;
+use fencepost_core::Shard;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::{ErrorKind, node::ANSWER_TIME_MAX};
+use crate::{ErrorKind, VolumeName, deadline::Deadline};
 
-/// A transaction that is told `overloaded` this often gives up, which takes about 2 s. If all went
-/// on until their timeouts, their backlog would long outlast its cause.
-const OVERLOADS_MAX: usize = 8;
 /// The pause once every node has failed. It doubles from round to round.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
+/// The longest, which is also that between two probes.
 const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// Even the last try gets this long, or a commit could end in doubt only for being sent late.
-const ANSWER_TIME_MIN: Duration = Duration::from_secs(1);
-/// The shortest turn to ask for. It is given up as soon as the commit is sent.
-const TURN_MIN: Duration = Duration::from_millis(100);
-/// The time of this many runs does not count against the timeout, so a slow closure gets its turns.
-const FREE_RUNS_MAX: u32 = 6;
-/// So many first tries earn one retry.
-const TRIES_FOR_A_RETRY: u32 = 5;
-/// The retries that can be saved up, which is enough for the backlog of a lane's takeover.
-const SAVED_MAX: u32 = 4096;
+/// Failures that go on for this long are no burst. A gap as long ends them.
+const LASTING: Duration = Duration::from_secs(2);
+/// A node that has saved a commit within this time is working. It is shorter than a node takes to give
+/// up on a request, so one that has lost the store is not vouched for by its last commit.
+const WORKING_FOR: Duration = Duration::from_millis(500);
+/// The first node gets its volumes back one shard at a time, as it may have to fetch their pages.
+const RETURN_GAP: Duration = Duration::from_millis(200);
 
-/// The deadline of one call, and the pauses between its tries.
-pub struct Backoff {
-    deadline: Instant,
-    failures: usize,
-    /// `None` for a call that is no transaction, and goes on until its deadline.
-    overloads_left: Option<usize>,
+/// What all of a client's calls know of its nodes, which are named by their places in its list.
+///
+/// The first node serves all shards. While it is away the others share them, as one alone would have
+/// twice its load, with none of the pages cached.
+pub struct Retries {
+    state: Mutex<State>,
+    came_up: [Notify; Shard::COUNT],
 }
 
-impl Backoff {
-    /// For a call that begins now.
-    pub fn new(timeout: Duration) -> Self {
-        const FOREVER: Duration = Duration::from_secs(1 << 32);
-        Self { deadline: Instant::now() + timeout.min(FOREVER), failures: 0, overloads_left: None }
-    }
+struct State {
+    shards: [ShardState; Shard::COUNT],
+    nodes: Vec<NodeState>,
+    has_had_answer: bool,
+    is_returning: bool,
+}
 
-    /// The same for a transaction, which gives up sooner in an overload.
-    pub fn of_transaction(timeout: Duration) -> Self {
-        Self { overloads_left: Some(OVERLOADS_MAX), ..Self::new(timeout) }
-    }
+#[derive(Clone, Default)]
+struct NodeState {
+    /// Since the first node did.
+    has_failed: bool,
+    saved_at: Option<Instant>,
+}
 
-    /// By when a try that is sent now must be answered.
-    pub fn answer_by(&self) -> Instant {
-        let now = Instant::now();
-        self.deadline.clamp(now + ANSWER_TIME_MIN, now + ANSWER_TIME_MAX)
-    }
+#[derive(Default)]
+struct ShardState {
+    is_away: bool,
+    saved_at: Option<Instant>,
+    /// The first and the last of its latest failures.
+    failures: Option<(Instant, Instant)>,
+    /// While it is down, the last failure.
+    outage: Option<ErrorKind>,
+    is_probed: bool,
+}
 
-    /// Whether the deadline has passed.
-    pub fn is_over(&self) -> bool {
-        Instant::now() >= self.deadline
-    }
+/// The tries of one call.
+#[derive(Clone)]
+pub struct Tries {
+    /// Its time.
+    pub deadline: Deadline,
+    /// What it is about.
+    pub volume: Option<VolumeName>,
+    /// Whether it gives up in a lasting overload, which a backlog of its kind would prolong.
+    pub is_transaction: bool,
+    failures: usize,
+    pub(crate) waits_for_work: u32,
+    /// Why a node last said that it cannot serve the call.
+    pub(crate) cause: Option<String>,
+}
 
-    /// Leaves out time that the caller spent on its own work.
-    pub fn extend(&mut self, by: Duration) {
-        self.deadline += by;
-    }
+/// A task that a failure calls for. Run it with [`Retries::probe`].
+pub enum Probe {
+    /// Gives the first node its shards back.
+    Return,
+    /// Ends the outage of this volume's shard.
+    Outage(VolumeName),
+}
 
-    /// Notes that run number `runs` of a transaction has ended, and gives the turn to ask for if it
-    /// conflicts. That outlasts the next run, and doubles with each loss, since a loss within a turn
-    /// means that the turn was too short.
-    pub fn ran(&mut self, runs: u32, run: Run, has_read: bool) -> Option<Duration> {
-        if has_read && runs <= FREE_RUNS_MAX {
-            self.extend(run.took);
+impl Tries {
+    /// For a call that goes on until its deadline.
+    pub fn new(deadline: Deadline, volume: Option<&VolumeName>) -> Self {
+        Self {
+            deadline,
+            volume: volume.cloned(),
+            is_transaction: false,
+            failures: 0,
+            waits_for_work: 0,
+            cause: None,
         }
-        let turn =
-            (TURN_MIN + 2 * run.took.saturating_sub(run.start_took)) * (1 << (runs - 1).min(6));
-        (!self.is_over()).then_some(turn)
     }
 
-    /// When the try after a failed one is due, if there is to be one. `jitter` is from 0 to 1.
-    pub fn next_try_at(
-        &mut self,
+    /// For a transaction, or its start.
+    pub fn of_transaction(deadline: Deadline, volume: &VolumeName) -> Self {
+        Self { is_transaction: true, ..Self::new(deadline, Some(volume)) }
+    }
+}
+
+impl Retries {
+    /// All volumes start with the first of so many nodes.
+    pub fn new(nodes: usize) -> Self {
+        let state = State {
+            shards: std::array::from_fn(|_| ShardState::default()),
+            nodes: vec![NodeState::default(); nodes],
+            has_had_answer: false,
+            is_returning: false,
+        };
+        Self { state: state.into(), came_up: std::array::from_fn(|_| Notify::new()) }
+    }
+
+    /// The node to ask.
+    pub fn node_for(&self, volume: Option<&VolumeName>) -> usize {
+        self.state.lock().node_for(shard_of(volume))
+    }
+
+    /// Notes that some node has answered.
+    pub fn answered(&self) {
+        self.state.lock().has_had_answer = true;
+    }
+
+    /// Notes that a node has saved a commit.
+    pub fn saved(&self, node: usize, volume: &VolumeName) {
+        let (shard, now) = (volume.shard().index(), Some(Instant::now()));
+        let state = &mut *self.state.lock();
+        (state.nodes[node].saved_at, state.shards[shard].saved_at) = (now, now);
+        self.end_outage(state, shard);
+    }
+
+    /// Notes that a try at a node has failed.
+    pub fn failed(
+        &self,
+        node: usize,
+        volume: Option<&VolumeName>,
         error: &ErrorKind,
-        client: Reach<'_>,
+    ) -> Vec<Probe> {
+        let (state, mut probes) = (&mut *self.state.lock(), Vec::new());
+        if !error.is_transient() {
+            return probes;
+        }
+        if !matches!(error, ErrorKind::Overloaded(_)) {
+            state.leave(node, shard_of(volume));
+        }
+        if state.is_away() && !std::mem::replace(&mut state.is_returning, true) {
+            probes.push(Probe::Return);
+        }
+        if let Some(volume) = volume
+            && let shard = &mut state.shards[volume.shard().index()]
+            && shard.note_failure(error)
+            && !std::mem::replace(&mut shard.is_probed, true)
+        {
+            probes.push(Probe::Outage(volume.clone()));
+        }
+        probes
+    }
+
+    /// Waits until the try after a failed one is due, or gives the error if there is to be none.
+    /// `jitter` is from 0 to 1.
+    pub async fn pause(
+        &self,
+        tries: &mut Tries,
+        error: ErrorKind,
         jitter: f64,
-    ) -> Option<Instant> {
-        self.failures += 1;
-        if let (ErrorKind::Overloaded(_), Some(left)) = (error, &mut self.overloads_left) {
-            *left -= 1;
-            if *left == 0 || !client.retries.take() {
-                return None;
+    ) -> Result<(), ErrorKind> {
+        tries.failures += 1;
+        let pause = self.state.lock().pause(tries, &error).filter(|_| !tries.deadline.is_over());
+        let due = Instant::now() + pause.ok_or(error)?.mul_f64(0.5 + jitter / 2.0);
+        sleep_until(due.min(tries.deadline.last_try_at())).await;
+        self.wait_out_outage(tries).await
+    }
+
+    /// Waits while the call's shard is down. If its time runs out first, it gives the outage's cause.
+    pub async fn wait_out_outage(&self, tries: &Tries) -> Result<(), ErrorKind> {
+        let Some(shard) = tries.volume.as_ref().map(|it| it.shard().index()) else { return Ok(()) };
+        let outage = || self.state.lock().shards[shard].outage.clone();
+        if outage().is_none() {
+            return Ok(());
+        }
+        // Boxed, so that the future of every sale does not carry room for it.
+        let wait = Box::pin(async {
+            let came_up = pin!(self.came_up[shard].notified());
+            outage().is_none() || timeout_at(tries.deadline.last_try_at(), came_up).await.is_ok()
+        });
+        if wait.await { Ok(()) } else { outage().map_or(Ok(()), Err) }
+    }
+
+    /// Runs a probe to its end. `head` asks a node for a volume's fresh head, which needs the whole path
+    /// to the bucket even if there is no such volume. It gives `None` once the client has gone.
+    pub async fn probe<F>(&self, probe: Probe, head: impl Fn(usize, VolumeName) -> F) -> Option<()>
+    where
+        F: Future<Output = Option<Result<(), ErrorKind>>>,
+    {
+        let fails = async |node, volume| {
+            Some(head(node, volume).await?.err().filter(ErrorKind::is_transient))
+        };
+        let Probe::Outage(volume) = probe else {
+            let mut pause = PAUSE_MAX;
+            while self.state.lock().goes_on_returning() {
+                sleep(std::mem::replace(&mut pause, PAUSE_MAX)).await;
+                if fails(0, "probe".parse().expect("it is a name")).await?.is_none() {
+                    self.state.lock().return_shard();
+                    pause = RETURN_GAP;
+                }
+            }
+            return Some(());
+        };
+        let shard = volume.shard().index();
+        while self.state.lock().shards[shard].goes_on_probing() {
+            let (node, next_at) = (self.node_for(Some(&volume)), Instant::now() + PAUSE_MAX);
+            if fails(node, volume.clone()).await?.is_some() {
+                self.state.lock().leave(node, shard);
+                sleep_until(next_at).await;
+            } else {
+                self.end_outage(&mut self.state.lock(), shard);
             }
         }
-        let rounds = match error {
-            ErrorKind::Overloaded(_) => self.failures,
-            _ => self.failures / client.nodes,
-        };
-        // Nodes that have never answered are more likely mistyped than restarting.
-        if !error.is_transient() || (rounds > 0 && !client.has_had_answer) {
-            return None;
+        Some(())
+    }
+
+    fn end_outage(&self, state: &mut State, shard: usize) {
+        if state.shards[shard].outage.take().is_some() {
+            state.shards[shard].failures = None;
+            self.came_up[shard].notify_waiters();
         }
-        let pause = match rounds {
-            0 => Duration::ZERO,
-            _ => PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8))),
+    }
+}
+
+/// A call about no volume goes where the first shard does.
+fn shard_of(volume: Option<&VolumeName>) -> usize {
+    volume.map_or(0, |volume| volume.shard().index())
+}
+
+fn is_within(time: Duration, at: Option<Instant>) -> bool {
+    at.is_some_and(|at| at.elapsed() < time)
+}
+
+impl State {
+    fn node_for(&self, shard: usize) -> usize {
+        let spares = if self.shards[shard].is_away { self.nodes.len() - 1 } else { 0 };
+        let mut order = (shard..shard + spares).map(|place| 1 + place % spares);
+        order.find(|node| !self.nodes[*node].has_failed).unwrap_or(0)
+    }
+
+    fn is_away(&self) -> bool {
+        self.shards.iter().any(|shard| shard.is_away)
+    }
+
+    /// The probe of an outage may send shards away too.
+    fn goes_on_returning(&mut self) -> bool {
+        self.is_returning = self.shards.iter().any(|shard| shard.is_away || shard.is_probed);
+        self.is_returning
+    }
+
+    fn leave(&mut self, node: usize, shard: usize) {
+        match node {
+            // One slow volume must not send all to nodes where they are cold: under load, those would
+            // then be slow too.
+            0 if is_within(WORKING_FOR, self.nodes[0].saved_at) => {
+                self.shards[shard].is_away = true
+            }
+            0 => self.shards.iter_mut().for_each(|shard| shard.is_away = true),
+            _ => self.nodes[node].has_failed = self.is_away(),
+        }
+        if self.nodes[1..].iter().all(|node| node.has_failed) {
+            self.return_all();
+        }
+    }
+
+    /// If other nodes have failed too, the first gets all shards, as the rest are probably overloaded.
+    fn return_shard(&mut self) {
+        self.shards.iter_mut().filter(|it| it.is_away).take(1).for_each(|it| it.is_away = false);
+        if !self.is_away() || self.nodes.iter().any(|node| node.has_failed) {
+            self.return_all();
+        }
+    }
+
+    fn return_all(&mut self) {
+        self.shards.iter_mut().for_each(|shard| shard.is_away = false);
+        self.nodes.iter_mut().for_each(|node| node.has_failed = false);
+    }
+
+    /// `None` if another try would not help.
+    fn pause(&self, tries: &Tries, error: &ErrorKind) -> Option<Duration> {
+        let shard = &self.shards[shard_of(tries.volume.as_ref())];
+        let rounds = match error {
+            ErrorKind::Overloaded(_) if tries.is_transaction && shard.is_overloaded() => {
+                return None;
+            }
+            ErrorKind::Overloaded(_) => tries.failures,
+            _ => tries.failures / self.nodes.len(),
         };
-        let due = Instant::now() + pause.mul_f64(0.5 + jitter / 2.0);
-        (due < self.deadline).then_some(due)
+        match rounds {
+            _ if !error.is_transient() => None,
+            0 => Some(Duration::ZERO),
+            // Nodes that have never answered are more likely mistyped than restarting.
+            _ => self.has_had_answer.then(|| PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8)))),
+        }
     }
 }
 
-/// The times of one run of a transaction.
-pub struct Run {
-    /// From its first step to its last.
-    pub took: Duration,
-    /// The part until its node let it start. In an overload that is a wait, which no turn repeats.
-    pub start_took: Duration,
-}
-
-/// What all of a client's calls have in common.
-pub struct Reach<'a> {
-    /// How many nodes it knows.
-    pub nodes: usize,
-    /// Whether any of them has ever answered.
-    pub has_had_answer: bool,
-    /// Its budget.
-    pub retries: &'a RetryBudget,
-}
-
-/// One budget for all of a client's transactions that are told `overloaded` and would try again.
-///
-/// A retry gets a transaction through a burst. In a lasting overload it only multiplies the
-/// requests, and keeps the caller waiting for a refusal. So retries are earned by first tries. The
-/// number is of those that are still owed for past retries.
-#[derive(Default)]
-pub struct RetryBudget(AtomicU32);
-
-impl RetryBudget {
-    /// Earns a part of a retry.
-    pub fn note_first_try(&self) {
-        _ = self.0.fetch_update(Relaxed, Relaxed, |owed| owed.checked_sub(1));
+impl ShardState {
+    /// Says whether the shard is down.
+    fn note_failure(&mut self, error: &ErrorKind) -> bool {
+        let now = Instant::now();
+        let earlier = self.failures.filter(|(_, last)| now - *last < LASTING);
+        self.failures = Some((earlier.map_or(now, |(first, _)| first), now));
+        if self.keeps_failing() && !is_within(LASTING, self.saved_at) {
+            self.outage.get_or_insert_with(|| error.clone());
+        }
+        self.outage.is_some()
     }
 
-    /// Whether one more retry may be made. If so, it is counted.
-    pub fn take(&self) -> bool {
-        let spend =
-            |owed| (owed < SAVED_MAX * TRIES_FOR_A_RETRY).then_some(owed + TRIES_FOR_A_RETRY);
-        self.0.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    fn keeps_failing(&self) -> bool {
+        self.failures.is_some_and(|(first, last)| last - first >= LASTING)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.keeps_failing() && self.outage.is_none()
+    }
+
+    fn goes_on_probing(&mut self) -> bool {
+        self.is_probed = self.outage.is_some();
+        self.is_probed
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
-    #[test]
-    fn the_wait_for_a_start_does_not_lengthen_the_turn() {
-        let (second, own) = (Duration::from_secs(1), Duration::from_millis(5));
-        let run = Run { took: second + own, start_took: second };
-        assert_eq!(Backoff::new(second).ran(1, run, true), Some(TURN_MIN + 2 * own));
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn shares(state: &State) -> [usize; 5] {
+        [0, 1, 2, 3, 4].map(|node| (0..Shard::COUNT).filter(|s| state.node_for(*s) == node).count())
+    }
+
+    fn shop() -> VolumeName {
+        "shop".parse().unwrap()
+    }
+
+    /// A sale that is always refused. Gives its tries, its time, and the probes that it called for.
+    async fn sell(retries: &Retries, others_sell: bool) -> (usize, Duration, Vec<Probe>) {
+        let (began, error) = (Instant::now(), ErrorKind::Overloaded("full".into()));
+        let (mut tries, mut probes) =
+            (Tries::of_transaction(Deadline::after(30 * SECOND), &shop()), Vec::new());
+        let mut outcome = retries.wait_out_outage(&tries).await;
+        while outcome.is_ok() {
+            retries.answered();
+            if others_sell {
+                retries.saved(0, &shop());
+            }
+            probes.extend(retries.failed(0, Some(&shop()), &error));
+            outcome = retries.pause(&mut tries, error.clone(), 1.0).await;
+        }
+        assert_eq!(outcome, Err(error));
+        (tries.failures, began.elapsed(), probes)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_is_retried_and_a_lasting_overload_is_not() {
+        let retries = Retries::new(1);
+        let (tries, took, probes) = sell(&retries, true).await;
+        assert!(tries == 8 && took < 3 * SECOND && probes.is_empty(), "{tries} in {took:?}");
+        assert_eq!(sell(&retries, true).await.0, 1);
+        sleep(LASTING).await;
+        assert_eq!(sell(&retries, true).await.0, 8);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_an_outage_sales_send_nothing_until_a_probe_is_answered() {
+        let retries = Retries::new(1);
+        let (tries, took, mut probes) = sell(&retries, false).await;
+        assert_eq!((tries, took, probes.len()), (8, 29 * SECOND, 1));
+        assert_eq!(sell(&retries, false).await.0, 0);
+        let back_at = Instant::now() + 5 * SECOND;
+        let head = async |_, _| {
+            Some(if Instant::now() < back_at {
+                Err(ErrorKind::Unavailable("".into()))
+            } else {
+                Ok(())
+            })
+        };
+        let waiting = Tries::of_transaction(Deadline::after(30 * SECOND), &shop());
+        let woken = retries.wait_out_outage(&waiting).map(|outcome| (outcome, Instant::now()));
+        assert_eq!(tokio::join!(retries.probe(probes.remove(0), head), woken).1, (Ok(()), back_at));
     }
 
     #[test]
-    fn a_burst_is_retried_and_a_lasting_overload_one_time_in_five() {
-        let budget = RetryBudget::default();
-        assert_eq!((0..10_000).filter(|_| budget.take()).count(), 4096);
-        let refused_and_retried = |_: &u32| (budget.note_first_try(), budget.take()).1;
-        assert_eq!((0..1000).filter(refused_and_retried).count(), 200);
+    fn the_others_share_the_first_nodes_volumes_until_it_returns() {
+        let mut state = Retries::new(5).state.into_inner();
+        state.leave(3, 0);
+        assert_eq!(shares(&state), [64, 0, 0, 0, 0]);
+        state.leave(0, 0);
+        assert_eq!(shares(&state), [0, 16, 16, 16, 16]);
+        (0..32).for_each(|_| state.return_shard());
+        assert_eq!(shares(&state), [32, 8, 8, 8, 8]);
+        state.leave(2, 0);
+        assert_eq!(shares(&state), [32, 8, 0, 16, 8]);
+        state.return_shard();
+        assert_eq!(shares(&state), [64, 0, 0, 0, 0]);
+        state.leave(0, 0);
+        assert_eq!(shares(&state), [0, 16, 16, 16, 16]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_saves_other_commits_loses_only_the_shard_that_failed() {
+        let retries = Retries::new(5);
+        retries.saved(0, &shop());
+        let mut state = retries.state.into_inner();
+        state.leave(0, 6);
+        assert_eq!((shares(&state), state.node_for(6)), ([63, 0, 0, 1, 0], 3));
+        state.return_shard();
+        assert!(!state.is_away());
+    }
+
+    #[test]
+    fn a_volume_tries_every_node_in_each_round() {
+        for nodes in 1..5 {
+            let mut state = Retries::new(nodes).state.into_inner();
+            for _round in 0..2 {
+                let fail = |_| {
+                    let node = state.node_for(5);
+                    state.leave(node, 5);
+                    node
+                };
+                let mut tried: Vec<_> = (0..nodes).map(fail).collect();
+                tried.sort_unstable();
+                assert_eq!(tried, Vec::from_iter(0..nodes));
+            }
+        }
     }
 }

@@ -8,17 +8,13 @@ use parking_lot::Mutex;
 use prost::Message;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use tokio::time::{Duration, Instant};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, Outbox, SESSION};
 use crate::node::{Address, no_answer, silence};
-use crate::starts::{Next, Starts};
+use crate::starts::{Ending, Next, Starts};
 use crate::{Bytes, VolumeName, error::Fault};
-
-/// Shorter than a node takes to give up on a request, so one that has lost the store is not
-/// vouched for by its last commit.
-pub const COMMITTING_FOR: Duration = Duration::from_millis(500);
 
 /// Takes in the previews of one start, as they arrive.
 pub type Previewer = Arc<dyn Fn(proto::Update) + Send + Sync>;
@@ -41,14 +37,23 @@ struct Waiting {
     /// Set once a call has waited in vain with no answer to any other. Pings do not show that, as
     /// a proxy may answer them.
     is_mute: bool,
-    committed_at: Option<Instant>,
     ended: Option<Fault>,
-    starts: Starts<Call>,
+    starts: Starts<(VolumeName, Call)>,
 }
 
 struct Caller {
     reply: oneshot::Sender<Result<Reply, Fault>>,
     previewer: Option<Previewer>,
+    /// The volume in whose window it counts, and since when.
+    in_flight: Option<(VolumeName, Instant)>,
+}
+
+/// How a call passes the [queue of starts](Starts).
+enum Passage<'a> {
+    Direct,
+    Start(&'a VolumeName),
+    StartWithTurn(Option<Previewer>),
+    Finish(&'a VolumeName),
 }
 
 /// An answer that is not a failure.
@@ -115,59 +120,125 @@ impl Session {
         waiting.ended.is_none() && !waiting.is_mute
     }
 
-    /// Whether the node has just acknowledged a commit here, and so is working.
-    pub fn is_committing(&self) -> bool {
-        let committed_at = self.waiting.lock().committed_at;
-        self.is_open() && committed_at.is_some_and(|at| at.elapsed() < COMMITTING_FOR)
-    }
-
     /// Sends a call, and waits for its answer until `by`.
-    pub async fn call(&self, kind: call::Kind, by: Instant) -> Result<Reply, Fault> {
-        self.exchange(kind, None, None, by).await
+    pub fn call(
+        &self,
+        kind: call::Kind,
+        by: Instant,
+    ) -> impl Future<Output = Result<Reply, Fault>> {
+        self.exchange(kind, Passage::Direct, by)
     }
 
     /// The same for the start of an attempt, which may have to wait for earlier ones.
-    pub async fn begin(
+    pub fn begin(
         &self,
         volume: &VolumeName,
         begin: proto::Begin,
         previewer: Option<Previewer>,
         by: Instant,
-    ) -> Result<Reply, Fault> {
-        self.exchange(call::Kind::Begin(begin), Some(volume), previewer, by).await
+    ) -> impl Future<Output = Result<Reply, Fault>> {
+        let passage = match begin.turn_ms {
+            0 => Passage::Start(volume),
+            _ => Passage::StartWithTurn(previewer),
+        };
+        self.exchange(call::Kind::Begin(begin), passage, by)
     }
 
-    async fn exchange(
+    /// The same for its end.
+    pub fn finish(
+        &self,
+        volume: &VolumeName,
+        finish: proto::Finish,
+        by: Instant,
+    ) -> impl Future<Output = Result<Reply, Fault>> {
+        self.exchange(call::Kind::Finish(finish), Passage::Finish(volume), by)
+    }
+
+    /// The call is sent or queued at once, so the future need not carry it.
+    fn exchange(
         &self,
         kind: call::Kind,
-        starts_on: Option<&VolumeName>,
-        previewer: Option<Previewer>,
+        passage: Passage<'_>,
         by: Instant,
-    ) -> Result<Reply, Fault> {
-        let (caller, reply) = oneshot::channel();
-        let (number, due) = {
-            let mut waiting = self.waiting.lock();
-            if let Some(fault) = &waiting.ended {
-                return Err(fault.clone().before_sending());
+    ) -> impl Future<Output = Result<Reply, Fault>> {
+        let starts_on = if let Passage::Start(volume) = passage { Some(volume) } else { None };
+        let (sender, reply) = oneshot::channel();
+        let entered = self.waiting.lock().enter(kind, passage, sender);
+        // If the stream has just broken, the router fails the caller.
+        let number = entered.map(|(number, due)| {
+            due.into_iter().for_each(|call| send(&self.outbox, &call));
+            number
+        });
+        async move {
+            let number = number?;
+            match tokio::time::timeout_at(by, reply).await {
+                Ok(Ok(reply)) => reply,
+                _ => Err(self.give_up(number, starts_on)),
             }
-            let number = waiting.last_number + 1;
-            waiting.last_number = number;
-            waiting.callers.insert(number, Caller { reply: caller, previewer });
-            let call = Call { number, kind: Some(kind) };
-            match starts_on {
-                Some(volume) => (number, waiting.starts.offer(volume, call, Instant::now())),
-                None => (number, Some(call)),
+        }
+    }
+
+    fn give_up(&self, number: u64, starts_on: Option<&VolumeName>) -> Fault {
+        let waiting = &mut *self.waiting.lock();
+        waiting.is_mute |= waiting.last_number_at_answer < number;
+        // A call that was sent keeps its place in the window until the node has done with it.
+        if waiting.callers.get(&number).is_some_and(|caller| caller.in_flight.is_none()) {
+            waiting.callers.remove(&number);
+            if let Some(volume) = starts_on {
+                waiting.starts.withdraw(volume, |(_, call)| call.number == number);
+                return Fault::Queued;
+            }
+        }
+        silence(&self.url)
+    }
+}
+
+impl Waiting {
+    /// Gives a call its number, and returns it if it is to be sent now.
+    fn enter(
+        &mut self,
+        kind: call::Kind,
+        passage: Passage<'_>,
+        reply: oneshot::Sender<Result<Reply, Fault>>,
+    ) -> Result<(u64, Option<Call>), Fault> {
+        self.ended.clone().map_or(Ok(()), |fault| Err(fault.before_sending()))?;
+        self.last_number += 1;
+        let (number, now) = (self.last_number, Instant::now());
+        let call = Call { number, kind: Some(kind) };
+        let (due, volume, previewer) = match passage {
+            Passage::Direct => (Some(call), None, None),
+            Passage::Start(volume) => {
+                let (volume, due) = self.starts.offer(volume, (volume.clone(), call), now).unzip();
+                (due, volume, None)
+            }
+            Passage::StartWithTurn(previewer) => {
+                self.starts.passed(now);
+                (Some(call), None, previewer)
+            }
+            Passage::Finish(volume) => {
+                self.starts.committing(volume);
+                (Some(call), Some(volume.clone()), None)
             }
         };
-        // If the stream has just broken, the router fails the caller.
-        due.into_iter().for_each(|call| send(&self.outbox, &call));
-        if let Ok(Ok(reply)) = tokio::time::timeout_at(by, reply).await {
-            return reply;
+        self.callers.insert(number, Caller { reply, previewer, in_flight: volume.zip(Some(now)) });
+        Ok((number, due))
+    }
+
+    fn start_more(&mut self, outbox: &Outbox, now: Instant) {
+        while let Some(next) = self.starts.poll(now) {
+            match next {
+                Next::Send((volume, call)) => {
+                    let caller = self.callers.get_mut(&call.number);
+                    caller.expect("it leaves with its start").in_flight = Some((volume, now));
+                    send(outbox, &call);
+                }
+                Next::Refuse((_, call)) => {
+                    if let Some(caller) = self.callers.remove(&call.number) {
+                        let _ = caller.reply.send(Err(Fault::Shed));
+                    }
+                }
+            }
         }
-        let mut waiting = self.waiting.lock();
-        waiting.callers.remove(&number);
-        waiting.is_mute |= waiting.last_number_at_answer < number;
-        Err(silence(&self.url))
     }
 }
 
@@ -204,26 +275,14 @@ impl Router {
 
     fn receive(&self, message: Bytes, decoded: &mut Answers) -> Result<(), Fault> {
         decoded.merge(message).map_err(|_| Fault::misfit())?;
-        if decoded.begun > 0 {
-            self.start_more(std::mem::take(&mut decoded.begun));
-        }
         decoded.answers.drain(..).for_each(|answer| self.route(answer));
-        Ok(())
-    }
-
-    fn start_more(&self, begun: u64) {
-        let (Waiting { starts, callers, .. }, now) = (&mut *self.waiting.lock(), Instant::now());
-        starts.reached(begun, now);
-        while let Some(next) = starts.poll(now) {
-            match next {
-                Next::Send(call) => send(&self.outbox, &call),
-                Next::Refuse(Call { number, .. }) => {
-                    if let Some(caller) = callers.remove(&number) {
-                        let _ = caller.reply.send(Err(Fault::Shed));
-                    }
-                }
-            }
+        // The count comes with each batch of answers, or right after it.
+        if decoded.begun > 0 {
+            let (waiting, now) = (&mut *self.waiting.lock(), Instant::now());
+            waiting.starts.reached(std::mem::take(&mut decoded.begun), now);
+            waiting.start_more(&self.outbox, now);
         }
+        Ok(())
     }
 
     fn route(&self, proto::Answer { number, kind }: proto::Answer) {
@@ -250,10 +309,15 @@ impl Router {
         let caller = {
             let mut waiting = self.waiting.lock();
             waiting.last_number_at_answer = waiting.last_number;
-            if matches!(reply, Ok(Reply::Commit(_))) {
-                waiting.committed_at = Some(Instant::now());
+            let caller = waiting.callers.remove(&number);
+            if let Some((volume, since)) = caller.as_ref().and_then(|it| it.in_flight.as_ref()) {
+                let ending = match reply {
+                    Ok(Reply::Commit(_)) => Ending::Saved,
+                    _ => Ending::Unsaved(since.elapsed()),
+                };
+                waiting.starts.ended(volume, ending);
             }
-            waiting.callers.remove(&number)
+            caller
         };
         if let Some(caller) = caller {
             let _ = caller.reply.send(reply);

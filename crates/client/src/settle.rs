@@ -11,8 +11,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use crate::commit::{WRITE_BYTES, size_bytes};
 use crate::node::{fault_of, silence};
 use crate::route::Try;
-use crate::{Client, Commit, CommitId, Error, ErrorKind, Lsn, Result, VolumeName};
-use crate::{error::Fault, session::Reply};
+use crate::{Client, Commit, CommitId, Error, ErrorKind, Lsn, Result};
+use crate::{deadline::Deadline, error::Fault, retries::Tries, session::Reply};
 
 /// A larger commit is streamed. This leaves room for the other calls of its batch.
 const MESSAGE_BYTES_MAX: usize = REQUEST_BYTES_MAX / 2;
@@ -27,7 +27,7 @@ impl Client {
     /// After an unknown outcome it sends the commit again, through any node. Any error but
     /// [`ErrorKind::OutcomeUnknown`] means that this call saved nothing.
     pub async fn commit(&self, commit: Commit) -> Result<Lsn> {
-        self.deliver(commit, false).await
+        self.deliver(commit, false, self.nodes.deadline()).await
     }
 
     /// Finds the outcome of a commit from [`Error::unsettled`], at any later time.
@@ -35,40 +35,47 @@ impl Client {
     /// It ends in the commit's LSN, in [`ErrorKind::Conflict`] if it is not saved and never will
     /// be, or in [`ErrorKind::OutcomeUnknown`] again. If it had not arrived, this may save it.
     pub async fn settle(&self, commit: Commit) -> Result<Lsn> {
-        self.deliver(commit, true).await
+        self.deliver(commit, true, self.nodes.deadline()).await
     }
 
-    async fn deliver(&self, commit: Commit, in_doubt: bool) -> Result<Lsn> {
+    pub(crate) async fn deliver(
+        &self,
+        commit: Commit,
+        in_doubt: bool,
+        deadline: Deadline,
+    ) -> Result<Lsn> {
         let proposal = commit.proposal()?;
-        let sent = self.until_known(&commit.volume, in_doubt, |this| send(this, &proposal)).await;
+        let tries = Tries::new(deadline, Some(&commit.volume));
+        let sent = self.until_known(tries, in_doubt, |this| send(this, &proposal)).await;
         sent.map_err(|failure| failure.into_error(commit.id.clone(), Some(commit)))
     }
 
     /// Repeats a call that commits at most once however often it arrives.
     pub(crate) async fn until_known<'a, F>(
         &'a self,
-        volume: &VolumeName,
+        mut tries: Tries,
         mut in_doubt: bool,
         send: impl Fn(Try<'a>) -> F,
     ) -> Result<Lsn, Unsaved>
     where
         F: Future<Output = Result<Lsn, Fault>>,
     {
-        let mut tries = self.nodes.tries_on(volume);
+        let is_up = self.nodes.retries.wait_out_outage(&tries).await;
+        is_up.map_err(|last_failure| Unsaved { last_failure, in_doubt })?;
         loop {
-            let this = tries.next(&self.nodes);
+            let this = self.nodes.next(&tries);
             let fault = match send(this).await {
                 Ok(lsn) => {
-                    self.nodes.note_answer();
+                    self.nodes.retries.answered();
                     return Ok(lsn);
                 }
                 Err(fault) => fault,
             };
             if fault.leaves_doubt() {
                 in_doubt = true;
-                self.nodes.note_answer();
+                self.nodes.retries.answered();
             }
-            let failed = tries.failed(&self.nodes, this.index, fault).await;
+            let failed = self.nodes.failed(&mut tries, this.index, fault).await;
             failed.map_err(|last_failure| Unsaved { last_failure, in_doubt })?;
         }
     }

@@ -6,7 +6,9 @@ use tokio::time::Instant;
 
 use crate::commit::{check_page, random_id};
 use crate::{Attempt, Bytes, Client, Commit, CommitId, Error, ErrorKind, Lsn, Outcome, Result};
-use crate::{Page, PageNo, Retry, VolumeName, Write, draft::Draft, retries::Run, route::Tries};
+use crate::{
+    Page, PageNo, Retry, VolumeName, Write, deadline::Deadline, draft::Draft, retries::Tries,
+};
 
 /// What a transaction returns.
 #[derive(Clone, Debug)]
@@ -34,6 +36,9 @@ pub struct Transaction {
     /// inside the read that needs it, so that the closure does not run again for each refusal.
     is_shed: bool,
     uses_cache: bool,
+    /// As it was when this run began.
+    deadline: Deadline,
+    began: Instant,
     start_took: Duration,
 }
 
@@ -52,8 +57,17 @@ impl Client {
         volume: &str,
         run: impl AsyncFnOnce(&mut Transaction) -> Result<T, E> + Clone,
     ) -> Result<Committed<T>, E> {
+        self.transact_until(Deadline::of_transaction(self.nodes.timeout), volume, run).await
+    }
+
+    async fn transact_until<T, E: From<Error>>(
+        &self,
+        deadline: Deadline,
+        volume: &str,
+        run: impl AsyncFnOnce(&mut Transaction) -> Result<T, E> + Clone,
+    ) -> Result<Committed<T>, E> {
         let volume: VolumeName = volume.parse().map_err(Error::from)?;
-        let mut tries = Tries::of_transaction(self.nodes.timeout);
+        let mut tries = Tries::of_transaction(deadline, &volume);
         let (mut attempt, mut attempts) = (None, 0);
         let cache_user = self.upkeep.use_cache(&volume);
         loop {
@@ -62,19 +76,21 @@ impl Client {
                 volume.clone(),
                 attempt.take(),
                 cache_user.is_some(),
+                tries.deadline,
             );
-            let started = Instant::now();
             let result = run.clone()(&mut transaction).await;
             attempts += 1;
-            let run = Run { took: started.elapsed(), start_took: transaction.start_took };
-            let turn = tries.backoff.ran(attempts, run, transaction.spoiled.is_none());
-            match transaction.finish(result.is_ok(), turn).await {
+            let own_time = transaction.own_time();
+            let turn = tries.deadline.ran(attempts, own_time);
+            match transaction.finish(result.is_ok(), turn, own_time).await {
                 Ok(Outcome::Done(lsn)) => {
                     return result.map(|value| Committed { value, lsn, attempts });
                 }
                 Ok(Outcome::Again(next)) => attempt = Some(next),
                 Err(error) if error.is_refusal() && !transaction.is_shed => {
-                    tries.pause(&self.nodes, error.into_kind()).await.map_err(Error::from)?;
+                    Box::pin(self.nodes.pause(&mut tries, error.into_kind()))
+                        .await
+                        .map_err(Error::from)?;
                 }
                 Err(error) => return Err(error.into()),
             }
@@ -88,11 +104,11 @@ impl Client {
         volume: &str,
         run: impl AsyncFnOnce(&mut Transaction) -> Result<T> + Clone,
     ) -> Result<Committed<T>> {
-        let mut tries = Tries::new(self.nodes.timeout);
+        let mut tries = self.nodes.tries();
         loop {
-            match self.transact(volume, run.clone()).await {
+            match self.transact_until(tries.deadline, volume, run.clone()).await {
                 Err(error) if error.is_overloaded() => {
-                    tries.pause(&self.nodes, error.into_kind()).await?;
+                    self.nodes.pause(&mut tries, error.into_kind()).await?;
                 }
                 outcome => return outcome,
             }
@@ -101,7 +117,13 @@ impl Client {
 }
 
 impl Transaction {
-    fn new(client: Client, volume: VolumeName, attempt: Option<Attempt>, uses_cache: bool) -> Self {
+    fn new(
+        client: Client,
+        volume: VolumeName,
+        attempt: Option<Attempt>,
+        uses_cache: bool,
+        deadline: Deadline,
+    ) -> Self {
         let draft = Draft::default();
         Self {
             client,
@@ -113,6 +135,8 @@ impl Transaction {
             spoiled: None,
             is_shed: false,
             uses_cache,
+            deadline,
+            began: Instant::now(),
             start_took: Duration::ZERO,
         }
     }
@@ -172,8 +196,17 @@ impl Transaction {
         self.id = id;
     }
 
+    /// What this run has taken beside its start. A run that a failed read has spoiled has done no work.
+    fn own_time(&self) -> Duration {
+        match self.spoiled {
+            None => self.began.elapsed().saturating_sub(self.start_took),
+            Some(_) => Duration::ZERO,
+        }
+    }
+
     async fn begun(&mut self, pages: &[PageNo]) -> Result<&mut Attempt> {
-        let attempt = self.take_attempt(pages).await?;
+        let mut attempt = self.take_attempt(pages).await?;
+        attempt.set_deadline(self.deadline.extended(self.own_time()));
         Ok(self.attempt.insert(attempt))
     }
 
@@ -183,7 +216,10 @@ impl Transaction {
             (None, Some(attempt)) => Ok(attempt),
             (None, None) => {
                 let asked = Instant::now();
-                let begun = self.client.begin_on(&self.volume, pages, None, self.uses_cache).await;
+                let begun = self
+                    .client
+                    .begin_on(&self.volume, pages, None, self.uses_cache, self.deadline)
+                    .await;
                 self.start_took = asked.elapsed();
                 if begun.is_ok() {
                     self.client.upkeep.note_start(self.start_took);
@@ -213,12 +249,18 @@ impl Transaction {
         result.inspect_err(|error| self.spoiled = Some(error.clone()))
     }
 
-    async fn finish(&mut self, succeeded: bool, turn: Option<Duration>) -> Result<Outcome> {
+    async fn finish(
+        &mut self,
+        succeeded: bool,
+        turn: Option<Duration>,
+        own_time: Duration,
+    ) -> Result<Outcome> {
         if !succeeded && self.attempt.is_none() && self.spoiled.is_none() {
             // It failed without looking at the volume, so there is nothing to confirm.
             return Ok(Outcome::Done(Lsn::EMPTY));
         }
-        let attempt = self.take_attempt(&[]).await?;
+        let mut attempt = self.take_attempt(&[]).await?;
+        attempt.set_deadline(self.deadline.extended(own_time));
         let (draft, note) = (std::mem::take(&mut self.draft), self.note.take());
         let reads = draft.reads(attempt.page_count());
         let retry = turn.map(|turn| Retry { turn, pages: draft.pages_read() });

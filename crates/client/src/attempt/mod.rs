@@ -19,7 +19,7 @@ use crate::view::{Coming, View, fill};
 use crate::{
     Base, Client, Commit, Error, ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Result,
 };
-use crate::{VolumeName, error::Fault, route::Tries, settle::fits_a_message};
+use crate::{VolumeName, deadline::Deadline, error::Fault, retries::Tries, settle::fits_a_message};
 
 /// A waiter's cache may fill while other writers commit. However empty it is at first, it is worth
 /// this many of their commits.
@@ -77,6 +77,8 @@ struct Place {
     session: Arc<Session>,
     volume: VolumeName,
     uses_cache: bool,
+    /// Its transaction's. Without one, each call has the client's timeout.
+    deadline: Option<Deadline>,
 }
 
 impl Client {
@@ -115,8 +117,9 @@ impl Client {
         pages: &[PageNo],
         turn: Option<Duration>,
         uses_cache: bool,
+        deadline: Deadline,
     ) -> Result<Attempt> {
-        self.start(volume, pages, turn, None, uses_cache).await
+        self.start(volume, pages, turn, None, uses_cache, deadline).await
     }
 
     /// A `waiter` waits for as long as the node lets one call, and is then to ask again at once.
@@ -127,19 +130,23 @@ impl Client {
         turn: Option<Duration>,
         waiter: Option<NonZeroU64>,
         uses_cache: bool,
+        deadline: Deadline,
     ) -> Result<Attempt> {
-        let (pages, tries) = (along(pages), Tries::of_transaction(self.nodes.timeout).on(volume));
-        self.nodes.retries.note_first_try();
+        let (pages, mut tries) = (along(pages), Tries::of_transaction(deadline, volume));
+        self.nodes.retries.wait_out_outage(&tries).await?;
         let turn_ms = turn.map_or(0, milliseconds);
         let mut held = uses_cache.then(|| self.cache.held(volume, pages));
         if held.as_ref().is_some_and(|held| self.upkeep.starts_behind(volume, held)) {
+            let began = Instant::now();
             match Box::pin(self.sync(volume, &[])).await {
                 Err(error) if !matches!(error.kind(), ErrorKind::NoSuchVolume { .. }) => {
                     return Err(error);
                 }
                 _ => held = Some(self.cache.held(volume, pages)),
             }
+            tries.deadline = deadline.extended(began.elapsed());
         }
+        let deadline = tries.deadline;
         if let Some(held) = held.as_mut().filter(|_| waiter.is_some()) {
             held.have.behind_max = held.have.behind_max.max(WAITER_BEHIND_MIN);
         }
@@ -151,7 +158,7 @@ impl Client {
             let begin =
                 Begin { volume: name, pages: pages.to_vec(), turn_ms, have, waiter: number };
             let asked = Instant::now();
-            let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { this.by };
+            let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { deadline.start_by() };
             let previewed = waiter.and(held).map(|held| Previewed::new(self, volume, held));
             let previewer = previewed.clone().map(Previewed::previewer);
             let reply = match session.begin(volume, begin, previewer, by).await {
@@ -163,7 +170,8 @@ impl Client {
                 reply => reply?,
             };
             let (client, volume) = (self.clone(), volume.clone());
-            let place = Place { client, node: this.index, session, volume, uses_cache };
+            let place =
+                Place { client, node: this.index, session, volume, uses_cache, deadline: None };
             let queued = turn.map_or(Duration::ZERO, |_| asked.elapsed());
             Ok(Attempt {
                 queued,
@@ -180,6 +188,10 @@ impl Client {
 }
 
 impl Attempt {
+    pub(crate) fn set_deadline(&mut self, deadline: Deadline) {
+        self.place.deadline = Some(deadline);
+    }
+
     /// The state that this attempt sees.
     pub fn base(&self) -> Base {
         self.base
@@ -299,7 +311,10 @@ impl Attempt {
         let listed = reads.iter().take_while(|page| *page <= PAGES_MAX).collect();
         let kind = finish::Kind::Confirm(proto::Reads { pages: listed });
         // A confirmation saves nothing, so it cannot be in doubt.
-        let reply = place.finish(ticket, kind, &next).await.map_err(Fault::before_sending);
+        let reply = place
+            .finish(ticket, kind, &next, place.deadline())
+            .await
+            .map_err(Fault::before_sending);
         let reply = reply.map_err(|fault| place.failed(fault))?;
         let outcome = place.outcome(reply, &next)?;
         if let (Outcome::Done(lsn), Pages::Cached(view)) = (&outcome, &mut pages) {
@@ -313,13 +328,12 @@ impl Attempt {
 type Next = Option<(Retry, Option<Held>)>;
 
 impl Place {
-    fn answer_by(&self) -> Instant {
-        Tries::new(self.client.nodes.timeout).answer_by()
+    fn deadline(&self) -> Deadline {
+        self.deadline.unwrap_or_else(|| self.client.nodes.deadline())
     }
 
     fn failed(&self, fault: Fault) -> Error {
-        self.client.nodes.blame(self.node, self.volume.shard().index(), &fault);
-        fault.into_kind().into()
+        self.client.nodes.blame(self.node, Some(&self.volume), fault).into()
     }
 
     async fn fetch(&self, attempt: u64, pages: &[PageNo]) -> Result<Vec<Page>> {
@@ -327,7 +341,7 @@ impl Place {
         let reads = stream::iter(batches).map(|pages| async move {
             let count = pages.len();
             let read = call::Kind::AttemptRead(AttemptRead { attempt, pages });
-            match self.session.call(read, self.answer_by()).await? {
+            match self.session.call(read, self.deadline().answer_by()).await? {
                 Reply::Read(reply) => check_pages(reply.pages, count),
                 _ => Err(Fault::misfit()),
             }
@@ -366,20 +380,25 @@ impl Place {
         proposal: Proposal,
         retry: Option<Retry>,
     ) -> Result<Outcome> {
-        let next = self.next(retry);
+        let (next, mut deadline) = (self.next(retry), self.deadline());
         let outcome = if fits_a_message(&proposal) {
-            let request = self.session.request(&proposal);
-            match self.finish(ticket, finish::Kind::Commit(request), &next).await {
+            let kind = finish::Kind::Commit(self.session.request(&proposal));
+            let failure = match self.finish(ticket, kind, &next, deadline).await {
                 Ok(reply @ (Reply::Commit(_) | Reply::Attempt(..))) => {
                     return self.outcome(reply, &next);
                 }
                 Err(fault) if !fault.leaves_doubt() => return Err(self.failed(fault)),
-                in_doubt => drop(self.failed(in_doubt.err().unwrap_or_else(Fault::misfit))),
+                in_doubt => self.failed(in_doubt.err().unwrap_or_else(Fault::misfit)),
+            };
+            if deadline.answer_by() <= Instant::now() {
+                return Err(Error::unknown(proposal.id, failure.into_kind(), Some(commit)));
             }
-            Box::pin(self.client.settle(commit)).await
+            Box::pin(self.client.deliver(commit, true, deadline)).await
         } else {
             // The turn is kept while the commit uploads.
-            let outcome = Box::pin(self.client.commit(commit)).await;
+            let began = Instant::now();
+            let outcome = Box::pin(self.client.deliver(commit, false, deadline)).await;
+            deadline = deadline.extended(began.elapsed());
             drop(ticket);
             outcome
         };
@@ -390,6 +409,7 @@ impl Place {
                     &retry.pages,
                     Some(retry.turn),
                     self.uses_cache,
+                    deadline,
                 );
                 Ok(Outcome::Again(Box::pin(again).await?))
             }
@@ -404,23 +424,27 @@ impl Place {
         Some((retry, held))
     }
 
-    async fn finish(
+    fn finish(
         &self,
         ticket: Ticket,
         kind: finish::Kind,
         next: &Next,
-    ) -> Result<Reply, Fault> {
+        deadline: Deadline,
+    ) -> impl Future<Output = Result<Reply, Fault>> {
         let mut finish = Finish { attempt: ticket.spend(), kind: Some(kind), ..Finish::default() };
         if let Some((retry, held)) = next {
             (finish.retry_ms, finish.retry_pages) = (milliseconds(retry.turn), retry.pages.clone());
             finish.retry_have = held.as_ref().map(have);
         }
-        self.session.call(call::Kind::Finish(finish), self.answer_by()).await
+        self.session.finish(&self.volume, finish, deadline.answer_by())
     }
 
     fn outcome(self, reply: Reply, next: &Next) -> Result<Outcome> {
         let again = match (reply, next) {
-            (Reply::Commit(reply), _) => return Ok(Outcome::Done(Lsn(reply.lsn))),
+            (Reply::Commit(reply), _) => {
+                self.client.nodes.retries.saved(self.node, &self.volume);
+                return Ok(Outcome::Done(Lsn(reply.lsn)));
+            }
             (reply, Some((retry, held))) => self.attempt(reply, &retry.pages, held.as_ref(), None),
             (_, None) => Err(Fault::misfit()),
         };

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU64, time::Duration};
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Attempt, Outcome, Pages, Retry};
 use crate::{At, Client, ErrorKind, Head, PageNo, Result, VolumeName};
@@ -26,13 +26,21 @@ impl Client {
         mut begun: Option<Attempt>,
     ) -> Result<Attempt> {
         let (mut wait, mut waited) = (SAVE_WAIT, Duration::ZERO);
+        let mut deadline = self.nodes.deadline();
         loop {
+            let asked = Instant::now();
             let mut attempt = match begun.take() {
                 Some(attempt) => attempt,
-                None => match self.start(volume, pages, turn, waiter, true).await {
-                    Err(error) if waiter.is_some() && error.is_overloaded() => continue,
-                    started => started?,
-                },
+                None => {
+                    let started = self.start(volume, pages, turn, waiter, true, deadline).await;
+                    if waiter.is_some() {
+                        deadline = deadline.extended(asked.elapsed());
+                    }
+                    match started {
+                        Err(error) if waiter.is_some() && error.is_overloaded() => continue,
+                        started => started?,
+                    }
+                }
             };
             let Pages::Cached(view) = &mut attempt.pages else {
                 unreachable!("applications get only attempts that use the cache")
@@ -41,14 +49,14 @@ impl Client {
                 return Ok(attempt);
             }
             let (tip, began) = (view.head(), Instant::now());
-            let time_left = self.nodes.timeout.saturating_sub(waited);
-            let is_saved = self.comes_to(volume, &tip, began + wait.min(time_left)).await?;
+            let saved = self.comes_to(volume, &tip, deadline.last_try_at().min(began + wait));
+            let is_saved = timeout_at(deadline.answer_by(), saved).await.unwrap_or(Ok(false))?;
             (wait, waited) = (wait.saturating_mul(2), waited + began.elapsed());
             if is_saved {
                 view.done(tip.lsn, None);
                 return Ok(Attempt { saving_took: waited, ..attempt });
             }
-            if waited >= self.nodes.timeout {
+            if deadline.is_over() {
                 let why = "earlier writers' commits did not reach the bucket within the timeout; \
                            this transaction has not begun";
                 return Err(ErrorKind::Unavailable(why.into()).into());

@@ -95,3 +95,26 @@ async fn a_command_that_is_always_refused_fails_only_near_its_timeout() {
     let lines = ["write v 0 -", "import v -", "export v -", "restore v --lsn 1", "delete v"];
     patiently(join_all(lines.map(run))).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sales_wait_out_an_outage_but_not_past_their_timeout() {
+    use fencepost_cluster::{Fault, FaultKind};
+    const SALES: i64 = 3000;
+    let cluster = start(StoreKind::Memory, 1).await;
+    let options = fencepost::Options { timeout: PATIENCE, ..Default::default() };
+    let client = Client::with_options(&cluster.node(0).url(), options).unwrap();
+    let hasty = impatient(&cluster.node(0).url());
+    tokio::join!(bump(&client, "shop", 0), bump(&hasty, "kiosk", 0));
+    cluster.control().set_faults(&[Fault::new(FaultKind::Hang)]).await.unwrap();
+    let outage = async {
+        // Timers of one process ring in order, however slow the machine is.
+        let sale = hasty.transact("kiosk", async |tx| add(tx, 0, 1).await);
+        let outcome = tokio::time::timeout(Duration::from_millis(3500), sale).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.control().set_faults(&[]).await.unwrap();
+        outcome
+    };
+    let (_, outcome) = tokio::join!(join_all((0..SALES).map(|_| bump(&client, "shop", 1))), outage);
+    assert!(outcome.expect("it outlived its 2 s").unwrap_err().kind().is_transient());
+    assert_eq!(stock(&client, "shop").await, SALES);
+}

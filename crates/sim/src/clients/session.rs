@@ -4,36 +4,60 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use fencepost_client::policy::{COMMITTING_FOR, Next, Starts};
+use fencepost_client::policy::{Ending, Next, Starts};
 use fencepost_core::VolumeName;
 use tokio::{sync::oneshot, time::Instant};
 
 /// As in the gRPC face: starts past this many that wait for their pages do not count as reached.
 const FETCHING_MAX: u64 = 256;
 
+type Queued = (VolumeName, oneshot::Sender<(Start, InFlight)>);
+
 #[derive(Default)]
 pub struct Session {
-    starts: RefCell<Starts<oneshot::Sender<Start>>>,
+    starts: RefCell<Starts<Queued>>,
     begun: Cell<u64>,
     fetching: Cell<u64>,
-    committed_at: Cell<Option<Instant>>,
 }
 
 /// A start on its way to the node, which reaches it when this is dropped.
 pub struct Start(Rc<Session>);
+
+/// A call that counts in its volume's window, until this is dropped.
+pub struct InFlight {
+    session: Rc<Session>,
+    volume: VolumeName,
+    since: Instant,
+    pub is_saved: bool,
+}
 
 /// A start that waits for its pages, until this is dropped.
 pub struct Fetching<'a>(&'a Session);
 
 impl Session {
     /// Waits until a start may be sent. `None` if the client sheds it.
-    pub async fn queue(self: &Rc<Self>, volume: &VolumeName) -> Option<Start> {
+    pub async fn queue(self: &Rc<Self>, volume: &VolumeName) -> Option<(Start, InFlight)> {
         let (send, sent) = oneshot::channel();
-        let at_once = self.starts.borrow_mut().offer(volume, send, Instant::now());
+        let at_once =
+            self.starts.borrow_mut().offer(volume, (volume.clone(), send), Instant::now());
         match at_once {
-            Some(_) => Some(Start(self.clone())),
+            Some(_) => Some((Start(self.clone()), self.in_flight(volume.clone()))),
             None => sent.await.ok(),
         }
+    }
+
+    /// Takes back a start whose wait was given up.
+    pub fn withdraw(&self, volume: &VolumeName) {
+        self.starts.borrow_mut().withdraw(volume, |(_, send)| send.is_closed());
+    }
+
+    pub fn committing(self: &Rc<Self>, volume: &VolumeName) -> InFlight {
+        self.starts.borrow_mut().committing(volume);
+        self.in_flight(volume.clone())
+    }
+
+    fn in_flight(self: &Rc<Self>, volume: VolumeName) -> InFlight {
+        InFlight { session: self.clone(), volume, since: Instant::now(), is_saved: false }
     }
 
     pub fn fetching(&self) -> Fetching<'_> {
@@ -48,18 +72,19 @@ impl Session {
         self.starts.borrow_mut().reached(self.begun.get() - held_back, now);
         let poll = || self.starts.borrow_mut().poll(now);
         while let Some(next) = poll() {
-            if let Next::Send(send) = next {
-                drop(send.send(Start(self.clone())));
+            if let Next::Send((volume, send)) = next {
+                drop(send.send((Start(self.clone()), self.in_flight(volume))));
             }
         }
     }
+}
 
-    pub fn note_commit(&self) {
-        self.committed_at.set(Some(Instant::now()));
-    }
-
-    pub fn is_committing(&self) -> bool {
-        self.committed_at.get().is_some_and(|at| at.elapsed() < COMMITTING_FOR)
+impl Drop for InFlight {
+    fn drop(&mut self) {
+        let ending =
+            if self.is_saved { Ending::Saved } else { Ending::Unsaved(self.since.elapsed()) };
+        self.session.starts.borrow_mut().ended(&self.volume, ending);
+        self.session.heard();
     }
 }
 

@@ -3,18 +3,15 @@
 //! When a start is sent, which node is asked, whether a call is tried again and how long a turn is
 //! are all decided by the library's own code.
 
-use std::cell::{Cell, RefCell};
 use std::{rc::Rc, time::Duration};
 
 use fencepost_bench::traffic::{Content, Sale};
 use fencepost_check::Answer;
-use fencepost_client::policy::{
-    Backoff, Choice, PROBE_EVERY, PROBE_TIME_MAX, RETURN_GAP, Reach, RetryBudget, Run,
-};
+use fencepost_client::policy::{Deadline, Probe, Retries, Tries};
 use fencepost_core::{Changes, CommitId, Error, Page, Proposal, Resize, Result, VolumeName};
 use fencepost_engine::Engine;
 use fencepost_service::{At, Outcome, Service, Transaction};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Clients, session::Session, writes::told};
 use crate::Node;
@@ -28,9 +25,7 @@ pub struct Till {
     clients: Rc<Clients>,
     /// Its nodes, the one beside it first.
     route: Vec<(usize, Rc<Session>)>,
-    choice: RefCell<Choice>,
-    retries: RetryBudget,
-    is_probing: Cell<bool>,
+    retries: Retries,
 }
 
 /// An attempt that a node holds, with the pages that came along.
@@ -54,10 +49,8 @@ impl Till {
     pub fn new(clients: Rc<Clients>, route: Vec<usize>) -> Rc<Self> {
         Rc::new(Self {
             clients,
-            choice: Choice::new(route.len()).into(),
+            retries: Retries::new(route.len()),
             route: route.into_iter().map(|node| (node, Rc::default())).collect(),
-            retries: RetryBudget::default(),
-            is_probing: Cell::new(false),
         })
     }
 
@@ -69,18 +62,17 @@ impl Till {
     /// Runs a sale as `Client::transact` does, and records it for the audit.
     pub async fn sell(self: &Rc<Self>, volume: &VolumeName, sale: &Sale) -> Result<()> {
         let order = Order { volume, sale };
-        let (mut backoff, mut again, mut runs) = (Backoff::of_transaction(PATIENCE), None, 0);
+        let mut tries = Tries::of_transaction(Deadline::of_transaction(PATIENCE), volume);
+        let (mut again, mut runs) = (None, 0);
         loop {
-            let began = Instant::now();
             let attempt = match again.take() {
                 Some(attempt) => Ok(attempt),
-                None => self.begin(order, None).await,
+                None => self.begin(order, None, tries.deadline).await,
             };
             runs += 1;
-            let took = began.elapsed();
-            let turn = backoff.ran(runs, Run { took, start_took: took }, attempt.is_ok());
+            let turn = tries.deadline.ran(runs, Duration::ZERO);
             let outcome = match attempt {
-                Ok(attempt) => self.commit(order, attempt, turn).await,
+                Ok(attempt) => self.commit(order, attempt, turn, tries.deadline).await,
                 // A start has had tries of its own.
                 Err(error @ Error::Overloaded(_)) => return Err(error),
                 Err(error) => Err(error),
@@ -89,38 +81,48 @@ impl Till {
                 Ok(None) => return Ok(()),
                 Ok(next) => again = next,
                 Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => {
-                    self.pause(&mut backoff, error).await?;
+                    self.pause(&mut tries, error).await?;
                 }
                 Err(error) => return Err(error),
             }
         }
     }
 
-    async fn begin(self: &Rc<Self>, order: Order<'_>, turn: Option<Duration>) -> Result<Attempt> {
-        let mut backoff = Backoff::of_transaction(PATIENCE);
-        self.retries.note_first_try();
+    async fn begin(
+        self: &Rc<Self>,
+        order: Order<'_>,
+        turn: Option<Duration>,
+        deadline: Deadline,
+    ) -> Result<Attempt> {
+        let mut tries = Tries::of_transaction(deadline, order.volume);
+        self.retries.wait_out_outage(&tries).await?;
         loop {
-            let (place, by) = (self.place_for(order.volume), backoff.answer_by());
+            let (place, by) = (self.place_for(order.volume), deadline.start_by());
             let (session, pages) = (&self.route[place].1, order.sale.reads());
+            let Ok(start) = timeout_at(by, session.queue(order.volume)).await else {
+                session.withdraw(order.volume);
+                self.pause(&mut tries, silence()).await?;
+                continue;
+            };
+            let shed = || Error::Overloaded("the client shed the start".into());
+            let (start, in_flight) = start.ok_or_else(shed)?;
             let begun = async {
-                let start = timeout_at(by, session.queue(order.volume)).await.ok()?;
-                let Some(start) = start else { return Some(Ok(None)) };
+                let _in_flight = in_flight;
                 let node = self.node(place)?;
                 let begin = async |engine: &Engine| {
                     drop(start);
                     let transaction = engine.begin(order.volume, turn, pages).await?;
                     let _fetching = session.fetching();
                     let seen = transaction.read(pages).await?;
-                    Ok(Some(Attempt { place, node: node.clone(), transaction, seen }))
+                    Ok(Attempt { place, node: node.clone(), transaction, seen })
                 };
                 self.call(place, &node, by, begin).await
             };
             match begun.await.unwrap_or_else(|| Err(silence())) {
-                Ok(Some(attempt)) => return Ok(attempt),
-                Ok(None) => return Err(Error::Overloaded("the client shed the start".into())),
+                Ok(attempt) => return Ok(attempt),
                 Err(error) => {
                     self.blame(place, order.volume, &error);
-                    self.pause(&mut backoff, error).await?;
+                    self.pause(&mut tries, error).await?;
                 }
             }
         }
@@ -132,6 +134,7 @@ impl Till {
         order: Order<'_>,
         Attempt { place, node, transaction, seen }: Attempt,
         turn: Option<Duration>,
+        deadline: Deadline,
     ) -> Result<Option<Attempt>> {
         let (clients, pages) = (&self.clients, order.sale.reads());
         let mut writes = order.sale.writes(&seen, Content::Records);
@@ -156,10 +159,13 @@ impl Till {
             let seen = transaction.read(pages).await?;
             Ok(Some(Attempt { place, node: node.clone(), transaction, seen }))
         };
-        let outcome = self.call(place, &node, Backoff::new(PATIENCE).answer_by(), finish).await;
+        let mut in_flight = self.route[place].1.committing(order.volume);
+        let outcome = self.call(place, &node, deadline.answer_by(), finish).await;
+        in_flight.is_saved = matches!(outcome, Some(Ok(None)));
+        drop(in_flight);
         clients.record_sending(began, &proposal, read, answer);
         match &outcome {
-            Some(Ok(None)) => self.route[place].1.note_commit(),
+            Some(Ok(None)) => self.retries.saved(place, order.volume),
             Some(Ok(Some(_))) => {}
             Some(Err(error)) => self.blame(place, order.volume, error),
             None => self.blame(place, order.volume, &silence()),
@@ -167,29 +173,34 @@ impl Till {
         if let Some(known) = outcome.filter(|o| !matches!(o, Err(Error::OutcomeUnknown { .. }))) {
             return known;
         }
-        match Box::pin(self.settle(&proposal)).await {
+        match Box::pin(self.settle(&proposal, deadline)).await {
             Err(error) if error.is_conflict() && turn.is_some() => {
-                Box::pin(self.begin(order, turn)).await.map(Some)
+                Box::pin(self.begin(order, turn, deadline)).await.map(Some)
             }
             settled => settled.map(|()| None),
         }
     }
 
     /// Sends a proposal that is in doubt again, until it has an LSN or a conflict.
-    async fn settle(self: &Rc<Self>, proposal: &Proposal) -> Result<()> {
-        let mut backoff = Backoff::new(PATIENCE);
+    async fn settle(self: &Rc<Self>, proposal: &Proposal, deadline: Deadline) -> Result<()> {
+        let mut tries = Tries::new(deadline, Some(&proposal.volume));
+        if deadline.answer_by() <= Instant::now()
+            || self.retries.wait_out_outage(&tries).await.is_err()
+        {
+            return Err(Error::OutcomeUnknown { id: proposal.id.clone() });
+        }
         loop {
             trace::count("till: resend");
             let (place, began) = (self.place_for(&proposal.volume), self.clients.tick());
             let commit = async |engine: &Engine| engine.commit(proposal.clone()).await;
             let send =
-                async { self.call(place, &self.node(place)?, backoff.answer_by(), commit).await };
+                async { self.call(place, &self.node(place)?, deadline.answer_by(), commit).await };
             let answer = send.await;
             let told = answer.as_ref().map_or(Answer::Unknown, Answer::of);
             self.clients.record_sending(began, proposal, Default::default(), told);
             let Err(error) = answer.unwrap_or_else(|| Err(silence())) else { return Ok(()) };
             self.blame(place, &proposal.volume, &error);
-            self.pause(&mut backoff, error).await.map_err(|error| match error.is_conflict() {
+            self.pause(&mut tries, error).await.map_err(|error| match error.is_conflict() {
                 true => error,
                 false => Error::OutcomeUnknown { id: proposal.id.clone() },
             })?;
@@ -197,7 +208,7 @@ impl Till {
     }
 
     fn place_for(&self, volume: &VolumeName) -> usize {
-        self.choice.borrow().node_for(volume.shard().index())
+        self.retries.node_for(Some(volume))
     }
 
     fn node(&self, place: usize) -> Option<Node> {
@@ -229,40 +240,30 @@ impl Till {
         self.clients.is_fair("transaction", error, false)
     }
 
-    async fn pause(&self, backoff: &mut Backoff, error: Error) -> Result<()> {
-        let client =
-            Reach { nodes: self.route.len(), has_had_answer: true, retries: &self.retries };
-        let due = backoff.next_try_at(&error, client, dice::within(0.0..1.0)).ok_or(error)?;
+    async fn pause(&self, tries: &mut Tries, error: Error) -> Result<()> {
+        self.retries.answered();
+        self.retries.pause(tries, error, dice::within(0.0..1.0)).await?;
         trace::count("till: retry");
-        sleep_until(due).await;
         Ok(())
     }
 
     fn blame(self: &Rc<Self>, place: usize, volume: &VolumeName, error: &Error) {
-        if !error.is_transient() || matches!(error, Error::Overloaded(_)) {
-            return;
+        if error.is_transient() && !matches!(error, Error::Overloaded(_)) {
+            trace::count("till: leaves a node");
         }
-        trace::count("till: leaves a node");
-        let is_committing = self.node(place).is_some() && self.route[place].1.is_committing();
-        self.choice.borrow_mut().blame(place, volume.shard().index(), is_committing);
-        if !self.is_probing.replace(true) {
-            spawn(self.clone().return_to_first()).forget();
+        for probe in self.retries.failed(place, Some(volume), error) {
+            spawn(self.clone().probe(probe)).forget();
         }
     }
 
-    async fn return_to_first(self: Rc<Self>) {
-        let (probe, mut pause) = ("probe".parse().expect("it is a name"), PROBE_EVERY);
-        while self.choice.borrow().is_away() {
-            sleep(std::mem::replace(&mut pause, PROBE_EVERY)).await;
-            let Some(node) = self.node(0) else { continue };
-            let head = async |engine: &Engine| engine.head(&probe, At::Head).await;
-            let answer = self.call(0, &node, Instant::now() + PROBE_TIME_MAX, head).await;
-            if answer.is_some_and(|answer| !answer.is_err_and(|error| error.is_transient())) {
-                self.choice.borrow_mut().return_shard();
-                pause = RETURN_GAP;
-            }
-        }
-        self.is_probing.set(false);
+    async fn probe(self: Rc<Self>, probe: Probe) {
+        let head = async |place, volume: VolumeName| {
+            let head = async |engine: &Engine| engine.head(&volume, At::Head).await.map(drop);
+            self.call(place, &self.node(place)?, Deadline::after(PATIENCE).answer_by(), head).await
+        };
+        let answer =
+            async |place, volume| Some(head(place, volume).await.unwrap_or(Err(silence())));
+        self.retries.probe(probe, answer).await;
     }
 }
 

@@ -1,0 +1,77 @@
+//! The one deadline that all steps of a call share: its start, its commit and any settling.
+
+use std::time::Duration;
+
+use fencepost_core::limits::REQUEST_TIME_MAX;
+use tokio::time::Instant;
+
+use crate::node::ANSWER_TIME_MAX;
+
+/// No try begins in the last tenth of a call's time, up to this much. Otherwise a commit could end in
+/// doubt only for being sent late. A call with a shorter timeout gets this long for its answer.
+const LAST_TRY_TIME: Duration = Duration::from_secs(1);
+/// The shortest turn to ask for. It is given up as soon as the commit is sent.
+const TURN_MIN: Duration = Duration::from_millis(100);
+/// The time of this many runs does not count against the timeout, so a slow closure gets its turns.
+const FREE_RUNS_MAX: u32 = 6;
+const FOREVER: Duration = Duration::from_secs(1 << 32);
+
+/// When a call must end.
+#[derive(Clone, Copy)]
+pub struct Deadline {
+    last_try_at: Instant,
+    ends_at: Instant,
+}
+
+impl Deadline {
+    /// For a call that begins now.
+    pub fn after(timeout: Duration) -> Self {
+        let (now, timeout) = (Instant::now(), timeout.min(FOREVER));
+        let last_try_at = now + timeout - LAST_TRY_TIME.min(timeout / 10);
+        Self { last_try_at, ends_at: now + timeout.max(LAST_TRY_TIME) }
+    }
+
+    /// A transaction begins no run in the last third of its time, up to what a node may take over a
+    /// commit. A backlog is served from its oldest sale, so otherwise most of it would end in doubt.
+    pub fn of_transaction(timeout: Duration) -> Self {
+        let last_try_in = timeout.min(FOREVER) - REQUEST_TIME_MAX.min(timeout / 3);
+        Self { last_try_at: Instant::now() + last_try_in, ..Self::after(timeout) }
+    }
+
+    /// By when a try that is sent now must be answered.
+    pub fn answer_by(self) -> Instant {
+        self.ends_at.min(Instant::now() + ANSWER_TIME_MAX)
+    }
+
+    /// The same for a transaction's start, which leaves time for its commit.
+    pub fn start_by(self) -> Instant {
+        self.answer_by()
+            .min(self.last_try_at + LAST_TRY_TIME.min((self.ends_at - self.last_try_at) / 2))
+    }
+
+    /// No try after the first begins later than this.
+    pub fn last_try_at(self) -> Instant {
+        self.last_try_at
+    }
+
+    /// Whether that time has come.
+    pub fn is_over(self) -> bool {
+        Instant::now() >= self.last_try_at
+    }
+
+    /// Leaves out time that the caller spent on its own work.
+    #[must_use]
+    pub fn extended(self, by: Duration) -> Self {
+        Self { last_try_at: self.last_try_at + by, ends_at: self.ends_at + by }
+    }
+
+    /// Notes that run number `runs` of a transaction has ended, after taking `own_time` once it had
+    /// started. Gives the turn to ask for if it conflicts. That outlasts the next run, and doubles with
+    /// each loss, since a loss within a turn means that the turn was too short.
+    pub fn ran(&mut self, runs: u32, own_time: Duration) -> Option<Duration> {
+        if runs <= FREE_RUNS_MAX {
+            *self = self.extended(own_time);
+        }
+        (!self.is_over()).then(|| (TURN_MIN + 2 * own_time) * (1 << (runs - 1).min(6)))
+    }
+}
