@@ -21,6 +21,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 ## Overload and failure
 
 - [Staying up at the peak, and past it](overload.md)
+- [The client's waits: an outage is not an overload](client-waits.md)
 - [Thin networks](congestion.md), and the valve that the next entry replaced
 - [Relays, excerpts and peeks](relays.md): fan-out and hot pages on 400 nodes
 - [Credits and cursors](flow-control.md), and [admission without asking](admission.md)
@@ -54,6 +55,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 ## A node's caches and CPU
 
 - [The path of a commit: its buffer, its machine, its loop, and the steps to them](commit-path.md)
+- [Plain frames for the Rust client, and one cursor for a connection's feeds](frames.md)
 - [Where a node's memory was](memory.md)
 - [Warming volumes of any size](warming.md)
 - [Loading a cold node by shard](cold-loads.md)

@@ -219,6 +219,8 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [Reads of volumes that do not exist took memory without bound](missing-volumes-take-memory.md)
 - [SQLite's page cache used up a small node's requests](page-cache-uses-up-a-request.md)
 - [A read of a page past the end took up to 32 GiB](page-past-the-end-takes-memory.md)
+- [One feed by prefix took a node past its memory](prefix-feed-passes-the-memory.md)
+- [The Rust client refused sales on a cold node, and outlived its timeout in an outage](client-sheds-starts-in-an-outage.md)
 - [Pages beside a connection were outside the budget for SQL](schema-pages-take-memory.md)
 - [A large answer to SQL was cut short](sql-answer-is-cut-short.md)
 - [SQL was compiled on the node's own threads without limits](sql-is-judged-without-limits.md)

@@ -3,11 +3,8 @@
 - **Found by:** a review of earlier records, by a model.
 - **How it showed:** Its rows came with no `origin`, though nodes of 0.2 had marked them.
 - **Cause:** Nodes took a commit without `origin` for an ordinary transaction, and those clients do not know the field.
-- **Fix:** A streamed commit with a `page_count`, no reads and no tip is stored as an import if its note is `import`. With another note its origin is stored as unstated, and feeds infer it as 0.2 did:
-  it is an import if it writes every page of the new state and does not add one to SQLite's change counter.
-- **Wrong guess:** That no fix is possible, since `import_file` of 0.2 and a plain `commit` of the same pages by 0.3 send the same 19 messages. They do, but that commit loads a whole file too, so calling it an import is right.
-- **Options:** Marking every such stream would turn a gRPC program's streamed transactions into imports, which consumers skip. The change counter tells those apart.
-  The first rule was 0.2's own: at least as many pages as the volume had. It called two sales an import if they were streamed together and doubled a shop.
-  Refusing the old form would also refuse the extension's large transactions, which have no reads either, and no client sends its version.
+- **Fix:** Nodes refuse the shape that such an import has, and name the upgrade: a stream with a `page_count` and a note, but no origin, reads or tip. Its note is `import`, or it starts with the whole first page of a database.
+- **Tried first:** Storing the origin as unstated, and inferring it from SQLite's change counter as 0.2 did. An import still passed for a sale if its counter was exactly one more than the volume's, or if it was a small first commit.
+- **Options:** Marking every such stream would turn a gRPC program's streamed transactions into imports, which consumers skip. No client sends its version, and those of 0.2 already send a `base_checksum`.
 - **Test:** `python/tests/test_origins.py`. It sends those messages, and does not run that release.
-- **Cost:** A plain streamed commit of a whole file now has the origin `import`. As under 0.2, an import with its own note passes for a transaction if its file's counter is exactly one more than the volume's, or if it is a small first commit.
+- **Cost:** A newer client's plain commit of a whole database with a note is refused too, if it is large enough to be streamed. The extension's commits have a tip, except when one is sent again after its sequencer has changed.
