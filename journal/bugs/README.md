@@ -267,6 +267,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 A timeout should measure the lack of progress, and another path must be tried while the first is silent.
 
 - [A choked link passed for a lost store](choked-link-passes-for-a-lost-store.md)
+- [Backlogs passed a thin edge's window, and grew without end (partly open)](backlog-floods-a-thin-edge.md)
 - [A slow start flooded a thin link, and the lane never settled](slow-start-floods-a-thin-link.md)
 - [A node that failed as a turn started gave an I/O error](failure-as-a-turn-starts.md)
 - [A node that had just been fenced took its lane back at once](fenced-node-takes-its-lane-back.md)

@@ -165,7 +165,16 @@ impl Outflow {
         if let Some((round_trip, quickest)) = round_trip.zip(self.quickest) {
             self.delay = Some((round_trip.saturating_sub(quickest), now));
         }
+        self.delay(now)
+    }
+
+    fn delay(&self, now: Duration) -> Option<Duration> {
         self.delay.filter(|(_, at)| now < *at + DELAY_LASTS).map(|(delay, _)| delay)
+    }
+
+    /// How long a message has lately waited on the link.
+    pub fn queue(&self, now: Duration) -> Duration {
+        self.delay(now).max(self.quickest_now).max(self.overdue).unwrap_or_default()
     }
 
     /// Takes the round trips from now on for the link's own, as after a change of route.

@@ -26,6 +26,8 @@ const STALLED_GAP: Duration = Duration::from_millis(20);
 const SHAPED_WINDOW_BYTES_MIN: usize = 16 << 10;
 /// A queue this long in a single tick may mean that the link has just filled.
 const QUEUE_SUSPECT: Duration = Duration::from_millis(30);
+/// A link with a queue this long is full, and not just busy with a large commit.
+const QUEUE_FULL: Duration = Duration::from_millis(500);
 
 impl Sequencer {
     /// Takes a new link. `address` is its node's, if other nodes can probably reach it there too.
@@ -234,6 +236,14 @@ impl Sequencer {
             self.follow(link, name.clone(), Some(cursor));
         }
         is_near
+    }
+
+    /// Whether a link alone is full, and has missed much of a volume. A grant would bring all of that
+    /// past its window, and while that arrived it would miss still more.
+    pub(super) fn cannot_catch_up(&self, link: LinkId, name: &VolumeName) -> bool {
+        let is_full = |outflow: &&Outflow| outflow.queue(self.now) > QUEUE_FULL;
+        let cursor = self.outflows.get(&link).filter(is_full).and_then(|it| it.cursor(name));
+        !self.is_rationing() && cursor.is_some_and(|cursor| self.missed(name, cursor).1.is_some())
     }
 
     /// How long links delayed messages in this tick. The slowest fifth are left out, so no few slow

@@ -13,6 +13,12 @@ use crate::{Answer, Excerpt, Grant, TurnTerms, turns::Waiter, volume::Volume};
 
 impl Sequencer {
     pub(super) fn enqueue(&mut self, name: &VolumeName, pages: PageSet, waiter: Waiter) {
+        if let Waiter::Node(asker, _) = waiter
+            && self.cannot_catch_up(asker.link, name)
+        {
+            let why = "this node's link is too slow for so busy a volume; nothing was committed";
+            return self.answer(asker, Err(Error::Overloaded(why.into())));
+        }
         let now = self.now;
         let Ok(shard) = self.open_shard(name.shard()) else { return };
         let volume = shard.volume(name);
@@ -61,9 +67,12 @@ impl Sequencer {
 
     /// Answers [`Question::Peek`](crate::Question::Peek).
     pub(super) fn peek(&mut self, asker: Asker, name: &VolumeName, wanted: Excerpt) {
-        match self.volume_mut(name).filter(|volume| !volume.turns.are_contended(&wanted.pages)) {
-            Some(_) => self.grant(asker, name, Some(wanted)),
-            None => self.answer(asker, Ok(Answer::Stale)),
+        let is_free =
+            self.volume_mut(name).is_some_and(|it| !it.turns.are_contended(&wanted.pages));
+        if is_free && !self.cannot_catch_up(asker.link, name) {
+            self.grant(asker, name, Some(wanted));
+        } else {
+            self.answer(asker, Ok(Answer::Stale));
         }
     }
 

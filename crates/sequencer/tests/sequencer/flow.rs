@@ -99,6 +99,18 @@ fn a_turn_for_a_node_that_is_far_behind_comes_with_its_head() {
 }
 
 #[test]
+fn a_node_that_is_far_behind_on_a_full_link_gets_no_turn() {
+    let mut rig = stalled_follower();
+    rig.receive_all();
+    rig.wait(Duration::ZERO);
+    assert_eq!(news(&mut rig), "4 5");
+    rig.pass(Duration::from_millis(600));
+    rig.receive_all();
+    let turn = rig.turn(1, &[0]);
+    assert_eq!(rig.answers([turn]), ["overloaded"]);
+}
+
+#[test]
 fn only_a_lasting_delay_under_a_heavy_load_is_a_reason_to_ration() {
     let mut rig = Rig::new();
     [0, 900, 0, 900].into_iter().for_each(|delay_ms| rig.tick_with_delay(delay_ms));
