@@ -34,6 +34,8 @@ pub struct Outbox {
 struct Open {
     credit_bytes: i64,
     form: Form,
+    /// A commit's parts come in a row, so no other volume's commit may be offered meanwhile.
+    is_inside_commit: bool,
     /// Once the feed has started: what wakes it for credit or its closing, and what notes its progress.
     started: Option<(Waker, Arc<Watch>)>,
 }
@@ -69,7 +71,8 @@ impl Outbox {
     /// The feed starts without credit. It takes room, as its refusal will wait for a message too.
     pub fn open(&mut self, number: u64, form: Form) {
         self.batch.bytes += size_of::<FeedShare>();
-        self.feeds.insert(number, Open { credit_bytes: 0, form, started: None });
+        self.feeds
+            .insert(number, Open { credit_bytes: 0, form, is_inside_commit: false, started: None });
     }
 
     pub fn add_credit(&mut self, number: u64, bytes: u32) {
@@ -101,7 +104,9 @@ impl Outbox {
 
     /// Adds the first of these commits to a feed that is current, and says how many.
     pub fn take_offer(&mut self, Offer { feed: number, volume, commits }: Offer) -> usize {
-        let Some(feed) = self.feeds.get_mut(&number) else { return 0 };
+        let Some(feed) = self.feeds.get_mut(&number).filter(|it| !it.is_inside_commit) else {
+            return 0;
+        };
         let (batch, mut share) = (&mut self.batch, FeedShare { number, ..FeedShare::default() });
         for commit in commits {
             if share.bytes as i64 >= feed.credit_bytes || batch.bytes >= OFFERED_MESSAGE_BYTES {
@@ -152,7 +157,10 @@ impl Outbox {
                 Some(Step::Trouble(volume, error)) => {
                     Some(batch.add_event(trouble(volume, error).encode_to_vec().into()))
                 }
-                Some(Step::Part(part)) => Some(batch.place_of(part, feed.form)),
+                Some(Step::Part(part)) => {
+                    feed.is_inside_commit = part.more;
+                    Some(batch.place_of(part, feed.form))
+                }
             };
             batch.add_step(&mut share, place);
         };
