@@ -14,6 +14,8 @@ const OUTAGE_MIN: Duration = Duration::from_secs(2);
 pub struct Inquiry {
     pub hints: Hints,
     me: String,
+    /// Other nodes, drawn from the whole cluster.
+    sample: Vec<String>,
     /// When the search began, or learned of the last epoch.
     pub since: Instant,
     /// Whether a dial to that epoch's sequencer has failed or is overdue.
@@ -25,10 +27,11 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    pub fn new(hints: Hints, me: String) -> Self {
+    pub fn new(hints: Hints, me: String, sample: Vec<String>) -> Self {
         Self {
             hints,
             me,
+            sample,
             since: Instant::now(),
             unreached: false,
             returns: 0,
@@ -117,11 +120,22 @@ impl Inquiry {
             && self.hearers().chain(self.takers()).next().is_none()
     }
 
-    /// Whether this node had a direct link, and most watchers have lost theirs too.
+    /// Whether this node had a direct link, no watcher that answers has one, and the fault is not
+    /// this node's: it reaches most watchers, or else most of its sample. A lost zone can take most
+    /// of so few watchers with it.
     pub fn is_lost_to_most(&self) -> bool {
+        let has_answered = |node: &&String| matches!(self.words.get(*node), Some(Ok(_)));
         self.hints.direct == self.hints.epoch()
             && self.is_unclaimed()
-            && self.who(|_| true).count() * 2 > self.jury().count()
+            && (self.who(|_| true).count() * 2 > self.jury().count()
+                || self.sample.iter().filter(has_answered).count() * 2 > self.sample.len())
+    }
+
+    /// The nodes of the sample that an heir has yet to ask, once too few watchers are left.
+    pub fn unasked_sample(&self) -> impl Iterator<Item = &String> {
+        let absent = self.jury().filter(|node| self.is_absent(node)).count();
+        let is_wanted = self.is_next() && absent > 0 && absent * 2 >= self.jury().count();
+        self.sample.iter().filter(move |node| is_wanted && !self.words.contains_key(*node))
     }
 
     /// Whether the sequencer cannot be dialled, or has left.

@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::dial::{DIAL_PATIENCE, DialError, Opened};
 use super::{Hints, Linker, inquiry::Inquiry};
@@ -36,6 +37,8 @@ const HEIRS_LEAD: Duration = Duration::from_millis(900);
 const TAKERS_CROWD_MAX: f64 = 3.0;
 /// So many nodes can search at full pace at once.
 const SEARCHERS: f64 = 32.0;
+/// A lost third of the cluster has most of so many nodes less than once in a hundred times.
+const SAMPLE_NODES: usize = 49;
 
 /// One search. It asks nodes and the bucket side by side, and they share what they find.
 pub(super) struct Search<'a> {
@@ -65,19 +68,24 @@ impl Linker {
         let crowd = if is_watcher { 1.0 } else { crowd(nodes) };
         let spread = if self.env.may_sequence() { crowd.min(TAKERS_CROWD_MAX) } else { crowd };
         let jitter = self.env.host.jitter(HEIRS_LEAD.mul_f64(spread));
+        let lot = self.env.host.random();
         let search = Search {
             linker: self,
             env: &self.env,
             lane,
-            inquiry: Mutex::new(Inquiry::new(hints.clone(), me.clone())),
+            inquiry: Mutex::new(Inquiry::new(hints.clone(), me.clone(), self.sample(lot, nodes))),
             changed: Notify::new(),
             lead: HEIRS_LEAD + jitter + self.env.detector.own_slack(),
             crowd,
             is_watcher,
         };
-        let lot = self.env.host.random();
         let informed = |inquiry: &Inquiry| {
-            inquiry.jury().cloned().chain(search.bystander(inquiry, lot)).collect()
+            inquiry
+                .jury()
+                .chain(inquiry.unasked_sample())
+                .cloned()
+                .chain(search.bystander(inquiry, lot))
+                .collect()
         };
         let found = tokio::select! {
             biased;
@@ -89,6 +97,16 @@ impl Linker {
         let isolated = search.is_isolated(&search.inquiry.lock());
         *hints = Hints { isolated, ..search.inquiry.into_inner().hints };
         found
+    }
+
+    /// Some other members. A list that lacks many of the cluster's `nodes` is no fair source.
+    fn sample(&self, lot: u64, nodes: usize) -> Vec<String> {
+        let members = &self.routes.members.lock().list;
+        let addresses = members.iter().map(|member| &member.address);
+        let mut others = Vec::from_iter(addresses.filter(|at| !self.env.is_me(Some(at))));
+        others.sort_by_cached_key(|at| xxh3_64_with_seed(at.as_bytes(), lot));
+        let size = if members.len() * 4 >= nodes * 3 { SAMPLE_NODES } else { 0 };
+        others.into_iter().take(size).cloned().collect()
     }
 }
 

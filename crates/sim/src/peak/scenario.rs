@@ -29,6 +29,8 @@ pub enum Scenario {
     CutOff,
     /// The same, but their clients lose them too, and they include two sequencers and the standby of one
     Partition,
+    /// A third of the hubs and edges are cut off from all others, their clients included, for 12 s
+    Zone,
     /// As in `cut-off`, but they have no power for 12 s
     PowerLoss,
     /// One machine of the store is frozen for 10 s
@@ -122,15 +124,18 @@ impl Stage<'_> {
                 return Phases { usual, during: None, after: None, failed };
             }
             Scenario::CutOff | Scenario::PowerLoss => {
-                failed = self.a_tenth();
+                failed = self.one_in(10);
                 (self.cut_off(&failed, options.scenario == Scenario::PowerLoss).await, 2)
             }
-            Scenario::Partition => {
-                failed = self.with_a_standby(self.a_tenth());
+            Scenario::Partition | Scenario::Zone => {
+                failed = match options.scenario {
+                    Scenario::Zone => self.one_in(3),
+                    _ => self.with_a_standby(self.one_in(10)),
+                };
                 failed.iter().for_each(|node| shops.clients.paths.cut(*node));
                 let during = self.cut_off(&failed, false).await;
                 shops.clients.paths.mend();
-                (during, 2)
+                (during, if options.scenario == Scenario::Zone { 5 } else { 2 })
             }
             Scenario::FrozenStore => {
                 let _thaws = self.servers.freeze(0).drop_guard();
@@ -143,21 +148,21 @@ impl Stage<'_> {
         Phases { usual, during: Some(during), after: Some(self.pass(AFTER_S).await), failed }
     }
 
-    /// A tenth of the hubs, of which one at least runs a lane, and a tenth of the edges.
-    fn a_tenth(&self) -> Vec<usize> {
+    /// One in so many hubs, of which one at least runs a lane, and as many of the edges.
+    fn one_in(&self, parts: usize) -> Vec<usize> {
         let (hubs, nodes) = (self.machines.hubs.count, self.machines.nodes());
-        let tenth = |numbers: std::ops::Range<usize>| {
+        let part = |numbers: std::ops::Range<usize>| {
             let mut all = Vec::from_iter(numbers);
             dice::shuffle(&mut all);
-            all.truncate(all.len().div_ceil(10));
+            all.truncate(all.len().div_ceil(parts));
             all
         };
-        let (mut failed, lanes) = (tenth(0..hubs), self.cluster.lanes_seen_by(0));
+        let (mut failed, lanes) = (part(0..hubs), self.cluster.lanes_seen_by(0));
         if !lanes.is_empty() && !lanes.iter().any(|(node, _)| failed.contains(node)) {
             failed[0] = dice::pick(&lanes).0;
         }
         // The last node tells the meters how many lanes there are.
-        failed.extend(tenth(hubs..nodes - 1));
+        failed.extend(part(hubs..nodes - 1));
         failed
     }
 

@@ -31,6 +31,14 @@ pub fn judge(options: &Options, report: &Report) -> Vec<(String, bool)> {
             let reads = |phase: &Figures| phase.reads_per_s.round();
             targets.at_most("store reads a second", reads(during), 5.0 * reads(usual));
         }
+        Scenario::Zone => {
+            let met_it = report.seconds_in(usual.span.end..during.span.end);
+            targets.within("the longest sale on a healthy node", worst(met_it, 1.0), 3000);
+            let settled = report.seconds_in(during.span.start + ms(5000)..during.span.end);
+            targets.within("the worst second's p99 from 5 s on", worst(settled, 0.99), 250);
+            let reads = |phase: &Figures| phase.reads_per_s.round();
+            targets.at_most("store reads a second", reads(during), 10.0 * reads(usual));
+        }
         Scenario::Stampede => {
             targets.at_most("sales that failed", during.all.failed(), 0);
             targets.within("the longest sale", during.all.percentile(1.0), 10_000);

@@ -137,6 +137,11 @@ fn partition_with_nearly_full_hubs() {
 }
 
 #[test]
+fn zone() {
+    holds("zone --min-lanes 6 --scale 0.02 --warmup 6 --seconds 3 --seed 1");
+}
+
+#[test]
 fn stampede() {
     holds("stampede --warmup 6 --seconds 1 --scale 0.01 --hub-mb-s 20");
 }

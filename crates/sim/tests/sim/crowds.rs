@@ -207,6 +207,43 @@ fn a_lane_that_loses_its_standby_too_goes_to_an_idle_hub() {
     );
 }
 
+/// Some lanes lose most of their watchers too, or their first heirs.
+#[test]
+fn the_lanes_of_a_lost_zone_are_all_back_within_seconds() {
+    let took = [0, 1, 2, 3, 4, 5].map(|seed| {
+        let setup = Setup::nodes(72).configured(|node, config| {
+            (config.sequences, config.lanes_min) = (node < 30, 18);
+        });
+        trial(seed, setup, async |clients| {
+            let cluster = &clients.cluster;
+            settle(cluster, 18).await;
+            let (lost, left): (Vec<_>, Vec<_>) = cluster.numbers().partition(|node| node % 3 == 1);
+            let _cut = isolate(cluster, &lost);
+            time_to_link(cluster, left.into_iter(), 18, &lost).await
+        })
+    });
+    println!("{took:?}");
+    assert!(took.iter().all(|took| *took < ms(2500)), "{took:?}");
+}
+
+#[test]
+fn heirs_on_the_small_side_of_a_partition_take_no_lane_although_they_reach_the_bucket() {
+    script(
+        || Setup::nodes(12).configured(|_, config| config.lanes_min = 5),
+        async |clients| {
+            let cluster = &clients.cluster;
+            settle(cluster, 5).await;
+            let lanes = cluster.lanes_seen_by(0);
+            let standby = cluster.number_of(lanes[0].1.standby.as_ref().unwrap()).unwrap();
+            let small = [standby, lanes[1].0, lanes[2].0];
+            let epoch = manifest(cluster).await.epoch;
+            cluster.cut(&small, &Vec::from_iter(cluster.numbers().filter(|n| !small.contains(n))));
+            sleep(ms(6000)).await;
+            assert_eq!(manifest(cluster).await.epoch, epoch);
+        },
+    );
+}
+
 #[test]
 fn a_link_that_speaks_again_is_kept() {
     script(three_nodes, async |clients| {
