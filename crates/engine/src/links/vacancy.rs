@@ -210,7 +210,7 @@ impl Search<'_> {
             |known: &Inquiry| known.is_next() && (known.is_abandoned() || known.is_lost_to_most());
         loop {
             self.until(is_due).await;
-            let (since, rank, is_in_doubt, is_full) = {
+            let (since, rank, is_in_doubt, is_full, lacks_watcher) = {
                 let known = self.inquiry.lock();
                 // A connection that was closed leaves no doubt.
                 let is_in_doubt = known.hints.silent.is_some() && !known.is_abandoned();
@@ -221,13 +221,22 @@ impl Search<'_> {
                     known.rank().unwrap_or(0),
                     is_in_doubt,
                     is_slow || known.hints.was_full,
+                    known.jury().any(|node| known.is_absent(node)),
                 )
             };
-            let hesitation = self.env.detector.hesitation(self.lane) * is_in_doubt.into();
+            // Most sequencers fall silent together when all are full, and when their zone is lost.
+            // Only a lost zone takes idle watchers too, and then the log is quicker to tell.
+            let detector = &self.env.detector;
+            let may_be_zone = lacks_watcher && detector.most_are_slow();
+            let hesitation = match (is_in_doubt, may_be_zone) {
+                (false, _) => Duration::ZERO,
+                (true, true) => detector.takeover_backoff(self.lane),
+                (true, false) => detector.hesitation(self.lane),
+            };
             let due_at = since + RANK_LEAD * rank as u32 + hesitation;
             if Instant::now() >= due_at {
                 // A full link can lose every watcher's packets at once, and still serve most nodes.
-                let must_look = is_in_doubt && is_full;
+                let must_look = is_in_doubt && (is_full || may_be_zone);
                 if !(must_look && self.lives(manifest, INBOX_PATIENCE).await.unwrap_or(false)) {
                     return;
                 }

@@ -245,14 +245,23 @@ impl Detector {
     /// How much longer a lane's sequencer should be borne with, because a takeover is unlikely to
     /// help: the last ones did not, or most peers are slow too.
     pub fn hesitation(&self, lane: Lane) -> Duration {
+        self.takeover_backoff(lane) + HESITATION_IF_MOST_ARE_SLOW * self.most_are_slow().into()
+    }
+
+    /// The part of that which is due to the lane's last takeovers.
+    pub fn takeover_backoff(&self, lane: Lane) -> Duration {
         let recent = self.lanes.lock().get(&lane).map_or(0, |(_, takeovers)| {
             takeovers.iter().filter(|at| at.elapsed() < TAKEOVER_COUNTS_FOR).count()
         });
+        HESITATION * ((1 << recent) - 1)
+    }
+
+    /// Peers that have failed count as slow too.
+    pub fn most_are_slow(&self) -> bool {
         let peers = self.peers.lock();
         let in_use: Vec<_> = peers.values().filter(|peer| Arc::strong_count(peer) > 1).collect();
         let slow = in_use.iter().filter(|peer| peer.is_slow()).count();
-        let most_are_slow = in_use.len() >= MOST_OF_AT_LEAST && slow * 2 > in_use.len();
-        HESITATION * ((1 << recent) - 1) + HESITATION_IF_MOST_ARE_SLOW * most_are_slow.into()
+        in_use.len() >= MOST_OF_AT_LEAST && slow * 2 > in_use.len()
     }
 
     /// Makes a call, and gives it up if the peer is unfit.
