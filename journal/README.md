@@ -13,6 +13,8 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Lanes: how commits reach the bucket](lanes.md)
 - [Planning lanes, and moving shards](planning.md)
 - [Slots overlap, so a commit is faster than one put](overlap.md)
+- [Puts follow the bucket, and lanes the load](group-commit.md)
+- [One task for a link, and a stamp for the proposer](links-on-the-loop.md)
 - [Turns: 300 commits a second on one page](turns.md)
 - [Refusals that must be true](true-refusals.md)
 - [Judging a base that is far behind](old-bases.md)

@@ -274,6 +274,8 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A session's Finish was answered after 14 s](finish-outlives-its-time.md)
 - [One frozen node failed most shops of a migration](frozen-node-fails-migration.md)
 - [A frozen relay held its followers' feeds for 30 s after a rise in latency](frozen-relay-after-slower-link.md)
+- [A lost zone takes a lane's watchers with it](lost-zone-takes-the-watchers.md)
+- [The stand-in's puts seemed far slower than it was set to be](put-times-count-paced-segments.md)
 - [Sales on healthy nodes wait for seconds in a partition (open)](healthy-nodes-wait-in-a-partition.md)
 - [Python's large commits never got through a slow link](large-commit-on-a-slow-link.md)
 - [A large grant silenced a link](large-grant-silences-a-link.md)

@@ -227,6 +227,25 @@ fn the_lanes_of_a_lost_zone_are_all_back_within_seconds() {
 }
 
 #[test]
+fn heirs_do_not_hesitate_when_a_zone_takes_most_sequencers() {
+    script(
+        || Setup::nodes(30).configured(|_, config| config.lanes_min = 6),
+        async |clients| {
+            let cluster = &clients.cluster;
+            settle(cluster, 6).await;
+            let lanes = cluster.lanes_seen_by(0);
+            let lost = Vec::from_iter(lanes[2..].iter().flat_map(|(sequencer, lane)| {
+                [*sequencer, cluster.number_of(lane.standby.as_ref().unwrap()).unwrap()]
+            }));
+            let _cut = isolate(cluster, &lost);
+            let left = cluster.numbers().filter(|node| !lost.contains(node));
+            let took = time_to_link(cluster, left, 6, &lost).await;
+            assert!(took < ms(3000), "{took:?}");
+        },
+    );
+}
+
+#[test]
 fn heirs_on_the_small_side_of_a_partition_take_no_lane_although_they_reach_the_bucket() {
     script(
         || Setup::nodes(12).configured(|_, config| config.lanes_min = 5),
