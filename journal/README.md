@@ -93,6 +93,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [An id carries its base](ids-with-a-base.md)
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent
 - [What became of an SQL request: pure machines, modelled and simulated](outcomes.md)
+- [A quiet shop takes no turn](no-turn.md)
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
 
 ## Feeds
