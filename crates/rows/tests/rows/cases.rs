@@ -35,10 +35,10 @@ fn a_new_reader_reads_a_few_pages_of_a_large_database() {
     ));
     assert!(rig.volume.states[1].len() > 6000);
     let change =
-        |id| format!("UPDATE a SET x = 1 WHERE id = {id}; UPDATE b SET x = 1 WHERE k = {id}");
-    let (rows, pages) = cost(&mut rig, &change(7001));
+        |x| format!("UPDATE a SET x = {x} WHERE id = 7001; UPDATE b SET x = {x} WHERE k = 7001");
+    let (rows, pages) = cost(&mut rig, &change(1));
     assert!(rows == 2 && pages < 30, "{rows} {pages}");
-    assert_eq!(cost(&mut rig, &change(7002)), (2, 0));
+    assert_eq!(cost(&mut rig, &change(2)), (2, 0));
 }
 
 #[test]
