@@ -11,8 +11,8 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The design family](design-family.md)
 - [The plain design, and its three failures](plain-design.md)
 - [Lanes: how commits reach the bucket](lanes.md)
-- [Planning lanes, and moving shards](planning.md)
-- [Slots overlap, so a commit is faster than one put](overlap.md)
+- [Planning lanes, and moving shards](planning.md). **Replaced in part:** the planner [no longer looks ahead, or learns a link's capacity](group-commit.md#the-number-of-lanes).
+- [Slots overlap, so a commit is faster than one put](overlap.md). **Replaced in part** by the next entry: the gap between puts, and what a slot carries.
 - [Puts follow the bucket, and lanes the load](group-commit.md)
 - [One task for a link, and a stamp for the proposer](links-on-the-loop.md)
 - [Turns: 300 commits a second on one page](turns.md)
@@ -22,7 +22,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 
 ## Overload and failure
 
-- [Staying up at the peak, and past it](overload.md)
+- [Staying up at the peak, and past it](overload.md). **Replaced in part** by the next entry: the client no longer sheds a start after 2 s.
 - [The client's waits: an outage is not an overload](client-waits.md)
 - [Thin networks](congestion.md), and the valve that the next entry replaced
 - [Relays, excerpts and peeks](relays.md): fan-out and hot pages on 400 nodes
@@ -40,14 +40,14 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 ## Stored history
 
 - [Whole pages or changed bytes](whole-pages-or-changed-bytes.md)
-- [The shape of the tiers](tiers.md)
+- [The shape of the tiers](tiers.md). **Replaced in part** by the next entry: not every level stores a commit twice.
 - [Fewer copies of each commit](fewer-copies.md)
 - [Splitting an overfull page alone](split-pages-alone.md)
 - [Shifts: moved bytes are not sent](shifts.md)
-- [How catch-up reads are shared](catch-up-reads.md)
+- [How catch-up reads are shared](catch-up-reads.md). **Replaced in part:** [one queue](cold-loads.md) took the place of its windows, and of the pace of feeds.
 - [A damaged shard must not hold its lane](quarantine.md)
-- [Upgrades node by node](upgrades.md), and [retention for a prefix](retention-by-prefix.md).
-- [Rotation, subjects and a till's token](keys.md).
+- [Upgrades node by node](upgrades.md), and [retention for a prefix](retention-by-prefix.md)
+- [Rotation, subjects and a till's token](keys.md)
 - [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.
 - [A restore uploads before its turn](bugs/stuck-restore-stops-a-shop.md)
 - [A restore's turn of 120 s](bugs/restore-outlasts-its-turn.md). **Replaced** by the entry above.
@@ -59,19 +59,19 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The path of a commit: its buffer, its machine, its loop, and the steps to them](commit-path.md)
 - [Plain frames for the Rust client, and one cursor for a connection's feeds](frames.md)
 - [Where a node's memory was](memory.md)
-- [Warming volumes of any size](warming.md)
+- [Warming volumes of any size](warming.md). **Replaced in part** by the next entry: chunks are loaded by shard.
 - [Loading a cold node by shard](cold-loads.md)
 - [What an idle volume costs](idle-volumes.md)
 - [Cold shops: rehearsals, and when to warm](cold-shops.md)
-- [A disk cache that stays current](disk-cache.md)
-- [The CPU cost of a commit](cpu.md)
+- [A disk cache that stays current](disk-cache.md). **Replaced in part:** memory and disk now [make room by one rule](cold-loads.md#the-design).
+- [The CPU cost of a commit](cpu.md). **Replaced in part:** a node now has [a loop](commit-path.md#the-loop), and the Rust client [plain frames](frames.md).
 - [The path of a sale in SQL: one thread, small connections, cheap calls and the allocator](sale-in-sql.md)
 
 ## Interfaces and clients
 
-- [The HTTP and gRPC faces](faces.md)
+- [The HTTP and gRPC faces](faces.md). **Replaced in part:** the Rust client's sessions and feeds now use [plain frames](frames.md).
 - [Turns over HTTP](http-turns.md)
-- [The Rust client](client.md)
+- [The Rust client](client.md). **Replaced in part** by [plain frames](frames.md) and [its new waits](client-waits.md).
 - [Clients keep their pages, and are sent changes](client-cache.md)
 - [One page cache for a process](shared-page-cache.md)
 - [New tills on a cold shop](cold-tills.md)
@@ -86,12 +86,12 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Refusing indexes on rounded values](bugs/rounded-index-differs-between-sqlites.md). **Replaced** by the entry above.
 - [Read-ahead that follows the b-tree](read-ahead.md)
 - [A `connect` that cannot lose an update](python-connect.md)
-- [SQL over HTTP: the transaction travels to the data](sql-over-http.md)
+- [SQL over HTTP: the transaction travels to the data](sql-over-http.md). **Replaced in part:** a sale now runs [on its request's thread](sale-in-sql.md), and in a quiet shop [without a turn](no-turn.md).
 - [Deferred transactions, silent clients, and queues that starve other volumes](deferred-transactions.md)
 - [SQL: which results are final, and which settings last](sql-final-results.md). **Replaced in part:** only clients that [opt in](unsaved-commits.md#sql-over-http) get provisional results.
 - [An SQL transaction that is sent again applies once](transaction-ids.md), and how a commit records its origin. **Replaced in part** by the next entry: ids no longer last for a fixed time.
 - [An id carries its base](ids-with-a-base.md)
-- [A shop has a home](homes.md), and how a request is recalled from one that falls silent
+- [A shop has a home](homes.md), and how a request is recalled from one that falls silent. The next entry moved those rules into one crate.
 - [What became of an SQL request: pure machines, modelled and simulated](outcomes.md)
 - [A quiet shop takes no turn](no-turn.md)
 - [Changing every shop, and an index that is built aside](jobs-aside.md)

@@ -2,6 +2,19 @@
 
 A commit cost the nodes 270 µs in 0.1 and in 0.4. A plain epoll loop that carries the same traffic costs 38. Tuning gave a factor of 1.5, twice. The rest is the path's shape: in 0.4 a commit took 12 locks 26 times, crossed seven tasks, allocated 107 times and was decoded and encoded again in every layer. The aim is 80 µs. This entry has the design, [what each step has gained](#measurements) and [what is left](#what-is-left).
 
+| step | state |
+|---|---|
+| The crates `wire` and `edge`, and [the edge machine](#the-edge-machine) | Done. |
+| [One buffer](#the-buffer) for a commit's writes, with [shifts](shifts.md) and authors | Done. |
+| Only the stamp for the proposer | Done. |
+| [A handshake](#the-peers-handshake) with a range of versions | Done. |
+| A cached begin or read in one step | Done. |
+| [The loop](#the-loop), with [links](links-on-the-loop.md) and clients' connections on it | Done, with a lock for each machine, where the plan had none. |
+| [Plain frames, and a table of cursors](frames.md) | Done. |
+| Packing a draft in place | Not built. |
+| Forks; rows that travel with their commit | Designed below, and not in this release. |
+| 80 µs a commit | [Missed](#calls-and-the-loop). |
+
 ## Who owns what
 
 | where | owns |
@@ -45,9 +58,9 @@ Numbers are little-endian. Entries ascend by page and offset, so a page's writes
 - **A node copies it once**, out of the frame that brought it. A slice would pin a whole read buffer for as long as the window keeps the commit.
 - **Segments keep their own layout**, which compresses better and is what formats 1 to 4 hold. A block's decoder packs each commit's writes.
 - **Shifts** take kind 1. [Their entry](shifts.md) has the form that was built.
-- **Forks** are a variant of `Changes`, and have no buffer. Caches, updates and feeds ask `Changes::uncarried`, and all that must fetch the bytes match on the variant.
+- **Forks** (planned) are a variant of `Changes`, and have no buffer. Caches, updates and feeds ask `Changes::uncarried`, and all that must fetch the bytes match on the variant.
 - **Authors** are an attribute with the letter `a`. Attributes are outside the checksum, and the digest has only the note, so a resend under a renewed token is still the same commit.
-- **Rows** travel as a last field of the messages that carry a proposal or a commit, and are never stored. They begin with the XXH3-128 of the base's checksum, the content hash and their own bytes. A receiver uses them only if that matches the commit's parent, and otherwise decodes the pages as today. They count in `Reply::size_bytes`, but not in `Commit::weight_bytes` or a scan's bytes, on which verdicts depend.
+- **Rows** (planned) travel as a last field of the messages that carry a proposal or a commit, and are never stored. They begin with the XXH3-128 of the base's checksum, the content hash and their own bytes. A receiver uses them only if that matches the commit's parent, and otherwise decodes the pages as today. They count in `Reply::size_bytes`, but not in `Commit::weight_bytes` or a scan's bytes, on which verdicts depend.
 
 Rejected: protobuf as the buffer, which the gRPC face could pass on unread, since it has no canonical form to hash and no index. And postcard's own encoding of the writes, which would keep slots as they are, but can only be walked from the start.
 
@@ -62,7 +75,7 @@ Up to 0.4 each request named one version, and any other was refused. Postcard ha
    - A sequencer that shares no version closes the link without a `Goodbye`, which would say that the lane is free.
    - A ring in the inbox keeps the layout that 0.4 reads, with the oldest version first, and has the newest as an added field.
 2. **Each message on a link has its length**, as a varint before it: one byte more up to 127 bytes, and two up to 16 KiB. The decoder ignores bytes that are left in a message. The encoder moves the message up to make room, where asking Postcard for the size would walk it twice. Neither way was timed.
-3. **A message gains a field at its end**, as `Added<T>`, which reads as its default where the message ends early. A byte before the value tells that from a value that is cut short, as Serde gives the same error for both. `Report`, `Presence`, `TurnTerms` and `Question::Commit` are each last in their messages, so all can grow. An old node ignores such a field, so it must be advice, as rows and zones are. It needs no new version.
+3. **A message gains a field at its end**, as `Added<T>`, which reads as its default where the message ends early. A byte before the value tells that from a value that is cut short, as Serde gives the same error for both. `Report`, `Presence`, `TurnTerms` and `Question::Commit` are each last in their messages, so all can grow. An old node ignores such a field, so it must be advice, as rows would be. It needs no new version.
 4. **A new variant needs a new version**, and is sent only on links that have agreed on it. An unknown one ends the link. Variants are only appended. `wire/tests/protocol.rs` holds the bytes of one message of each kind, for each version that is spoken, and fails for a variant that has none.
    - Each end of a link keeps the other's range, and asks `Versions::allow`. Relays and calls keep none, so a new variant there must first be passed on from the headers.
    - The test has only the types of `wire`. It lacks a relay's frames, copies of pages, and the questions of history, SQL and consumers. Those ignore bytes at their ends too.
@@ -105,7 +118,7 @@ So each machine has one lock and one driver, as in quinn. That future was not bu
 
 ## Measurements
 
-### The machine (E1) and the buffer (B1)
+### The machine and the buffer
 
 Builds ran side by side, each pinned to four cores of one 32-core machine, as release builds without link-time optimisation. *Dense* is `fencepost bench --scale 0.06 --nodes 2` on two lanes, and *thin* is `--scale 0.03 --nodes 12 --threads 2`, for 7 s after 8 s of warming. The figure is the nodes' CPU time for a commit, from `schedstat`. The cores were rotated between the dense runs.
 
@@ -113,14 +126,14 @@ Builds ran side by side, each pinned to four cores of one 32-core machine, as re
 
 | µs a commit | dense, three runs | thin, one run |
 |---|---|---|
-| Before E1 | 154, 164, 160 | 508 |
-| E1, the machine | 164, 168, 169 | 540 |
-| B1, the buffer | 166, 174, 160 | 515 |
+| Before | 154, 164, 160 | 508 |
+| The machine | 164, 168, 169 | 540 |
+| The buffer too | 166, 174, 160 | 515 |
 
-- **E1 cost 2 to 7%**, in every run. A profile gives the edge's own functions 2.6% of the time against 1.7%. Until E2 and L3 it has added a oneshot for each begin, a second table of questions, look-ups of the replica by name and a timer task for each shard, and taken none of the outer layers away.
-- **B1 gained nothing that could be measured.** The estimate had been 25 µs for the whole buffer. But on this load, with few small writes in a commit, Postcard and Serde had only 1.7% of the profile and hashing 0.4%. It should count for more in SQL, whose commits have dozens of writes; that is not measured. F1 and C1 build on it.
-- **B1 has a cost:** a client or a node that makes a large commit holds its bytes twice while it is sent. C1 should let a draft be packed in place.
-- **Where the time is**, after B1, with two threads a node: the kernel 27%, the allocator 10%, Tokio's own functions 8%, copies 5%. No function of ours has 0.6%. So the gain must come from fewer wake-ups, tasks and allocations, which is E2, E3 and L1 to L3.
+- **The machine cost 2 to 7%**, in every run. A profile gives the edge's own functions 2.6% of the time against 1.7%. At that step it had added a oneshot for each begin, a second table of questions, look-ups of the replica by name and a timer task for each shard, and taken none of the outer layers away.
+- **The buffer gained nothing that could be measured.** The estimate had been 25 µs for the whole buffer. But on this load, with few small writes in a commit, Postcard and Serde had only 1.7% of the profile and hashing 0.4%. It should count for more in SQL, whose commits have dozens of writes; that is not measured. Shifts and plain frames build on it.
+- **The buffer has a cost:** a client or a node that makes a large commit holds its bytes twice while it is sent. Packing a draft in place would end that.
+- **Where the time is**, after both, with two threads a node: the kernel 27%, the allocator 10%, Tokio's own functions 8%, copies 5%. No function of ours has 0.6%. So the gain must come from fewer wake-ups, tasks and allocations, which the later steps aimed at.
 
 The move to a machine shifted the simulator's random draws, as any change to the engine does. Four old weaknesses showed that way, each with a note in `bugs/`. Expect more, and budget for them. Seed 2022 still passes only narrowly, so a planted fault can seem caught by it.
 

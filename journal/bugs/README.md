@@ -205,6 +205,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 Whatever a client can make a node hold or compute must be counted, and refused past a limit.
 
 - [A proxy's limit on bodies stopped every shop](body-limit-stops-every-shop.md)
+- [The Rust client refused sales on a cold node, and outlived its timeout in an outage](client-sheds-starts-in-an-outage.md)
 - [Confirming all pages filled the client's memory](confirming-all-pages-fills-the-memory.md)
 - [A node remembered every consumer's volumes for good](defended-cursors-take-memory.md)
 - [A feed of rows parsed statements with no limit on memory](feed-parses-without-limits.md)
@@ -220,13 +221,14 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [SQLite's page cache used up a small node's requests](page-cache-uses-up-a-request.md)
 - [A read of a page past the end took up to 32 GiB](page-past-the-end-takes-memory.md)
 - [One feed by prefix took a node past its memory](prefix-feed-passes-the-memory.md)
-- [The Rust client refused sales on a cold node, and outlived its timeout in an outage](client-sheds-starts-in-an-outage.md)
 - [Pages beside a connection were outside the budget for SQL](schema-pages-take-memory.md)
 - [A large answer to SQL was cut short](sql-answer-is-cut-short.md)
 - [SQL was compiled on the node's own threads without limits](sql-is-judged-without-limits.md)
+- [SQL collapsed under overload](sql-overload.md)
 - [A full node closed a feed whose client read steadily](steady-reader-is-closed.md)
 - [A streamed commit kept its messages in memory](streamed-commit-keeps-messages.md)
 - [A node aborted when it could not start a thread](thread-limit-aborts-node.md)
+- [A stall left a node over its memory](threads-after-a-stall.md)
 
 ## One kind of work that starved another
 
@@ -306,6 +308,7 @@ A cursor may move only past whole commits that were handled, and must then not m
 
 - [A snapshot that was cut short moved the HTTP cursor past itself](aborted-snapshot-moves-the-cursor.md)
 - [The sink and `follow` gave rows twice after a trouble](commands-repeat-parts-after-a-trouble.md)
+- [One volume's commit came between the parts of another's](commit-between-the-parts-of-another.md)
 - [`follow --consumer` did not save when its feed failed](follow-does-not-save-on-failure.md)
 - [A program behind `follow --consumer` missed commits after a crash](follow-pipe-loses-commits.md)
 - [A handler of `follow --exec` got half a commit, or half a line](handler-gets-half-a-batch.md)
