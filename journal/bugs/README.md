@@ -23,6 +23,7 @@ Whatever a program is shown, even a count or an error, it may act on. So it must
 
 A missing answer says nothing about a commit, and a refusal speaks only for the sending that it answers.
 
+- [A sale that never began was given another commit's id](start-gets-another-commits-doubt.md)
 - [A COMMIT that was sent twice was told to run again](commit-sent-twice-called-unsaved.md)
 - [A dead connection to a healthy home left outcomes unknown](dead-connection-to-home.md)
 - [A failed print changed a command's outcome](failed-print-changes-the-outcome.md)

@@ -317,7 +317,13 @@ impl ShardState {
         let earlier = self.failures.filter(|(_, last)| now - *last < LASTING);
         self.failures = Some((earlier.map_or(now, |(first, _)| first), now));
         if self.keeps_failing() && !is_within(LASTING, self.saved_at) {
-            self.outage.get_or_insert_with(|| error.clone());
+            self.outage.get_or_insert_with(|| match error {
+                // Other calls are given this, and would take that commit's fate for their own.
+                ErrorKind::OutcomeUnknown { .. } => ErrorKind::Unavailable(
+                    "the nodes cannot tell whether commits reach the bucket".into(),
+                ),
+                _ => error.clone(),
+            });
         }
         self.outage.is_some()
     }
@@ -397,6 +403,19 @@ mod tests {
         let waiting = Tries::of_transaction(Deadline::after(30 * SECOND), &shop());
         let woken = retries.wait_out_outage(&waiting).map(|outcome| (outcome, Instant::now()));
         assert_eq!(tokio::join!(retries.probe(probes.remove(0), head), woken).1, (Ok(()), back_at));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_start_is_never_told_of_another_commits_doubt() {
+        let retries = Retries::new(1);
+        let unknown = ErrorKind::OutcomeUnknown { id: "another".parse().unwrap() };
+        for _ in 0..3 {
+            retries.failed(0, Some(&shop()), &unknown);
+            sleep(SECOND).await;
+        }
+        let start = Tries::of_transaction(Deadline::after(SECOND), &shop());
+        let outcome = retries.wait_out_outage(&start).await;
+        assert!(matches!(outcome, Err(ErrorKind::Unavailable(_))), "{outcome:?}");
     }
 
     #[test]
