@@ -26,3 +26,28 @@ Every run had 8 lanes, and none had a failed sale, a wrong answer or an unchecke
 
 By the medians, the nodes need 38% less CPU, which is still twice the target. Waits are steadier, but longer: by 4 ms at p99, and by 14 ms on contended volumes.
 The new build makes 5% fewer puts, which may be part of the cause. That was not traced.
+
+## Shops in SQL
+
+`fencepost bench --scenario stores --sql-over-http --rows --median-mib 2 --largest-mib 16 --hot-mib 32 --stores 1500 --seconds 15 --network`.
+Both builds ran under the generator of b189ba65, by `--binary`, and 0.4 with `--saved-only`.
+
+| | add47d6f | b189ba65 | target |
+|---|---|---|---|
+| nodes' CPU a sale, µs | 2,227, 2,101, 2,163 | 1,291, 1,247, 1,253 | 550: missed |
+| the generator's, µs | 256, 258, 265 | 238, 234, 225 | 200: missed |
+| KB a sale put in the bucket | 22.7, 22.7, 23.7 | 3.3, 3.2, 2.8 | 5: met |
+| KB a sale between nodes | 32.9, 32.5, 32.3 | 12.9, 12.5, 13.0 | 5: missed |
+| sales a second | 6,312, 6,362, 6,280 | 6,315, 6,324, 6,325 | |
+| p50, ms | 57.4, 56.0, 56.3 | 64.3, 64.1, 63.7 | |
+| p99, ms | 90.6, 88.6, 89.3 | 96.9, 96.4, 95.4 | 91: missed |
+| the longest sale, ms | 258, 227, 242 | 153, 272, 120 | |
+| feeds' p99, ms | 11.5, 9.2, 10.0 | 14.7, 15.7, 12.3 | |
+| lanes | 8, 8, 8 | 3, 3, 4 | |
+| puts a second | 623, 624, 623 | 243, 245, 321 | |
+| nodes' peak memory, MiB | 23,646, 23,667, 23,372 | 17,385, 17,356, 18,289 | |
+
+Each run checked 1.5 million answers. None had a failed sale, a wrong answer or an unchecked volume.
+
+A sale needs 42% less CPU, a seventh of the bytes in the bucket, and two fifths of the puts. It waits 7 ms longer at p99, and its rows 5 ms longer.
+Runs of 35 s do not reach the later levels of merges, so a day's bytes will be higher.
