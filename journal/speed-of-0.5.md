@@ -51,3 +51,37 @@ Each run checked 1.5 million answers. None had a failed sale, a wrong answer or 
 
 A sale needs 42% less CPU, a seventh of the bytes in the bucket, and two fifths of the puts. It waits 7 ms longer at p99, and its rows 5 ms longer.
 Runs of 35 s do not reach the later levels of merges, so a day's bytes will be higher.
+
+## A tenth of the peak
+
+`fencepost bench --scale 0.1 --warmup 8 --seconds 8`, each build under its own generator. These runs are short, so the number of lanes may not have settled.
+
+| | add47d6f | f9af61ce | target |
+|---|---|---|---|
+| commits a write | 23.5, 23.9, 23.6 | 36.3, 35.4, 22.9 | 35: met in two runs |
+| p99, ms | 87.5, 86.2, 86.6 | 92.7, 88.2, 91.6 | 90: met in one run |
+| the longest sale, ms | not reported | 285, 98, 474 | |
+| lanes | 3, 3, 3 | 2, 2, 3 | |
+| nodes' CPU a commit, µs | 405, 435, 393 | 265, 259, 274 | |
+
+Each run checked 0.6 million answers. None had a failed sale, a wrong answer or an unchecked volume.
+
+## The stampede
+
+`fencepost bench --scenario stampede --scale 1 --warmup 25 --seconds 2 --behind 12`. For want of time, only the new build ran it, and subscribers were away for 12 s.
+The targets, and [the earlier 65-73 s](cold-loads.md), are given for the default of 60 s. So these runs are easier, and do not measure a gain.
+
+| | f9af61ce | target |
+|---|---|---|
+| seconds until subscribers are level | 17.6, 14.4, 16.0 | 8: missed |
+| sales that failed | 462,511, 397,192, 452,612 | none: missed |
+| of those, `overloaded`; the rest were `not_sent` | 307,395, 240,236, 250,475 | |
+| reads of the bucket a subscriber | 7.8, 7.2, 6.7 | 3: missed |
+| how late the generator began sales, p99 in ms | 33, 32, 34 | |
+
+Each run checked over 17 million answers. None had a wrong answer or an unchecked volume.
+[One earlier run](bugs/cold-node-multiplies-its-work.md#why-each-sale-is-refused) of the same command, before 0.4, refused 556,000 sales. The stampede is not cured.
+
+## Not run
+
+`--scale 2.5 --pages 64`, `--nodes 200 --scale 0.25` and `--scale 0.5 --latency 3-8` have targets too, and no figure from this machine.
