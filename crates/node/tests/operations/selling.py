@@ -59,12 +59,14 @@ class Selling:
         self._threads = [threading.Thread(target=self._till, args=[it]) for it in tills]
         self._last_sale_began = dict.fromkeys(self._threads, 0.0)
         if "http" in kinds:
-            self._threads.append(threading.Thread(target=self._probe))
+            self._threads.append(threading.Thread(target=self._keep_probing))
 
     def __enter__(self):
         for volume in self.sold:
             if not volume.startswith("pages"):
                 self.access.sql(self.urls[0], volume, "CREATE TABLE sales(id)")
+        # A node that has never been probed stops without notice.
+        self._probe()
         for thread in self._threads:
             thread.start()
         self.await_sales("start")
@@ -133,8 +135,11 @@ class Selling:
             with suppress(OSError):
                 return self.access.http.open(f"{url}/readyz", timeout=3).read()
 
+        self.ready = list(filter(is_ready, self.urls))
+
+    def _keep_probing(self):
         while not self._is_over.wait(PROBE_GAP_S):
-            self.ready = list(filter(is_ready, self.urls))
+            self._probe()
 
     def _saved(self, volume):
         if not volume.startswith("pages"):
