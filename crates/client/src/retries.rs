@@ -5,9 +5,9 @@
 //! | a shard's calls | what the client does |
 //! |---|---|
 //! | fail at one node | It moves the shard to the next node, and tries there at once. |
-//! | fail at all, or are refused | Each call pauses, twice as long each time. |
+//! | are refused | Each call pauses, twice as long each time. |
 //! | keep being refused, while commits are saved | It is *overloaded*: a refusal ends a transaction. |
-//! | keep failing, and nothing is saved | It is *down*: starts and retries wait, and send nothing. |
+//! | fail at all nodes, or for long while nothing is saved | It is *down*: starts and retries wait, and send nothing. |
 //!
 //! No sale is risked to learn that things have mended. A probe does that, for a shard that is down and
 //! for a first node that the client has left.
@@ -17,7 +17,7 @@ use std::{pin::pin, time::Duration};
 use fencepost_core::Shard;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{ErrorKind, VolumeName, deadline::Deadline};
 
@@ -46,6 +46,8 @@ struct State {
     shards: [ShardState; Shard::COUNT],
     nodes: Vec<NodeState>,
     has_had_answer: bool,
+    /// Whether each of several nodes has failed since one last served a commit or a probe.
+    have_all_failed: bool,
     is_returning: bool,
 }
 
@@ -116,6 +118,7 @@ impl Retries {
             shards: std::array::from_fn(|_| ShardState::default()),
             nodes: vec![NodeState::default(); nodes],
             has_had_answer: false,
+            have_all_failed: false,
             is_returning: false,
         };
         Self { state: state.into(), came_up: std::array::from_fn(|_| Notify::new()) }
@@ -158,7 +161,7 @@ impl Retries {
         }
         if let Some(volume) = volume
             && let shard = &mut state.shards[volume.shard().index()]
-            && shard.note_failure(error)
+            && shard.note_failure(error, state.have_all_failed)
             && !std::mem::replace(&mut shard.is_probed, true)
         {
             probes.push(Probe::Outage(volume.clone()));
@@ -218,18 +221,28 @@ impl Retries {
         };
         let shard = volume.shard().index();
         while self.state.lock().shards[shard].goes_on_probing() {
-            let (node, next_at) = (self.node_for(Some(&volume)), Instant::now() + PAUSE_MAX);
+            let pause = self.state.lock().shards[shard].probe_pause();
+            let (node, next_at) = (self.node_for(Some(&volume)), Instant::now() + pause);
             if fails(node, volume.clone()).await?.is_some() {
                 self.state.lock().leave(node, shard);
                 sleep_until(next_at).await;
-            } else {
-                self.end_outage(&mut self.state.lock(), shard);
+                continue;
             }
+            // Nodes that failed together are back at about the same time. If every client stayed with
+            // the quickest, that would have to fetch the pages of all.
+            if node != 0
+                && let Ok(failure) = timeout(PAUSE_MAX, fails(0, volume.clone())).await
+                && failure?.is_none()
+            {
+                self.state.lock().return_all();
+            }
+            self.end_outage(&mut self.state.lock(), shard);
         }
         Some(())
     }
 
     fn end_outage(&self, state: &mut State, shard: usize) {
+        state.have_all_failed = false;
         if state.shards[shard].outage.take().is_some() {
             state.shards[shard].failures = None;
             self.came_up[shard].notify_waiters();
@@ -274,6 +287,7 @@ impl State {
             _ => self.nodes[node].has_failed = self.is_away(),
         }
         if self.nodes[1..].iter().all(|node| node.has_failed) {
+            self.have_all_failed = self.has_had_answer && self.nodes.len() > 1;
             self.return_all();
         }
     }
@@ -312,11 +326,11 @@ impl State {
 
 impl ShardState {
     /// Says whether the shard is down.
-    fn note_failure(&mut self, error: &ErrorKind) -> bool {
+    fn note_failure(&mut self, error: &ErrorKind, have_all_failed: bool) -> bool {
         let now = Instant::now();
         let earlier = self.failures.filter(|(_, last)| now - *last < LASTING);
         self.failures = Some((earlier.map_or(now, |(first, _)| first), now));
-        if self.keeps_failing() && !is_within(LASTING, self.saved_at) {
+        if have_all_failed || (self.keeps_failing() && !is_within(LASTING, self.saved_at)) {
             self.outage.get_or_insert_with(|| match error {
                 // Other calls are given this, and would take that commit's fate for their own.
                 ErrorKind::OutcomeUnknown { .. } => ErrorKind::Unavailable(
@@ -326,6 +340,11 @@ impl ShardState {
             });
         }
         self.outage.is_some()
+    }
+
+    /// As long as the shard has been failing, so a short outage is not made much longer.
+    fn probe_pause(&self) -> Duration {
+        self.failures.map_or(PAUSE_MAX, |(first, _)| first.elapsed().clamp(PAUSE_MIN, PAUSE_MAX))
     }
 
     fn keeps_failing(&self) -> bool {
@@ -403,6 +422,32 @@ mod tests {
         let waiting = Tries::of_transaction(Deadline::after(30 * SECOND), &shop());
         let woken = retries.wait_out_outage(&waiting).map(|outcome| (outcome, Instant::now()));
         assert_eq!(tokio::join!(retries.probe(probes.remove(0), head), woken).1, (Ok(()), back_at));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_all_nodes_have_restarted_sales_go_to_the_first_unless_that_stays_away() {
+        for (first_is_up_after, expected) in [(SECOND, 0), (60 * SECOND, 2)] {
+            let (retries, began) = (Retries::new(3), Instant::now());
+            let error = ErrorKind::Unavailable("refused".into());
+            retries.answered();
+            retries.saved(0, &shop());
+            let head = async |node: usize, _| {
+                if began.elapsed() < [first_is_up_after, 60 * SECOND, SECOND / 10][node] {
+                    return Some(Err(error.clone()));
+                }
+                // The lane has its sequencer.
+                sleep_until(began + 3 * SECOND).await;
+                Some(Ok(()))
+            };
+            let fail = |_| retries.failed(retries.node_for(Some(&shop())), Some(&shop()), &error);
+            let mut probes = Vec::from_iter((0..3).flat_map(fail));
+            let waiting = Tries::of_transaction(Deadline::after(30 * SECOND), &shop());
+            tokio::select! {
+                outcome = retries.wait_out_outage(&waiting) => outcome.unwrap(),
+                () = retries.probe(probes.pop().unwrap(), head).then(|_| std::future::pending()) => {}
+            }
+            assert_eq!((retries.node_for(Some(&shop())), began.elapsed()), (expected, 3 * SECOND));
+        }
     }
 
     #[tokio::test(start_paused = true)]
