@@ -343,3 +343,34 @@ async fn feeds_hold_no_more_volumes_than_their_node_has_memory_for() {
     drop(even);
     follow(client, "shop-1").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_other_volume_comes_between_the_parts_of_a_commit() {
+    let cluster = start(StoreKind::Memory, 2).await;
+    let (writer, reader) = (client(&cluster, 0), client(&cluster, 1));
+    join_all(["busy", "large"].map(|volume| bump(&writer, volume, 1))).await;
+    let follow = Follow::new().volume("busy", None).volume("large", None);
+    let mut feed = reader.follow(follow.detail(Detail::Changes)).await.unwrap();
+    let sell = async || {
+        loop {
+            bump(&writer, "busy", 1).await;
+        }
+    };
+    let import = async {
+        for byte in 2..=4 {
+            writer.import("large", 2000, &vec![byte; 2000 * PAGE_BYTES][..]).await.unwrap();
+        }
+    };
+    let read = async {
+        let mut last = next(&mut feed).await;
+        while last.more || (last.volume.as_str(), last.head.lsn) != ("large", Lsn(4)) {
+            let event = next(&mut feed).await;
+            assert!(!last.more || event.volume == last.volume, "{} came between", event.volume);
+            last = event;
+        }
+    };
+    tokio::select! {
+        _ = join_all([sell(), sell(), sell()]) => unreachable!("tills never stop"),
+        _ = futures::future::join(import, read) => {}
+    }
+}
