@@ -1,6 +1,6 @@
 //! A subscription that outlives its connections.
 
-use fencepost_proto::{self as proto, FeedEvent, FollowRequest};
+use fencepost_proto::{self as proto, FeedEvent, FollowRequest, RowDecoder};
 use futures::future::BoxFuture;
 
 use crate::feeds::{Step, Subscription};
@@ -138,6 +138,7 @@ pub struct Feed {
     request: FollowRequest,
     cursors: Cursors,
     state: State,
+    rows: RowDecoder,
     /// Counts failures since the feed last heard a commit or a heartbeat.
     tries: Option<Tries>,
 }
@@ -176,8 +177,8 @@ impl Client {
         for named in &request.cursors {
             named.snapshot.inspect(|&lsn| cursors.await_snapshot(&named.volume, Lsn(lsn)));
         }
-        let state = State::Open(stream);
-        Ok(Feed { client: self.clone(), request, cursors, state, tries: None })
+        let (state, rows) = (State::Open(stream), RowDecoder::default());
+        Ok(Feed { client: self.clone(), request, cursors, state, rows, tries: None })
     }
 }
 
@@ -290,7 +291,7 @@ impl Feed {
                     return trouble.map_or(Ok(None), |trouble| Err(trouble.into()));
                 }
                 FeedEvent::Part(part) => {
-                    match Event::of(part).and_then(|it| self.cursors.deliver(it)) {
+                    match Event::of(part, &mut self.rows).and_then(|it| self.cursors.deliver(it)) {
                         Ok(event) => {
                             self.tries.take_if(|_| event.is_some());
                             return Ok(event);

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use fencepost_core::Resize;
 use fencepost_proto::{self as proto, DiffRequest, ListRequest, LogRequest, RestoreRequest};
-use prost::Message;
 
 use crate::{
     At, Client, Commit, Cursor, Error, ErrorKind, Head, Lsn, Outcome, PageSet, Result, VolumeName,
@@ -42,12 +41,11 @@ pub struct Event {
 
 impl Event {
     /// One feed's copy. The bytes of its writes are shared.
-    pub(crate) fn of(part: &proto::EventPart) -> Result<Self, ErrorKind> {
-        let malformed = |_| Fault::misfit().into_kind();
-        let rows = match &part.rows[..] {
-            [] => crate::Rows::default(),
-            rows => proto::Rows::decode(rows).map_err(malformed)?.try_into()?,
-        };
+    pub(crate) fn of(
+        part: &proto::EventPart,
+        decoder: &mut proto::RowDecoder,
+    ) -> Result<Self, ErrorKind> {
+        let rows = decoder.decode(&part.rows).ok_or_else(|| Fault::misfit().into_kind())?;
         Ok(Self {
             volume: part.volume.clone(),
             head: part.head,

@@ -7,6 +7,7 @@ mod event;
 mod failure;
 mod feed_event;
 pub mod frames;
+mod row_codec;
 mod rows;
 mod update;
 
@@ -20,6 +21,7 @@ pub use event::{checksum, checksum_bytes, page_runs, page_set, state};
 pub use failure::{FAILURE_TRAILER, error_of, status_of};
 pub use feed_event::{EventEncoder, EventPart, FeedEvent};
 pub use generated::*;
+pub use row_codec::{RowDecoder, encode_rows};
 pub use update::fitting;
 
 /// The contract as an encoded `FileDescriptorSet`.
