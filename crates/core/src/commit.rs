@@ -107,12 +107,27 @@ enum Encoded<'a> {
     Listed(Vec<(PageNo, u16, &'a [u8])>),
     Bulk(Cow<'a, Bulk>),
     Packed(Cow<'a, Writes>),
+    /// Packed writes and their [attachment](crate::attachment). This is never stored.
+    Attached(
+        #[serde(serialize_with = "at_once")] &'a [u8],
+        #[serde(serialize_with = "at_once")] &'a [u8],
+    ),
+}
+
+/// Serde would take a slice byte by byte.
+fn at_once<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
 }
 
 impl Serialize for Changes {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self {
-            Self::Inline(writes) => Encoded::Packed(Cow::Borrowed(writes)).serialize(to),
+            Self::Inline(writes) if writes.attachment().is_empty() => {
+                Encoded::Packed(Cow::Borrowed(writes)).serialize(to)
+            }
+            Self::Inline(writes) => {
+                Encoded::Attached(writes.as_bytes(), writes.attachment()).serialize(to)
+            }
             Self::Bulk(bulk) => Encoded::Bulk(Cow::Borrowed(bulk)).serialize(to),
         }
     }
@@ -122,6 +137,9 @@ impl<'de> Deserialize<'de> for Changes {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         match Encoded::deserialize(from)? {
             Encoded::Packed(writes) => Ok(Self::Inline(writes.into_owned())),
+            Encoded::Attached(writes, attachment) => {
+                Writes::from_parts(writes, attachment).map(Self::Inline).map_err(de::Error::custom)
+            }
             Encoded::Bulk(bulk) => Ok(Self::Bulk(Box::new(bulk.into_owned()))),
             Encoded::Listed(writes) => {
                 let writes =

@@ -4,6 +4,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod attachment;
 mod attributes;
 mod author;
 mod commit;

@@ -8,6 +8,8 @@
 //!
 //! Numbers are little-endian, and have 4 bytes. The top bit of the first in each pair marks a shift,
 //! whose data starts with the number of bytes that it pushes along, in 2 bytes.
+//!
+//! In memory an [attachment](crate::attachment) may lie behind the data. It is no part of the writes.
 
 use std::{fmt, ops::Range};
 
@@ -26,7 +28,7 @@ type Entry = [u8; 8];
 
 /// Writes that lie inside their pages, ascend by page and offset, and do not overlap. Clones share
 /// the buffer.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Eq)]
 pub struct Writes {
     content: Checksum,
     bytes: Bytes,
@@ -94,6 +96,10 @@ impl Writes {
 
     /// Checks what [`Writes::as_bytes`] gave, and copies it: a slice would keep a whole frame alive.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        Self::from_parts(bytes, &[])
+    }
+
+    pub(crate) fn from_parts(bytes: &[u8], attachment: &[u8]) -> Result<Self> {
         let is_tiled = |all: &WriteRun| {
             let follow = |start, entry| {
                 (start + header_bytes(entry) <= end_of(entry)).then(|| end_of(entry))
@@ -105,12 +111,27 @@ impl Writes {
         if all.shifted_pages().count() != all.clone().filter(|it| it.is_shift()).count() {
             return Err(malformed());
         }
-        Ok(Self { content: check_and_hash(all)?, bytes: Bytes::copy_from_slice(bytes) })
+        Ok(Self { content: check_and_hash(all)?, bytes: [bytes, attachment].concat().into() })
     }
 
     /// The buffer.
     pub fn as_bytes(&self) -> &[u8] {
-        &self.bytes
+        let all = self.iter();
+        &self.bytes[..COUNT_BYTES + size_of_val(all.entries) + all.data_bytes()]
+    }
+
+    /// What lies behind the buffer. Mostly that is nothing.
+    pub(crate) fn attachment(&self) -> &[u8] {
+        &self.bytes[self.as_bytes().len()..]
+    }
+
+    /// The same writes with another attachment, or with none.
+    pub(crate) fn with_attachment(&self, attachment: &[u8]) -> Self {
+        let bytes = match attachment {
+            [] => self.bytes.slice_ref(self.as_bytes()),
+            _ => [self.as_bytes(), attachment].concat().into(),
+        };
+        Self { content: self.content, bytes }
     }
 
     /// What [`ContentHasher`] gives for them.
@@ -143,9 +164,15 @@ impl Default for Writes {
     }
 }
 
+impl PartialEq for Writes {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
+}
+
 impl From<Writes> for Bytes {
     fn from(writes: Writes) -> Self {
-        writes.bytes
+        writes.with_attachment(&[]).bytes
     }
 }
 
@@ -157,7 +184,7 @@ impl fmt::Debug for Writes {
 
 impl Serialize for Writes {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(&self.bytes)
+        to.serialize_bytes(self.as_bytes())
     }
 }
 

@@ -270,6 +270,14 @@ impl Service for Engine {
         Some(crate::feeds::Table::new(self.feeds.clone()))
     }
 
+    fn want_rows(&self, volume: &VolumeName) {
+        self.replicas.want_rows(volume);
+    }
+
+    fn rows_wanted_at(&self, volume: &VolumeName) -> Option<Lsn> {
+        self.replicas.get(volume)?.rows_wanted_at()
+    }
+
     fn homes(&self) -> Option<&dyn Homes> {
         Some(&self.homes)
     }

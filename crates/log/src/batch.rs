@@ -15,7 +15,9 @@ impl PackedBatch {
     /// A batch's encoding. The first call compresses it, which can take milliseconds.
     pub fn of(batch: &Batch) -> Self {
         Self(batch.packed(|commits| {
-            let plain = postcard::to_stdvec(commits).expect("commits have no unsized sequences");
+            let stored = commits.iter().map(|(volume, it)| (volume, it.without_attachment()));
+            let plain = postcard::to_stdvec(&Vec::from_iter(stored))
+                .expect("commits have no unsized sequences");
             zstandard::compress(&plain)
         }))
     }

@@ -64,7 +64,7 @@ impl Front {
         let observer = Observer::new(service.clone(), store.clone(), consumers, tls.clone());
         let node = Arc::new(Node::new(service.clone(), observer, budgets, stopping));
         let starts = Starts::new();
-        let sql = http::Sql::new(&parts, budgets, starts.clone());
+        let sql = http::Sql::new(&parts, budgets, starts.clone(), node.attach());
         Self {
             parts,
             node,

@@ -49,9 +49,12 @@ impl EventEncoder {
         self.put_bytes(15, writes.as_bytes());
     }
 
-    /// The event. `rest` are further fields that are encoded already, such as its rows.
-    pub fn finish(mut self, rest: &[u8]) -> Bytes {
-        self.0.put_slice(rest);
+    /// The event, with [encoded](crate::encode_rows) rows if its feed has rows.
+    pub fn finish(mut self, rows: Option<&[u8]>) -> Bytes {
+        if let Some(rows) = rows {
+            self.put_length(8, rows.len());
+            self.0.put_slice(rows);
+        }
         self.0.into()
     }
 

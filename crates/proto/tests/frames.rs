@@ -81,10 +81,10 @@ proptest! {
         });
         writes.shared().for_each(|write| listed.put_write(write.borrowed()));
         packed.put_packed(writes);
-        let (listed, writes) = (listed.finish(&[]), writes.shared().map(Into::into).collect());
+        let (listed, writes) = (listed.finish(None), writes.shared().map(Into::into).collect());
         let expected = Event { writes, more, ..Event::numbers(&volume, &commit) };
         prop_assert_eq!(Event::decode(listed.clone()).unwrap(), expected);
-        prop_assert_eq!(FeedEvent::decode(listed)?, FeedEvent::decode(packed.finish(&[]))?);
+        prop_assert_eq!(FeedEvent::decode(listed)?, FeedEvent::decode(packed.finish(None))?);
     }
 
     #[test]

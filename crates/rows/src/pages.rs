@@ -31,6 +31,11 @@ pub trait Source: Send + Sync {
     async fn run_sqlite(&self, work: Box<dyn FnOnce() + Send>) {
         work();
     }
+
+    /// Whether reading a page again costs less than keeping a copy of it.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
 }
 
 /// The state before a commit, or the one after it.
@@ -267,6 +272,9 @@ impl<'a> Pages<'a> {
 
     /// What is known of the state after the commit.
     pub fn finish(mut self) -> Cache {
+        if self.source.is_in_memory() {
+            return Cache { images: Images::default(), ..self.old };
+        }
         let (usable, end) = (self.format(Side::Old).usable, self.count(Side::New));
         for page in self.written.iter() {
             // A page that is new is known without a read, and the next commits mostly write it again.
@@ -302,7 +310,10 @@ pub async fn fill(
     let read = source.read(lsn, &pages).await?;
     for (page, image) in pages.into_iter().zip(read) {
         // A copy, as it may be a small part of a buffer, or one that its cache changes in place.
-        images.insert(page, Page::copy_from_slice(&image));
+        images.insert(
+            page,
+            if source.is_in_memory() { image } else { Page::copy_from_slice(&image) },
+        );
     }
     Ok(true)
 }

@@ -1,12 +1,12 @@
 //! Reads one volume's commits as rows.
 
-use std::{mem, sync::Arc};
+use std::{mem, pin::pin, sync::Arc};
 
 use async_stream::try_stream;
 use fencepost_core::rows::{Origin, Rows};
 use fencepost_core::{Attributes, Changes, Commit, Error, Head, PAGE_BYTES, Result};
 use fencepost_dbfile::header::{CHANGE_COUNTER, number};
-use futures::Stream;
+use futures::{FutureExt, Stream, StreamExt};
 
 use crate::marks::{Hints, Marks};
 use crate::pages::{Cache, Pages, Side, Source, fill};
@@ -15,6 +15,8 @@ use crate::{alteration, diff::passes, overflow, schema::Schema};
 
 /// A part ends with the row that takes it past this size.
 const PART_BYTES: usize = 256 << 10;
+/// Work is brief until the reader has [paused](Pages::pace) this often.
+const BRIEF_PAUSES: usize = 3;
 
 /// The tables whose rows are wanted. The default is all but SQLite's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -45,7 +47,18 @@ impl Tables {
         self.names.iter().map(|name| 2 * size_of::<String>() + name.len()).sum()
     }
 
-    pub(crate) fn contains(&self, name: &str) -> bool {
+    /// Whether no table is named.
+    pub fn are_all(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    /// Whether the default has each of them.
+    pub fn are_ordinary(&self) -> bool {
+        self.names.iter().all(|name| Self::default().contains(name))
+    }
+
+    /// Whether the table is wanted.
+    pub fn contains(&self, name: &str) -> bool {
         let name = name.to_ascii_lowercase();
         if self.names.is_empty() {
             !name.starts_with("sqlite_")
@@ -73,6 +86,8 @@ pub struct Reader {
     /// After the last commit that was read to its end.
     state: Option<State>,
     hints: Hints,
+    /// The last schema that it has read, of any state.
+    parsed: Arc<Schema>,
 }
 
 #[derive(Default)]
@@ -81,21 +96,47 @@ struct State {
     cache: Cache,
     /// `None` until it is read.
     schema: Option<Arc<Schema>>,
+    /// Whether the commit that led here left the schema alone.
+    has_same_schema: bool,
 }
 
 impl Reader {
     /// A reader that knows nothing yet.
     pub fn new(tables: Tables) -> Self {
-        Self { tables, state: None, hints: Hints::default() }
+        Self { tables, state: None, hints: Hints::default(), parsed: Arc::default() }
     }
 
     /// Roughly the memory that it holds between commits.
     pub fn weight_bytes(&self) -> usize {
-        let weigh = |State { cache, schema, .. }: &State| {
-            let schema = schema.as_ref().map_or(0, |schema| 8 * schema.bytes);
-            cache.images.len() * PAGE_BYTES + cache.outside.weight_bytes() + schema
+        let weigh = |State { cache, .. }: &State| {
+            cache.images.len() * PAGE_BYTES + cache.outside.weight_bytes()
         };
-        self.hints.weight_bytes() + self.state.as_ref().map_or(0, weigh)
+        self.hints.weight_bytes() + 8 * self.parsed.bytes + self.state.as_ref().map_or(0, weigh)
+    }
+
+    /// For a reader that skips a commit, after which its pages are of no use.
+    pub fn forget_pages(&mut self) {
+        self.state = None;
+    }
+
+    /// Has SQLite parse the tables of a state, so that commits which keep them need not wait for it.
+    pub async fn parse_tables(&mut self, source: &dyn Source, state: Head) -> Result<()> {
+        let (commit, none) = (snapshot(state), Arc::default());
+        let mut pages = Pages::new(source, &commit, Cache::default());
+        self.parsed =
+            Schema::read(&mut pages, Side::New, &self.tables, &none, &self.parsed).await?;
+        Ok(())
+    }
+
+    /// A commit's rows, if they are one part, leave the schema alone, and take little work and no wait.
+    ///
+    /// A reader of fewer tables would give just those of them that are its tables'.
+    pub fn brief_rows(&mut self, source: &dyn Source, commit: &Commit) -> Option<Rows> {
+        let (rows, is_last) = {
+            let mut parts = pin!(self.rows(source, commit));
+            (0..=BRIEF_PAUSES).find_map(|_| parts.next().now_or_never())??.ok()?
+        };
+        (is_last && self.state.as_ref()?.has_same_schema).then_some(rows)
     }
 
     /// Reads at once the pages that the next commits write, so that each need not wait for its own.
@@ -132,10 +173,11 @@ impl Reader {
             let mut pages = Pages::new(source, commit, cache);
             let old = match schema {
                 Some(schema) => schema,
-                None => old_schema(&mut pages, &self.tables).await?,
+                None => old_schema(&mut pages, &self.tables, &self.parsed).await?,
             };
             pages.formats[Side::Old as usize] = old.format;
-            let new = Schema::read(&mut pages, Side::New, &self.tables, &old).await?;
+            let new = Schema::read(&mut pages, Side::New, &self.tables, &old, &old).await?;
+            self.parsed = new.clone();
             let (altered, schema) = match Arc::ptr_eq(&old, &new) {
                 true => Default::default(),
                 false => alteration::compare(&old, &new, &pages, self.tables.restates),
@@ -164,14 +206,19 @@ impl Reader {
                 }
             }
             overflow::follow(&mut pages, &mut self.hints.parents).await?;
-            self.state = Some(State { head: commit.head, cache: pages.finish(), schema: Some(new.clone()) });
+            let has_same_schema = Arc::ptr_eq(&old, &new);
+            self.state = Some(State { head: commit.head, cache: pages.finish(), schema: Some(new.clone()), has_same_schema });
             yield (part, true);
         }
     }
 }
 
-async fn old_schema(pages: &mut Pages<'_>, tables: &Tables) -> Result<Arc<Schema>> {
-    match Schema::read(pages, Side::Old, tables, &Arc::default()).await {
+async fn old_schema(
+    pages: &mut Pages<'_>,
+    tables: &Tables,
+    parsed: &Schema,
+) -> Result<Arc<Schema>> {
+    match Schema::read(pages, Side::Old, tables, &Arc::default(), parsed).await {
         // What was no database had no rows.
         Err(Error::NotADatabase(_)) => Ok(Arc::default()),
         schema => schema,

@@ -73,11 +73,13 @@ fn format_of(first: &[u8], lsn: Lsn) -> Result<Format> {
 
 impl Schema {
     /// Reads the schema of a state. It takes what it can from `old`, which is that of the old state.
+    /// A statement that `parsed` has too, whatever its state, is not parsed again.
     pub async fn read(
         pages: &mut Pages<'_>,
         side: Side,
         wanted: &Tables,
         old: &Arc<Self>,
+        parsed: &Self,
     ) -> Result<Arc<Self>> {
         if pages.count(side) == 0 {
             return Ok(Arc::default());
@@ -92,7 +94,7 @@ impl Schema {
             return Ok(old.clone());
         }
         let mut schema = Self { format, root, ..Self::default() };
-        Box::pin(schema.walk(pages, side, wanted, old)).await?;
+        Box::pin(schema.walk(pages, side, wanted, old, parsed)).await?;
         Ok(Arc::new(schema))
     }
 
@@ -102,6 +104,7 @@ impl Schema {
         side: Side,
         wanted: &Tables,
         old: &Self,
+        parsed: &Self,
     ) -> Result<()> {
         let mut walk = Walk::new(side, Some(0), true);
         while walk.reach_row(pages, |page| _ = self.pages.insert(page)).await? {
@@ -116,8 +119,8 @@ impl Schema {
             if let Some(entry) = table {
                 let (name, root) = (Arc::<str>::from(as_latin_1(&entry.name)), entry.root);
                 let sql = Arc::<str>::from(String::from_utf8_lossy(&entry.sql));
-                let is_same = |table: &&Table| table.sql == sql && old.format == self.format;
-                let layout = match old.tables.get(&name).filter(is_same) {
+                let is_same = |table: &&Table| table.sql == sql && parsed.format == self.format;
+                let layout = match parsed.tables.get(&name).filter(is_same) {
                     Some(table) => table.layout.clone(),
                     None => parse(pages, side, &name, entry).await?.into(),
                 };

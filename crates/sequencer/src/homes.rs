@@ -31,6 +31,10 @@ impl Homes {
             None if has_room => self.seats.push((asker, now)),
             None => {}
         }
+        self.links()
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
         self.seats.iter().map(|(link, _)| *link)
     }
 }

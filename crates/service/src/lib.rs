@@ -163,6 +163,15 @@ pub trait Service: Send + Sync {
         None
     }
 
+    /// Asks the nodes that run a volume's SQL to [attach](fencepost_core::attachment) rows to its next
+    /// commits. The request may be lost.
+    fn want_rows(&self, _volume: &VolumeName) {}
+
+    /// The volume's LSN when such a request last reached this node.
+    fn rows_wanted_at(&self, _volume: &VolumeName) -> Option<Lsn> {
+        None
+    }
+
     /// Where volumes' SQL runs. With `None`, all of it runs here.
     fn homes(&self) -> Option<&dyn Homes> {
         None

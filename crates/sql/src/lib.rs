@@ -48,6 +48,6 @@ mod words;
 pub use failure::Failure;
 pub use libsql_hrana::proto as hrana;
 pub use recovery::{Terms, only_reads};
-pub use runner::{Reply, Request, Runner};
+pub use runner::{Attach, Reply, Request, Runner};
 pub use streams::{Baton, Number, Settings};
 pub use words::{is_complete, plainly_writes, will_write};

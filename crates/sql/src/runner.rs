@@ -10,8 +10,8 @@ mod write_queue;
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
-use fencepost_service::Service;
+use fencepost_core::{Author, CommitId, Error, Head, Lsn, Proposal, VolumeName};
+use fencepost_service::{Service, Transaction};
 use futures::future::{BoxFuture, FutureExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
@@ -98,9 +98,13 @@ impl Reply {
     }
 }
 
+/// Gets each proposal before it is sent, with the attempt that made it and the state that it builds on.
+pub type Attach = dyn Fn(&dyn Transaction, Head, &mut Proposal) + Send + Sync;
+
 /// A node's SQL.
 pub struct Runner {
     service: Arc<dyn Service>,
+    attach: Arc<Attach>,
     writer_threads: Pool,
     readers: ByRights<Readers>,
     prefetch_threads: Pool,
@@ -121,6 +125,7 @@ struct Readers {
 struct Attempt {
     request: Arc<Request>,
     remote: Remote,
+    attach: Arc<Attach>,
     volume: Arc<Volume>,
     streams: Streams,
     stream: Stream,
@@ -161,11 +166,12 @@ struct Ran {
 
 impl Runner {
     /// Must be called on the runtime of `service`, and before the process first uses SQLite.
-    pub fn new(service: Arc<dyn Service>) -> Self {
+    pub fn new(service: Arc<dyn Service>, attach: Arc<Attach>) -> Self {
         crate::sqlite::initialize();
         let threads_max = THREADS_MAX.min(node_bytes_max() / THREAD_BYTES);
         Self {
             service,
+            attach,
             writer_threads: Pool::new("sql-writer", threads_max, || {}),
             readers: ByRights::new(|| Readers {
                 places: Semaphore::new(READERS_MAX),
@@ -236,6 +242,7 @@ impl Runner {
             request: request.clone(),
             remote: remote.clone(),
             volume: volume.clone(),
+            attach: self.attach.clone(),
             streams: self.streams.clone(),
             stream: stream.clone(),
             open,
@@ -493,7 +500,7 @@ impl Attempt {
             Ending::Commit(turn, _) => request.terms.check(turn).map(|()| true)?,
             _ => false,
         };
-        let durable = settle(ending, remote, was_open, stream.ticket).boxed();
+        let durable = settle(ending, remote, self.attach, was_open, stream.ticket).boxed();
         Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
     }
 }

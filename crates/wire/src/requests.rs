@@ -39,6 +39,8 @@ pub enum Request {
     Received(Receipt),
     /// So many more starts have come for these volumes, whether or not they went on.
     Offered(Vec<(VolumeName, u32)>),
+    /// The node has feeds of this volume's rows. Tell those who write it.
+    WantRows(VolumeName),
 }
 
 /// How far a node has got with a link's replies.
@@ -282,6 +284,8 @@ pub enum Reply {
         /// The volume's size before it.
         page_count_before: u32,
     },
+    /// Some node would use rows that are [attached](fencepost_core::attachment) to the next commits.
+    RowsWanted(VolumeName),
 }
 
 impl Reply {
@@ -298,6 +302,6 @@ impl Reply {
             | Self::Answer(_, Ok(Answer::Located(Located { commits, .. }))) => commits,
             _ => &[],
         };
-        Self::BYTES_MIN + commits.iter().map(|commit| commit.weight_bytes()).sum::<usize>()
+        Self::BYTES_MIN + commits.iter().map(|commit| commit.carried_bytes()).sum::<usize>()
     }
 }

@@ -178,6 +178,7 @@ fn requests() -> Vec<Request> {
         Request::Prove,
         Request::Received(Receipt { bytes: 300, held: TIME }),
         Request::Offered(vec![(shop(), 2)]),
+        Request::WantRows(shop()),
     ]
 }
 
@@ -253,6 +254,7 @@ fn replies() -> Vec<Reply> {
         Reply::Diverged(shop()),
         Reply::Condemned(shop()),
         Reply::Stamped { question: 3, head: head(5), page_count_before: 6 },
+        Reply::RowsWanted(shop()),
     ]
 }
 

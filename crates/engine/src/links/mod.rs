@@ -52,6 +52,9 @@ pub trait Followers: Send + Sync {
 
     /// The volume has reached this LSN, though its commits may not have arrived.
     fn expect(&self, volume: &VolumeName, head: Lsn);
+
+    /// Some node has feeds of the volume's rows.
+    fn note_rows_wanted(&self, volume: &VolumeName);
 }
 
 pub struct Linker {

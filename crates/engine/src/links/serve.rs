@@ -175,6 +175,9 @@ impl Linker {
                 FromLane::Reply(Reply::Behind(volume)) => {
                     link.state.lock().terms.fall_behind(volume)
                 }
+                FromLane::Reply(Reply::RowsWanted(volume)) => {
+                    self.followers.note_rows_wanted(&volume)
+                }
                 FromLane::Reply(Reply::Pong) => link.state.lock().pings.answered(),
                 FromLane::Report(report) => self.take_report(link, report),
                 #[cfg(feature = "next-release")]

@@ -133,7 +133,7 @@ impl Replicas {
     }
 
     fn push_to(&self, replica: &Arc<Replica>, commit: Arc<Commit>) {
-        let (lsn, weight_bytes) = (commit.lsn(), commit.weight_bytes());
+        let (lsn, weight_bytes) = (commit.lsn(), commit.carried_bytes());
         let needs_alert = match replica.push(commit, self.env.config.tuning.undos_max) {
             Ok(Pushed::Added { needs_alert }) => needs_alert,
             Ok(Pushed::Ignored) => return,
@@ -168,6 +168,10 @@ impl Replicas {
         if self.shards[shard.index()].lock().contains_key(&replica.volume) {
             self.request(shard, follow_from_head(replica));
         }
+    }
+
+    pub fn want_rows(&self, volume: &VolumeName) {
+        self.request(volume.shard(), Request::WantRows(volume.clone()));
     }
 
     fn request(&self, shard: Shard, request: Request) {
@@ -270,6 +274,10 @@ impl Followers for Replicas {
 
     fn expect(&self, volume: &VolumeName, head: Lsn) {
         self.get(volume).inspect(|replica| replica.expect(head));
+    }
+
+    fn note_rows_wanted(&self, volume: &VolumeName) {
+        self.get(volume).inspect(|replica| replica.note_rows_wanted());
     }
 }
 

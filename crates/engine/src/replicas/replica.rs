@@ -58,6 +58,8 @@ struct State {
     is_read: bool,
     /// Since a client last used the replica.
     idle_seconds: u32,
+    /// The head when this node last heard that the volume's rows are wanted.
+    rows_wanted_at: Option<Lsn>,
 }
 
 /// What a replica has after a cursor.
@@ -108,6 +110,7 @@ impl Replica {
             has_news: false,
             is_read: false,
             idle_seconds: 0,
+            rows_wanted_at: None,
         };
         let state = Mutex::new(state);
         let (source, last_grant, foresight, opening) = Default::default();
@@ -148,6 +151,15 @@ impl Replica {
 
     pub fn idle_seconds(&self) -> u32 {
         self.state.lock().idle_seconds
+    }
+
+    pub fn note_rows_wanted(&self) {
+        let state = &mut *self.state.lock();
+        state.rows_wanted_at = state.window.as_ref().map(|window| window.end().lsn);
+    }
+
+    pub fn rows_wanted_at(&self) -> Option<Lsn> {
+        self.state.lock().rows_wanted_at
     }
 
     pub fn state_at(&self, lsn: Lsn) -> Option<Head> {

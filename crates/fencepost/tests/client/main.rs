@@ -1,5 +1,6 @@
 //! The Rust client, against real nodes and a real store.
 
+mod attached_rows;
 mod failover;
 mod feeds;
 mod frames;

@@ -1,5 +1,6 @@
 //! Taking a lane from states planted in a bucket, and reading damaged objects.
 
+mod attachments;
 mod audit;
 
 use std::{fmt::Debug, ops::RangeInclusive, sync::Arc};

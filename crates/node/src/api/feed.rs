@@ -126,7 +126,7 @@ impl Caller {
     }
 
     /// [`Caller::follow`] for a stream that ends by itself when this caller's streams must. With a
-    /// `table` and its number there, a feed without rows leaves its current volumes to that.
+    /// `table` and its number there, it leaves its current volumes to that if it can.
     pub async fn open_feed(
         &self,
         mut request: Follow,
@@ -147,18 +147,21 @@ impl Caller {
         let start = async {
             self.resume(consumer, &mut request).await?;
             check_cursors(&request)?;
+            let table =
+                table.filter(|_| rows.as_ref().is_none_or(RowOptions::takes_rows_as_attached));
+            let follow = |request| match table {
+                Some((table, number)) => table.follow(number, request),
+                None => self.service().follow(request),
+            };
             let Some(mut options) = rows.take() else {
-                let mut feed = match table {
-                    Some((table, number)) => table.follow(number, request).await?,
-                    None => self.service().follow(request).await?,
-                };
+                let mut feed = follow(request).await?;
                 return Ok((feed.next().await.transpose()?, Either::Left(feed)));
             };
             let is_single =
                 request.cursors.len() == 1 && request.prefix.is_none() && request.share.is_none();
             options.reports_troubles &= !is_single;
             let has_snapshot = options.snapshots.prepare(&mut request)?;
-            let mut feed = self.service().follow(Follow { in_portions: true, ..request }).await?;
+            let mut feed = follow(Follow { in_portions: true, ..request }).await?;
             let (mut first, mut snapshots) = (feed.next().await.transpose()?, Vec::new());
             if let Some(FeedItem::Started(cursors)) = &mut first {
                 if let ([(volume, cursor)], true) = (&cursors[..], is_single) {

@@ -82,7 +82,7 @@ impl Node {
         stopping: CancellationToken,
     ) -> Self {
         Self {
-            service,
+            service: service.clone(),
             consumers: observer.consumers.clone(),
             observer,
             budget: Budget::new(budgets.in_flight),
@@ -90,10 +90,16 @@ impl Node {
             read_sets: Budget::new(READ_SETS_BYTES_MAX),
             diffs: Default::default(),
             restores: Default::default(),
-            decoders: rows::Decoders::new(budgets.decoders),
+            decoders: rows::Decoders::new(service, budgets.decoders),
             stopping,
             turns: TaskTracker::new(),
         }
+    }
+
+    /// Attaches their rows to the commits of this node's SQL.
+    pub fn attach(&self) -> Arc<fencepost_sql::Attach> {
+        let attacher = self.decoders.attacher.clone();
+        Arc::new(move |attempt, base, proposal| attacher.attach(attempt, base, proposal))
     }
 }
 

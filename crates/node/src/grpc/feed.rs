@@ -2,11 +2,10 @@
 
 use bytes::Bytes;
 use fencepost_core::{Changes, Cursor, Error, Lsn, Result, Share, VolumeName};
-use fencepost_proto::{self as proto, EventEncoder, FeedMessage, status_of};
+use fencepost_proto::{self as proto, EventEncoder, FeedMessage, encode_rows, status_of};
 use fencepost_rows::Tables;
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
-use prost::Message;
 use tonic::Status;
 
 use super::Replies;
@@ -87,15 +86,18 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
     start.into_iter().chain(delivery).map(Ok).chain(failure.map(Err))
 }
 
-/// An event, encoded. Messages may be joined, so its rows are encoded once for all feeds.
-pub fn encoded_event(part: &Part, is_packed: bool) -> Bytes {
-    let rows = part.rows.as_ref().map_or(&[][..], |part| {
-        let rows = || proto::Event { rows: Some((&part.rows).into()), ..Default::default() };
-        part.protobuf.get_or_init(|| rows().encode_to_vec().into())
-    });
+/// An event, encoded. Its rows are encoded once for all feeds, unless they came `attached` to its commit.
+pub fn encoded_event(part: &Part, attached: Option<&[u8]>, is_packed: bool) -> Bytes {
+    let own =
+        part.rows.as_ref().map(|it| &it.protobuf.get_or_init(|| encode_rows(&it.rows).into())[..]);
+    let rows = own.or(attached);
     let writes_bytes: usize = part.writes().map(|write| WRITE_BYTES + write.data.len()).sum();
-    let mut event =
-        EventEncoder::new(&part.volume, &part.commit, part.more, writes_bytes + rows.len());
+    let mut event = EventEncoder::new(
+        &part.volume,
+        &part.commit,
+        part.more,
+        writes_bytes + rows.map_or(0, <[u8]>::len),
+    );
     event.put_pages(&part.numbers());
     match part.carried() {
         Some(Changes::Inline(writes)) if is_packed => event.put_packed(writes),

@@ -5,7 +5,7 @@
 //! so one that is not read holds up no other.
 //!
 //! The commits of feeds that are current come from the stream's [`CursorTable`]. A feed itself runs only
-//! to start, to catch up, for a large commit, for rows and for its heartbeats.
+//! to start, to catch up, for a large commit, for rows that it must decode and for its heartbeats.
 
 mod calls;
 mod outbox;
@@ -82,7 +82,7 @@ impl Feeds {
 
     fn take_offers(&self, cx: &mut Context<'_>) {
         let (Some(table), outbox) = (&self.table, &mut *self.outbox.lock()) else { return };
-        while table.poll_offer(cx, &mut |offer| outbox.take_offer(offer)).is_ready() {
+        while table.poll_offer(cx, &mut |offer| outbox.take_offer(offer, &self.caller)).is_ready() {
             if !outbox.has_room_for_offers() {
                 return cx.waker().wake_by_ref();
             }
@@ -109,7 +109,9 @@ impl Feeds {
         }
         // An unknown detail fails this feed alone, as it starts.
         let (detail, is_packed) = (detail(&request).unwrap_or_default(), request.packed_writes);
-        self.outbox.lock().open(number, Form { detail, is_packed });
+        self.outbox
+            .lock()
+            .open(number, Form { detail, is_packed, has_rows: request.rows.is_some() });
         let (caller, table) = (self.caller.clone(), self.table.clone().zip(Some(number)));
         let start = async move {
             let (follow, consumer, wanted) = parse(&request)?;

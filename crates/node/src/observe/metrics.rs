@@ -44,6 +44,8 @@ pub struct Meters {
     store_gets: Histogram,
     store_puts: Histogram,
     errors: Mutex<BTreeMap<&'static str, u64>>,
+    /// Commits whose rows feeds got by decoding, and by attachment.
+    row_commits: [Counter; 2],
     pub feed_commits: Counter,
 }
 
@@ -66,6 +68,7 @@ impl Default for Meters {
             times: Operation::NAMES.map(|_| Histogram::new(BOUNDS_S)),
             store_gets: Histogram::new(BOUNDS_S),
             store_puts: Histogram::new(BOUNDS_S),
+            row_commits: Default::default(),
             errors: Mutex::new(FAULTS.map(|code| (code, 0)).into()),
             feed_commits: Counter::default(),
         }
@@ -87,6 +90,10 @@ impl Meters {
 
     pub fn count_error(&self, code: &'static str) {
         *self.errors.lock().entry(code).or_default() += 1;
+    }
+
+    pub fn count_rows(&self, were_attached: bool) {
+        self.row_commits[usize::from(were_attached)].inc();
     }
 
     pub fn errors(&self) -> BTreeMap<String, u64> {
@@ -112,6 +119,9 @@ impl Meters {
             sheet.0.register(format!("store_{name}_seconds"), help, times.clone());
         }
         sheet.counters("errors", "Errors sent to clients", "code", self.errors());
+        let counts = self.row_commits.iter().map(Counter::get);
+        let by_source = ["decoded", "attached"].into_iter().zip(counts);
+        sheet.counters("row_commits", "Commits whose rows feeds needed", "source", by_source);
         sheet.counter("feed_commits", "Commits sent to subscribers", self.feed_commits.get());
         sheet.add_store(readings);
         sheet.add_node(readings);

@@ -109,6 +109,11 @@ impl Observer {
         self.meters.count_error(code);
     }
 
+    /// Counts a commit whose rows a feed needed.
+    pub fn count_rows(&self, were_attached: bool) {
+        self.meters.count_rows(were_attached);
+    }
+
     /// Lists a subscriber, with its cursors, for as long as the watch lives.
     pub fn watch(&self, name: String) -> Watch {
         self.subscribers.watch(name, self.meters.clone())

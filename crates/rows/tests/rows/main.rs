@@ -1,5 +1,6 @@
 //! Rows are checked against what SQLite itself reads from the same file.
 
+mod brief;
 mod cases;
 mod catch_up;
 mod copy;

@@ -159,6 +159,8 @@ fn run(seed: u64) -> usize {
             copy.assert_is(&wanted[at]);
         }
     }
+    let brief = crate::brief::compare(&rig.volume, &commits, || dice.below(8) == 0);
+    assert!(brief > COMMITS / 8, "only {brief} commits were brief");
     rows
 }
 

@@ -169,6 +169,7 @@ impl Sequencer {
             Request::Offered(starts) => {
                 starts.into_iter().for_each(|(name, count)| self.offer(link, name, count));
             }
+            Request::WantRows(name) => self.want_rows(&name),
         }
     }
 

@@ -1,6 +1,6 @@
 //! What the sequencer tells readers. Only durable commits are shown.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use fencepost_core::{CommitId, Head, Lsn, Shard, Tenure, VolumeName};
 use fencepost_wire::segments::ShardHistory;
@@ -59,6 +59,13 @@ impl Sequencer {
         let links = volume.homes.claim(asker, seats, self.now, |link| addresses.contains_key(link));
         let homes = links.filter_map(|link| addresses.get(&link).cloned()).collect();
         Answer::Homes(homes, tenure, volume.head())
+    }
+
+    /// Tells the nodes that are likely to run the volume's SQL. A small volume's runs at any writer.
+    pub(super) fn want_rows(&mut self, name: &VolumeName) {
+        let Some(volume) = self.volume_mut(name) else { return };
+        let links = BTreeSet::from_iter(volume.homes.links().chain(volume.writers.iter().copied()));
+        self.replies.extend(links.into_iter().map(|link| (link, Reply::RowsWanted(name.clone()))));
     }
 
     /// It needs no lease: a deposed sequencer's tip still has all that was saved in its tenure.

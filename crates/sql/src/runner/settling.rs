@@ -1,8 +1,11 @@
 //! Waits until all that a request saw and wrote is durable.
 
+use std::sync::Arc;
+
 use fencepost_core::{Error, Head, Lsn, PageSet, Proposal};
 use fencepost_service::Outcome;
 
+use super::Attach;
 use crate::Failure;
 use crate::ids::{Found, Id};
 use crate::session::Ending;
@@ -14,11 +17,15 @@ use crate::streams::Ticket;
 /// A turn is good for one tenure, which ends when the volume moves to another lane. A transaction
 /// that `was_open` cannot run again, so it outlasts its turn if the volume has not changed since.
 pub async fn settle(
-    ending: Ending,
+    mut ending: Ending,
     remote: Remote,
+    attach: Arc<Attach>,
     was_open: bool,
     ticket: Option<Ticket>,
 ) -> Result<Option<Lsn>, Failure> {
+    if let Ending::Commit(turn, proposal) = &mut ending {
+        attach(&*turn.transaction, turn.state, proposal);
+    }
     match ending {
         Ending::Read(head) => Ok(Some(head.lsn)),
         Ending::Nothing => Ok(None),

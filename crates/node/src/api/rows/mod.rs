@@ -1,5 +1,7 @@
 //! Adds to a feed the rows that each of its commits changed.
 
+mod attached;
+mod attaching;
 mod backlog;
 mod merge;
 mod shared;
@@ -10,7 +12,6 @@ use std::{pin::pin, time::Duration};
 
 use async_stream::try_stream;
 use async_trait::async_trait;
-use bytes::Bytes;
 use fencepost_core::rows::{Origin, Row, Rows};
 use fencepost_core::{
     Commit, Cursor, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName,
@@ -25,6 +26,7 @@ use tokio::{runtime::Handle, time::sleep};
 use super::Caller;
 use super::streams::{detached_on, taken_by_client};
 use crate::bounds::Hold;
+pub use attaching::Attacher;
 pub use merge::Merge;
 pub use shared::Decoders;
 use shared::{Parts, is_old};
@@ -48,6 +50,13 @@ pub struct RowOptions {
     pub snapshots: Snapshots,
 }
 
+impl RowOptions {
+    /// Whether a commit's attached rows can be sent as they are, and as soon as they come.
+    pub(super) fn takes_rows_as_attached(&self) -> bool {
+        self.tables.are_all() && !self.snapshots.has_any()
+    }
+}
+
 /// Some or all of a commit's rows. Feeds share it, and so its encodings too.
 pub struct RowPart {
     pub rows: Rows,
@@ -55,7 +64,7 @@ pub struct RowPart {
     /// Roughly the memory that the rows take.
     pub bytes: usize,
     pub json: OnceLock<String>,
-    pub protobuf: OnceLock<Bytes>,
+    pub protobuf: OnceLock<Box<[u8]>>,
 }
 
 /// One step of a feed with rows.

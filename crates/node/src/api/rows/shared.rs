@@ -11,12 +11,13 @@ use std::{collections::VecDeque, pin::pin};
 
 use fencepost_core::{Commit, Head, Lsn, Result, VolumeName};
 use fencepost_rows::{Reader, Tables};
+use fencepost_service::Service;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
 use tokio::time::{Instant, timeout};
 
-use super::{Database, RowPart, backlog::Backlog, large_bytes};
+use super::{Attacher, Database, RowPart, attached::Followed, backlog::Backlog, large_bytes};
 use crate::api::detached;
 
 /// Decoders for the same tables of one volume. One more replaces the one that was idle longest.
@@ -33,6 +34,8 @@ const SHARED_BYTES_MAX: usize = 8 << 20;
 const RUN_BYTES: usize = 1 << 20;
 /// How long fresh commits may be decoded on the node's own threads.
 const PROMPT_TIME_MAX: Duration = Duration::from_millis(50);
+/// The [`Attacher`] has one in so many of the decoders' bytes.
+const ATTACHER_SHARE: usize = 8;
 
 /// A commit's rows, as a feed holds them.
 pub enum Parts {
@@ -45,7 +48,9 @@ type Key = (VolumeName, Tables);
 
 pub struct Decoders {
     groups: Mutex<Cache<Key, Group, ByBytes>>,
-    pub(super) backlog: Backlog,
+    pub(super) backlog: Arc<Backlog>,
+    pub attacher: Arc<Attacher>,
+    pub(super) followed: Followed,
 }
 
 /// The decoders for one key.
@@ -91,6 +96,11 @@ impl Parts {
 }
 
 impl Decoded {
+    fn of(commit: &Commit, parts: Vec<Arc<RowPart>>) -> Self {
+        let bytes = COMMIT_BYTES + parts.iter().map(|part| kept_bytes(part)).sum::<usize>();
+        Self { head: commit.head, parts: parts.into(), bytes, at: Instant::now() }
+    }
+
     fn lend(&self) -> Parts {
         match &self.parts[..] {
             [part] => Parts::One(part.clone()),
@@ -108,9 +118,11 @@ impl Weighter<Key, Group> for ByBytes {
 
 impl Decoders {
     /// With `bytes` in all of them, those of the quietest volumes are dropped.
-    pub fn new(bytes: usize) -> Self {
-        let groups = Mutex::new(Cache::with_weighter(bytes as u64, ByBytes));
-        Self { groups, backlog: Backlog::default() }
+    pub fn new(service: Arc<dyn Service>, bytes: usize) -> Self {
+        let (backlog, attacher_bytes) = (Arc::<Backlog>::default(), bytes / ATTACHER_SHARE);
+        let attacher = Attacher::new(service, backlog.clone(), attacher_bytes).into();
+        let groups = Mutex::new(Cache::with_weighter((bytes - attacher_bytes) as u64, ByBytes));
+        Self { groups, backlog, attacher, followed: Followed::default() }
     }
 
     /// Of the decoders that have this commit or would read it next, the one that is furthest on.
@@ -228,15 +240,22 @@ impl Database {
             drop(reader);
             return Ok(decoder.recent.lock().run(&commits));
         }
-        let (mut run, mut bytes) = (Vec::new(), 0);
+        let (mut run, mut bytes, mut read) = (Vec::new(), 0, 0);
         while run.len() < commits.len() && bytes < RUN_BYTES {
             tokio::task::consume_budget().await;
             let rest = &commits[run.len()..];
-            // A new reader can read ahead only once it has read a commit.
-            if run.len() < 2 {
-                reader.read_ahead(&self, rest).await?;
-            }
-            let decoded = match self.decode(&mut reader, &rest[0]).await {
+            let decoded = if let Some(rows) = self.attached(&rest[0]) {
+                reader.forget_pages();
+                Ok(Decoded::of(&rest[0], vec![RowPart::new((rows, true))]))
+            } else {
+                // A new reader can read ahead only once it has read a commit.
+                if read < 2 {
+                    reader.read_ahead(&self, rest).await?;
+                }
+                read += 1;
+                self.decode(&mut reader, &rest[0]).await
+            };
+            let decoded = match decoded {
                 Ok(decoded) => decoded,
                 Err(error) if run.is_empty() => return Err(error),
                 // The commits before it are delivered first.
@@ -256,21 +275,24 @@ impl Database {
             Some(_) => Some(self.room(large_bytes(commit)).await),
             None => None,
         };
-        let decoded =
-            |parts, bytes| Decoded { head: commit.head, parts, bytes, at: Instant::now() };
+        self.caller.observer().count_rows(false);
         let (mut parts, mut bytes, mut stream) =
             (Vec::new(), COMMIT_BYTES, pin!(reader.rows(self, commit)));
         while let Some(part) = stream.try_next().await? {
             let part = RowPart::new(part);
-            // As much again for its encodings.
-            bytes += 2 * part.bytes;
+            bytes += kept_bytes(&part);
             if bytes > SHARED_BYTES_MAX {
-                return Ok(decoded(Arc::default(), COMMIT_BYTES));
+                return Ok(Decoded::of(commit, Vec::new()));
             }
             parts.push(part);
         }
-        Ok(decoded(parts.into(), bytes))
+        Ok(Decoded::of(commit, parts))
     }
+}
+
+/// As much again for its encodings.
+fn kept_bytes(part: &RowPart) -> usize {
+    2 * part.bytes
 }
 
 /// Whether a feed that gets this commit now is behind. A wrong clock only picks the other threads.

@@ -17,13 +17,17 @@ pub struct Snapshots {
 }
 
 impl Snapshots {
+    pub fn has_any(&self) -> bool {
+        self.of_all || !self.named.is_empty()
+    }
+
     /// Moves the request's cursors to the snapshots, and says for each volume whether it has one.
     pub fn prepare(
         &self,
         request: &mut Follow,
     ) -> Result<impl Fn(&VolumeName) -> bool + Send + use<>> {
         let (of_all, mut listed) = (self.of_all, FxHashMap::default());
-        if of_all || !self.named.is_empty() {
+        if self.has_any() {
             request.prefix_from_head |= of_all;
             for (volume, cursor) in &mut request.cursors {
                 let is_new = cursor.is_none_or(|cursor| cursor.lsn == Lsn::EMPTY);

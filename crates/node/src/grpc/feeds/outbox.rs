@@ -10,7 +10,7 @@ use fencepost_service::Offer;
 use prost::Message;
 use rustc_hash::FxHashMap;
 
-use crate::api::{Delivery, Detail, Part, RowPart, Step};
+use crate::api::{Caller, Delivery, Detail, Part, RowPart, Step};
 use crate::grpc::feed::{cursors, encoded_event, trouble};
 use crate::observe::Watch;
 
@@ -45,6 +45,7 @@ struct Open {
 pub struct Form {
     pub detail: Detail,
     pub is_packed: bool,
+    pub has_rows: bool,
 }
 
 #[derive(Default)]
@@ -103,7 +104,11 @@ impl Outbox {
     }
 
     /// Adds the first of these commits to a feed that is current, and says how many.
-    pub fn take_offer(&mut self, Offer { feed: number, volume, commits }: Offer) -> usize {
+    pub fn take_offer(
+        &mut self,
+        Offer { feed: number, volume, commits }: Offer,
+        caller: &Caller,
+    ) -> usize {
         let Some(feed) = self.feeds.get_mut(&number).filter(|it| !it.is_inside_commit) else {
             return 0;
         };
@@ -113,7 +118,12 @@ impl Outbox {
                 break;
             }
             let place = batch.find(key(feed.form, commit, None)).or_else(|| {
-                Some(batch.place_of(Part::whole(volume, commit, feed.form.detail)?, feed.form))
+                let part = Part::whole(volume, commit, feed.form.detail)?;
+                let rows = match feed.form.has_rows {
+                    true => Some(caller.attached_rows(volume, commit)?),
+                    false => None,
+                };
+                Some(batch.place_of(part, rows.as_deref(), feed.form))
             });
             let Some(place) = place else { break };
             batch.add_step(&mut share, Some(place));
@@ -159,7 +169,7 @@ impl Outbox {
                 }
                 Some(Step::Part(part)) => {
                     feed.is_inside_commit = part.more;
-                    Some(batch.place_of(part, feed.form))
+                    Some(batch.place_of(part, None, feed.form))
                 }
             };
             batch.add_step(&mut share, place);
@@ -182,10 +192,10 @@ impl Batch {
     }
 
     /// Encodes a part, unless another feed has put the same into this message.
-    fn place_of(&mut self, part: Part, form: Form) -> u32 {
+    fn place_of(&mut self, part: Part, attached_rows: Option<&[u8]>, form: Form) -> u32 {
         let key = part.is_whole_commit().then(|| key(form, &part.commit, part.rows.as_ref()));
         key.and_then(|key| self.find(key)).unwrap_or_else(|| {
-            let place = self.add_event(encoded_event(&part, form.is_packed));
+            let place = self.add_event(encoded_event(&part, attached_rows, form.is_packed));
             self.places.extend(key.map(|key| (key, (place, part))));
             place
         })

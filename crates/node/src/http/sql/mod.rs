@@ -124,11 +124,16 @@ pub fn router(sql: Arc<Sql>) -> Router {
 }
 
 impl Sql {
-    pub fn new(parts: &Parts, budgets: &Budgets, starts: Arc<Starts>) -> Arc<Self> {
+    pub fn new(
+        parts: &Parts,
+        budgets: &Budgets,
+        starts: Arc<Starts>,
+        attach: Arc<fencepost_sql::Attach>,
+    ) -> Arc<Self> {
         let Parts { service, address, keys, tls, membership, .. } = parts;
         fencepost_sql::limits::set_memory(budgets.sql);
         Arc::new(Self {
-            runner: Runner::new(service.clone()).into(),
+            runner: Runner::new(service.clone(), attach).into(),
             service: service.clone(),
             starts,
             requests: Shares::new(budgets.sql_requests),
