@@ -24,8 +24,14 @@ use crate::walk::{DEPTH_MAX, Next, Walk};
 /// Pages of the old state under which something may have changed.
 pub enum Marks {
     All,
-    Some(FxHashSet<PageNo>),
+    Some(FxHashSet<PageNo>, Sieve),
 }
+
+/// For each value of a page number's last bits, whether a marked page has it. A walk asks about every
+/// child of an inner page, and this answers for most of them.
+type Sieve = Box<[bool; SIEVE_SIZE]>;
+
+const SIEVE_SIZE: usize = 1 << 10;
 
 /// What earlier commits have shown. All of it is checked before use, so it may be out of date.
 #[derive(Default)]
@@ -57,7 +63,9 @@ impl Marks {
     pub fn has(&self, page: PageNo) -> bool {
         match self {
             Self::All => true,
-            Self::Some(marked) => marked.contains(&page),
+            Self::Some(marked, sieve) => {
+                sieve[page as usize % SIEVE_SIZE] && marked.contains(&page)
+            }
         }
     }
 
@@ -92,7 +100,9 @@ impl Marks {
                 marker.place(holder).await?;
             }
         }
-        Ok(Self::Some(marker.marked))
+        let mut sieve = Box::new([false; SIEVE_SIZE]);
+        marker.marked.iter().for_each(|page| sieve[*page as usize % SIEVE_SIZE] = true);
+        Ok(Self::Some(marker.marked, sieve))
     }
 }
 

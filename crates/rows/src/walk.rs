@@ -11,6 +11,8 @@ pub const DEPTH_MAX: usize = 20;
 const BLOCK_BYTES: usize = PAGE_BYTES / u64::BITS as usize;
 /// What precedes a record of under 128 bytes in its cell, at most: a child or its length, and a rowid.
 const SHORT_CELL_HEADER_BYTES: usize = 4 + 9;
+/// Such a cell ends at most this many blocks after the one in which it starts.
+const SHORT_CELL_BLOCKS: usize = (SHORT_CELL_HEADER_BYTES + 0x7F).div_ceil(BLOCK_BYTES);
 
 /// What a walk has reached.
 #[derive(Clone, Copy)]
@@ -169,29 +171,36 @@ impl Walk {
             ours.compared = Some((theirs.page, differing_blocks(bytes, theirs.node.bytes())));
         }
         let differing = ours.compared.map_or(u64::MAX, |(_, differing)| differing);
-        let is_same = |offset: [u8; 2]| {
-            let start = usize::from(u16::from_be_bytes(offset));
-            let size = match (node.is_leaf, node.has_rowids) {
-                (true, _) => *bytes.get(start)?,
-                (false, true) => 0,
-                (false, false) => *bytes.get(start + 4)?,
-            };
-            let last = start + SHORT_CELL_HEADER_BYTES + usize::from(size) - 1;
-            let (first, last) = (start / BLOCK_BYTES, last / BLOCK_BYTES);
-            let is_clean = node.is_leaf || !may_differ(pointer(bytes, start)?);
-            Some(
-                size < 0x80
-                    && is_clean
-                    && (differing >> first).trailing_zeros() as usize > last - first,
-            )
+        // The blocks from which a short cell can reach one that differs.
+        let near = (0..=SHORT_CELL_BLOCKS).fold(0, |near, blocks| near | differing >> blocks);
+        let is_same = |start: usize, size: u8| {
+            let first = start / BLOCK_BYTES;
+            let last = || (start + SHORT_CELL_HEADER_BYTES + usize::from(size) - 1) / BLOCK_BYTES;
+            size < 0x80
+                && (near >> first & 1 == 0
+                    || (differing >> first).trailing_zeros() as usize > last() - first)
         };
+        let is_clean = |start| pointer(bytes, start).is_some_and(|child| !may_differ(child));
+        let has_same =
+            |start, size_at| bytes.get(size_at).is_some_and(|size: &u8| is_same(start, *size));
         let [a, b] = [&*ours, &*theirs]
             .map(|frame| frame.node.offsets().get(frame.index()..).unwrap_or_default());
-        let same =
-            a.iter().zip(b).take_while(|(a, b)| a == b && is_same(**a) == Some(true)).count();
+        let starts = a[..common_prefix(a, b)].iter().map(|it| usize::from(u16::from_be_bytes(*it)));
+        let same = match (node.is_leaf, node.has_rowids) {
+            (true, _) => starts.take_while(|&at| has_same(at, at)).count(),
+            (false, true) => starts.take_while(|&at| is_clean(at) && is_same(at, 0)).count(),
+            (false, false) => starts.take_while(|&at| is_clean(at) && has_same(at, at + 4)).count(),
+        };
         ours.step += same * steps_each;
         theirs.step += same * steps_each;
     }
+}
+
+/// How many offsets both lists start with.
+fn common_prefix(a: &[[u8; 2]], b: &[[u8; 2]]) -> usize {
+    let chunks = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
+    let most = 8 * chunks.take_while(|(a, b)| a == b).count();
+    most + a[most..].iter().zip(&b[most..]).take_while(|(a, b)| a == b).count()
 }
 
 /// A bit for each block in which two pages differ.
@@ -199,6 +208,11 @@ fn differing_blocks(a: &[u8], b: &[u8]) -> u64 {
     if std::ptr::eq(a, b) {
         return 0;
     }
-    let blocks = a.chunks(BLOCK_BYTES).zip(b.chunks(BLOCK_BYTES)).enumerate();
-    blocks.map(|(block, (a, b))| u64::from(a != b) << block).sum()
+    let [(a, a_end), (b, b_end)] = [a, b].map(<[u8]>::as_chunks::<BLOCK_BYTES>);
+    // With no early exit this is a few vector instructions, where `!=` would be a call.
+    let differ = |(a, b): (&[u8; BLOCK_BYTES], &[u8; BLOCK_BYTES])| {
+        a.iter().zip(b).fold(0, |all, (a, b)| all | (a ^ b)) != 0
+    };
+    let blocks = a.iter().zip(b).map(differ).chain((a_end != b_end).then_some(true));
+    blocks.enumerate().map(|(block, differs)| u64::from(differs) << block).sum()
 }

@@ -2,6 +2,7 @@
 //! cannot be skipped.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::future::ready;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -62,7 +63,7 @@ enum Progress {
 /// Where a volume starts, and whether that is at a deletion.
 type Start = (Arc<Replica>, Cursor, bool);
 
-type Fetched = (usize, Option<Result<Vec<Arc<Commit>>>>);
+type Fetch = BoxFuture<'static, (usize, Option<Result<Vec<Arc<Commit>>>>)>;
 
 struct Cursors {
     feeds: Arc<Feeds>,
@@ -73,7 +74,9 @@ struct Cursors {
     table: Option<Membership>,
     /// Volumes that wait for their turn to read the archive.
     behind: VecDeque<usize>,
-    fetches: FuturesUnordered<BoxFuture<'static, Fetched>>,
+    fetches: FuturesUnordered<Fetch>,
+    /// The read that follows a lone volume's last portion, which runs while that is decoded.
+    ahead: Option<Fetch>,
     /// For a feed that follows a prefix.
     discovery: Option<Discovery>,
     share: Option<Share>,
@@ -105,6 +108,7 @@ impl Feeds {
             table,
             behind: VecDeque::new(),
             fetches: FuturesUnordered::new(),
+            ahead: None,
             discovery: None,
             share: request.share,
             ticks,
@@ -292,7 +296,13 @@ impl Cursors {
         ask_all(self.feeds.clone(), volumes.into_iter().map(ask).collect())
     }
 
+    /// Such a feed's decoder stands idle between two portions. Several volumes fill each other's gaps.
+    fn has_portions_of_one(&self) -> bool {
+        self.lent.is_some() && self.volumes.len() == 1
+    }
+
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
+        let bytes_max = if self.has_portions_of_one() { FETCH_BYTES } else { ITEM_BYTES_MAX };
         let volume = &mut self.volumes[number];
         if volume.progress == Progress::InTable
             && let Some(cursor) = self.table.as_ref().and_then(|table| table.take_back(number))
@@ -303,11 +313,12 @@ impl Cursors {
         if volume.progress != Progress::Watching || volume.brake.strong_count() > 0 {
             return Ok(None);
         }
+        let ahead = self.ahead.take_if(|_| number == 0);
         match volume.replica.after_for_feed(
             volume.cursor.lsn,
             self.doubts_before,
             ITEM_COMMITS_MAX,
-            ITEM_BYTES_MAX,
+            bytes_max,
         ) {
             After::Commits(commits, reaches_head) if commits.is_empty() => {
                 let table = self.table.as_ref().filter(|_| reaches_head && !volume.is_deleted);
@@ -325,7 +336,10 @@ impl Cursors {
             }
             After::Gap(_) => {
                 volume.progress = Progress::Behind;
-                self.behind.push_back(number);
+                match ahead {
+                    Some(fetch) => self.fetches.push(fetch),
+                    None => self.behind.push_back(number),
+                }
                 Ok(None)
             }
         }
@@ -340,6 +354,12 @@ impl Cursors {
             Ok(commits) => self.advance(number, commits, false)?,
             Err(Error::Expired { .. }) => {}
             Err(error) => return Err(error.clone()),
+        }
+        if commits.is_ok() && self.has_portions_of_one() {
+            let mut fetch = self.fetch(number);
+            // The first poll starts its task.
+            self.ahead =
+                Some((&mut fetch).now_or_never().map_or(fetch, |done| ready(done).boxed()));
         }
         let bytes = commits.iter().flatten().map(|commit| commit.weight_bytes()).sum();
         self.item(number, commits, bytes)
@@ -390,21 +410,25 @@ impl Cursors {
         while self.lent.as_ref().map_or(self.fetches.len() < FETCHES_MAX, Lent::has_room)
             && let Some(number) = self.behind.pop_front()
         {
-            let Followed { replica, cursor, .. } = &self.volumes[number];
-            let (feeds, replica, after) = (self.feeds.clone(), replica.clone(), cursor.lsn);
-            let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
-            let doubts_before = self.doubts_before;
-            let fetch = async move {
-                let _charge = charge;
-                let host = feeds.env.host.clone();
-                let read =
-                    async move { feeds.reads.missed_commits(&replica, after, doubts_before).await };
-                // On a task of its own, or a subscriber's pause would use up its time.
-                let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
-                (number, fetched.unwrap_or_else(|_| Some(Err(out_of_time()))))
-            };
-            self.fetches.push(fetch.boxed());
+            self.fetches.push(self.fetch(number));
         }
+    }
+
+    fn fetch(&self, number: usize) -> Fetch {
+        let Followed { replica, cursor, .. } = &self.volumes[number];
+        let (feeds, replica, after) = (self.feeds.clone(), replica.clone(), cursor.lsn);
+        let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
+        let doubts_before = self.doubts_before;
+        let fetch = async move {
+            let _charge = charge;
+            let host = feeds.env.host.clone();
+            let read =
+                async move { feeds.reads.missed_commits(&replica, after, doubts_before).await };
+            // On a task of its own, or a subscriber's pause would use up its time.
+            let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
+            (number, fetched.unwrap_or_else(|_| Some(Err(out_of_time()))))
+        };
+        fetch.boxed()
     }
 
     /// Looks for new volumes, and sends a heartbeat if one is due and can be vouched for.

@@ -18,6 +18,7 @@ use fencepost_core::{
 };
 use fencepost_rows::{Reader, Source, Tables, check_header};
 use fencepost_service::{At, FeedItem};
+use futures::future::OptionFuture;
 use futures::stream::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
@@ -87,17 +88,23 @@ struct Database {
     bulk: Arc<Bulk>,
 }
 
-/// The large commits of one feed.
+/// The large commits and long runs of one feed.
 struct Bulk {
-    /// The bytes that it has for them.
+    /// The bytes that it has for large commits.
     room: Semaphore,
+    /// One volume at a time decodes its next run while the last is sent. More overlap by themselves.
+    ahead: Semaphore,
     /// Of those that are being decoded. While the client reads one, the others wait for no client.
     holds: Mutex<Vec<Weak<Hold>>>,
 }
 
 impl Bulk {
     fn new(bytes: usize) -> Arc<Self> {
-        Arc::new(Self { room: Semaphore::new(bytes), holds: Mutex::default() })
+        Arc::new(Self {
+            room: Semaphore::new(bytes),
+            ahead: Semaphore::new(1),
+            holds: Mutex::default(),
+        })
     }
 
     fn note_taken(&self, bytes: usize) {
@@ -151,8 +158,19 @@ impl Database {
     /// The rows of consecutive commits.
     fn parts(&self, mut rest: &[Arc<Commit>]) -> impl Stream<Item = Result<Item>> {
         try_stream! {
+            let (may_decode_ahead, mut ahead) = (self.bulk.ahead.try_acquire(), None);
             while !rest.is_empty() {
-                'commits: for parts in self.run(rest).await? {
+                let run: Vec<_> = match OptionFuture::from(ahead.take()).await {
+                    Some(Ok(run)) => run,
+                    None | Some(Err(_)) => self.run(rest).await?,
+                };
+                let later = &rest[run.len()..];
+                if may_decode_ahead.is_ok() && later.first().is_some_and(|next| is_old(next)) {
+                    let (this, later) = (self.clone(), later.to_vec());
+                    let backlog = &self.caller.node().decoders.backlog;
+                    ahead = Some(backlog.run(async move { this.decoded(&later).await }));
+                }
+                'commits: for parts in run {
                     let commit = rest.split_off_first().expect("each is a commit's");
                     let mut sent = 0;
                     while let Some(part) = parts.get(sent) {
