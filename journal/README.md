@@ -103,6 +103,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Telling consumers that the bucket is a copy](put-back-consumers.md)
 - [`follow --exec`: a pipe cannot acknowledge](follow-handlers.md)
 - [Rows from pages](rows.md)
+- [Rows that travel with their commit](attached-rows.md)
 - [A feed of rows that is behind](late-row-feeds.md)
 - [A feed of many volumes' rows](row-feeds-of-many-volumes.md)
 - [A replica and a sink that survive `kill -9`](replica-and-sink.md)

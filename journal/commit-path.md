@@ -12,7 +12,7 @@ A commit cost the nodes 270 µs in 0.1 and in 0.4. A plain epoll loop that carri
 | [The loop](#the-loop), with [links](links-on-the-loop.md) and clients' connections on it | Done, with a lock for each machine, where the plan had none. |
 | [Plain frames, and a table of cursors](frames.md) | Done. |
 | Packing a draft in place | Not built. |
-| Forks; rows that travel with their commit | Designed below, and not in this release. |
+| Forks | Designed below, and not in this release. |
 | 80 µs a commit | [Missed](#calls-and-the-loop). |
 
 ## Who owns what
@@ -60,7 +60,7 @@ Numbers are little-endian. Entries ascend by page and offset, so a page's writes
 - **Shifts** take kind 1. [Their entry](shifts.md) has the form that was built.
 - **Forks** (planned) are a variant of `Changes`, and have no buffer. Caches, updates and feeds ask `Changes::uncarried`, and all that must fetch the bytes match on the variant.
 - **Authors** are an attribute with the letter `a`. Attributes are outside the checksum, and the digest has only the note, so a resend under a renewed token is still the same commit.
-- **Rows** (planned) travel as a last field of the messages that carry a proposal or a commit, and are never stored. They begin with the XXH3-128 of the base's checksum, the content hash and their own bytes. A receiver uses them only if that matches the commit's parent, and otherwise decodes the pages as today. They count in `Reply::size_bytes`, but not in `Commit::weight_bytes` or a scan's bytes, on which verdicts depend.
+- **Rows** lie behind the buffer in memory and on links, and are never stored. [Their entry](attached-rows.md) has the form that was built.
 
 Rejected: protobuf as the buffer, which the gRPC face could pass on unread, since it has no canonical form to hash and no index. And postcard's own encoding of the writes, which would keep slots as they are, but can only be walked from the start.
 

@@ -52,3 +52,19 @@ start in the middle of a larger shop showed the cost of the indexes' leaves.
 
 A feed of a large table that is written at random still needs each leaf once, in one read for each run of commits. Those reads do not overlap with decoding,
 and that case was not measured. A late feed still takes the volume's lock to copy commits and unchanged pages, for a time that does not grow with its lag.
+
+## Keeping the decoder busy
+
+One shop is decoded on one thread, at about 50 µs a sale. `--scenario late --sql-over-http --nodes 3 --threads 4 --commits 30000 --hot-mib 64`, with a cache of 256 MiB, is about 39,000 sales behind.
+These are single runs on four cores of a shared machine, in release builds without LTO, with no wrong answer.
+
+| Build | Commits a second, start included | Share of the time that the decoder ran, once rows flowed |
+|---|---|---|
+| Before | 10,100 | 68% |
+| The next portion is fetched and the next run decoded ahead; unchanged cells are passed more quickly | 12,200 | 74% |
+| That run starts on the backlog's threads at once; a lone volume's portions are four times as large | 12,400 | 92% |
+
+I expected the second line to fill the thread. A trace showed a gap of 1 ms after each run of 3: a portion from the window held under two runs. The task for the next run probably also waited for the feed's own.
+The last build delivers about 17,000 a second after a start of 0.9 s, which was 0.6 s in the run before. The aim of 20,000 is missed. The profile is flat, so it takes a second decoder.
+
+With a shop of 300 MiB on four starved cores, both builds fell behind their tills, and the runs were stopped. Rows began to flow only after some seconds there, probably because a new reader's first reads of old pages come one after another.
