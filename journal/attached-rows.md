@@ -35,4 +35,3 @@ The generator's gain is from the client's decoder, which builds each row once.
 - The rows add 9% to the bytes between nodes here. Followers without a feed of rows get them too, and every commit repeats its tables' columns.
 - A follower still reads pages for a feed's first two or three commits, and patches them until its cache drops them.
 - Only feeds of all tables, without a snapshot, over frames or `FollowMany`, get the bytes as they are. Others unpack them into rows, on a task.
-- The sequencer's bounds count commits without their rows, so at worst it holds twice as much.

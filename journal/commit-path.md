@@ -75,7 +75,7 @@ Up to 0.4 each request named one version, and any other was refused. Postcard ha
    - A sequencer that shares no version closes the link without a `Goodbye`, which would say that the lane is free.
    - A ring in the inbox keeps the layout that 0.4 reads, with the oldest version first, and has the newest as an added field.
 2. **Each message on a link has its length**, as a varint before it: one byte more up to 127 bytes, and two up to 16 KiB. The decoder ignores bytes that are left in a message. The encoder moves the message up to make room, where asking Postcard for the size would walk it twice. Neither way was timed.
-3. **A message gains a field at its end**, as `Added<T>`, which reads as its default where the message ends early. A byte before the value tells that from a value that is cut short, as Serde gives the same error for both. `Report`, `Presence`, `TurnTerms` and `Question::Commit` are each last in their messages, so all can grow. An old node ignores such a field, so it must be advice, as rows would be. It needs no new version.
+3. **A message gains a field at its end**, as `Added<T>`, which reads as its default where the message ends early. A byte before the value tells that from a value that is cut short, as Serde gives the same error for both. `Report`, `Presence`, `TurnTerms` and `Question::Commit` are each last in their messages, so all can grow. An old node ignores such a field, so it must be advice. It needs no new version.
 4. **A new variant needs a new version**, and is sent only on links that have agreed on it. An unknown one ends the link. Variants are only appended. `wire/tests/protocol.rs` holds the bytes of one message of each kind, for each version that is spoken, and fails for a variant that has none.
    - Each end of a link keeps the other's range, and asks `Versions::allow`. Relays and calls keep none, so a new variant there must first be passed on from the headers.
    - The test has only the types of `wire`. It lacks a relay's frames, copies of pages, and the questions of history, SQL and consumers. Those ignore bytes at their ends too.

@@ -68,7 +68,7 @@ impl Volume {
 
     /// Whether the durable commits after `have` are in memory, and few enough to send at once.
     pub fn is_in_reach(&self, have: Lsn) -> bool {
-        let backlog = || self.recent.between(have, self.durable).map(|c| c.weight_bytes());
+        let backlog = || self.recent.between(have, self.durable).map(|c| c.carried_bytes());
         (self.recent.start()..=self.durable).contains(&have)
             && backlog().sum::<usize>() <= BACKLOG_BYTES_MAX
     }

@@ -293,10 +293,20 @@ fn lines<T: Serialize + DeserializeOwned + Debug>(kind: &str, samples: &[T]) -> 
         assert_eq!(usize::from(bytes[0]), tag, "{text}");
         assert_eq!(format!("{:?}", decode::<T>(&bytes).unwrap()), text);
         let variant = text.split(['(', ' ']).next().unwrap();
-        let hex = Vec::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))).concat();
-        format!("{kind}::{variant} {hex}")
+        format!("{kind}::{variant} {}", hex(&bytes))
     };
     samples.iter().enumerate().map(line).collect()
+}
+
+fn hex(bytes: &[u8]) -> String {
+    Vec::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))).concat()
+}
+
+/// The other forms of changes are in the questions.
+fn attached() -> String {
+    let mut sale = Arc::unwrap_or_clone(proposal(writes(), Resize::Fit));
+    sale.attach_rows(&commit(), b"rows");
+    format!("Changes::Attached {}", hex(&encode(&sale.changes)))
 }
 
 #[test]
@@ -313,6 +323,7 @@ fn each_kind_of_message_keeps_its_bytes() {
         lines("Request", &requests()),
         lines("Question", &questions()),
         lines("Resize", &[Resize::Fit, Resize::To(9), Resize::Delete]),
+        vec![attached()],
         lines("Answer", &answers()),
         lines("Reply", &replies()),
         lines("Error", &errors()),

@@ -114,7 +114,7 @@ impl Replicas {
             };
             let next_at = self.env.ticks.next(FRAME_GAP);
             cursor = commits.last()?.lsn();
-            sent_bytes += commits.iter().map(|commit| commit.weight_bytes()).sum::<usize>();
+            sent_bytes += commits.iter().map(|commit| commit.carried_bytes()).sum::<usize>();
             let wants_receipt = !is_current || sent_bytes > WINDOW_BYTES / 4 * 3;
             let frame = Frame { commits, has_more: !is_current, wants_receipt };
             follower.sink.send(encode(&frame)).await.ok()?;

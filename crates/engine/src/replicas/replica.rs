@@ -234,7 +234,7 @@ impl Replica {
         }
         let has_room = |commit: &&Arc<Commit>| {
             let before = bytes;
-            bytes += commit.weight_bytes();
+            bytes += commit.carried_bytes();
             before < limit_bytes
         };
         let commits: Vec<_> =

@@ -3,6 +3,7 @@
 //! Every test ends in [`rig::Rig::finish`], which kills all nodes, empties their caches, and holds
 //! all that clients were told against the history in the bucket.
 
+mod attached_rows;
 mod cache_disk;
 mod clients;
 mod dev;

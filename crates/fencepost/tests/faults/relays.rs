@@ -20,7 +20,7 @@ fn mentions(cluster: &Cluster, event: &str, relay: usize) -> usize {
 }
 
 /// How many volumes other nodes now follow through this one, by the last line on each in their logs.
-fn served(cluster: &Cluster, relay: usize) -> usize {
+pub fn served(cluster: &Cluster, relay: usize) -> usize {
     let address = format!("{}\"", cluster.node(relay).advertised());
     let of_node = |log: String| {
         let since_start = log.rsplit(" serving ").next().unwrap();
@@ -33,13 +33,18 @@ fn served(cluster: &Cluster, relay: usize) -> usize {
     cluster.nodes().iter().map(|node| of_node(node.process().log())).sum()
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_killed_relay_costs_its_followers_no_error_and_no_commit() {
+/// Enough nodes for relays to form, with the logs that show them.
+pub fn logging_relays() -> Options {
     let mut options = Options { nodes: NODES, ..options() };
     options
         .node_env
         .push(("FENCEPOST_LOG".into(), "fencepost_engine::replicas::relay=debug".into()));
-    let mut rig = Rig::on(Cluster::start(options).await.unwrap(), 2).await;
+    options
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_killed_relay_costs_its_followers_no_error_and_no_commit() {
+    let mut rig = Rig::on(Cluster::start(logging_relays()).await.unwrap(), 2).await;
     let mut kills = Vec::new();
     // Followers also leave a relay that works, and all may do so just before it is killed.
     loop {

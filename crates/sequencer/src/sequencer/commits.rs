@@ -113,7 +113,7 @@ impl Sequencer {
         }
         let built_on = proposal.base.tip;
         let commit = Arc::unwrap_or_clone(proposal).into_commit(&volume.tip(), self.time_of_day);
-        let (lsn, weight_bytes, commit) = (commit.lsn(), commit.weight_bytes(), Arc::new(commit));
+        let (lsn, weight_bytes, commit) = (commit.lsn(), commit.carried_bytes(), Arc::new(commit));
         if let Some((tip, place)) = built_on.zip(place) {
             volume.turns.extend_chain(tip.turn, place, lsn);
         }
@@ -142,7 +142,7 @@ impl Sequencer {
         let volume = shard.volume(&name);
         assert_eq!(commit.lsn(), volume.durable.next(), "slots become durable in order");
         volume.durable = commit.lsn();
-        let weight_bytes = commit.weight_bytes();
+        let weight_bytes = commit.carried_bytes();
         volume.uncut_bytes += weight_bytes;
         self.uncompacted_bytes += weight_bytes;
         if commit.lsn() == Lsn::EMPTY.next() {

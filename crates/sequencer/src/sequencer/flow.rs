@@ -293,7 +293,7 @@ impl Sequencer {
             if bytes >= CATCH_UP_BYTES {
                 return (replies, Some(commit.lsn().previous()));
             }
-            bytes += commit.weight_bytes();
+            bytes += commit.carried_bytes();
             replies.push(Reply::Commit(name.clone(), commit.clone()));
         }
         (replies, None)

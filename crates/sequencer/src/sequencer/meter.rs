@@ -43,7 +43,7 @@ impl Sequencer {
         if let Some(counts) = self.count_replies(commit.0.shard(), before) {
             counts.messages += 1;
             counts.commits += 1;
-            counts.commit_bytes += commit.1.weight_bytes();
+            counts.commit_bytes += commit.1.carried_bytes();
         }
     }
 

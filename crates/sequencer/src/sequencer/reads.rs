@@ -121,7 +121,7 @@ fn located(volume: &Volume, history: &Arc<ShardHistory>, locate: &Locate) -> Ans
         }
         through = commit.lsn();
         if locate.pages.as_ref().is_none_or(|pages| commit.alters(pages)) {
-            weight_bytes += commit.weight_bytes();
+            weight_bytes += commit.carried_bytes();
             commits.push(commit.clone());
         }
     }

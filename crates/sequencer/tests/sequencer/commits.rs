@@ -164,3 +164,16 @@ fn a_closed_shard_saves_what_it_accepted_and_sends_the_rest_elsewhere() {
     rig.store();
     assert_eq!(rig.answers([accepted, parked, late]), ["saved 2", "NotHere", "NotHere"]);
 }
+
+#[test]
+fn attached_rows_count_towards_the_memory_that_awaits_compaction() {
+    let held = |rows: Option<&[u8]>| {
+        let (mut rig, mut sale) = (Rig::new(), sale("a", Lsn(1), 0));
+        let commit = sale.clone().into_commit(&Head::default(), Timestamp(0));
+        rows.inspect(|rows| sale.attach_rows(&commit, rows));
+        rig.commit(sale);
+        rig.store();
+        rig.sequencer.uncompacted_bytes()
+    };
+    assert!(held(Some(&[7; 100])) >= held(None) + 100);
+}
