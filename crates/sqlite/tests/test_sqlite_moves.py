@@ -48,6 +48,25 @@ def test_only_a_rival_fails_a_transaction_whose_volume_moves(own_cluster, connec
     assert overtaken > 0
 
 
+def test_a_large_first_commit_outlasts_its_sequencer(start_cluster, connect):
+    """It is sent again with every page whole and a note, much as release 0.2 sent an import."""
+    cluster = start_cluster(nodes=1, latency="0")
+    cluster.add_node("--no-lanes")
+    cluster.run("sql", "deleted", "CREATE TABLE old(x)")
+    cluster.run("delete", "deleted")
+    tills = [connect(1, name, cluster, turn=120) for name in ("new", "deleted")]
+    for till in tills:
+        till.executescript(
+            "BEGIN IMMEDIATE; CREATE TABLE photos AS SELECT zeroblob(34 << 20) AS image;"
+            "SELECT fencepost_note('load')"
+        )
+    cluster.nodes[0].kill()
+    cluster.nodes[0].start()
+    for till in tills:
+        till.commit()
+    assert [one(till, "SELECT fencepost_head()") for till in tills] == [1, 3]
+
+
 def writes_if_free(db):
     db.execute("PRAGMA busy_timeout = 300")
     try:

@@ -5,8 +5,8 @@ mod saved;
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_cache::{self as cache, Held};
-use fencepost_core::Proposal;
 use fencepost_core::limits::{PAGES_MAX, READ_PAGES_MAX, REQUEST_TIME_MAX};
+use fencepost_core::{Proposal, Resize};
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
@@ -286,6 +286,8 @@ impl Attempt {
             {
                 // A tip is good for one tenure, and a checksum names the state in any.
                 (commit.volume, commit.base) = (volume.clone(), view.head().into());
+                // A new size demands the head by itself, and with no reads it looks like an old import.
+                commit.reads = (commit.resize != Resize::Fit).then(PageSet::default);
                 let proposal = commit.proposal()?;
                 let lsn = Box::pin(client.commit(commit)).await?;
                 view.done(lsn, Some(proposal));

@@ -1,7 +1,7 @@
 //! Refuses the two requests of release 0.2's clients that would mislead a consumer of rows. No client
 //! sends its version, so they are known by their shapes.
 
-use fencepost_core::{Error, Proposal, Resize, Result, Write, rows::Origin};
+use fencepost_core::{Error, Lsn, Proposal, Resize, Result, Write, rows::Origin};
 use fencepost_proto::FollowRequest;
 use futures::{StreamExt, stream::BoxStream};
 
@@ -21,7 +21,9 @@ pub fn refuse_rows(request: &FollowRequest) -> Result<()> {
 pub fn refuse_import(proposal: &Proposal, writes: Batches) -> Batches {
     let Proposal { attributes, base, reads, resize, .. } = proposal;
     let is_blind = reads.is_none() && base.tip.is_none() && matches!(resize, Resize::To(_));
-    if !is_blind || attributes.has_origin() || attributes.note().is_empty() {
+    // It has no checksum for a volume that does not exist, which the extension of 0.4 has.
+    let is_newer = base.lsn == Lsn::EMPTY && base.checksum.is_some();
+    if !is_blind || is_newer || attributes.has_origin() || attributes.note().is_empty() {
         return writes;
     }
     let says_import = attributes.note() == Origin::IMPORT_NOTE;
