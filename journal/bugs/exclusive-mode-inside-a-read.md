@@ -30,13 +30,30 @@ The pragma loads the schema, which locks the volume again. So it runs before the
 | No cache for any attached volume, and no authorizer | A join of 100,000 rows took 93 ms of CPU for 20 if its inner table fits the cache, and 293 for 209 if not. Scans and inserts took the same. That is the best of five, in a release build. And it misses an empty volume. |
 | The header's default cache size | It is at least one page, and that is the first. |
 
-**Still open.** SQLite reads no page of an empty volume. And an authorizer that is set inside the read comes after the lock. Both are expected to fail.
-By reading, two more cases keep only the first fix: a SQLite whose connections share one page cache, as with `SQLITE_ENABLE_MEMORY_MANAGEMENT`, and an `ATTACH` whose lock outlives it because two cursors are open.
+That left two cases. SQLite reads no page of an empty volume. And an authorizer that is set inside the read comes after the lock.
 
 **Fourth attempt, undone.** Every attached volume went without SQLite's cache, and an empty one refused all but a lone write. Neither case then gave a stale read, and the other 63 tests on attaching passed.
 But every program that attaches pays for one that sets two rare options inside a read. A join of 100,000 rows took 420 ms of CPU for 22 (best of three, debug build), and no transaction could make an attached volume.
-Really mapping pages in `xFetch` might make the cache needless, and was not tried.
 
-**Cost.** A call for each page used, and a pragma for each table opened, on attached volumes only. Not measured.
+**Fifth fix.** Every volume that is attached to another kind of database goes without SQLite's cache, so nothing need be guessed about the authorizer. Two additions remove the fourth attempt's costs:
 
-**Test.** Those on exclusive mode in `crates/sqlite/tests/test_sqlite_other_databases.py`.
+- `xFetch` now really maps pages. The extension keeps up to 512 for each lock, and SQLite uses them in place. It never maps the first page, which is just the one whose reads we must hear of.
+- An empty volume is shown as a blank database of one page, so there is a first page to read. `PRAGMA page_count` then says 1. SQLite takes `auto_vacuum` from that page, so it carries the pragma's setting.
+  My first version committed the blank page when a transaction that had spilled was rolled back. The new test caught that.
+
+The till's CPU in ms, in release builds side by side on a busy machine. Each is the best of three or five, and each range is of two such runs.
+
+| | before, with our authorizer | before, without | now |
+|---|---|---|---|
+| A join of 100,000 rows with a small table | 42-71 | 141-149 | 32-48 |
+| With one that passes the cache | 256-354 | 263-311 | 214-241 |
+| Inserting 100,000 rows | 107-132 | 85-152 | 96-129 |
+| 10,000 updates in a transaction | 27-58 | 38-54 | 44-62 |
+
+SQLite maps no page for a cursor that writes, so updates may well be slower, though this noise hides it. In 250 random scripts on an attached volume that began empty, with SQLite 3.40 and 3.54,
+old and new differed only where the old had failed in or after `serialize`.
+
+**Still open, by reading.** Two cases have only the authorizer and the first fix, which covers every table but a schema on the first page: a SQLite whose connections share one page cache,
+as with `SQLITE_ENABLE_MEMORY_MANAGEMENT`, and an `ATTACH` whose lock outlives it because two cursors are open.
+
+**Tests.** Those on exclusive mode and on an attached volume in `crates/sqlite/tests/test_sqlite_other_databases.py`. `test_exclusive_mode_never_leaves_a_schema_stale` fails without the fifth fix.

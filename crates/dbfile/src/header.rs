@@ -14,7 +14,8 @@ const FORMAT: Range<usize> = 18..20;
 const RESERVED: usize = 20;
 /// Where the number is that each commit raises.
 pub const CHANGE_COUNTER: usize = 24;
-const PAGE_COUNT: usize = 28;
+/// Where the database's size is.
+pub const PAGE_COUNT: usize = 28;
 /// Where the list of free pages starts.
 pub const FIRST_FREE_TRUNK: usize = 32;
 /// Where the number is that each change of the schema raises.

@@ -27,6 +27,11 @@ pub fn intercept(name: &str, value: &str) -> Result<Option<&'static str>> {
     }
 }
 
+/// SQLite takes any other value of `PRAGMA auto_vacuum` for `none`.
+pub fn is_auto_vacuum(mode: &str) -> bool {
+    ["1", "2", "full", "incremental"].contains(&mode.to_lowercase().as_str())
+}
+
 pub fn without_journal() -> Fault {
     Fault::refused(
         "without a journal a failed statement corrupts the database; a volume's journal is never \

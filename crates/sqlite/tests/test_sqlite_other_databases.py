@@ -6,6 +6,7 @@ import sqlite3
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from random import Random
 
 import pytest
 from volumes import OLD_SHELL, assert_sound, fails, fill, in_another_thread, one, sell, tea, uri
@@ -150,10 +151,9 @@ def allow(*_):
     return sqlite3.SQLITE_OK
 
 
-def keep_the_lock(db, read, meanwhile=lambda: None):
+def keep_the_lock(db, read):
     db.execute("BEGIN")
     one(db, read)
-    meanwhile()
     for statement in "PRAGMA shop.cache_size = 100", "PRAGMA locking_mode = EXCLUSIVE", "COMMIT":
         db.execute(statement)
 
@@ -191,18 +191,81 @@ def test_a_connection_with_its_own_authorizer_may_attach_and_write(cluster, volu
         assert_sound(db)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="SQLite makes no call at all")
 @pytest.mark.parametrize("is_empty", [True, False])
-def test_exclusive_mode_never_leaves_a_schema_stale(connect, attached_alone, is_empty):
-    db, read = attached_alone, "SELECT count(*) FROM shop.sqlite_schema"
-    if is_empty:
+@pytest.mark.parametrize("is_set_early", [True, False])
+@pytest.mark.parametrize(("begin", "end"), [("BEGIN", "COMMIT"), ("BEGIN IMMEDIATE", "ROLLBACK")])
+def test_exclusive_mode_never_leaves_a_schema_stale(
+    connect, cluster, volume, is_empty, is_set_early, begin, end
+):
+    read, other = "SELECT count(*) FROM shop.sqlite_schema", connect()
+    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
+        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0], turn=1)])
+        if is_set_early:
+            db.set_authorizer(allow)
+        if not is_empty:
+            other.execute("CREATE TABLE stock(x)")
+        db.execute(begin)
+        before = one(db, read)
         db.set_authorizer(allow)
-    else:
-        connect().execute("CREATE TABLE stock(x)")
-    keep_the_lock(db, read, lambda: db.set_authorizer(allow))
-    connect().execute("CREATE TABLE jobs(x)")
-    with fails("SQLITE_ERROR"):
-        one(db, read)
+        db.execute("PRAGMA locking_mode = EXCLUSIVE")
+        db.execute(end)
+        in_another_thread(other.execute, "CREATE TABLE jobs(x)")
+        with fails("SQLITE_ERROR"):
+            one(db, read)
+        db.execute("PRAGMA locking_mode = NORMAL")
+        assert one(db, read) == before + 1
+
+
+@pytest.mark.parametrize("auto_vacuum", [0, 1, 2])
+def test_a_transaction_makes_an_attached_volume(connect, attached_alone, auto_vacuum):
+    db = attached_alone
+    db.executescript("BEGIN IMMEDIATE; COMMIT; BEGIN; CREATE TABLE shop.t(x)")
+    fill(db, "t", 100)
+    db.execute("ROLLBACK")
+    assert one(db, "SELECT fencepost_head('shop')") == 0
+    db.executescript(f"PRAGMA shop.auto_vacuum = {auto_vacuum}; BEGIN; CREATE TABLE shop.t(x)")
+    fill(db, "t", 100)
+    db.execute("COMMIT")
+    other = connect(1)
+    assert one(other, "PRAGMA auto_vacuum") == auto_vacuum
+    for each in db, other:
+        assert one(each, "SELECT count(*) FROM t") == 100
+        assert_sound(each)
+
+
+@pytest.mark.parametrize("main", [":memory:", "local.db"])
+def test_an_attached_volume_reads_as_a_local_database_does(
+    connect, cluster, volume, tmp_path, monkeypatch, main
+):
+    """Its pages are mapped, and there are more of them than are kept."""
+    monkeypatch.chdir(tmp_path)
+    other, rng = connect(1), Random(1)
+    db, model = (sqlite3.connect(it, uri=True, isolation_level=None) for it in (main, ":memory:"))
+    with closing(db), closing(model):
+        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+
+        def run(sql, on=db):
+            assert on.execute(sql).fetchall() == model.execute(sql).fetchall(), sql
+
+        def check():
+            run("SELECT count(*), sum(a.n * b.id) FROM t a JOIN t b ON b.id = a.n % 3000")
+
+        def write(on=db):
+            change = rng.choice(["UPDATE t SET n = n + 7", "UPDATE t SET x = n", "DELETE FROM t"])
+            run(f"{change} WHERE id % 200 = {rng.randrange(200)}", on)
+            check()
+
+        run("CREATE TABLE t(id INTEGER PRIMARY KEY, n, x)", other)
+        rows = "WITH r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r LIMIT 3000)"
+        run(f"{rows} INSERT INTO t SELECT i, i * 7, zeroblob(900) FROM r")
+        for _ in range(12):
+            write(other)
+            with closing(db.execute("SELECT id FROM t")):
+                for sql in "BEGIN", "SAVEPOINT s", "ROLLBACK TO s", rng.choice(["END", "ROLLBACK"]):
+                    run(sql)
+                    check()
+                    write()
+        assert_sound(db)
 
 
 @pytest.mark.parametrize("read", READS)

@@ -2,6 +2,7 @@
 
 mod autocommit;
 mod indexes;
+mod mapped;
 mod others;
 mod pages;
 mod rare;
@@ -35,6 +36,7 @@ use crate::{
     turn::Turn,
 };
 use indexes::Indexes;
+use mapped::Mapped;
 use reruns::Reruns;
 use serialize::Serialized;
 use uncached::Cache;
@@ -72,6 +74,8 @@ pub struct Database {
     /// Whether SQLite's own cache may hold pages of any other state.
     sqlite_is_stale: bool,
     cache: Cache,
+    pub mapped: Mapped,
+    wants_auto_vacuum: bool,
     /// SQLite has no cache before its first lock, and does not check it then.
     has_locked: bool,
     /// Whether SQLite found a database when it last looked, or has made one since. Unknown while
@@ -123,6 +127,8 @@ impl Database {
             shown: State::default(),
             sqlite_is_stale: false,
             cache: Cache::default(),
+            mapped: Mapped::default(),
+            wants_auto_vacuum: false,
             has_locked: false,
             sqlite_has_pages: Some(false),
             sqlite_is_mistaken: false,
@@ -369,7 +375,8 @@ impl Database {
 
     /// SQLite has written all pages of a commit, or has undone them for a rollback.
     pub fn sync(&mut self, with_others: bool) -> Result<()> {
-        let Some(shown) = self.draft.get(0).filter(|first| lens::is_commit(first, &self.shown))
+        let before = self.shown.first.clone().or_else(|| self.blank());
+        let Some(shown) = self.draft.get(0).filter(|it| lens::is_commit(it, before.as_deref()))
         else {
             return Ok(());
         };
@@ -455,6 +462,7 @@ impl Database {
         self.unlock_writing();
         self.phase = Phase::Unlocked;
         self.durable.end_read_ahead();
+        self.mapped.forget();
         if std::mem::take(&mut self.serialized).is_blank {
             (self.sqlite_is_stale, self.sqlite_has_pages) = (true, None);
         }

@@ -56,6 +56,15 @@ impl Database {
         Ok(self.roots.as_ref().is_some_and(|roots| roots.contains(&page)))
     }
 
+    /// A page that SQLite is about to be given.
+    pub(super) fn read_page(&mut self, page: PageNo) -> Result<Option<Page>> {
+        let read = self.page(page).and_then(|data| {
+            data.iter().try_for_each(|data| self.check_read(page, data))?;
+            Ok(data)
+        });
+        read.inspect_err(|fault| self.read_failed(fault))
+    }
+
     /// A page as SQLite sees it.
     pub(super) fn page(&mut self, page: PageNo) -> Result<Option<Page>> {
         if let Some(data) = self.draft.get(page) {
@@ -64,8 +73,10 @@ impl Database {
         if page == 0 && self.shows_decoy() {
             return Ok(Some(lens::decoy()));
         }
-        if page == 0 && self.serialized.is_blank {
-            return Ok(Some(lens::blank()));
+        if page == 0
+            && let Some(blank) = self.blank()
+        {
+            return Ok(Some(blank));
         }
         if page > 0 {
             self.end_guess()?;
@@ -119,9 +130,7 @@ impl File for Database {
         let mut done = 0;
         while done < buffer.len() {
             let position = offset + done as u64;
-            let page = self.page(page_number(position));
-            let Some(page) = page.inspect_err(|fault| self.read_failed(fault))? else { break };
-            self.check_read(page_number(position), &page).inspect_err(|it| self.read_failed(it))?;
+            let Some(page) = self.read_page(page_number(position))? else { break };
             let rest = &page[(position % PAGE) as usize..];
             let length = rest.len().min(buffer.len() - done);
             buffer[done..][..length].copy_from_slice(&rest[..length]);
@@ -145,6 +154,7 @@ impl File for Database {
         if self.draft.is_empty() && self.connection.lacks_journal() {
             return Err(self.fail(pragma::without_journal()));
         }
+        self.mapped.forget();
         self.draft.write(page, Page::copy_from_slice(data));
         Ok(())
     }
@@ -158,13 +168,11 @@ impl File for Database {
         if self.shows_decoy() {
             return Ok(lens::DECOY_PAGES * PAGE);
         }
-        if self.serialized.is_blank {
-            return Ok(PAGE);
-        }
-        Ok(u64::from(self.draft.page_count(self.shown.head.page_count)) * PAGE)
+        let shown = if self.blank().is_some() { 1 } else { self.shown.head.page_count };
+        Ok(u64::from(self.draft.page_count(shown)) * PAGE)
     }
 }
 
-fn page_number(offset: u64) -> PageNo {
+pub(super) fn page_number(offset: u64) -> PageNo {
     (offset / PAGE).try_into().unwrap_or(PageNo::MAX)
 }

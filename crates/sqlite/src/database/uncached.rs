@@ -1,14 +1,20 @@
-//! An attached volume whose connection lacks the extension's authorizer.
+//! A volume that is attached to another kind of database.
 //!
-//! Nothing keeps exclusive locking mode from it, in which SQLite never unlocks. But SQLite holds the
-//! first page for a whole transaction, and with a cache of no pages drops it at the end. So a second
-//! read of that page under one lock shows that the lock has outlived its transaction.
+//! The program can replace the extension's authorizer at any time. Then nothing keeps exclusive
+//! locking mode from the volume, in which SQLite never unlocks. But SQLite holds the first page for a
+//! whole transaction, and with a cache of no pages drops it at the end. So a second read of that page
+//! under one lock shows that the lock has outlived its transaction.
+//!
+//! The other pages are [mapped](super::mapped), so the cache is hardly missed. SQLite would read no
+//! page of an empty volume, so that is shown as a blank database.
+
+use fencepost_client::Page;
 
 use super::{Database, Phase};
 use crate::{
     fault::{Fault, Result},
     ffi::Connection,
-    pragma,
+    lens, pragma,
     statement::Kind,
 };
 
@@ -32,7 +38,7 @@ impl Database {
         // Other locks end within their call, and SQLite takes no schema's name while it loads one.
         let is_due = self.cache == Cache::On
             && self.may_go_stale()
-            && !connection.is_guarded()
+            && !connection.main_is_a_volume()
             && !connection.is_idle()
             && !connection.is_running(Kind::Vacuum)
             && !connection.is_loading_schema();
@@ -49,6 +55,17 @@ impl Database {
 
     pub fn is_uncached(&self) -> bool {
         matches!(self.cache, Cache::Off { .. })
+    }
+
+    /// The page that SQLite is shown in the place of an empty volume, where it needs one.
+    pub(super) fn blank(&self) -> Option<Page> {
+        let is_needed = self.serialized.is_blank || self.is_uncached();
+        (is_needed && self.shown.first.is_none()).then(|| lens::blank(self.wants_auto_vacuum))
+    }
+
+    /// SQLite takes that setting from the first page if there is one, so the blank page must have it.
+    pub fn set_auto_vacuum(&mut self, mode: &str) {
+        self.wants_auto_vacuum = pragma::is_auto_vacuum(mode);
     }
 
     /// SQLite is taking a lock. One inside another's call must end there, and SQLite would keep it

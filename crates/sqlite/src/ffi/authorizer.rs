@@ -6,32 +6,18 @@
 //! an authorizer hears of it in time.
 //!
 //! A connection has one authorizer, and no call tells whether it is set. So the extension sets its
-//! own only as a connection opens, when it cannot displace the application's. A volume on any other
-//! connection goes without SQLite's cache, as `database/uncached.rs` explains.
+//! own only as a connection opens, when it cannot displace the application's. Where the pragma
+//! gets past, `database/uncached.rs` refuses the next read.
 
-use std::{
-    cell::Cell,
-    ffi::{c_char, c_int, c_void},
-};
+use std::ffi::{c_char, c_int, c_void};
 
 use libsqlite3_sys as sys;
 
 use super::{Connection, api, report, text};
 use crate::pragma;
 
-thread_local! {
-    static HAS_HEARD: Cell<bool> = const { Cell::new(false) };
-}
-
 pub(super) unsafe fn install(db: *mut sys::sqlite3) {
     unsafe { (api().sqlite3_set_authorizer)(db, authorize, db.cast()) };
-}
-
-/// Whether SQLite calls this authorizer during `work`.
-pub(super) fn hears(work: impl FnOnce()) -> bool {
-    HAS_HEARD.set(false);
-    work();
-    HAS_HEARD.get()
 }
 
 unsafe extern "C" fn authorize(
@@ -42,7 +28,6 @@ unsafe extern "C" fn authorize(
     schema: *const c_char,
     _: *const c_char,
 ) -> c_int {
-    HAS_HEARD.set(true);
     let is = |word, wanted| unsafe { text(word) }.is_some_and(|it| it.eq_ignore_ascii_case(wanted));
     let db = db.cast();
     if action == sys::SQLITE_PRAGMA

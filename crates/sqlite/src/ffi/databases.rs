@@ -11,7 +11,7 @@ use std::{
 
 use libsqlite3_sys as sys;
 
-use super::{Connection, api, authorizer, methods};
+use super::{Connection, api, methods};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -46,11 +46,6 @@ impl Connection {
         }
     }
 
-    /// Whether the extension would hear in time of a pragma that names no database.
-    pub fn is_guarded(&self) -> bool {
-        self.main_is_a_volume() || authorizer::hears(|| drop(self.check_unlocking()))
-    }
-
     /// Has SQLite keep none of the volume's pages that it is not using.
     ///
     /// It may load the schema, so the volume may not be borrowed.
@@ -75,7 +70,8 @@ impl Connection {
         !self.main_is_a_volume() && self.names().iter().any(is_live)
     }
 
-    fn main_is_a_volume(&self) -> bool {
+    /// If so, the extension hears of every pragma that names no database.
+    pub fn main_is_a_volume(&self) -> bool {
         unsafe { methods::is_database(self.pointer(c"main", sys::SQLITE_FCNTL_FILE_POINTER)) }
     }
 

@@ -86,7 +86,7 @@ unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_i
     sys::SQLITE_OK
 }
 
-/// No page is ever mapped, so SQLite goes on to its cache and to `xRead`.
+/// For a page that is not mapped, SQLite goes on to its cache and to `xRead`.
 unsafe extern "C" fn fetch(
     handle: *mut sys::sqlite3_file,
     offset: i64,
@@ -95,11 +95,18 @@ unsafe extern "C" fn fetch(
 ) -> c_int {
     unsafe {
         *page = std::ptr::null_mut();
-        call(handle, |db: &mut Database| db.will_use(offset as u64))
+        call(handle, |db: &mut Database| {
+            db.will_use(offset as u64)?;
+            *page = db.map(offset as u64)?.unwrap_or_default().cast_mut().cast();
+            Ok(())
+        })
     }
 }
 
-extern "C" fn unfetch(_: *mut sys::sqlite3_file, _: i64, _: *mut c_void) -> c_int {
+unsafe extern "C" fn unfetch(handle: *mut sys::sqlite3_file, _: i64, page: *mut c_void) -> c_int {
+    if !page.is_null() {
+        unsafe { file::<Database>(handle) }.mapped.take_back(page.cast());
+    }
     sys::SQLITE_OK
 }
 
@@ -165,6 +172,9 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
             (_, Some(value)) => {
                 if name == "busy_timeout" {
                     file::<Database>(handle).connection.chose_timeout = true;
+                }
+                if name == "auto_vacuum" {
+                    file::<Database>(handle).set_auto_vacuum(&value);
                 }
                 if name == "writable_schema" {
                     file::<Database>(handle).expect_schema_edits();
