@@ -191,13 +191,25 @@ def test_a_node_indexes_no_stored_value_that_a_till_made_of_a_rare_one(commands,
     assert commands.values("PRAGMA integrity_check") == ["ok"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file does the same")
-def test_a_till_finds_a_rare_value_with_and_without_the_index(commands, till):
-    commands.values(rf"""{TABLE} CREATE INDEX i ON t(doc ->> 'a');
-        INSERT INTO t(doc) VALUES ('{{"\u0061": 1}}')""")
-    query = "SELECT id FROM t {} WHERE doc ->> 'a' = 1"
-    for plan in "INDEXED BY i", "NOT INDEXED":
-        assert till.execute(query.format(plan)).fetchall() == [(1,)], plan
+@pytest.mark.parametrize(("term", "value"), RARE[:-1])
+def test_a_till_searches_for_a_rare_value_as_in_a_file_of_a_newer_sqlite(
+    commands, till, tmp_path, term, value
+):
+    """Nothing of Fencepost's touches the file. Only 3.55 differs on the last of those values."""
+    script = f"""{TABLE} CREATE INDEX i ON t({term}); INSERT INTO t(doc) VALUES ({literal(value)});
+        CREATE TABLE wanted(entry); INSERT INTO wanted SELECT {term} FROM t"""
+    commands.values(script)
+    write = "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])"
+    subprocess.run([PYTHONS[-1][0], "-c", write, tmp_path / "plain.db", script], check=True)
+
+    def search(db):
+        query = f"SELECT id FROM t %s WHERE {term} IS (SELECT entry FROM wanted)"
+        return [db.execute(query % plan).fetchall() for plan in ("INDEXED BY i", "NOT INDEXED")]
+
+    with closing(sqlite3.connect(tmp_path / "plain.db")) as plain:
+        assert search(till) == search(plain)
+        if (term, value) == RARE[0] and sqlite3.sqlite_version_info < (3, 45):
+            assert search(plain) == [[(1,)], []]
 
 
 @pytest.mark.parametrize("term", ["replace(a, '!', '') ->> 'a'", "json_type(later, '$.a')"])
