@@ -247,6 +247,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [An import gave up at the first refusal](import-gives-up-at-once.md)
 - [Lanes stayed on starved hubs when most lanes were on those](lanes-stay-on-starved-hubs.md)
 - [A lone node that started skimmed each quiet lane twice](lone-node-skims-each-lane-twice.md)
+- [Four distant tills stopped a contended page](far-tills-stop-a-page.md)
 - [A plain commit never got through a long queue for turns](plain-commit-starves-in-a-queue.md)
 - [Saves, starts of feeds and listings stopped all sales](questions-stop-sales.md)
 - [Readers filled the queue for turns](readers-fill-the-queue.md)

@@ -41,6 +41,7 @@ pub struct Attempt {
     turn: Option<u64>,
     /// How many turns it has had.
     losses: u32,
+    quickest_run: Option<Duration>,
     peeks: u32,
     /// Whether it counts among its volume's peekers.
     is_peeker: bool,
@@ -70,6 +71,7 @@ impl Attempt {
             seat,
             turn,
             losses,
+            quickest_run: None,
             peeks,
             is_peeker,
             waiter,
@@ -111,6 +113,7 @@ impl Attempt {
                 let is_quick = retry.is_some() && ran_for < QUICK_RUN && !proposal.is_strict();
                 let peek = is_quick.then(|| self.peek_from(|| proposal.footprint(), volumes, step));
                 self.turn = self.seat;
+                self.quickest_run = Some(self.quickest_run.unwrap_or(ran_for).min(ran_for));
                 (proposal, Purpose::First { peek: peek.flatten(), retry, ran_for })
             }
             Call::Confirm { proposal, retry } => (proposal, Purpose::Confirm { retry }),
@@ -358,7 +361,7 @@ impl Attempt {
     }
 
     fn request(&self, pages: PageSet, writes: PageSet, hold: Duration) -> LeaseRequest {
-        LeaseRequest { pages, writes, hold, losses: self.losses }
+        LeaseRequest { pages, writes, hold, run: self.quickest_run, losses: self.losses }
     }
 
     /// What it needs to run again after this proposal has lost.
@@ -389,5 +392,7 @@ impl Attempt {
 }
 
 fn crowded() -> Error {
-    Error::Overloaded("too many writers wait for the same pages; nothing was committed".into())
+    let why = "too many writers wait for the same pages; nothing was committed. A client holds them \
+               for its round trip, so one that is far from its node should send SQL over HTTP";
+    Error::Overloaded(why.into())
 }

@@ -3,6 +3,9 @@
 //! Each sees the tip and the commits sent before it started, without waiting for their LSNs. Those
 //! that do not clash run side by side. A seat is filled in the very step in which it is left, since
 //! one page is serial at the length of that step.
+//!
+//! A turn is a slice of time. Nobody is seated who would run past its end, so a node with slow writers
+//! holds the others up for one of their runs, however many wait.
 
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
@@ -19,6 +22,8 @@ pub struct LeaseRequest {
     pub pages: PageSet,
     pub writes: PageSet,
     pub hold: Duration,
+    /// Its quickest run so far.
+    pub run: Option<Duration>,
     /// How many turns it has had.
     pub losses: u32,
 }
@@ -40,13 +45,30 @@ pub enum Holder {
 pub struct Waiter {
     pub holder: Holder,
     pub request: LeaseRequest,
+    pub joined_at: Duration,
+}
+
+/// How long a volume's last two seats on this node were kept.
+#[derive(Clone, Copy, Default)]
+pub struct Pace([Duration; 2]);
+
+impl Pace {
+    /// How long a waiter is expected to run. One slow seat says little, as any process can stall.
+    pub fn of(self, waiter: &Waiter) -> Duration {
+        waiter.request.run.unwrap_or(self.0[0].min(self.0[1]))
+    }
+
+    pub fn note(&mut self, kept_for: Duration) {
+        self.0 = [self.0[1], kept_for];
+    }
 }
 
 pub struct Table {
     /// Those who are to run in this turn, and have no seat yet.
     pub standing: Vec<Waiter>,
-    /// Each with when it loses its seat.
+    /// Each with when it got its seat.
     seated: Vec<(Waiter, Duration)>,
+    ends_at: Duration,
     /// The grant's tip, with those of `sent` that a runner has been shown.
     view: View,
     state: Head,
@@ -54,8 +76,8 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn new(view: View, tip: Head, standing: Vec<Waiter>) -> Self {
-        Self { standing, seated: Vec::new(), view, state: tip, sent: Vec::new() }
+    pub fn new(view: View, tip: Head, standing: Vec<Waiter>, ends_at: Duration) -> Self {
+        Self { standing, seated: Vec::new(), ends_at, view, state: tip, sent: Vec::new() }
     }
 
     pub fn is_vacant(&self) -> bool {
@@ -63,30 +85,34 @@ impl Table {
     }
 
     pub fn due_at(&self) -> Option<Duration> {
-        self.seated.iter().map(|(_, ends_at)| *ends_at).min()
+        self.seated.iter().map(overdue_at).min()
     }
 
     pub fn waiters(&mut self) -> impl Iterator<Item = &mut Waiter> {
         self.standing.iter_mut().chain(self.seated.iter_mut().map(|(waiter, _)| waiter))
     }
 
-    pub fn leave(&mut self, holder: Holder) {
+    /// Gives how long it had its seat.
+    pub fn leave(&mut self, holder: Holder, now: Duration) -> Option<Duration> {
         self.standing.retain(|waiter| waiter.holder != holder);
-        self.seated.retain(|(waiter, _)| waiter.holder != holder);
+        let seat = self.seated.iter().position(|(waiter, _)| waiter.holder == holder)?;
+        Some(now - self.seated.remove(seat).1)
     }
 
     /// Takes their seats from those who have had their time. They may still commit.
     pub fn unseat_overdue(&mut self, now: Duration) {
-        self.seated.retain(|(_, ends_at)| now < *ends_at);
+        self.seated.retain(|seat| now < overdue_at(seat));
     }
 
-    /// Seats the first who clashes with nobody who is running.
-    pub fn seat_next(&mut self, now: Duration) -> Option<(Holder, View)> {
-        let is_free =
-            |next: &Waiter| !self.seated.iter().any(|(it, _)| it.request.clashes(&next.request));
-        let waiter = self.standing.remove(self.standing.iter().position(is_free)?);
-        let (holder, ends_at) = (waiter.holder, now + waiter.request.hold.min(HOLD_MAX));
-        self.seated.push((waiter, ends_at));
+    /// Seats the first who has the time, and clashes with nobody who is running.
+    pub fn seat_next(&mut self, now: Duration, pace: Pace) -> Option<(Holder, View)> {
+        let may_sit = |next: &Waiter| {
+            now + pace.of(next) <= self.ends_at
+                && !self.seated.iter().any(|(it, _)| it.request.clashes(&next.request))
+        };
+        let waiter = self.standing.remove(self.standing.iter().position(may_sit)?);
+        let holder = waiter.holder;
+        self.seated.push((waiter, now));
         Some((holder, self.view()))
     }
 
@@ -107,4 +133,8 @@ impl Table {
         self.view.page_count = self.state.page_count;
         self.view.clone()
     }
+}
+
+fn overdue_at((waiter, seated_at): &(Waiter, Duration)) -> Duration {
+    *seated_at + waiter.request.hold.min(HOLD_MAX)
 }

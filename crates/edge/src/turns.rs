@@ -1,18 +1,27 @@
 //! Takes one turn for all of a node's waiting transactions on a volume, so that it costs one round
 //! trip to the sequencer however many it serves. Those that come later wait for the next turn, so that
 //! other nodes get theirs.
+//!
+//! Turns are shared by time. Writers wait in proportion to how long they run, here and in the
+//! sequencer's queue, so a till that is far from its node is slow alone.
 
-use std::{collections::BTreeMap, mem, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, mem, num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, PageSet, Proposal, Result, VolumeName};
 use fencepost_wire::peers::Path;
-use fencepost_wire::requests::{Answer, Excerpt, Grant, Question, Request, TurnTerms};
+use fencepost_wire::requests::{
+    Answer, Excerpt, Grant, Question, Request, TurnTerms, rank_in_queue,
+};
 
 use crate::step::{ASK_AGAIN, Owner, Step};
-use crate::table::{Holder, LeaseRequest, Table, Waiter};
+use crate::table::{Holder, LeaseRequest, Pace, Table, Waiter};
 use crate::{AttemptId, Link, Output, QuestionId, View};
 
-/// The transactions of one turn. Other nodes wait for all of them.
+/// How long a turn lasts beyond its first run. Asking for the next costs a round trip, so it lasts at
+/// least so many of those.
+const SLICE: Duration = Duration::from_millis(20);
+const SLICE_ROUND_TRIPS: u32 = 4;
+/// The transactions of one turn, which holds the pages of them all.
 const RUNNERS_MAX: usize = 48;
 /// With this many waiting on a volume, new transactions on it are refused.
 const WAITERS_MAX: usize = 256;
@@ -51,6 +60,7 @@ pub struct Turns {
     kept: BTreeMap<NonZeroU64, Kept>,
     /// The pages of the turn that is awaited or held.
     pages: PageSet,
+    pace: Pace,
     whole_grants_until: Option<Duration>,
     /// How many transactions run on peeks.
     pub peekers: usize,
@@ -88,8 +98,8 @@ struct Kept {
 
 impl Turns {
     pub fn new(volume: VolumeName) -> Self {
-        let (waiters, kept, pages, whole_grants_until, peekers) = Default::default();
-        Self { volume, phase: Phase::Idle, waiters, kept, pages, whole_grants_until, peekers }
+        let (waiters, kept, pages, pace, whole_grants_until, peekers) = Default::default();
+        Self { volume, phase: Phase::Idle, waiters, kept, pages, pace, whole_grants_until, peekers }
     }
 
     pub fn is_unused(&self) -> bool {
@@ -134,10 +144,13 @@ impl Turns {
 
     pub fn join(&mut self, holder: Holder, request: LeaseRequest, step: &mut Step) {
         // It can run in the turn that is awaited, if that holds its pages too.
-        if self.waiters.len() < RUNNERS_MAX && !includes(&self.pages, &request.pages) {
-            self.widen(&request.pages, step);
+        let fits = self.waiters.len() < RUNNERS_MAX;
+        let (pages, rank) = (request.pages.clone(), rank_in_queue(SLICE, self.quickest()));
+        self.waiters.push(Waiter { holder, request, joined_at: step.now });
+        let is_quickest = rank_in_queue(SLICE, self.quickest()) > rank;
+        if is_quickest || (fits && !includes(&self.pages, &pages)) {
+            self.widen(&pages, step);
         }
-        self.waiters.push(Waiter { holder, request });
         if !self.is_busy() {
             self.ask(step);
         }
@@ -147,7 +160,7 @@ impl Turns {
     pub fn leave(&mut self, holder: Holder, step: &mut Step) {
         self.waiters.retain(|waiter| waiter.holder != holder);
         if let Phase::Holding(_, table) = &mut self.phase {
-            table.leave(holder);
+            table.leave(holder, step.now).into_iter().for_each(|kept| self.pace.note(kept));
             self.fill_seats(step);
         }
     }
@@ -249,6 +262,7 @@ impl Turns {
 
     /// Asks for the next turn, if anybody waits.
     fn ask(&mut self, step: &mut Step) {
+        self.sort(step.now);
         let first = self.waiters.iter().take(RUNNERS_MAX);
         self.pages = first.flat_map(|waiter| waiter.request.pages.runs()).cloned().collect();
         if self.waiters.is_empty() {
@@ -276,12 +290,21 @@ impl Turns {
         let question = Question::Turn(
             self.volume.clone(),
             self.pages.clone(),
-            TurnTerms { id, lapse, excerpt },
+            TurnTerms { id, lapse, run: self.quickest(), excerpt },
         );
         let renew_gap = LAPSE.min(lapse) / RENEWALS;
         let turn = Turn { id, link, renew_gap, renew_at: step.now + renew_gap, is_spoiled: false };
         self.phase =
             Phase::Asking { question: step.ask(owner, question), turn: Some(turn), look_at };
+    }
+
+    fn sort(&mut self, now: Duration) {
+        let pace = self.pace;
+        self.waiters.sort_by_key(|it| Reverse(rank_in_queue(now - it.joined_at, pace.of(it))));
+    }
+
+    fn quickest(&self) -> Duration {
+        self.waiters.iter().map(|waiter| self.pace.of(waiter)).min().unwrap_or_default()
     }
 
     /// How long the next turn may go without being renewed.
@@ -304,7 +327,7 @@ impl Turns {
             && let Some(after) = step.world.replica(&self.volume).head
         {
             let more = Excerpt { pages: pages.clone(), after };
-            turn.send(Request::Widen(self.volume.clone(), turn.id, more), step);
+            turn.send(Request::Widen(self.volume.clone(), turn.id, more, self.quickest()), step);
             self.pages = self.pages.union(pages);
         }
     }
@@ -315,16 +338,22 @@ impl Turns {
         if turn.link.path != Path::Inbox {
             turn.renew_at = step.now + turn.renew_gap;
         }
+        self.sort(step.now);
         // An excerpt says which pages had been added by the time of the grant.
         let held = grant.excerpt.as_ref().map_or(&self.pages, |excerpt| &excerpt.pages);
         let may_run = |waiter: &mut Waiter| includes(held, &waiter.request.pages);
-        let standing = self.waiters.extract_if(.., may_run).take(RUNNERS_MAX).collect();
+        let standing = Vec::from_iter(self.waiters.extract_if(.., may_run).take(RUNNERS_MAX));
+        let slice = match step.world.round_trip(step.shard) {
+            _ if turn.link.path == Path::Inbox => INBOX_LAPSE,
+            round_trip => SLICE.max(SLICE_ROUND_TRIPS * round_trip.unwrap_or_default()),
+        };
+        let ends_at = step.now + standing.first().map_or(slice, |it| self.pace.of(it) + slice);
         if *held == PageSet::all() && grant.excerpt.is_none() {
             step.output(Output::Preview(self.volume.clone(), grant.queued.clone()));
         }
         let (tip, view) = (grant.tip, View::of_grant(grant, turn.id, step));
         step.output(Output::Pin(self.volume.clone(), Some(view.durable.lsn)));
-        self.phase = Phase::Holding(turn, Box::new(Table::new(view, tip, standing)));
+        self.phase = Phase::Holding(turn, Box::new(Table::new(view, tip, standing, ends_at)));
         self.fill_seats(step);
     }
 
@@ -332,7 +361,7 @@ impl Turns {
     fn fill_seats(&mut self, step: &mut Step) {
         let Phase::Holding(turn, table) = &mut self.phase else { unreachable!("it holds a turn") };
         let is_sound = !turn.is_spoiled && turn.has_its_link(step);
-        while is_sound && let Some((holder, view)) = table.seat_next(step.now) {
+        while is_sound && let Some((holder, view)) = table.seat_next(step.now, self.pace) {
             offer(holder, Ok(view), &mut self.kept, step);
         }
         if !table.is_vacant() {

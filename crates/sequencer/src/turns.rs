@@ -2,9 +2,10 @@
 //!
 //! Turns only save wasted attempts. The conflict check still decides every commit.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use fencepost_core::{Lsn, PageSet, Proposal, Resize};
+use fencepost_wire::requests::rank_in_queue;
 
 use crate::sequencer::{Asker, Submission};
 use crate::{Excerpt, LinkId, TurnTerms};
@@ -63,11 +64,7 @@ impl Turns {
     /// Takes the first waiter whose pages are neither held nor wanted by one ahead of it, so that
     /// small requests cannot keep passing a large one. A node then holds its turn.
     pub fn pop_ready(&mut self, now: Duration, tip: Lsn) -> Option<Waiter> {
-        let is_in_line =
-            |(_, waiter): &(PageSet, Waiter)| !waiter.is_parked_for(PARKED_IN_LINE_MAX, now);
-        if !self.queue.iter().all(is_in_line) {
-            self.queue.make_contiguous().sort_by_key(is_in_line);
-        }
+        self.queue.make_contiguous().sort_by_key(|(_, waiter)| Reverse(waiter.rank(now)));
         let is_ready = |(index, (pages, _)): (usize, &(PageSet, Waiter))| {
             let ahead = self.queue.range(..index).map(|(pages, _)| pages);
             let mut rivals = self.held.iter().map(|held| &held.pages).chain(ahead);
@@ -132,12 +129,12 @@ impl Turns {
     }
 
     /// Adds pages to a turn that has not been granted yet, and to its excerpt. It keeps its place.
-    pub fn widen(&mut self, turn: u64, more: &Excerpt) {
+    pub fn widen(&mut self, turn: u64, more: &Excerpt, quickest: Duration) {
         for (pages, waiter) in &mut self.queue {
-            if let Waiter::Node(_, TurnTerms { id, excerpt, .. }) = waiter
+            if let Waiter::Node(_, TurnTerms { id, excerpt, run, .. }) = waiter
                 && *id == turn
             {
-                *pages = pages.union(&more.pages);
+                (*pages, *run) = (pages.union(&more.pages), quickest);
                 if let Some(excerpt) = excerpt {
                     *excerpt = Excerpt { pages: pages.clone(), after: more.after };
                 }
@@ -183,6 +180,15 @@ impl Turns {
 }
 
 impl Waiter {
+    fn rank(&self, now: Duration) -> u128 {
+        let waited = now.saturating_sub(self.asker().asked_at);
+        match self {
+            Self::Node(_, terms) => rank_in_queue(waited, terms.run),
+            Self::Commit(_) if waited >= PARKED_IN_LINE_MAX => u128::MAX,
+            Self::Commit(_) => rank_in_queue(waited, Duration::ZERO),
+        }
+    }
+
     fn is_parked_for(&self, time: Duration, now: Duration) -> bool {
         matches!(self, Self::Commit(parked) if now >= parked.asker.asked_at + time)
     }

@@ -27,8 +27,9 @@ pub enum Request {
     Unfollow(VolumeName),
     /// The relay that was named for this volume is late or cannot be reached. A `Follow` comes next.
     Complain(VolumeName),
-    /// This turn should hold these pages too, and its excerpt may start from this later state.
-    Widen(VolumeName, u64, Excerpt),
+    /// This turn should hold these pages too, and its excerpt may start from this later state. A
+    /// transaction that [runs](TurnTerms::run) for this long now waits for it.
+    Widen(VolumeName, u64, Excerpt, Duration),
     /// The turn is still in use.
     Renew(VolumeName, u64),
     /// The turn is over, or no longer wanted.
@@ -151,9 +152,22 @@ pub struct TurnTerms {
     pub id: u64,
     /// The turn ends if it is not renewed for this long.
     pub lapse: Duration,
+    /// How long the quickest of its transactions is expected to run.
+    pub run: Duration,
     /// What a grant must bring if the node follows through a relay. `None` if the node needs whole
     /// commits, and then it is not handed to a relay for a while.
     pub excerpt: Option<Excerpt>,
+}
+
+/// Runs that are shorter than this count as equal, or the noise in them would reorder the queue.
+const RUN_MIN: Duration = Duration::from_millis(4);
+/// So do those that are longer than this, or they would starve on a page that always has a queue.
+const RUN_MAX: Duration = Duration::from_millis(64);
+
+/// Ranks those who wait for a turn, on a node and in the sequencer. The highest goes first, so each
+/// waits in proportion to the time for which it will make the others wait.
+pub fn rank_in_queue(waited: Duration, run: Duration) -> u128 {
+    waited.as_nanos() / run.clamp(RUN_MIN, RUN_MAX).as_millis()
 }
 
 /// The changes to some pages after one LSN.

@@ -1,18 +1,22 @@
 //! Transactions that meet rivals.
 
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, time::Duration};
 
 use fencepost_edge::{Call, Start};
 use fencepost_wire::{peers::Path, requests::Answer};
 
 use crate::rig::*;
 
-/// Slow sales of these pages have been refused as stale, and wait for one turn.
+/// Quick sales of these pages have been refused as stale, and wait for one turn.
 fn queued(pages: &[u32]) -> Rig {
+    queued_after(ms(1), pages)
+}
+
+fn queued_after(run: Duration, pages: &[u32]) -> Rig {
     let mut rig = Rig::new();
     for (attempt, page) in (0..).zip(pages) {
         rig.begin(attempt, Start::Durable);
-        assert_eq!(rig.sell(attempt, *page, ms(100)), "commit");
+        assert_eq!(rig.sell(attempt, *page, run), "commit or peek");
     }
     assert_eq!(rig.answer(Some(Ok(Answer::Stale))), "ask for a turn");
     pages[1..].iter().for_each(|_| drop(rig.answer(Some(Ok(Answer::Stale)))));
@@ -62,7 +66,27 @@ fn a_holder_that_stalls_is_renewed_for_and_then_passed_by() {
     let mut rig = queued(&[7, 7]);
     rig.answer(granted());
     assert_eq!(rig.pass(ms(999)), ["renew"; 7].join("; "));
-    assert_eq!(rig.pass(ms(1)), "renew; 1 runs on the tip and 0 more");
+    assert_eq!(rig.pass(ms(1)), "release; ask for a turn");
+    assert_eq!(rig.answer(granted()), "1 runs on the tip and 0 more");
+}
+
+#[test]
+fn a_turn_has_time_for_one_slow_writer() {
+    let mut rig = queued_after(ms(40), &[7, 7]);
+    rig.answer(granted());
+    rig.pass(ms(40));
+    assert_eq!(rig.sell(0, 7, ms(40)), "commit 0 of the turn; release; ask for a turn");
+}
+
+#[test]
+fn a_quick_writer_passes_a_slow_one_until_that_has_waited_in_proportion() {
+    for (slow_wait, first) in [(80, 1), (100, 0)] {
+        let mut rig = queued_after(ms(40), &[7]);
+        rig.pass(ms(slow_wait));
+        assert_eq!(rig.begin(1, Start::Busy([7].into_iter().collect())), "widen");
+        rig.pass(ms(10));
+        assert_eq!(rig.answer(granted()), format!("{first} runs on the tip and 0 more"));
+    }
 }
 
 #[test]

@@ -83,7 +83,12 @@ mod tests {
     fn what_a_sound_node_asks_passes_and_no_more() {
         let shop: VolumeName = "shop".parse().unwrap();
         let turn = |end: u32, lapse| {
-            let terms = fencepost_sequencer::TurnTerms { id: 1, lapse, excerpt: None };
+            let terms = fencepost_sequencer::TurnTerms {
+                id: 1,
+                lapse,
+                run: Default::default(),
+                excerpt: None,
+            };
             Question::Turn(shop.clone(), PageSet::from_iter((0..end).step_by(2)), terms)
         };
         assert!(passes(turn(PAGES_MAX, LAPSE_MAX)));

@@ -148,9 +148,9 @@ impl Sequencer {
                     volume.followers.shun_relay_of(link, now);
                 }
             }
-            Request::Widen(name, turn, more) => {
+            Request::Widen(name, turn, more, run) => {
                 if let Some(volume) = self.volume_mut(&name) {
-                    volume.turns.widen(turn, &more);
+                    volume.turns.widen(turn, &more, run);
                 }
             }
             Request::Renew(name, turn) => {

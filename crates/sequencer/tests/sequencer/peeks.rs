@@ -33,7 +33,7 @@ fn a_peek_is_refused_where_many_queue_and_while_all_pages_are_held() {
     assert_eq!(rig.answers(asked), ["turn", "Stale", "turn"]);
 
     (1..=4).for_each(|id| rig.request(Request::Release(shop(), id)));
-    let terms = TurnTerms { id: 5, lapse: LAPSE, excerpt: None };
+    let terms = TurnTerms { id: 5, lapse: LAPSE, run: Default::default(), excerpt: None };
     rig.ask(Question::Turn(shop(), PageSet::all(), terms));
     let asked = peek(&mut rig, 1);
     assert_eq!(rig.answers([asked]), ["Stale"]);

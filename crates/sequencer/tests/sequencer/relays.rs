@@ -94,7 +94,7 @@ impl Crowd {
     fn turn(&mut self, node: u64, page: PageNo, after: Option<Head>) -> Grant {
         let pages = || [page].into_iter().collect();
         let excerpt = after.map(|after| Excerpt { pages: pages(), after });
-        let terms = TurnTerms { id: node, lapse: LAPSE, excerpt };
+        let terms = TurnTerms { id: node, lapse: LAPSE, run: Default::default(), excerpt };
         let Answer::Turn(grant) = self.ask(node, Question::Turn(shop(), pages(), terms)) else {
             panic!("no turn was granted");
         };

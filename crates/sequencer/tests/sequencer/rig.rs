@@ -122,7 +122,11 @@ impl Rig {
     }
 
     pub fn turn(&mut self, id: u64, pages: &[PageNo]) -> u64 {
-        let terms = TurnTerms { id, lapse: LAPSE, excerpt: None };
+        self.turn_to_run(Duration::ZERO, id, pages)
+    }
+
+    pub fn turn_to_run(&mut self, run: Duration, id: u64, pages: &[PageNo]) -> u64 {
+        let terms = TurnTerms { id, lapse: LAPSE, run, excerpt: None };
         self.ask(Question::Turn(shop(), pages.iter().copied().collect(), terms))
     }
 

@@ -1,5 +1,7 @@
 //! The queue for turns, and commits that build on each other in one.
 
+use std::time::Duration;
+
 use fencepost_core::{Head, Lsn};
 use fencepost_sequencer::{Excerpt, Request};
 
@@ -19,10 +21,24 @@ fn a_turn_that_is_widened_keeps_its_place_and_holds_the_new_pages() {
     let mut rig = Rig::new();
     let [_, widened, behind] = [1, 2, 3].map(|id| rig.turn(id, &[0]));
     let more = Excerpt { pages: [1].into_iter().collect(), after: Head::default() };
-    rig.request(Request::Widen(shop(), 2, more));
+    rig.request(Request::Widen(shop(), 2, more, Duration::ZERO));
     rig.request(Request::Release(shop(), 1));
     let turns = [widened, behind, rig.turn(4, &[1])];
     assert_eq!(rig.answers(turns), ["turn", "waits", "waits"]);
+}
+
+#[test]
+fn a_slow_writer_waits_longer_than_a_quick_one_but_not_for_ever() {
+    for (slow_wait_ms, expected) in [(14, ["waits", "turn"]), (16, ["turn", "waits"])] {
+        let mut rig = Rig::new();
+        rig.turn(1, &[0]);
+        let slow = rig.turn_to_run(Duration::from_secs(3), 2, &[0]);
+        rig.pass(Duration::from_millis(slow_wait_ms));
+        let quick = rig.turn(3, &[0]);
+        rig.pass(Duration::from_millis(1));
+        rig.request(Request::Release(shop(), 1));
+        assert_eq!(rig.answers([slow, quick]), expected);
+    }
 }
 
 #[test]
