@@ -14,6 +14,7 @@ mod slice;
 
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::time::Duration;
 
 pub use allocator::install;
 use fencepost_core::PAGE_BYTES;
@@ -111,6 +112,9 @@ struct Account {
     allowance: Allowance,
     /// Set if the work is brief.
     slice: Option<Slice>,
+    /// Whether it has taken a step, or a block, that brief work is refused.
+    is_long: bool,
+    waited: Duration,
     allocations: u32,
     has_overdraft: bool,
     /// The first, if there has been any.
@@ -126,6 +130,8 @@ impl Account {
             stack_start: stack(),
             allowance,
             slice: None,
+            is_long: false,
+            waited: Duration::ZERO,
             allocations: 0,
             has_overdraft: false,
             refusal: None,
@@ -145,10 +151,10 @@ impl Account {
     fn take(&mut self, bytes: usize, block_bytes: usize) -> Result<(), Refusal> {
         self.allocations = self.allocations.wrapping_add(1);
         let looks = self.allocations.is_multiple_of(ALLOCATIONS_PER_LOOK) || bytes > 2 * PAGE_BYTES;
-        let (total, allowance) = (self.bytes + bytes, &self.allowance);
-        if total > allowance.bytes
-            || self.stack_start.abs_diff(stack()) > allowance.stack_bytes
-            || (block_bytes > BRIEF_BLOCK_BYTES_MAX && self.slice.is_some())
+        let total = self.bytes + bytes;
+        if total > self.allowance.bytes
+            || self.stack_start.abs_diff(stack()) > self.allowance.stack_bytes
+            || (block_bytes > BRIEF_BLOCK_BYTES_MAX && !self.may_take_long())
         {
             return Err(Refusal::TooLarge);
         }
@@ -165,6 +171,11 @@ impl Account {
         self.bytes = total;
         self.count(bytes as isize);
         Ok(())
+    }
+
+    fn may_take_long(&mut self) -> bool {
+        self.is_long = true;
+        self.slice.is_none()
     }
 
     fn give_back(&mut self, bytes: usize) {
@@ -239,11 +250,16 @@ pub struct Metered {
     pub overdraft: Option<Overdraft>,
     /// Whether it was ever refused memory or time. SQLite does not always report that as such.
     pub was_refused: bool,
+    /// Whether it could not have been [brief](Pace::Brief).
+    pub was_long: bool,
+    /// The time that it spent in [`wait`].
+    pub waited: Duration,
 }
 
 /// Runs `work` on a connection that has `bytes`, and keeps that count current.
 pub fn metered<T>(bytes: &mut usize, pace: Pace, work: impl FnOnce() -> T) -> (T, Metered) {
     let mut account = Account::new(*bytes, Allowance::of_connection());
+    let apart = (pace == Pace::Apart).then(Slice::timed_from_now);
     if pace == Pace::Brief {
         account.slice = Some(Slice::new(Instant::now()));
         account.allowance.stack_bytes = SMALL_STACK_DEPTH_MAX;
@@ -251,7 +267,9 @@ pub fn metered<T>(bytes: &mut usize, pace: Pace, work: impl FnOnce() -> T) -> (T
     }
     let (result, account) = account.run(work);
     *bytes = account.bytes;
-    (result, Metered { overdraft: account.overdraft(), was_refused: account.refusal.is_some() })
+    let was_long = account.is_long || apart.is_some_and(|mut it| it.is_over(Instant::now()));
+    let (overdraft, was_refused) = (account.overdraft(), account.refusal.is_some());
+    (result, Metered { overdraft, was_refused, was_long, waited: account.waited })
 }
 
 /// Runs `work` that keeps none of SQLite's memory, and says why it was refused some, if it was.
@@ -283,13 +301,21 @@ pub fn is_late() -> bool {
     with_account(look) == Some(true)
 }
 
-/// Must be asked before a step that waits, or is long and cannot be interrupted. Brief work may
-/// take none, and then counts as refused.
+/// Must be asked before a step that is long and cannot be interrupted. Brief work may take none,
+/// and then counts as refused.
 pub fn may_take_long() -> bool {
     let ask = |account: &mut Account| {
-        account.note_if_refused(account.slice.is_some().then_some(Refusal::Late))
+        let refusal = (!account.may_take_long()).then_some(Refusal::Late);
+        account.note_if_refused(refusal)
     };
     with_account(ask) != Some(true)
+}
+
+/// Takes a step that waits for another thread, if the work [`may_take_long`].
+pub fn wait<T>(step: impl FnOnce() -> T) -> Option<T> {
+    let (began, result) = (Instant::now(), may_take_long().then(step));
+    with_account(|account| account.waited += began.elapsed());
+    result
 }
 
 /// What all connections and answers take now.

@@ -112,17 +112,18 @@ impl Disk {
         if let Some(outcome) = call.as_mut().now_or_never() {
             return Ok(outcome?);
         }
-        if !memory::may_take_long() {
-            return Err(Failure::long());
-        }
         let late = "the volume's pages or its turn did not come in time; nothing was saved, so try \
                     again";
-        let outcome = Handle::current().block_on(timeout_at(self.deadline, call));
-        Ok(outcome.map_err(|_| Error::Unavailable(late.into()))??)
+        let outcome = memory::wait(|| Handle::current().block_on(timeout_at(self.deadline, call)));
+        Ok(outcome.ok_or_else(Failure::long)?.map_err(|_| Error::Unavailable(late.into()))??)
     }
 
     fn is_in_turn(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.turn.is_some())
+    }
+
+    pub fn shown(&self) -> Head {
+        self.shown
     }
 
     pub fn shows(&self, source: &Source) -> bool {
@@ -278,6 +279,9 @@ impl Disk {
 
     fn fetch_all(&self, pages: &[PageNo]) -> Result<Vec<Page>, Failure> {
         let source = self.source.as_ref().expect("a session fixes a state before each statement");
+        if let Some(found) = source.turn.as_ref().and_then(|it| it.transaction.read_now(pages)) {
+            return Ok(found);
+        }
         match source.turn.as_ref().filter(|_| self.gives_way) {
             Some(turn) => {
                 let found = self.wait(async |_| turn.transaction.read_cached(pages).await)?;

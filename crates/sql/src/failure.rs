@@ -11,6 +11,9 @@ const DECLINED: &str = "DECLINED";
 const COLD: &str = "COLD";
 const LONG: &str = "LONG";
 const WORN: &str = "WORN";
+const NO_TURN: &str = "NO_TURN";
+
+const TOO_SLOW: &str = "SQLITE_INTERRUPT";
 
 /// The end of a whole request, and of its stream. Nothing of it is saved, unless `error` is
 /// [`Error::OutcomeUnknown`]. [`Error::Identical`] says that an earlier sending was saved.
@@ -127,6 +130,15 @@ impl Failure {
         self.code == WORN
     }
 
+    /// An optimistic run was not saved. No client is told this.
+    pub(crate) fn for_want_of_turn() -> Self {
+        Self::new(NO_TURN, Error::Unavailable, "the request needs a turn")
+    }
+
+    pub(crate) fn is_for_want_of_turn(&self) -> bool {
+        self.code == NO_TURN
+    }
+
     pub(crate) fn node_full() -> Self {
         let message = "this node's memory for SQL is in use; nothing was saved, so try again later";
         Self::new("SQLITE_NOMEM", Error::Overloaded, message)
@@ -154,7 +166,7 @@ impl Failure {
     }
 
     pub(crate) fn is_too_slow(&self) -> bool {
-        self.code == Self::too_slow().code
+        self.code == TOO_SLOW
     }
 
     /// Whether another commit came first, or one that the request saw was lost.
@@ -227,7 +239,7 @@ impl Failure {
              divide the work, or run it through the SQLite extension",
             RUN_TIME_MAX.as_secs()
         );
-        Self::new("SQLITE_INTERRUPT", Error::TooLarge, message)
+        Self::new(TOO_SLOW, Error::TooLarge, message)
     }
 }
 

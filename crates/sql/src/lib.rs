@@ -13,7 +13,6 @@
 //! |---|---|
 //! | `runner`, `pauses` | A request's way through its turn, its run and its commit. |
 //! | `runner::threads`, `runner::write_queue` | Which thread and task run it. |
-//! | `runner::prefetch`, `likely` | Fetching a writer's pages before its turn. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
@@ -26,7 +25,6 @@
 mod disk;
 mod failure;
 mod ids;
-mod likely;
 pub mod limits;
 pub mod meters;
 mod mixing;

@@ -10,6 +10,7 @@ use std::{num::NonZeroU64, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use fencepost_core::{Base, Commit, Error, Have, Head, Page, PageNo, PageSet, Proposal, Result};
 use fencepost_service::{At, CommitsSince, Outcome, Permit, Transaction};
+use futures::FutureExt;
 
 use crate::source::{Remote, Source, Turn};
 use crate::words::{cannot_commit, only_roll_back, only_select};
@@ -87,13 +88,15 @@ impl Terms {
 
     /// Stands in for a turn, on the node's latest state. That may be behind, so nothing that a run
     /// on it comes to is true until the sequencer has accepted its commit.
-    pub(crate) async fn optimistic(&self, remote: &Remote) -> Option<Source> {
+    pub(crate) fn optimistic(&self, remote: &Remote) -> Option<Source> {
         let tenure = match self {
             Self::Any => None,
             Self::Within(permit) => Some(permit.tenure),
             Self::Reading | Self::Replay(_) => return None,
         };
-        Source::in_turn(remote.service.begin_optimistic(&remote.volume, tenure)?).await.ok()
+        Source::in_turn(remote.service.begin_optimistic(&remote.volume, tenure)?)
+            .now_or_never()?
+            .ok()
     }
 
     /// Must come before each commit is sent.

@@ -1,59 +1,48 @@
 //! Takes a request through its turn, its run and its commit.
 //!
-//! A brief writer with no sign of a rival first runs *optimistically*: it asks for no turn, so its
-//! commit is its only message to the sequencer. Unless that run is saved, it runs again in a turn.
+//! A writer runs without a turn in two cases.
+//!
+//! - If the volume's head is this node's own last commit, there is no sign of a rival. A brief writer
+//!   then runs *optimistically*: its commit is its only message to the sequencer. Unless that is saved,
+//!   it runs again in a turn.
+//! - In a turn it reads only what the node has. At the first page that it lacks, it gives up its seat
+//!   and makes a *prefetch run*, which waits for each page. All that it wrote and answered there is
+//!   dropped, and it queues again.
 
-mod prefetch;
+mod attempt;
 mod settling;
-mod threads;
+pub mod threads;
 mod write_queue;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use fencepost_core::{Author, CommitId, Error, Head, Lsn, Proposal, VolumeName};
 use fencepost_service::{Service, Transaction};
-use futures::future::{BoxFuture, FutureExt};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use futures::FutureExt;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Failure;
 use crate::hrana::{StreamRequest, StreamResult};
 use crate::ids::Ids;
-use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX, node_bytes_max};
+use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::pauses::Pauses;
-use crate::pipeline::Pipeline;
 use crate::recovery::Terms;
-use crate::session::{Ending, Session};
+use crate::session::Session;
 use crate::source::{Remote, Source};
-use crate::sqlite::memory::{self, AnswerCharge, Metered, Overdraft, Pace};
-use crate::sqlite::{out_of_memory, stop_late_statements};
-use crate::streams::{Baton, Number, Share, Stream, Streams, gone};
-use crate::volumes::{ByRights, Volume, Volumes};
-use crate::words::{close, leave_open, run_no_query, run_statements, will_write_with};
-use prefetch::PREFETCH_RUNS_MAX;
-pub use prefetch::Prefetching;
-use settling::settle;
-pub use threads::Backoff;
-use threads::{Pool, lower_priority};
+use crate::sqlite::memory::{AnswerCharge, Overdraft, Pace};
+use crate::sqlite::stop_late_statements;
+use crate::streams::{Baton, Number, Streams, gone};
+use crate::volumes::Volumes;
+use crate::words::{leave_open, run_no_query};
+use attempt::{Attempt, BRIEF_TIME_MAX, Misses, Ran};
+use threads::{Kind, Threads};
 pub use write_queue::WriteQueue;
 
-/// The threads of one pool. Many may be waiting for pages.
-const THREADS_MAX: usize = 512;
-/// What the allocator keeps for a thread that has run SQL.
-const THREAD_BYTES: usize = 2 << 20;
-/// A brief run that neither loops nor allocates is stopped at the watchdog's first look after this.
-const BRIEF_TIME_MAX: Duration = Duration::from_millis(100);
-/// After a run that was not brief, its volume's requests of that kind run apart for this long. After
-/// an optimistic one that lost, they take turns for as long.
-const VOLUME_BACKOFF: Duration = Duration::from_secs(1);
-/// And all volumes' do for this many times its length, which bounds the share of such runs.
-const NODE_BACKOFF_TIMES: u32 = 10;
-/// Readers that run at once. One that has been answered no longer counts, even if its thread is
-/// still in a step that SQLite cannot interrupt.
-const READERS_MAX: usize = 64;
-/// A request that runs out of memory gets a new connection, if its first came with more than this.
-const INHERITED_BYTES_MAX: usize = 1 << 20;
+/// After this many prefetch runs, a request waits for pages in its turn. It may want others at each
+/// run, as with `random()`, or more than the caches hold.
+const PREFETCH_RUNS_MAX: usize = 3;
 
 /// One pipeline.
 pub struct Request {
@@ -105,80 +94,21 @@ pub type Attach = dyn Fn(&dyn Transaction, Head, &mut Proposal) + Send + Sync;
 pub struct Runner {
     service: Arc<dyn Service>,
     attach: Arc<Attach>,
-    writer_threads: Pool,
-    readers: ByRights<Readers>,
-    prefetch_threads: Pool,
-    /// For requests that read, and for those that write.
-    backoffs: [Backoff; 2],
+    threads: Threads,
     volumes: Volumes,
     ids: Ids,
     streams: Streams,
     pauses: Pauses,
 }
 
-struct Readers {
-    places: Semaphore,
-    threads: Pool,
-}
-
-/// One run of a request's SQL.
-struct Attempt {
-    request: Arc<Request>,
-    remote: Remote,
-    attach: Arc<Attach>,
-    volume: Arc<Volume>,
-    streams: Streams,
-    stream: Stream,
-    /// The connection with the stream's open transaction.
-    open: Option<Box<Session>>,
-    deadline: Instant,
-    misses: Misses,
-    /// Whether it may use an idle connection.
-    may_inherit: bool,
-    /// Whether it can start again, and is not known to be long.
-    may_be_brief: bool,
-    /// Whether it may do without a turn, if it is brief.
-    may_be_optimistic: bool,
-}
-
-/// What a run does about a page that the node lacks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Misses {
-    Wait,
-    /// If it is in a turn, it fails as [cold](Failure::cold).
-    GiveWay,
-    /// It waits, and its turn is only pretended.
-    Prefetch,
-}
-
-/// A request whose SQL has run.
-struct Ran {
-    stream: Stream,
-    open: Option<Box<Session>>,
-    share: Share,
-    results: Vec<StreamResult>,
-    charge: AnswerCharge,
-    overdraft: Option<Overdraft>,
-    commits: bool,
-    /// See [`settle`]. Nothing is sent until it is polled.
-    durable: BoxFuture<'static, Result<Option<Lsn>, Failure>>,
-}
-
 impl Runner {
     /// Must be called on the runtime of `service`, and before the process first uses SQLite.
     pub fn new(service: Arc<dyn Service>, attach: Arc<Attach>) -> Self {
         crate::sqlite::initialize();
-        let threads_max = THREADS_MAX.min(node_bytes_max() / THREAD_BYTES);
         Self {
             service,
             attach,
-            writer_threads: Pool::new("sql-writer", threads_max, || {}),
-            readers: ByRights::new(|| Readers {
-                places: Semaphore::new(READERS_MAX),
-                threads: Pool::new("sql-reader", THREADS_MAX, lower_priority),
-            }),
-            prefetch_threads: Pool::new("sql-prefetch", threads_max, lower_priority),
-            backoffs: Default::default(),
+            threads: Threads::start(),
             volumes: Volumes::start(),
             ids: Ids::start(),
             streams: Streams::default(),
@@ -212,15 +142,16 @@ impl Runner {
             let was_paused = failure.is_too_slow() && self.pauses.any_within(RUN_TIME_MAX);
             if was_paused { Failure::late() } else { failure }
         });
-        METERS.count_request(&request, outcome.as_ref().err());
-        match (outcome, &request.terms) {
+        let outcome = match (outcome, &request.terms) {
             (
                 Ok(Reply { has_saved: false, .. }) | Err(Failure { error: Error::Invalid(_), .. }),
                 Terms::Replay(commit),
             ) => Err(Failure::replay_differs(commit)),
             (Err(_), Terms::Replay(commit)) => Err(Failure::results_lost(commit)),
             (outcome, _) => outcome,
-        }
+        };
+        METERS.count_request(&request, outcome.as_ref().err());
+        outcome
     }
 
     async fn run_until(
@@ -237,7 +168,6 @@ impl Runner {
         }
         let (mut writes, mut prefetch_runs, mut may_inherit) = (request.will_write, 0, true);
         let volume = self.volumes.get(&request.volume);
-        let writer = (writes || is_in_turn).then(|| volume.add_writer());
         let next = |open, misses| Attempt {
             request: request.clone(),
             remote: remote.clone(),
@@ -259,11 +189,11 @@ impl Runner {
         // An open transaction keeps the pages that it has read, and goes on apart.
         let mut may_be_brief = !leave_open(&request.requests);
         // A held stream must know its commit's tenure, or look for a ban.
-        let mut is_alone = stream.ticket.is_none() && writer.as_ref().is_some_and(|it| it.is_alone);
+        let mut may_skip_turn = stream.ticket.is_none() && writes;
         loop {
             let misses =
                 if prefetch_runs < PREFETCH_RUNS_MAX { Misses::GiveWay } else { Misses::Wait };
-            let may_be_optimistic = std::mem::take(&mut is_alone) && may_be_brief;
+            let may_be_optimistic = std::mem::take(&mut may_skip_turn) && may_be_brief;
             let attempt =
                 Attempt { may_inherit, may_be_brief, may_be_optimistic, ..next(None, misses) };
             match self.attempt(attempt, writes).await {
@@ -278,10 +208,7 @@ impl Runner {
                     timeout_at(deadline, prefetch).await.map_err(|_| Failure::late())??;
                     (writes, prefetch_runs) = (true, prefetch_runs + 1);
                 }
-                Err(failure) if failure.is_lost() && may_be_optimistic => {
-                    METERS.count_rerun("no_turn");
-                    volume.contention.start(VOLUME_BACKOFF);
-                }
+                Err(failure) if failure.is_for_want_of_turn() => METERS.count_rerun("no_turn"),
                 Err(failure) if failure.is_lost() && Instant::now() < deadline => {
                     METERS.count_rerun(if writes { "conflict" } else { "unforeseen_write" });
                     // Its sender may have recalled it, and then every run would be refused.
@@ -294,6 +221,18 @@ impl Runner {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Fails only if the request is not worth a turn. Other failures are for its real run to find.
+    async fn prefetch(&self, attempt: Attempt) -> Result<(), Failure> {
+        let (volume, kind) = (attempt.volume.clone(), Kind::Prefetching);
+        let prepare = async {
+            let source = Source::in_turn(attempt.remote.latest().await?).await?;
+            // The commit is sent only by polling `durable`, which is dropped here.
+            Ok(move || attempt.run(Some(source), kind, Pace::Apart).err())
+        };
+        let failure = self.threads.run(kind, &volume.threads, prepare).await?;
+        failure.filter(Failure::is_too_slow).map_or(Ok(()), Err)
     }
 
     fn remote(&self, volume: &VolumeName) -> Remote {
@@ -324,11 +263,21 @@ impl Runner {
     ) -> Result<Reply, Failure> {
         let (request, deadline) = (attempt.request.clone(), attempt.deadline);
         let volume = attempt.volume.clone();
-        let run = timeout_at(deadline, self.run_sql(attempt, in_new_turn));
-        let Ran { stream, open, share, results, charge, overdraft, commits, durable } =
-            run.await.map_err(|_| Failure::late())??;
+        let optimistic = if first_in_line.is_some() { self.optimistic(&attempt) } else { None };
+        let is_optimistic = optimistic.is_some();
+        let ran = match optimistic {
+            Some(source) => doubt(self.run_briefly(attempt, source, Kind::Writing)),
+            None => {
+                let run = Box::pin(timeout_at(deadline, self.run_sql(attempt, in_new_turn)));
+                run.await.map_err(|_| Failure::late())?
+            }
+        };
+        let Ran { stream, open, share, results, charge, overdraft, commits, durable } = ran?;
         drop(first_in_line);
         let lsn = match timeout_at(deadline, durable).await {
+            Ok(Err(failure)) if is_optimistic && failure.is_lost() => {
+                return Err(Failure::for_want_of_turn());
+            }
             Ok(lsn) => lsn?,
             Err(_) if commits => return Err(Failure::unknown(request.id.clone())),
             Err(_) => return Err(Failure::late()),
@@ -342,64 +291,64 @@ impl Runner {
         Ok(Reply { baton, results, lsn, has_saved: commits, charge, _overdraft: overdraft })
     }
 
-    async fn run_sql(&self, attempt: Attempt, in_new_turn: bool) -> Result<Ran, Failure> {
-        let (volume, asked_at) = (attempt.volume.clone(), Instant::now());
-        let [of_node, of_volume] =
-            [&self.backoffs, &volume.backoffs].map(|both| &both[usize::from(in_new_turn)]);
-        let is_brief =
-            |now| attempt.may_be_brief && of_node.has_ended(now) && of_volume.has_ended(now);
-        let mut optimistic = None;
-        if attempt.may_be_optimistic && is_brief(asked_at) {
-            optimistic = attempt.request.terms.optimistic(&attempt.remote).await;
-        }
-        let is_optimistic = optimistic.is_some();
-        let source = if is_optimistic {
-            optimistic
-        } else if in_new_turn {
-            let turn = attempt.request.terms.turn(&attempt.remote).await?;
+    /// What stands in for a turn, if the attempt should do without one.
+    fn optimistic(&self, attempt: &Attempt) -> Option<Source> {
+        let Attempt { request, remote, volume, may_be_optimistic, .. } = attempt;
+        let may = *may_be_optimistic && self.threads.expects_brief(Kind::Writing, &volume.threads);
+        let own = may.then(|| volume.last_written())??;
+        request.terms.optimistic(remote).filter(|source| source.head.is_same(&own))
+    }
+
+    async fn run_sql(&self, mut attempt: Attempt, in_new_turn: bool) -> Result<Ran, Failure> {
+        let (volume, mut source) = (attempt.volume.clone(), None);
+        if in_new_turn {
+            let asked_at = Instant::now();
+            let turn = source.insert(attempt.request.terms.turn(&attempt.remote).await?);
             METERS.got_turn(asked_at);
             turn.turn.iter().for_each(|turn| volume.note_turn(turn));
-            Some(turn)
-        } else if is_brief(asked_at) {
-            Some(attempt.remote.snapshot().await?)
-        } else {
-            None
+        }
+        let is_in_turn = attempt.open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
+        let kind = match &*attempt.request {
+            _ if in_new_turn || is_in_turn => Kind::Writing,
+            Request { may_write: Err(_), .. } => Kind::OnlyReading,
+            Request { requests, .. } if run_no_query(requests) => Kind::Framing,
+            _ => Kind::Reading,
         };
-        let began = Instant::now();
-        if is_optimistic || (source.is_some() && is_brief(began)) {
-            let ran = attempt.run(source, Pace::Brief);
-            if ran.as_ref().is_err_and(Failure::is_long) {
-                of_node.start(NODE_BACKOFF_TIMES * began.elapsed().min(BRIEF_TIME_MAX));
-                of_volume.start(VOLUME_BACKOFF);
-            }
-            if is_optimistic { doubt(ran) } else { ran }
-        } else if in_new_turn {
-            Box::pin(self.writer_threads.run(|| attempt.run(source, Pace::Apart))).await?
-        } else {
-            Box::pin(self.apart(attempt)).await
+        let may_be_brief = attempt.may_be_brief;
+        let is_brief = || may_be_brief && self.threads.expects_brief(kind, &volume.threads);
+        if source.is_none() && is_brief() {
+            source = Some(attempt.remote.snapshot().await?);
+        }
+        match source {
+            Some(source) if is_brief() => self.run_briefly(attempt, source, kind),
+            source => self.run_apart(attempt, source.filter(|_| in_new_turn), kind).await,
         }
     }
 
-    /// Runs a reader, or the next part of an open transaction, on a thread of its own.
-    async fn apart(&self, mut attempt: Attempt) -> Result<Ran, Failure> {
-        // The thread keeps its volume's permit, so that one volume cannot collect threads.
-        let (mut permit, mut _until_answered) = (None, None);
-        let is_in_turn = attempt.open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
-        let Request { may_write, requests, .. } = &*attempt.request;
-        let readers = self.readers.of(may_write.is_ok());
-        if !is_in_turn && may_write.is_ok() && run_no_query(requests) {
-            permit = Some(attempt.volume.framers.clone().acquire_owned().await);
-        } else if !is_in_turn {
-            permit =
-                Some(attempt.volume.readers.of(may_write.is_ok()).clone().acquire_owned().await);
-            _until_answered = Some(readers.places.acquire().await);
+    fn run_briefly(&self, attempt: Attempt, source: Source, kind: Kind) -> Result<Ran, Failure> {
+        let (began, ran) = (Instant::now(), attempt.run(Some(source), kind, Pace::Brief));
+        if ran.as_ref().is_err_and(Failure::is_long) {
+            self.threads.note_waste(kind, began.elapsed().min(BRIEF_TIME_MAX));
         }
-        let has_source =
-            attempt.open.as_ref().is_some_and(|session| session.connection.is_locked());
-        let snapshot = if has_source { None } else { Some(attempt.remote.snapshot().await?) };
-        let writes = is_in_turn || attempt.request.will_write;
-        let threads = if writes { &self.writer_threads } else { &readers.threads };
-        threads.run(move || (attempt.run(snapshot, Pace::Apart), permit).0).await?
+        ran
+    }
+
+    /// A reader takes its snapshot only once it has its place.
+    async fn run_apart(
+        &self,
+        attempt: Attempt,
+        mut source: Option<Source>,
+        kind: Kind,
+    ) -> Result<Ran, Failure> {
+        let volume = attempt.volume.clone();
+        let has_source = attempt.open.as_ref().is_some_and(|it| it.connection.is_locked());
+        let prepare = async move {
+            if source.is_none() && !has_source {
+                source = Some(attempt.remote.snapshot().await?);
+            }
+            Ok(move || attempt.run(source, kind, Pace::Apart))
+        };
+        Box::pin(self.threads.run(kind, &volume.threads, prepare)).await?
     }
 }
 
@@ -409,98 +358,6 @@ fn doubt(ran: Result<Ran, Failure>) -> Result<Ran, Failure> {
     match ran {
         Ok(Ran { commits: true, open: None, .. }) => ran,
         Err(ref failure) if failure.is_long() || failure.is_cold() || failure.is_worn() => ran,
-        _ => Err(Failure::lost(Lsn::EMPTY)),
-    }
-}
-
-impl Attempt {
-    /// A request that waits for its turn before it runs takes no thread and no reader's place.
-    fn wants_turn(&mut self, writes: bool) -> bool {
-        let Some(session) = &mut self.open else { return writes };
-        let (Request { requests, may_write, .. }, texts) = (&*self.request, &self.stream.texts);
-        let by_stored = || !texts.is_empty() && will_write_with(requests, texts);
-        may_write.is_ok()
-            && session.turn_ends_at().is_none()
-            && session.wants_turn(writes || by_stored(), run_statements(requests))
-    }
-
-    /// A `source` is given unless the open transaction has one.
-    fn run(self, source: Option<Source>, pace: Pace) -> Result<Ran, Failure> {
-        let Self { request, remote, volume, streams, mut stream, open, .. } = self;
-        let Self { deadline, misses, may_inherit, .. } = self;
-        // A prefetch run leaves the writers' connection to them.
-        let is_real = misses != Misses::Prefetch;
-        let in_turn = is_real && source.as_ref().is_some_and(|source| source.turn.is_some());
-        let (was_open, began) = (open.is_some(), Instant::now());
-        let session = open.or_else(|| may_inherit.then(|| volume.take_session(in_turn))?);
-        let (mut bytes, mut charge) =
-            (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
-        let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
-        let is_brief = pace == Pace::Brief;
-        let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
-        let (outcome, Metered { overdraft, was_refused }) =
-            memory::metered(&mut bytes, pace, || {
-                let mut session = session.map_or_else(|| Session::open(remote.clone()), Ok)?;
-                session.connection.disk().gives_way = misses == Misses::GiveWay;
-                session.shows_unsaved = request.shows_unsaved;
-                if !was_open {
-                    session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
-                }
-                session.is_prefetch = !is_real;
-                session.start(source, deadline)?;
-                let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
-                let stands_alone = close(&request.requests) && !was_open;
-                let mut pipeline =
-                    Pipeline { session: &mut session, stream, may_write, stands_alone, charge };
-                let results = pipeline.run(&request.requests)?;
-                let mut ending = session.finish(&request.id)?;
-                if let Ending::Commit(_, proposal) = &mut ending {
-                    proposal.attributes.set_author(request.author.as_ref());
-                }
-                if session.connection.is_autocommit() {
-                    session.connection.rest();
-                }
-                // What earlier requests have left must not count against an idle transaction.
-                if is_burdened
-                    && !session.connection.is_autocommit()
-                    && session.expires_at().is_none()
-                {
-                    session.connection.drop_caches();
-                }
-                Ok::<_, Failure>((session, results, ending))
-            });
-        METERS.ran(began);
-        let has_met_limit = |failure: &Failure| failure.is_too_slow() || failure.is_out_of_memory();
-        if is_brief && (was_refused || outcome.as_ref().is_err_and(has_met_limit)) {
-            return Err(Failure::long());
-        }
-        let (mut session, results, ending) = match outcome {
-            Err(failure) if is_burdened && failure.is_out_of_memory() => Err(Failure::worn()),
-            outcome => outcome,
-        }?;
-        let grown = bytes.saturating_sub(std::mem::replace(&mut session.bytes, bytes));
-        let is_open = !session.connection.is_autocommit();
-        // The overdraft ends with the answer, and an open transaction's memory does not.
-        if is_open && overdraft.is_some() && !memory::has_room_to_keep(grown) {
-            return Err(out_of_memory());
-        }
-        let share = streams.check_room(&request, &stream, is_open.then_some(&mut *session))?;
-        let open = if is_open {
-            if session.expires_at().is_some() {
-                _ = volume.prefetching.fetch_likely(&remote);
-            }
-            Some(session)
-        } else {
-            // Before the turn ends, so that the next writer finds this connection.
-            let had_turn = matches!(ending, Ending::Commit(..) | Ending::Confirm(_));
-            volume.keep_session(session, had_turn && is_real);
-            None
-        };
-        let commits = match &ending {
-            Ending::Commit(turn, _) => request.terms.check(turn).map(|()| true)?,
-            _ => false,
-        };
-        let durable = settle(ending, remote, self.attach, was_open, stream.ticket).boxed();
-        Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
+        _ => Err(Failure::for_want_of_turn()),
     }
 }

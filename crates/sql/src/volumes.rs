@@ -1,71 +1,34 @@
 //! What a node keeps for each volume that has had SQL lately, such as idle connections.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fencepost_core::VolumeName;
+use fencepost_core::{Head, VolumeName};
 use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::limits::node_bytes_max;
-use crate::runner::{Backoff, Prefetching, WriteQueue};
+use crate::runner::{WriteQueue, threads};
 use crate::session::Session;
 use crate::source::Turn;
 use crate::sqlite::memory;
 
-/// One volume's readers that run at once, so that its reports leave threads for other volumes.
+/// The idle connections that a volume keeps, beside its last writer's.
 const READERS_MAX: usize = 8;
 /// A volume without requests is forgotten after this, or after twice this.
 const SWEEP_GAP: Duration = Duration::from_secs(15);
 
 pub struct Volumes(Arc<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>);
 
-/// One for tokens that only read and one for the others, so that the first keep no till waiting.
-pub struct ByRights<T>([T; 2]);
-
-impl<T> ByRights<T> {
-    pub fn new(make: impl Fn() -> T) -> Self {
-        Self([make(), make()])
-    }
-
-    pub fn of(&self, may_write: bool) -> &T {
-        &self.0[usize::from(may_write)]
-    }
-}
-
 pub struct Volume {
-    pub readers: ByRights<Arc<Semaphore>>,
-    /// For writers' requests that [read no rows](crate::words::run_no_query), which reports must not
-    /// keep waiting.
-    pub framers: Arc<Semaphore>,
-    /// For requests that read, and for those that write.
-    pub backoffs: [Backoff; 2],
+    pub threads: threads::Share,
     /// For the one writer that waits for a turn on its own task. Others join the `write_queue`.
     pub first_in_line: Semaphore,
     pub write_queue: WriteQueue,
-    /// Until when its writers take turns, as one that took none has lost.
-    pub contention: Backoff,
-    /// The requests on this node that will write to it, and have no answer yet.
-    writers: AtomicUsize,
-    pub prefetching: Prefetching,
     state: Mutex<State>,
-}
-
-/// Counts among its volume's writers until it is dropped.
-pub struct Writer<'a> {
-    volume: &'a Volume,
-    /// Whether it came with no sign of a rival, on this node or another.
-    pub is_alone: bool,
-}
-
-impl Drop for Writer<'_> {
-    fn drop(&mut self) {
-        self.volume.writers.fetch_sub(1, Relaxed);
-    }
 }
 
 #[derive(Default)]
@@ -87,14 +50,9 @@ impl Volumes {
 
     pub fn get(&self, name: &VolumeName) -> Arc<Volume> {
         let new = || Volume {
-            readers: ByRights::new(|| Semaphore::new(READERS_MAX).into()),
-            framers: Semaphore::new(READERS_MAX).into(),
-            backoffs: Default::default(),
-            contention: Backoff::default(),
-            writers: AtomicUsize::new(0),
+            threads: threads::Share::default(),
             first_in_line: Semaphore::new(1),
             write_queue: WriteQueue::default(),
-            prefetching: Prefetching::default(),
             state: Mutex::default(),
         };
         let volume = self.0.lock().entry(name.clone()).or_insert_with(|| new().into()).clone();
@@ -114,9 +72,9 @@ async fn sweep(volumes: Weak<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>) {
 }
 
 impl Volume {
-    pub fn add_writer(&self) -> Writer<'_> {
-        let is_first = self.writers.fetch_add(1, Relaxed) == 0;
-        Writer { volume: self, is_alone: is_first && self.contention.has_ended(Instant::now()) }
+    /// The state in which this node's last writer left the volume, unless the next one is running.
+    pub fn last_written(&self) -> Option<Head> {
+        Some(self.state.lock().writer.as_mut()?.connection.disk().shown())
     }
 
     /// A permit as of the last turn that this node has had.

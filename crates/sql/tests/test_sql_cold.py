@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
-from hrana import COUNT_TO, HTTP, SELL, SHOP, TEA
+from hrana import COUNT_TO, HTTP, SELL, SHOP, TEA, SqlError
 
 SALES = 60_000
 SHOP_BYTES = SALES * 1000
@@ -83,13 +83,17 @@ def test_a_writer_that_waits_for_the_bucket_holds_up_no_other(cold, stream, star
     assert stream(on=cold).one(TEA) == 7
 
 
-def test_an_interactive_transaction_finds_the_likely_pages(cold, stream):
-    till = stream(on=cold)
-    till.run("BEGIN IMMEDIATE")
+def test_sql_whose_time_went_into_waiting_for_pages_is_not_called_too_long(cold, stream):
+    stream(on=cold).run(SELL)
     cold.set_store_faults(HOLD_PAGES)
-    assert till.run(SELL, f"SELECT max(id) FROM sales WHERE id > {SALES - 1}")[1] == [(SALES,)]
-    till.run("COMMIT")
-    assert store_count(cold, "faulted") == 0
+    rest_of_its_time = f"{COUNT_TO.format(10**15)} SELECT count(*) FROM n"
+    with ThreadPoolExecutor(1) as pool:
+        sale = pool.submit(stream(on=cold).run, OLD_SALE.format(SALES // 2), rest_of_its_time)
+        wait_until(lambda: store_count(cold, "faulted") > 0)
+        time.sleep(3)
+        cold.set_store_faults()
+    with pytest.raises(SqlError, match="UNAVAILABLE"):
+        sale.result()
 
 
 def test_each_of_many_cold_writers_is_saved_once(cold, stream):

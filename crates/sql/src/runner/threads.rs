@@ -3,50 +3,149 @@
 //! Waking another thread, and being woken by it, costs as much as a sale's SQL. So a request that
 //! can start again first runs *briefly*, on the thread that has read it. There it may not wait for a
 //! page, nor take more than a few milliseconds. If it needs to, that run is dropped, and it starts
-//! again *apart*, on a thread of a [`Pool`].
+//! again *apart*, on a thread of its own.
+//!
+//! Each [`Kind`] of run has a number of places on those threads, so that no kind keeps another
+//! waiting. A volume gets a share of each.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use fencepost_core::Error;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::limits::node_bytes_max;
 use crate::sqlite::memory;
 
-/// Readers give way to the node's own threads, and to writers, for whom other writers wait.
+/// The places for each kind of reader. A writer may wait for pages, so those kinds have more.
+const READERS_MAX: usize = 64;
+const WRITERS_MAX: usize = 512;
+/// What the allocator keeps for a thread that has run SQL.
+const THREAD_BYTES: usize = 2 << 20;
+/// A volume takes at most one in this many of a kind's places.
+const VOLUME_SHARE: usize = 8;
+/// A run without a turn gives way to the node's own threads, and to runs for which writers wait.
 const NICENESS: i32 = 5;
+/// After a long run, its volume's requests run apart until this many in a row were not long.
+const PROBATION_RUNS: u8 = 4;
+/// After a dropped run, all volumes' do for this many times its length, which bounds such waste.
+const NODE_BACKOFF_TIMES: u32 = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// It has a turn, or what stands in for one.
+    Writing,
+    /// It writes only to have its pages fetched.
+    Prefetching,
+    /// It [reads no rows](crate::words::run_no_query), and comes from a writer.
+    Framing,
+    Reading,
+    /// Its token only reads.
+    OnlyReading,
+}
+
+const KINDS: [Kind; 5] =
+    [Kind::Writing, Kind::Prefetching, Kind::Framing, Kind::Reading, Kind::OnlyReading];
+
+pub struct Threads {
+    usual: Pool,
+    lowered: Pool,
+    places: [Semaphore; KINDS.len()],
+    apart_until: [Mutex<Instant>; KINDS.len()],
+}
+
+/// One volume's part of the [`Threads`].
+pub struct Share {
+    places: [Arc<Semaphore>; KINDS.len()],
+    probation: [AtomicU8; KINDS.len()],
+}
 
 /// A runtime of which only the blocking threads are used.
-pub struct Pool(Option<Runtime>);
+struct Pool(Option<Runtime>);
 
-/// Until when some requests run apart at once, as one of their kind was not brief.
-#[derive(Default)]
-pub struct Backoff(Mutex<Option<Instant>>);
+impl Kind {
+    fn places(self) -> usize {
+        match self {
+            Self::Writing | Self::Prefetching => WRITERS_MAX.min(node_bytes_max() / THREAD_BYTES),
+            Self::Framing | Self::Reading | Self::OnlyReading => READERS_MAX,
+        }
+    }
+}
+
+impl Threads {
+    pub fn start() -> Self {
+        Self {
+            usual: Pool::new("sql-writer", || {}),
+            lowered: Pool::new("sql-reader", lower_priority),
+            places: KINDS.map(|kind| Semaphore::new(kind.places())),
+            apart_until: KINDS.map(|_| Instant::now().into()),
+        }
+    }
+
+    /// Whether a volume's next run should try to be brief.
+    pub fn expects_brief(&self, kind: Kind, share: &Share) -> bool {
+        share.probation[kind as usize].load(Relaxed) == 0
+            && Instant::now() >= *self.apart_until[kind as usize].lock()
+    }
+
+    /// Notes a brief run that was dropped after this long.
+    pub fn note_waste(&self, kind: Kind, wasted: Duration) {
+        let until = &mut *self.apart_until[kind as usize].lock();
+        *until = (Instant::now() + NODE_BACKOFF_TIMES * wasted).max(*until);
+    }
+
+    /// Once there is a place, runs the work that `prepare` gives. That may block, also on calls into
+    /// the caller's runtime. If the result is dropped it goes on, and keeps only its volume's place:
+    /// SQLite cannot interrupt every step, and one volume must not collect threads.
+    pub async fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
+        &self,
+        kind: Kind,
+        share: &Share,
+        prepare: impl Future<Output = Result<W, Error>>,
+    ) -> Result<T, Error> {
+        let of_volume = share.places[kind as usize].clone().acquire_owned().await;
+        let _of_node = self.places[kind as usize].acquire().await;
+        let (work, caller) = (prepare.await?, Handle::current());
+        let pool = if kind == Kind::Writing { &self.usual } else { &self.lowered };
+        let run = pool.0.as_ref().expect("it is not dropped").spawn_blocking(move || {
+            let _held = (caller.enter(), of_volume);
+            work()
+        });
+        run.await.map_err(|why| Error::Unavailable(why.to_string()))
+    }
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        let places = KINDS.map(|kind| Semaphore::new(kind.places().div_ceil(VOLUME_SHARE)).into());
+        Self { places, probation: Default::default() }
+    }
+}
+
+impl Share {
+    pub fn note_run(&self, kind: Kind, was_long: bool) {
+        let runs = &self.probation[kind as usize];
+        runs.store(
+            if was_long { PROBATION_RUNS } else { runs.load(Relaxed).saturating_sub(1) },
+            Relaxed,
+        );
+    }
+}
 
 impl Pool {
-    pub fn new(name: &str, threads_max: usize, on_start: fn()) -> Self {
+    fn new(name: &str, on_start: fn()) -> Self {
         let mut builder = Builder::new_current_thread();
         builder
-            .max_blocking_threads(threads_max)
+            .max_blocking_threads(KINDS.map(Kind::places).iter().sum::<usize>() + WRITERS_MAX)
             .thread_name(name)
             .thread_stack_size(memory::STACK_BYTES)
             .on_thread_start(on_start);
         let threads = fencepost_bucket::with_lasting_threads(&mut builder);
         Self(Some(threads.expect("a runtime without drivers needs nothing of the system")))
-    }
-
-    /// `work` may block, also on calls into the caller's runtime. It goes on if the result is dropped.
-    pub async fn run<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Error> {
-        let (pool, caller) = (self.0.as_ref().expect("it is not dropped"), Handle::current());
-        let run = pool.spawn_blocking(move || {
-            let _entered = caller.enter();
-            work()
-        });
-        run.await.map_err(|why| Error::Unavailable(why.to_string()))
     }
 }
 
@@ -56,19 +155,8 @@ impl Drop for Pool {
     }
 }
 
-impl Backoff {
-    pub fn has_ended(&self, now: Instant) -> bool {
-        self.0.lock().is_none_or(|until| now >= until)
-    }
-
-    pub fn start(&self, span: Duration) {
-        let until = &mut *self.0.lock();
-        *until = (*until).max(Some(Instant::now() + span));
-    }
-}
-
 /// Only on Linux is a priority a thread's own.
-pub fn lower_priority() {
+fn lower_priority() {
     if cfg!(target_os = "linux") {
         // A node that may not lower it runs its SQL all the same.
         let _ = rustix::process::nice(NICENESS);

@@ -129,15 +129,14 @@ impl Disk for Folder {
 
     async fn read_pages(&self, volume: &VolumeName, pages: Vec<PageNo>) -> io::Result<Vec<Page>> {
         let path = self.file(volume, PAGES);
+        // The kernel usually has them in memory, and then waking a thread would cost more than the read.
+        #[cfg(target_os = "linux")]
+        if let Ok(images) = read_without_waiting(&path, &pages) {
+            return Ok(images);
+        }
         let read = move || {
-            let (file, mut images) = (File::open(path)?, Vec::with_capacity(pages.len()));
-            for run in runs(&pages, |page| *page) {
-                let mut buffers = vec![vec![0; PAGE_BYTES]; run.len()];
-                let mut slices = Vec::from_iter(buffers.iter_mut().map(|b| IoSliceMut::new(b)));
-                preadv(&file, &mut slices, offset(run[0]))?;
-                images.extend(buffers.into_iter().map(Page::from));
-            }
-            Ok(images)
+            let file = File::open(path)?;
+            read_runs(&pages, |slices, offset| Ok(preadv(&file, slices, offset).map(drop)?))
         };
         on_a_thread(&self.readers, read).await
     }
@@ -181,6 +180,36 @@ impl Disk for Folder {
         let remove = move || files.iter().map(fs::remove_file).try_for_each(unless_absent);
         on_a_thread(&self.writers, remove).await
     }
+}
+
+/// Fails if the pages are many, or if finding the file or any of them would wait for the disk.
+#[cfg(target_os = "linux")]
+fn read_without_waiting(path: &Path, pages: &[PageNo]) -> io::Result<Vec<Page>> {
+    use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+    use rustix::io::{ReadWriteFlags, preadv2};
+    const PAGES_MAX: usize = 64;
+    let ensure = |holds: bool| holds.then_some(()).ok_or(io::ErrorKind::WouldBlock);
+    ensure(pages.len() <= PAGES_MAX)?;
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
+    let file = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)?;
+    read_runs(pages, |slices, offset| {
+        let bytes = preadv2(&file, slices, offset, ReadWriteFlags::NOWAIT)?;
+        Ok(ensure(bytes == slices.len() * PAGE_BYTES)?)
+    })
+}
+
+/// `read` fills buffers from an offset in the file.
+fn read_runs(
+    pages: &[PageNo],
+    read: impl Fn(&mut [IoSliceMut], u64) -> io::Result<()>,
+) -> io::Result<Vec<Page>> {
+    let mut images = Vec::with_capacity(pages.len());
+    for run in runs(pages, |page| *page) {
+        let mut buffers = vec![vec![0; PAGE_BYTES]; run.len()];
+        read(&mut Vec::from_iter(buffers.iter_mut().map(|b| IoSliceMut::new(b))), offset(run[0]))?;
+        images.extend(buffers.into_iter().map(Page::from));
+    }
+    Ok(images)
 }
 
 /// The thread keeps the permit, so a disk that hangs holds only so many.
@@ -276,6 +305,18 @@ mod tests {
         Folder::open(&dir).unwrap();
         assert_eq!(paths.each_ref().map(mode), [0o700, 0o600, 0o600]);
         assert!(!dir.join("blocks").exists());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_page_that_the_kernel_has_in_memory_is_read_without_a_thread() {
+        // Some file systems for temporary files cannot tell whether a read would wait.
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let folder = Folder::open(dir.path()).unwrap();
+        folder.write_pages(&shop(), vec![page(1), page(5)]).await.unwrap();
+        folder.readers.close();
+        assert_eq!(folder.read_pages(&shop(), vec![5, 1]).await.unwrap(), [page(5).1, page(1).1]);
+        assert!(folder.read_pages(&shop(), vec![5, 6]).await.is_err(), "a short read needs one");
     }
 
     #[test]

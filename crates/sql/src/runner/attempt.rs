@@ -1,0 +1,162 @@
+//! One run of a request's SQL, on whichever thread calls it.
+
+use std::{sync::Arc, time::Duration};
+
+use fencepost_core::Lsn;
+use futures::future::{BoxFuture, FutureExt};
+use tokio::time::Instant;
+
+use super::{Attach, Request, settling::settle, threads::Kind};
+use crate::Failure;
+use crate::hrana::StreamResult;
+use crate::meters::METERS;
+use crate::pipeline::Pipeline;
+use crate::session::{Ending, Session};
+use crate::source::{Remote, Source};
+use crate::sqlite::memory::{self, AnswerCharge, Metered, Overdraft, Pace};
+use crate::sqlite::out_of_memory;
+use crate::streams::{Share, Stream, Streams};
+use crate::volumes::Volume;
+use crate::words::{close, leave_open, run_statements, will_write_with};
+
+/// A brief run that neither loops nor allocates is stopped at the watchdog's first look after this.
+pub const BRIEF_TIME_MAX: Duration = Duration::from_millis(100);
+/// A request that runs out of memory gets a new connection, if its first came with more than this.
+const INHERITED_BYTES_MAX: usize = 1 << 20;
+
+pub struct Attempt {
+    pub request: Arc<Request>,
+    pub remote: Remote,
+    pub attach: Arc<Attach>,
+    pub volume: Arc<Volume>,
+    pub streams: Streams,
+    pub stream: Stream,
+    /// The connection with the stream's open transaction.
+    pub open: Option<Box<Session>>,
+    pub deadline: Instant,
+    pub misses: Misses,
+    /// Whether it may use an idle connection.
+    pub may_inherit: bool,
+    /// Whether it can start again, and is not known to be long.
+    pub may_be_brief: bool,
+    /// Whether it may do without a turn, if it is brief.
+    pub may_be_optimistic: bool,
+}
+
+/// What a run does about a page that the node lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Misses {
+    Wait,
+    /// If it is in a turn, it fails as [cold](Failure::cold).
+    GiveWay,
+    /// It waits, and its turn is only pretended.
+    Prefetch,
+}
+
+/// A request whose SQL has run.
+pub struct Ran {
+    pub stream: Stream,
+    pub open: Option<Box<Session>>,
+    pub share: Share,
+    pub results: Vec<StreamResult>,
+    pub charge: AnswerCharge,
+    pub overdraft: Option<Overdraft>,
+    pub commits: bool,
+    /// See [`settle`]. Nothing is sent until it is polled.
+    pub durable: BoxFuture<'static, Result<Option<Lsn>, Failure>>,
+}
+
+impl Attempt {
+    /// A request that waits for its turn before it runs takes no thread and no reader's place.
+    pub fn wants_turn(&mut self, writes: bool) -> bool {
+        let Some(session) = &mut self.open else { return writes };
+        let (Request { requests, may_write, .. }, texts) = (&*self.request, &self.stream.texts);
+        let by_stored = || !texts.is_empty() && will_write_with(requests, texts);
+        may_write.is_ok()
+            && session.turn_ends_at().is_none()
+            && session.wants_turn(writes || by_stored(), run_statements(requests))
+    }
+
+    /// A `source` is given unless the open transaction has one.
+    pub fn run(self, source: Option<Source>, kind: Kind, pace: Pace) -> Result<Ran, Failure> {
+        let Self { request, remote, volume, streams, mut stream, open, .. } = self;
+        let Self { deadline, misses, may_inherit, .. } = self;
+        // A prefetch run leaves the writers' connection to them.
+        let is_real = misses != Misses::Prefetch;
+        let in_turn = is_real && source.as_ref().is_some_and(|source| source.turn.is_some());
+        let (was_open, began) = (open.is_some(), Instant::now());
+        let session = open.or_else(|| may_inherit.then(|| volume.take_session(in_turn))?);
+        let (mut bytes, mut charge) =
+            (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
+        let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
+        let is_brief = pace == Pace::Brief;
+        let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
+        let (outcome, Metered { overdraft, was_refused, was_long, waited }) =
+            memory::metered(&mut bytes, pace, || {
+                let mut session = session.map_or_else(|| Session::open(remote.clone()), Ok)?;
+                session.connection.disk().gives_way = misses == Misses::GiveWay;
+                session.shows_unsaved = request.shows_unsaved;
+                if !was_open {
+                    session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
+                }
+                session.is_prefetch = !is_real;
+                session.start(source, deadline)?;
+                let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
+                let stands_alone = close(&request.requests) && !was_open;
+                let mut pipeline =
+                    Pipeline { session: &mut session, stream, may_write, stands_alone, charge };
+                let results = pipeline.run(&request.requests)?;
+                let mut ending = session.finish(&request.id)?;
+                if let Ending::Commit(_, proposal) = &mut ending {
+                    proposal.attributes.set_author(request.author.as_ref());
+                }
+                if session.connection.is_autocommit() {
+                    session.connection.rest();
+                }
+                // What earlier requests have left must not count against an idle transaction.
+                if is_burdened
+                    && !session.connection.is_autocommit()
+                    && session.expires_at().is_none()
+                {
+                    session.connection.drop_caches();
+                }
+                Ok::<_, Failure>((session, results, ending))
+            });
+        METERS.ran(began);
+        let has_met_limit = |failure: &Failure| failure.is_too_slow() || failure.is_out_of_memory();
+        let is_dropped = is_brief && (was_refused || outcome.as_ref().is_err_and(has_met_limit));
+        volume.threads.note_run(kind, is_dropped || was_long);
+        if is_dropped {
+            return Err(Failure::long());
+        }
+        let (mut session, results, ending) = match outcome {
+            Err(failure) if is_burdened && failure.is_out_of_memory() => Err(Failure::worn()),
+            // A cold shop is no fault of the SQL's, and will be warmer at the next sending.
+            Err(failure) if failure.is_too_slow() && waited > began.elapsed() / 2 => {
+                Err(Failure::late())
+            }
+            outcome => outcome,
+        }?;
+        let grown = bytes.saturating_sub(std::mem::replace(&mut session.bytes, bytes));
+        let is_open = !session.connection.is_autocommit();
+        // The overdraft ends with the answer, and an open transaction's memory does not.
+        if is_open && overdraft.is_some() && !memory::has_room_to_keep(grown) {
+            return Err(out_of_memory());
+        }
+        let share = streams.check_room(&request, &stream, is_open.then_some(&mut *session))?;
+        let open = if is_open {
+            Some(session)
+        } else {
+            // Before the turn ends, so that the next writer finds this connection.
+            let had_turn = matches!(ending, Ending::Commit(..) | Ending::Confirm(_));
+            volume.keep_session(session, had_turn && is_real);
+            None
+        };
+        let commits = match &ending {
+            Ending::Commit(turn, _) => request.terms.check(turn).map(|()| true)?,
+            _ => false,
+        };
+        let durable = settle(ending, remote, self.attach, was_open, stream.ticket).boxed();
+        Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
+    }
+}
