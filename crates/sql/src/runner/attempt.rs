@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::{Attach, Request, settling::settle, threads::Kind};
 use crate::Failure;
 use crate::hrana::StreamResult;
+use crate::limits::RUN_TIME_MAX;
 use crate::meters::METERS;
 use crate::pipeline::Pipeline;
 use crate::session::{Ending, Session};
@@ -129,12 +130,12 @@ impl Attempt {
         if is_dropped {
             return Err(Failure::long());
         }
+        // Time that went into waiting for a turn, a thread or pages is no fault of the SQL's.
+        let has_run_little = began.elapsed() < waited + RUN_TIME_MAX / 2;
+        let lacked_time = !was_open && (has_run_little || Instant::now() >= self.deadline);
         let (mut session, results, ending) = match outcome {
             Err(failure) if is_burdened && failure.is_out_of_memory() => Err(Failure::worn()),
-            // A cold shop is no fault of the SQL's, and will be warmer at the next sending.
-            Err(failure) if failure.is_too_slow() && waited > began.elapsed() / 2 => {
-                Err(Failure::late())
-            }
+            Err(failure) if failure.is_too_slow() && lacked_time => Err(Failure::late()),
             outcome => outcome,
         }?;
         let grown = bytes.saturating_sub(std::mem::replace(&mut session.bytes, bytes));
