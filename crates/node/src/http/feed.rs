@@ -20,6 +20,9 @@ use super::event_source::{EVENT_STREAM, LAST_EVENT_ID, error_event};
 use super::request::{self, Params};
 use crate::api::{Caller, Detail, Part, RowOptions, RowPart, Snapshots, Step, Wanted};
 
+/// In a feed with `parts`, an event takes no more of its commit once it has this much.
+const PART_BYTES: usize = 1 << 20;
+
 /// A commit without its pages.
 #[derive(Serialize)]
 pub struct Summary<'a> {
@@ -67,6 +70,7 @@ pub async fn one(
 ) -> Answer {
     let (volume, mut after) = (params.volume()?, params.optional("after")?);
     let wanted @ Wanted { detail, .. } = wanted(&mut params)?;
+    let has_parts = params.flag("parts")?;
     params.finish()?;
     // Some clients forget their last id unless each stream states one. They would skip commits.
     let announce = after.is_none();
@@ -74,7 +78,7 @@ pub async fn one(
         after = Some(request::parse("Last-Event-ID", &String::from_utf8_lossy(id.as_bytes()))?);
     }
     let follow = Follow { cursors: vec![(volume, after)], ..Follow::default() };
-    let encoder = Encoder { single: true, announce, detail, ..Encoder::default() };
+    let encoder = Encoder { single: true, announce, detail, has_parts, ..Encoder::default() };
     Ok(respond(encoder, caller.follow(follow, None, wanted).await?))
 }
 
@@ -98,6 +102,7 @@ pub async fn many(
     };
     let consumer: Option<String> = params.optional("consumer")?;
     let wanted @ Wanted { detail, .. } = wanted(&mut params)?;
+    let has_parts = params.flag("parts")?;
     params.finish()?;
     // A client that reconnects by itself would repeat or skip commits unawares.
     if headers.contains_key(LAST_EVENT_ID) && consumer.is_none() {
@@ -109,7 +114,7 @@ pub async fn many(
     if let Some(Start(volume, Some(cursor))) = last_id {
         caller.check_cursor(&volume, cursor).await?;
     }
-    let encoder = Encoder { announce: true, detail, ..Encoder::default() };
+    let encoder = Encoder { announce: true, detail, has_parts, ..Encoder::default() };
     Ok(respond(encoder, caller.follow(follow, consumer.as_deref(), wanted).await?))
 }
 
@@ -119,7 +124,7 @@ fn wanted(params: &mut Params) -> Result<Wanted> {
     let rows = (rows || of_all || restates || !tables.is_empty()).then(|| RowOptions {
         tables: Tables::named(&tables).restating(restates),
         reports_troubles: true,
-        // A commit is one event.
+        // A commit's events come in a row.
         interleaves: false,
         snapshots: Snapshots { of_all, ..Snapshots::default() },
     });
@@ -163,6 +168,8 @@ struct Encoder {
     /// Whether the client needs to be told where delivery starts.
     announce: bool,
     detail: Detail,
+    /// Whether a large commit comes as several events.
+    has_parts: bool,
     open: Option<Open>,
     /// The last cursor reached. A feed that ends without failing ends at a deletion.
     last: Option<(VolumeName, Cursor)>,
@@ -172,6 +179,10 @@ struct Encoder {
 struct Open {
     id_before: String,
     has_entries: bool,
+    has_rows: bool,
+    /// How many events of this commit came before.
+    part: usize,
+    bytes: usize,
 }
 
 impl Encoder {
@@ -218,9 +229,15 @@ impl Encoder {
     }
 
     fn part(&mut self, part: Part) {
-        if self.open.is_none() {
-            self.open(&part);
+        if let Some(full) = self.open.take_if(|open| self.has_parts && open.bytes >= PART_BYTES) {
+            // With the id of the commit before, a client that resumes gets all parts again.
+            let pages = if part.rows.is_some() { ",\"pages\":[]" } else { "" };
+            let _ = write!(self.text, "]{pages},\"more\":true}}\nid: {}\n\n", full.id_before);
+            self.open(&part, full.part + 1, full.has_rows);
+        } else if self.open.is_none() {
+            self.open(&part, 0, part.rows.is_some());
         }
+        let start = self.text.len();
         part.rows.as_deref().inspect(|rows| self.rows(rows));
         for page in part.numbers().iter() {
             self.entry(page);
@@ -235,6 +252,7 @@ impl Encoder {
             BASE64_STANDARD.encode_string(write.data, &mut self.text);
             self.text.push_str("\"}");
         }
+        self.open.iter_mut().for_each(|open| open.bytes += self.text.len() - start);
         if !part.more {
             // The id comes last. Some clients keep an id as soon as they have read its line, and
             // would resume after a commit whose data a broken connection took from them.
@@ -249,7 +267,7 @@ impl Encoder {
         if self.single { cursor.to_string() } else { format!("{volume}:{cursor}") }
     }
 
-    fn open(&mut self, Part { volume, commit, rows, .. }: &Part) {
+    fn open(&mut self, Part { volume, commit, rows, .. }: &Part, part: usize, has_rows: bool) {
         let reached = self.last.as_ref().filter(|(last, _)| last == volume);
         let before = match reached {
             _ if commit.attributes.is_snapshot() => Cursor::default(),
@@ -261,6 +279,9 @@ impl Encoder {
         let summary = summary.expect("a summary is text and numbers");
         let unclosed = &summary[..summary.len() - 1];
         let _ = write!(self.text, "event: commit\ndata: {unclosed},");
+        if part > 0 {
+            let _ = write!(self.text, "\"part\":{part},");
+        }
         if let Some(RowPart { rows, .. }) = rows.as_deref() {
             if let Some(origin) = rows.origin {
                 let _ = write!(self.text, "\"origin\":{},", json!(origin));
@@ -269,8 +290,12 @@ impl Encoder {
                 let _ = write!(self.text, "\"schema\":{},", json!(rows.schema));
             }
         }
-        self.text.push_str(if rows.is_some() { "\"rows\":[" } else { "\"pages\":[" });
-        self.open = Some(Open { id_before, has_entries: false });
+        self.text.push_str(match rows {
+            Some(_) => "\"rows\":[",
+            None if has_rows => "\"rows\":[],\"pages\":[",
+            None => "\"pages\":[",
+        });
+        self.open = Some(Open { id_before, has_entries: false, has_rows, part, bytes: 0 });
     }
 
     fn rows(&mut self, part: &RowPart) {
