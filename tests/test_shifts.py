@@ -1,12 +1,20 @@
 """A node's SQL stores shifts. Readers that lack the page before must still get plain writes."""
 
+import json
 import random
 import shutil
 import sqlite3
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from itertools import islice
+from itertools import chain, islice
+from urllib.request import ProxyHandler, build_opener
 
 import fencepost
+
+OPENER = build_opener(ProxyHandler({}))
+# A feed that gets a commit of this age counts as late.
+OLD_S = 2
 
 
 def inserts(seed, count):
@@ -65,3 +73,31 @@ def test_a_till_with_cached_pages_sees_what_a_node_inserts(cluster, extension, v
             till.execute("INSERT INTO t VALUES (?)", (turn,))
             assert till.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
             assert till.execute("SELECT count(*) FROM t WHERE key >= 0").fetchone() == (31 * turn,)
+
+
+def test_a_late_feed_keeps_its_pages_right_from_one_run_of_commits_to_the_next(
+    cluster, volume, tmp_path
+):
+    """Leaves fill past what was kept of them, split, are freed, are cut off and are used again."""
+    schema = "CREATE TABLE t(key); CREATE INDEX up ON t(key); CREATE INDEX down ON t(key DESC)"
+    cluster.run("sql", volume, schema)
+    rounds = [[*inserts(seed, 500), "DELETE FROM t WHERE key % 3 > 0"] for seed in range(4)]
+    rounds[1].append("VACUUM")
+    url = f"{cluster.urls[0]}/v1/volumes/{volume}/sql/v3/pipeline"
+
+    def run(sql):
+        body = json.dumps({"requests": [{"type": "sequence", "sql": sql}, {"type": "close"}]})
+        with OPENER.open(url, body.encode()) as answer:
+            assert json.load(answer)["results"][0]["type"] == "ok"
+
+    with ThreadPoolExecutor(16) as tills:
+        list(tills.map(run, chain(*rounds)))
+    time.sleep(OLD_S)
+    cluster.run("export", volume, tmp_path / "shop.db")
+    with fencepost.Client(cluster.urls[0]) as client, client.follow({volume: 0}) as feed:
+        head, file = client.head(volume).lsn, bytearray()
+        for event in feed:
+            replay(file, [event])
+            if event.lsn == head and not event.more:
+                break
+    assert file == (tmp_path / "shop.db").read_bytes()

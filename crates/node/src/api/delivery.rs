@@ -152,7 +152,7 @@ impl Delivery {
     fn poll_load(&mut self, cx: &mut Context<'_>) -> Poll<Result<Vec<Part>>> {
         let client = self.caller.client();
         let ahead = if client.check_room().is_ok() { PARTS_AHEAD } else { 1 };
-        for planned in self.planned.iter_mut().take(ahead) {
+        for (place, planned) in self.planned.iter_mut().take(ahead).enumerate() {
             let service = || self.caller.service().clone();
             let (bytes, load) = match planned {
                 Planned::Unloaded(part, pages) => {
@@ -160,10 +160,12 @@ impl Delivery {
                     let (part, pages) = (part.with(Content::Inline, part.more), mem::take(pages));
                     (bytes, load(service(), self.detail, part, pages).map_ok(|it| vec![it]).boxed())
                 }
-                Planned::Shifted(volume, run) => {
-                    (run.weight_bytes(), mem::take(run).load(service(), volume.clone()).boxed())
+                // A run needs the pages that the one before it leaves.
+                Planned::Shifted(volume, run) if place == 0 => {
+                    let (caller, volume) = (self.caller.clone(), volume.clone());
+                    (run.weight_bytes(), mem::take(run).load(caller, volume).boxed())
                 }
-                Planned::Ready(_) | Planned::Loading { .. } => continue,
+                Planned::Ready(_) | Planned::Shifted(..) | Planned::Loading { .. } => continue,
             };
             *planned =
                 Planned::Loading { _hold: client.buffer(bytes), parts: detached(load).boxed() };
@@ -204,11 +206,11 @@ impl Delivery {
     }
 
     fn plan_commits(&mut self, volume: VolumeName, commits: Vec<Arc<Commit>>) {
+        let needs_pages = self.detail == Detail::Changes
+            && commits.iter().any(|commit| commit.changes.inline().has_shifts());
         let (detail, mut commits) = (self.detail, commits.into_iter().peekable());
         let next = move || {
-            if detail == Detail::Changes
-                && let Some(run) = ShiftedRun::take(&mut commits)
-            {
+            if needs_pages && let Some(run) = ShiftedRun::take(&mut commits) {
                 return Some(vec![Planned::Shifted(volume.clone(), run)]);
             }
             Some(plan_commit(volume.clone(), commits.next()?, detail))

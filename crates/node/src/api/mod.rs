@@ -69,6 +69,7 @@ pub struct Node {
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
     decoders: rows::Decoders,
+    shifted_pages: shifts::ShiftedPages,
     pub stopping: CancellationToken,
     /// The attempts that have a turn or wait for one. A node that is about to stop admits no more.
     pub turns: TaskTracker,
@@ -90,7 +91,8 @@ impl Node {
             read_sets: Budget::new(READ_SETS_BYTES_MAX),
             diffs: Default::default(),
             restores: Default::default(),
-            decoders: rows::Decoders::new(service, budgets.decoders),
+            decoders: rows::Decoders::new(service, budgets.decoders - budgets.shifted_pages()),
+            shifted_pages: shifts::ShiftedPages::new(budgets.shifted_pages()),
             stopping,
             turns: TaskTracker::new(),
         }

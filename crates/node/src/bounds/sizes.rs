@@ -79,6 +79,11 @@ impl Budgets {
         self.in_flight / 4 * 3
     }
 
+    /// The part of `decoders` in which late feeds of changes keep pages.
+    pub(crate) fn shifted_pages(&self) -> usize {
+        self.decoders / 4
+    }
+
     /// One session's calls and unsent answers. It leaves room in `in_flight` for other sessions.
     pub(crate) fn session(&self) -> usize {
         (self.in_flight / 4 * 3).min(192 * MIB)

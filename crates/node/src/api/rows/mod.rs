@@ -29,8 +29,8 @@ use super::streams::{detached_on, taken_by_client};
 use crate::bounds::Hold;
 pub use attaching::Attacher;
 pub use merge::Merge;
-pub use shared::Decoders;
-use shared::{Parts, is_old};
+use shared::Parts;
+pub use shared::{Decoders, is_old};
 pub use snapshot::{Snapshots, take_snapshots};
 
 /// How often a feed asks for room to decode a large commit.
