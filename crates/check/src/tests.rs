@@ -326,3 +326,33 @@ fn commits_that_are_known_only_by_their_lsns() {
     assert_eq!(broken(&[Some(3), Some(3)]), [Rule::Linear]);
     assert_eq!(broken(&[Some(3), Some(4)]), [Rule::Durable]);
 }
+
+#[test]
+fn a_shift_is_checked_whether_it_comes_as_such_or_as_plain_bytes() {
+    let old = Page::from_iter((0..PAGE_BYTES).map(|at| (at % 251) as u8));
+    let new = Page::from([&old[..8], &[0xAA, 0xBB], &old[8..100], &old[102..]].concat());
+    let plain = vec![Write { page: 0, offset: 8, data: new.slice(8..102) }];
+    let shifted = Changes::Inline(Writes::shifted(&plain, |_| Some(old.clone())).unwrap());
+    assert!(shifted.inline().has_shifts());
+    let broken = |delivered: Vec<Write>, read: &Page| {
+        let (mut run, whole) = (Run::new(), Changes::of(vec![Write::whole(0, old.clone())]));
+        run.append(&Proposal { changes: whole.unwrap(), ..third() });
+        run.append(&Proposal { changes: shifted.clone(), ..proposal("d", 3, &[], &[]) });
+        run.record.unseen(40..50, Some(Lsn(3)));
+        run.record.unseen(60..70, Some(Lsn(4)));
+        run.record.read(80..90, Some(Lsn(4)), Ok((Lsn(4), Pages::from_iter([(0, read)]))));
+        let last = Event::of(&run.history[3], &delivered);
+        let verdict = run.record.check(run.history[..3].iter().map(event_of).chain([last]));
+        Vec::from_iter(verdict.broken.into_keys())
+    };
+    let (listed, mut twice) = (listed_writes(&shifted), new.to_vec());
+    assert_eq!([broken(plain.clone(), &new), broken(listed.clone(), &new)], [[], []]);
+
+    shifted.inline().for_each(|shift| shift.apply(&mut twice));
+    let twice = Page::from(twice);
+    let from_another_page = vec![Write { data: twice.slice(8..102), ..plain[0] }];
+    let shorter = vec![Write { data: vec![90, 0].into(), ..listed[0] }, listed[1].clone()];
+    for (delivered, read) in [(listed, &twice), (from_another_page, &twice), (shorter, &new)] {
+        assert_eq!(broken(delivered, read), [Rule::Snapshot]);
+    }
+}
