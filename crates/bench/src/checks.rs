@@ -15,7 +15,7 @@ use crate::rig::Rig;
 
 /// However many parts share the work, each audits this many volumes at once. An audit mostly waits
 /// for the store.
-const AT_ONCE_MIN: usize = 8;
+pub const AT_ONCE_MIN: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Checks {

@@ -32,7 +32,7 @@ use tempfile::TempDir;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::checks::Checks;
+use crate::checks::{AT_ONCE_MIN, Checks};
 use crate::ledger::Ledger;
 use crate::load::Neighbours;
 use crate::options::{STORE_MIB_MAX, cores};
@@ -149,7 +149,9 @@ impl Stores {
             let (store, pair) = (store.clone(), Checks::pair(rig, &clients, number));
             spawned(async move { (store.audit(&pair).await, store.ledger.clone()) })
         });
-        checks.gather(stream::iter(audits).buffer_unordered(cores()), self.all.len()).await
+        checks
+            .gather(stream::iter(audits).buffer_unordered(cores().max(AT_ONCE_MIN)), self.all.len())
+            .await
     }
 }
 
