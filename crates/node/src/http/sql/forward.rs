@@ -14,6 +14,7 @@ use fencepost_sql::{Baton, Failure, Terms, only_reads};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::packing::{pack, unpack};
 use super::{Admitted, Answered, Call, Decoded, Refused, Searched, Sql, baton};
 use crate::api::DEADLINE;
 use crate::peer::{SQL_ROUTE, Unanswered, patience};
@@ -266,9 +267,9 @@ impl Sql {
         };
         let is_beyond_recall = matches!(purpose, Purpose::Resume(None));
         let question = Question { call: call.clone(), purpose, spent: began.elapsed() };
-        let question = postcard::to_stdvec(&question).expect("a call is plain data");
+        let question = pack(&question);
         let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
-        let post = self.network.post(SQL_ROUTE, place, question.into(), patience);
+        let post = self.network.post(SQL_ROUTE, place, question, patience);
         let post = timeout_at(deadline, post);
         let posted = tokio::select! {
             biased;
@@ -278,7 +279,7 @@ impl Sql {
         match posted {
             Ok(Ok(answer)) => {
                 homes.note_heard(place);
-                postcard::from_bytes(&answer).unwrap_or(Forwarded::Silent)
+                unpack(&answer).unwrap_or(Forwarded::Silent)
             }
             Ok(Err(Unanswered::NotSent(_))) => Forwarded::NotSent,
             Ok(Err(Unanswered::Sent(_))) | Err(_) => Forwarded::Silent,
@@ -287,11 +288,11 @@ impl Sql {
 
     /// Runs a call that another node has passed on. It goes no further.
     pub async fn answer_peer(self: Arc<Self>, question: Bytes) -> Bytes {
-        let relayed = match postcard::from_bytes(&question) {
+        let relayed = match unpack(&question) {
             Ok(question) => self.answer_question(question).await,
-            Err(why) => Forwarded::Answered(Err(Error::Invalid(why.to_string()).into())),
+            Err(error) => Forwarded::Answered(Err(error.into())),
         };
-        postcard::to_stdvec(&relayed).expect("an answer is plain data").into()
+        pack(&relayed)
     }
 
     async fn answer_question(self: &Arc<Self>, question: Question) -> Forwarded {

@@ -4,6 +4,7 @@ mod baton;
 mod cursor;
 mod draining;
 mod forward;
+mod packing;
 mod refusal;
 mod requests;
 mod results;
