@@ -3,7 +3,8 @@
 import json
 import random
 import re
-from contextlib import ExitStack
+import sqlite3
+from contextlib import ExitStack, closing
 from itertools import islice
 from urllib.request import ProxyHandler, build_opener
 
@@ -84,3 +85,27 @@ def test_a_shop_without_feeds_of_rows_gets_none_attached(start_cluster):
     with ExitStack() as stack:
         assert [lsn for lsn, *_ in islice(follow(stack, cluster.urls[0])[0], 8)][-1] == 9
     assert counts(cluster.urls[0])["attached"] == 0
+
+
+def test_the_first_sale_of_a_new_home_has_its_rows(start_cluster, tmp_path):
+    """One commit without them would make the follower fetch the shop's pages."""
+    cluster, file = start_cluster(nodes=2), tmp_path / "shop.db"
+    home, follower = cluster.urls
+    numbers = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 9000)"
+    with closing(sqlite3.connect(file)) as shop:
+        for table in ("items", "stock"):
+            shop.execute(f"CREATE TABLE {table} AS {numbers} SELECT i, zeroblob(900) z FROM n")
+    for name in ("other", "shop"):
+        cluster.run("import", name, file, "--node", follower)
+    with fencepost.Client(follower) as client:
+        feed = client.follow({"other": 1, "shop": 1}, rows=True)
+
+        def sell(name):
+            cluster.run("sql", name, "UPDATE stock SET i = -i WHERE rowid = 4000", "--node", home)
+            assert len(next(feed).rows) == 1
+            return counts(follower)
+
+        # The home parses these tables once, for whichever shop has them first.
+        before = next(it for it in map(sell, ["other"] * 20) if it["attached"])
+        assert sell("shop") == before | {"attached": before["attached"] + 1}
+        feed.close()

@@ -13,6 +13,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Changes, Commit, Head, Proposal};
 
+/// Rows are attached to this many commits after a writer has heard that they are wanted.
+pub const WANTED_COMMITS: u64 = 1024;
+/// A node asks again after this many commits. It needs no timer, so a quiet volume costs nothing.
+pub const ASK_GAP_COMMITS: u64 = WANTED_COMMITS / 4;
+
 type Hash = [u8; 16];
 
 impl Proposal {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::rows::Origin;
+use crate::writes::ShortEntry;
 use crate::{
     Attributes, Checksum, CommitId, Lsn, PageNo, PageSet, Patch, Result, Tenure, Timestamp,
     VolumeName, Write, WriteRef, WriteRun, Writes,
@@ -107,11 +108,8 @@ enum Encoded<'a> {
     Listed(Vec<(PageNo, u16, &'a [u8])>),
     Bulk(Cow<'a, Bulk>),
     Packed(Cow<'a, Writes>),
-    /// Packed writes and their [attachment](crate::attachment). This is never stored.
-    Attached(
-        #[serde(serialize_with = "at_once")] &'a [u8],
-        #[serde(serialize_with = "at_once")] &'a [u8],
-    ),
+    /// Writes' table, and their data with an [attachment](crate::attachment). This is never stored.
+    Attached(Vec<ShortEntry>, #[serde(serialize_with = "at_once")] &'a [u8]),
 }
 
 /// Serde would take a slice byte by byte.
@@ -126,7 +124,8 @@ impl Serialize for Changes {
                 Encoded::Packed(Cow::Borrowed(writes)).serialize(to)
             }
             Self::Inline(writes) => {
-                Encoded::Attached(writes.as_bytes(), writes.attachment()).serialize(to)
+                let (table, rest) = writes.shortened();
+                Encoded::Attached(table, rest).serialize(to)
             }
             Self::Bulk(bulk) => Encoded::Bulk(Cow::Borrowed(bulk)).serialize(to),
         }
@@ -137,8 +136,8 @@ impl<'de> Deserialize<'de> for Changes {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         match Encoded::deserialize(from)? {
             Encoded::Packed(writes) => Ok(Self::Inline(writes.into_owned())),
-            Encoded::Attached(writes, attachment) => {
-                Writes::from_parts(writes, attachment).map(Self::Inline).map_err(de::Error::custom)
+            Encoded::Attached(table, rest) => {
+                Writes::from_shortened(&table, rest).map(Self::Inline).map_err(de::Error::custom)
             }
             Encoded::Bulk(bulk) => Ok(Self::Bulk(Box::new(bulk.into_owned()))),
             Encoded::Listed(writes) => {

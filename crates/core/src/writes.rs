@@ -25,6 +25,9 @@ const OFFSET_BITS: u32 = PAGE_BYTES.ilog2();
 const SHIFT_BIT: u32 = 1 << 31;
 
 type Entry = [u8; 8];
+/// An entry as its differences from the one before, with the shift's bit as the key's lowest. As
+/// varints they take about 3 bytes.
+pub(crate) type ShortEntry = (u32, u16);
 
 /// Writes that lie inside their pages, ascend by page and offset, and do not overlap. Clones share
 /// the buffer.
@@ -96,10 +99,35 @@ impl Writes {
 
     /// Checks what [`Writes::as_bytes`] gave, and copies it: a slice would keep a whole frame alive.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        Self::from_parts(bytes, &[])
+        Ok(Self { content: Self::check(bytes)?, bytes: Bytes::copy_from_slice(bytes) })
     }
 
-    pub(crate) fn from_parts(bytes: &[u8], attachment: &[u8]) -> Result<Self> {
+    /// Its table for a link, and all that lies behind the table.
+    pub(crate) fn shortened(&self) -> (Vec<ShortEntry>, &[u8]) {
+        let WriteRun { entries, data, .. } = self.iter();
+        let shorten = |(entry, last): (&Entry, &Entry)| {
+            let key = key_of(entry) - (key_of(last) & !SHIFT_BIT);
+            (key.rotate_left(1), (end_of(entry) - end_of(last)) as u16)
+        };
+        (entries.iter().zip([&[0; 8]].into_iter().chain(entries)).map(shorten).collect(), data)
+    }
+
+    /// The inverse, which checks them.
+    pub(crate) fn from_shortened(table: &[ShortEntry], rest: &[u8]) -> Result<Self> {
+        let table_end = COUNT_BYTES + table.len() * size_of::<Entry>();
+        let (mut bytes, mut key, mut end) = (Vec::with_capacity(table_end + rest.len()), 0, 0u32);
+        bytes.extend((table.len() as u32).to_le_bytes());
+        for &(step, length) in table {
+            key = step.rotate_right(1).wrapping_add(key & !SHIFT_BIT);
+            end = end.wrapping_add(length.into());
+            bytes.extend([key, end].map(u32::to_le_bytes).as_flattened());
+        }
+        bytes.extend(rest);
+        let content = Self::check(bytes.get(..table_end + end as usize).unwrap_or_default())?;
+        Ok(Self { content, bytes: bytes.into() })
+    }
+
+    fn check(bytes: &[u8]) -> Result<Checksum> {
         let is_tiled = |all: &WriteRun| {
             let follow = |start, entry| {
                 (start + header_bytes(entry) <= end_of(entry)).then(|| end_of(entry))
@@ -111,7 +139,7 @@ impl Writes {
         if all.shifted_pages().count() != all.clone().filter(|it| it.is_shift()).count() {
             return Err(malformed());
         }
-        Ok(Self { content: check_and_hash(all)?, bytes: [bytes, attachment].concat().into() })
+        check_and_hash(all)
     }
 
     /// The buffer.

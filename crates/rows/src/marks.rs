@@ -116,10 +116,14 @@ impl Marker<'_, '_> {
         let hint = self.hints.roots.get(&page).copied();
         let tables = self.schema.tables.values();
         let likely = tables.clone().find(|table| table.root == page || Some(table.root) == hint);
-        let mut whole = None;
+        let (mut whole, mut cold) = (None, Ok(()));
         for table in likely.into_iter().chain(tables) {
             self.pages.pace().await;
-            if self.search(table, page, &node, &mut whole).await? {
+            let found = self.search(table, page, &node, &mut whole).await;
+            // Memory has the way to a page that was written, but other tables' leaves may be cold.
+            if self.pages.source.is_in_memory() && matches!(found, Err(Error::Unavailable(_))) {
+                cold = found.map(drop);
+            } else if found? {
                 self.marked.extend(self.path.iter().chain([&page]));
                 if hint != Some(table.root) {
                     self.hints.roots.insert(page, table.root);
@@ -127,6 +131,7 @@ impl Marker<'_, '_> {
                 return Ok(true);
             }
         }
+        cold?;
         if node.has_rowids || !self.climb(page).await? {
             self.pages.old.outside.insert(page);
         }

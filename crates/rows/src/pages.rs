@@ -77,7 +77,7 @@ impl Cache {
 }
 
 pub struct Pages<'a> {
-    source: &'a dyn Source,
+    pub source: &'a dyn Source,
     commit: &'a Commit,
     /// Whether the commit carries what it wrote. Otherwise that is read from the new state.
     is_inline: bool,

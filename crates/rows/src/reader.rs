@@ -106,6 +106,11 @@ impl Reader {
         Self { tables, state: None, hints: Hints::default(), parsed: Arc::default() }
     }
 
+    /// A reader for another volume. It need not parse those of its tables that this one has.
+    pub fn for_another(&self) -> Self {
+        Self { parsed: self.parsed.clone(), ..Self::new(self.tables.clone()) }
+    }
+
     /// Roughly the memory that it holds between commits.
     pub fn weight_bytes(&self) -> usize {
         let weigh = |State { cache, .. }: &State| {

@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use fencepost_core::{
+    Lsn,
+    attachment::{ASK_GAP_COMMITS, WANTED_COMMITS},
+};
+
 use crate::LinkId;
 
 /// A home that has not asked for this long loses its place.
@@ -13,6 +18,8 @@ const SEATS_MAX: usize = 4;
 pub(crate) struct Homes {
     /// In the order in which they came, with when each last asked.
     seats: Vec<(LinkId, Duration)>,
+    /// The head when the volume's followers were last told that its rows are wanted.
+    rows_wanted_at: Option<Lsn>,
 }
 
 impl Homes {
@@ -31,11 +38,20 @@ impl Homes {
             None if has_room => self.seats.push((asker, now)),
             None => {}
         }
-        self.links()
+        self.seats.iter().map(|(link, _)| *link)
     }
 
-    pub fn links(&self) -> impl Iterator<Item = LinkId> {
-        self.seats.iter().map(|(link, _)| *link)
+    /// Notes a request for rows, and says whether to pass it on. Many nodes ask at about one time.
+    pub fn want_rows(&mut self, head: Lsn) -> bool {
+        let is_news = self.rows_wanted_at.is_none_or(|at| head.since(at) >= ASK_GAP_COMMITS);
+        if is_news {
+            self.rows_wanted_at = Some(head);
+        }
+        is_news
+    }
+
+    pub fn are_rows_wanted(&self, head: Lsn) -> bool {
+        self.rows_wanted_at.is_some_and(|at| head.since(at) < WANTED_COMMITS)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Attached rows cross links, and reach no slot and no other commit.
 
-use fencepost_core::{Changes, Commit, CommitId, Head, Proposal, Timestamp, Write, Writes};
+use fencepost_core::limits::{PAGE_BYTES, PAGES_MAX};
+use fencepost_core::{Changes, Commit, CommitId, Head, Patch, Proposal, Timestamp, Write, Writes};
 use fencepost_log::{Batch, PackedBatch};
 use fencepost_wire::encoding::{decode, encode};
 
@@ -57,4 +58,27 @@ fn packed_writes_as_clients_send_and_get_them_have_no_place_for_rows() {
     assert!(writes.as_bytes().ends_with(b"sold"));
     assert!(Writes::from_bytes(writes.as_bytes()).is_ok());
     assert!(Writes::from_bytes(&[writes.as_bytes(), ROWS].concat()).is_err());
+}
+
+#[test]
+fn writes_with_rows_cross_a_link_whole_in_fewer_bytes_or_are_refused() {
+    let patch = |page, offset, bytes, pushed| Patch { page, offset, bytes, pushed };
+    let small = (0..40).map(|at| patch(7 + at / 8, at as u16 % 8 * 90, b"ab", at as u16 % 3 * 20));
+    let patches =
+        small.chain([patch(99, 0, &[1; PAGE_BYTES], 0), patch(PAGES_MAX - 1, 9, b"z", 4)]);
+    let changes = Changes::Inline(Writes::pack(patches).unwrap());
+    let mut proposal = Proposal { changes, ..sale("sold") };
+    let bare = first(proposal.clone());
+    proposal.attach_rows(&bare, ROWS);
+    let sent = encode(&first(proposal));
+    let received: Commit = decode(&sent).unwrap();
+    assert_eq!((&received, received.attached_rows()), (&bare, Some(ROWS)));
+    assert!(sent.len() < encode(&bare).len());
+
+    for at in sent.len() - encode(&received.changes).len()..sent.len() - 16 - ROWS.len() {
+        let mut damaged = sent.to_vec();
+        damaged[at] ^= 1 << (at % 7);
+        let follows = decode::<Commit>(&damaged).is_some_and(|it| it.follows(&Head::default()));
+        assert!(!follows && decode::<Commit>(&sent[..at]).is_none(), "at {at}");
+    }
 }

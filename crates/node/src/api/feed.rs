@@ -164,6 +164,7 @@ impl Caller {
             let mut feed = follow(Follow { in_portions: true, ..request }).await?;
             let (mut first, mut snapshots) = (feed.next().await.transpose()?, Vec::new());
             if let Some(FeedItem::Started(cursors)) = &mut first {
+                cursors.iter().for_each(|(volume, _)| self.service().want_rows(volume));
                 if let ([(volume, cursor)], true) = (&cursors[..], is_single) {
                     self.check_database(volume, *cursor).await?;
                 }

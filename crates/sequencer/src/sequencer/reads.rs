@@ -1,6 +1,6 @@
 //! What the sequencer tells readers. Only durable commits are shown.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use fencepost_core::{CommitId, Head, Lsn, Shard, Tenure, VolumeName};
 use fencepost_wire::segments::ShardHistory;
@@ -61,10 +61,11 @@ impl Sequencer {
         Answer::Homes(homes, tenure, volume.head())
     }
 
-    /// Tells the nodes that are likely to run the volume's SQL. A small volume's runs at any writer.
+    /// Tells all followers, as any of them may run the volume's next SQL.
     pub(super) fn want_rows(&mut self, name: &VolumeName) {
         let Some(volume) = self.volume_mut(name) else { return };
-        let links = BTreeSet::from_iter(volume.homes.links().chain(volume.writers.iter().copied()));
+        let is_news = volume.homes.want_rows(volume.durable);
+        let links = Vec::from_iter(volume.followers.all().filter(|_| is_news));
         self.replies.extend(links.into_iter().map(|link| (link, Reply::RowsWanted(name.clone()))));
     }
 
@@ -91,7 +92,10 @@ impl Sequencer {
         if self.open_shard(name.shard()).is_ok() && have > self.head(&name).map(|head| head.lsn) {
             self.defer(asker, 0, Deferred::Diverged(name));
         } else {
-            self.follow(asker.link, name, have);
+            self.follow(asker.link, name.clone(), have);
+            if self.volume_mut(&name).is_some_and(|it| it.homes.are_rows_wanted(it.durable)) {
+                self.replies.push((asker.link, Reply::RowsWanted(name)));
+            }
         }
     }
 

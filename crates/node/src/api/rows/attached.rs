@@ -1,5 +1,6 @@
 //! Asks for rows to be [attached](super::attaching) to commits, and takes them in place of decoding.
 
+use fencepost_core::attachment::ASK_GAP_COMMITS;
 use fencepost_core::rows::Rows;
 use fencepost_core::{Commit, Lsn, VolumeName};
 use fencepost_proto::RowDecoder;
@@ -8,8 +9,6 @@ use quick_cache::unsync::Cache;
 
 use super::{Caller, Database, attaching, is_old};
 
-/// A node asks again after this many commits. It needs no timer, so a quiet volume costs nothing.
-const ASK_GAP_COMMITS: u64 = attaching::WANTED_COMMITS / 8;
 /// A decoder that skips a commit must read its pages again. That pays only if it skips this many.
 const SKIPPED_MIN: u64 = 64;
 /// A volume that is forgotten only asks once more.
@@ -34,9 +33,10 @@ impl Default for Followed {
 }
 
 impl Seen {
-    /// Whether to ask for rows now.
-    fn asks(&mut self, lsn: Lsn) -> bool {
-        let is_due = lsn >= self.ask_at;
+    /// Whether to ask for rows now. If they have stopped coming, the writer may be a new one.
+    fn asks(&mut self, lsn: Lsn, has_rows: bool) -> bool {
+        let have_stopped = !has_rows && self.bare.is_none_or(|it| lsn.since(it) > SKIPPED_MIN);
+        let is_due = lsn >= self.ask_at || have_stopped;
         if is_due {
             self.ask_at = Lsn(lsn.0 + ASK_GAP_COMMITS);
         }
@@ -61,14 +61,17 @@ impl Caller {
         let (lsn, attached) = (commit.lsn(), commit.attached_rows());
         let mut volumes = self.node().decoders.followed.0.lock();
         let mut seen = volumes.get(volume).copied().unwrap_or_default();
-        let (asks, takes) =
-            (!is_old(commit) && seen.asks(lsn), seen.takes(lsn, attached.is_some()));
+        let (asks, takes) = (
+            !is_old(commit) && seen.asks(lsn, attached.is_some()),
+            seen.takes(lsn, attached.is_some()),
+        );
         volumes.insert(volume.clone(), seen);
         drop(volumes);
         if asks {
             self.service().want_rows(volume);
         }
-        attaching::unpack(attached.filter(|_| takes)?).inspect(|_| self.observer().count_rows(true))
+        attaching::unpack(commit, attached.filter(|_| takes)?)
+            .inspect(|_| self.observer().count_rows(true))
     }
 }
 

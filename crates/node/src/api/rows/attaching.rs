@@ -9,18 +9,20 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use fencepost_core::{Error, Head, Lsn, Page, PageNo, Proposal, Result, VolumeName};
+use fencepost_core::attachment::WANTED_COMMITS;
+use fencepost_core::{
+    Changes, Commit, Error, Head, Lsn, Page, PageNo, Proposal, Result, VolumeName,
+};
 use fencepost_proto::encode_rows;
 use fencepost_rows::{Reader, Source, Tables};
 use fencepost_service::{At, Service, Transaction};
+use lz4_flex::block::{compress_prepend_size_with_dict, decompress_with_dict, uncompressed_size};
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
 use super::backlog::Backlog;
 
-/// Rows are attached to this many commits after a node has asked for them.
-pub const WANTED_COMMITS: u64 = 1024;
 /// A larger commit would keep the next writer waiting while it is decoded.
 const COMMIT_BYTES_MAX: usize = 128 << 10;
 /// Of one commit's encoded rows, which followers unpack on their loops.
@@ -35,6 +37,8 @@ pub struct Attacher {
     backlog: Arc<Backlog>,
     /// They keep no pages.
     readers: Mutex<Cache<VolumeName, Kept, ByBytes>>,
+    /// It knows the tables that were parsed last. The shops of a chain mostly have the same.
+    model: Arc<Mutex<Reader>>,
 }
 
 #[derive(Clone)]
@@ -61,7 +65,8 @@ struct Durable {
 
 impl Attacher {
     pub(super) fn new(service: Arc<dyn Service>, backlog: Arc<Backlog>, bytes: usize) -> Self {
-        Self { service, backlog, readers: Cache::with_weighter(bytes as u64, ByBytes).into() }
+        let readers = Cache::with_weighter(bytes as u64, ByBytes).into();
+        Self { service, backlog, readers, model: Arc::new(Reader::new(Tables::default()).into()) }
     }
 
     /// `attempt` has made the proposal, and sees the state `base`.
@@ -73,14 +78,15 @@ impl Attacher {
             return;
         }
         let volume = proposal.volume.clone();
-        let new = || Kept { reader: Arc::new(Reader::new(Tables::default()).into()), bytes: 0 };
+        let new = || Kept { reader: Arc::new(self.model.lock().for_another().into()), bytes: 0 };
         let kept = self.readers.lock().get(&volume).cloned().unwrap_or_else(new);
         let Ok(mut reader) = kept.reader.clone().try_lock_owned() else { return };
         let commit = proposal.clone().into_commit(&base, base.time);
         let source = AtHand { attempt, needs_sqlite: false.into() };
         let rows = reader.brief_rows(&source, &commit).map(|rows| encode_rows(&rows));
         if let Some(rows) = rows.filter(|rows| rows.len() <= ROWS_BYTES_MAX) {
-            proposal.attach_rows(&commit, &lz4_flex::block::compress_prepend_size(&rows));
+            proposal
+                .attach_rows(&commit, &compress_prepend_size_with_dict(&rows, written(&commit)));
         }
         let bytes = (READER_BYTES + reader.weight_bytes()).next_multiple_of(READER_BYTES);
         if bytes != kept.bytes {
@@ -88,15 +94,22 @@ impl Attacher {
         }
         if source.needs_sqlite.into_inner() {
             let (service, backlog) = (self.service.clone(), self.backlog.clone());
-            tokio::spawn(Durable { service, backlog, volume }.parse_tables(reader));
+            tokio::spawn(
+                Durable { service, backlog, volume }.parse_tables(reader, self.model.clone()),
+            );
         }
     }
 }
 
-/// The encoded rows in an attachment.
-pub fn unpack(attached: &[u8]) -> Option<Vec<u8>> {
-    let (size, packed) = lz4_flex::block::uncompressed_size(attached).ok()?;
-    (size <= ROWS_BYTES_MAX).then(|| lz4_flex::block::decompress(packed, size).ok())?
+/// The encoded rows in what was `attached` to a commit.
+pub fn unpack(commit: &Commit, attached: &[u8]) -> Option<Vec<u8>> {
+    let (size, packed) = uncompressed_size(attached).ok()?;
+    (size <= ROWS_BYTES_MAX).then(|| decompress_with_dict(packed, size, written(commit)).ok())?
+}
+
+/// New rows' text is in the writes too, so packed rows refer to it there.
+fn written(commit: &Commit) -> &[u8] {
+    if let Changes::Inline(writes) = &commit.changes { writes.as_bytes() } else { &[] }
 }
 
 impl Weighter<VolumeName, Kept> for ByBytes {
@@ -122,14 +135,18 @@ impl Source for AtHand<'_> {
 }
 
 impl Durable {
-    async fn parse_tables(self, mut reader: OwnedMutexGuard<Reader>) {
+    async fn parse_tables(self, mut reader: OwnedMutexGuard<Reader>, model: Arc<Mutex<Reader>>) {
         let parsed = match self.service.head(&self.volume, At::Head).await {
             Ok(head) => reader.parse_tables(&self, head).await,
             Err(error) => Err(error),
         };
-        if let Some(error) = parsed.err().filter(|error| !matches!(error, Error::Unavailable(_))) {
-            tracing::debug!(volume = %self.volume, %error, "commits go without their rows");
-            tokio::time::sleep(PARSE_BACKOFF).await;
+        match parsed {
+            Ok(()) => *model.lock() = reader.for_another(),
+            Err(Error::Unavailable(_)) => {}
+            Err(error) => {
+                tracing::debug!(volume = %self.volume, %error, "commits go without their rows");
+                tokio::time::sleep(PARSE_BACKOFF).await;
+            }
         }
     }
 }
