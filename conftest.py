@@ -171,6 +171,15 @@ class Cluster(ExitStack):
         return process
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Each worker starts with an equal run of tests. Each long one goes at the start of a run."""
+    run = len(items) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) + 1
+    long = [item for item in items if item.get_closest_marker("long")]
+    items[:] = [item for item in items if item not in long]
+    for number, item in enumerate(long):
+        items.insert(number * run, item)
+
+
 @pytest.fixture(scope="session")
 def binary() -> Path:
     assert BINARY.exists(), f"{BINARY} is missing: run `cargo build`, or set FENCEPOST_BIN"

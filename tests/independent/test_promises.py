@@ -2,6 +2,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).parents[2]
 
 
@@ -12,11 +14,13 @@ def step(*args, python=(), env=None):
     return done.stdout
 
 
+@pytest.mark.long
 def test_every_promise_holds_through_every_fault(binary, extension, tmp_path):
     clients = ("--transact", "--bench=0.005", "--extension", extension)
     step("local", tmp_path / "run", "--binary", binary, "--seconds=0", *clients)
 
 
+@pytest.mark.long
 def test_retention_spares_consumers_through_every_fault(binary, extension, tmp_path):
     clients = ("--retention=2", "--extension", extension)
     step("local", tmp_path / "run", "--binary", binary, "--seconds=0", *clients)
