@@ -39,7 +39,7 @@ pub enum Command {
     Export(Connected<export::Args>),
     /// Keeps a local SQLite file current with a volume.
     Replica(Connected<replica::Args>),
-    /// Writes the rows that commits change to Parquet files, each row once.
+    /// Writes the rows that commits change to Parquet files, Kafka or a web hook.
     Sink(Connected<sink::Args>),
     /// Makes a past state the head again, by a new commit.
     Restore(Connected<change::Restore>),

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use self::handler::Handler;
 use self::recipient::{Recipient, prints_into_pipe};
-use self::source::{Cursors, Saver, Source};
+pub use self::source::{Cursors, Source};
 use super::{Run, events, interruption};
 use crate::commands::output::{Output, printable, remark, unless_pipe_closed};
 
@@ -195,9 +195,7 @@ impl Args {
         let Some(name) = self.consumer.as_ref().filter(|_| saves) else {
             return Ok(Source::Feed(feed.into(), None));
         };
-        // Fails at once if the token may not save, and shows the consumer's lag from the start.
-        feed.save().await?;
-        Ok(Source::Feed(feed.into(), Some(Saver::start(client, name))))
+        Ok(Source::saving(feed, client, name).await?)
     }
 }
 
@@ -226,7 +224,10 @@ impl Relay<'_> {
                     batch.extend(reached);
                 }
                 Ok(None) => self.left = 0,
-                Err(error) => self.bear(error)?,
+                Err(error) => {
+error.trouble().inspect(|it| self.recipient.note_trouble(&it.volume));
+bear(error)?;
+}
             }
             if self.left <= left_at_end || self.recipient.is_full(began) {
                 return Ok(());
@@ -241,12 +242,12 @@ impl Relay<'_> {
         self.source.ack(if self.saves { batch } else { Cursors::new() });
         Ok(())
     }
+}
 
-    /// Fails unless the feed can go on after this error.
-    fn bear(&mut self, error: fencepost::Error) -> Result<()> {
+/// Fails unless the feed can go on after this error.
+pub fn bear(error: fencepost::Error) -> Result<()> {
         match error.trouble() {
             Some(trouble) => {
-                self.recipient.note_trouble(&trouble.volume);
                 let cause = printable(&trouble.to_string());
                 remark(format_args!("Warning: {cause}; the other volumes go on"));
             }
@@ -255,7 +256,6 @@ impl Relay<'_> {
             None => return Err(error.into()),
         }
         Ok(())
-    }
 }
 
 pub fn warn_of_damage(error: &fencepost::Error) {

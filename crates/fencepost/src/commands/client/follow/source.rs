@@ -23,6 +23,13 @@ pub enum Source {
 }
 
 impl Source {
+    /// A feed of `consumer`, whose cursors are saved as they are acknowledged.
+    pub async fn saving(feed: Feed, client: &Client, consumer: &str) -> fencepost::Result<Self> {
+        // Fails at once if the token may not save, and shows the consumer's lag from the start.
+        feed.save().await?;
+        Ok(Self::Feed(feed.into(), Some(Saver::start(client, consumer))))
+    }
+
     /// A worker may hand volumes over here, so acknowledge all that it has given first.
     pub async fn next(&mut self) -> Result<Next> {
         Ok(match self {

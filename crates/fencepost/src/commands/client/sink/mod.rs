@@ -1,4 +1,4 @@
-//! `fencepost sink`: writes rows to Parquet files, each row once.
+//! `fencepost sink`: writes rows to Parquet files, each row once, or [streams](stream) them.
 
 mod audit;
 mod backfill;
@@ -10,6 +10,7 @@ mod folder;
 mod run;
 mod selection;
 pub mod skip;
+mod stream;
 mod table;
 mod target;
 
@@ -32,9 +33,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder, or s3://BUCKET/PREFIX.
+    /// A folder, s3://BUCKET/PREFIX, kafka://BROKERS/TOPIC, kafka+tls://BROKERS/TOPIC, or a web hook's URL.
     ///
-    /// It gets a folder of Parquet files for each table, and remembers how far the sink has come.
+    /// A folder or a bucket gets Parquet files for each table, and remembers how far the sink has come.
+    /// Kafka and a web hook get each row in Debezium's envelope, at least once, and need --consumer.
     target: PathBuf,
     /// One volume, or several.
     #[arg(required_unless_present = "prefix")]
@@ -48,7 +50,7 @@ pub struct Args {
     /// How long rows wait for others to share their files.
     #[arg(long, env = "FENCEPOST_EVERY", value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     every: Duration,
-    /// Also saves its cursors under this name, which shows its lag and holds retention back.
+    /// Saves its cursors under this name, which shows its lag and holds retention back.
     #[arg(long, env = "FENCEPOST_CONSUMER", value_name = "NAME")]
     consumer: Option<VolumeName>,
     /// Starts from now if the target is new, and not from the first commits.
@@ -69,6 +71,8 @@ pub struct Args {
     /// Without keys for the bucket, ask the cloud's metadata service for this machine's role.
     #[arg(long, env = "FENCEPOST_ROLE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     role_credentials: bool,
+    #[command(flatten)]
+    stream: stream::Options,
 }
 
 fn seconds(text: &str) -> Result<Duration, &'static str> {
@@ -78,6 +82,9 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
 
 impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
+        if let Some(target) = stream::Target::parse(&self.target.to_string_lossy(), &self.stream)? {
+            return stream::run(&self, target, client).await;
+        }
         let interrupted = CancellationToken::new();
         let give_up = interrupted.child_token();
         if self.once {

@@ -1,0 +1,55 @@
+//! Posts rows to a URL.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::{Certificate, StatusCode, Url, redirect};
+
+use super::{Message, Options, Refusal, in_requests};
+
+pub struct Hook {
+    http: reqwest::Client,
+    /// It often holds a secret, so no message shows it.
+    url: Url,
+}
+
+impl Hook {
+    pub fn new(url: &str, options: &Options) -> Result<Self> {
+        ensure!(options.sasl.is_none(), "--sasl is for Kafka; a web hook takes --authorization");
+        let mut headers = HeaderMap::new();
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(text) = &options.authorization {
+            let value = text.trim().parse().context("--authorization must be one line of text")?;
+            headers.insert(AUTHORIZATION, value);
+        }
+        // After a redirect a POST may become a GET, whose success would pass for a confirmation.
+        let mut http =
+            reqwest::Client::builder().default_headers(headers).redirect(redirect::Policy::none());
+        if let Some(pem) = options.authorities()? {
+            http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
+        }
+        Ok(Self { http: http.build()?, url: url.parse().context("the hook's URL is wrong")? })
+    }
+
+    /// Removes the messages that the hook has confirmed.
+    pub(super) async fn send(&self, messages: &mut Vec<Message>) -> Result<(), Refusal> {
+        in_requests(messages, async |messages| self.post(messages).await).await
+    }
+
+    async fn post(&self, messages: &[Message]) -> Result<(), Refusal> {
+        let entry =
+            |it: &Message| [&b"{\"key\":"[..], &it.key, b",\"value\":", &it.value, b"}"].concat();
+        let entries = Vec::from_iter(messages.iter().map(entry)).join(&b',');
+        let request = self.http.post(self.url.clone()).body([b"[", &entries[..], b"]"].concat());
+        let answer = request.send().await.map_err(|it| Refusal::of_connection(it.without_url()))?;
+        let error = || anyhow!("the hook answered {}", answer.status());
+        match answer.status() {
+            status if status.is_success() => Ok(()),
+            StatusCode::PAYLOAD_TOO_LARGE => Err(Refusal::TooLarge),
+            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => {
+                Err(Refusal::ForNow(error()))
+            }
+            status if status.is_server_error() => Err(Refusal::ForNow(error())),
+            _ => Err(Refusal::ForGood(error())),
+        }
+    }
+}
